@@ -17,6 +17,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Parses a sequence of JSON-LD documents: Titanium expands each, and a converter lists it. */
@@ -28,6 +29,7 @@ final class JsonLdParser {
   private final JsonLdDropCheck dropCheck;
   private final JsonLdOptions options = new JsonLdOptions((url, _) -> loadContext(url));
 
+  private @Nullable JsonReader documentReader;
   private boolean mayChangeBase;
 
   JsonLdParser(RdfSource source, StatementSink sink) {
@@ -42,6 +44,7 @@ final class JsonLdParser {
   /** Returns a warning if keys were ignored, or null. */
   @Nullable String parseDocuments(InputStream input) throws IOException {
     JsonReader reader = new JsonReader(input, source);
+    documentReader = reader;
     int documentCount = 0;
     for (JsonStructure document = reader.readDocument();
         document != null;
@@ -93,6 +96,7 @@ final class JsonLdParser {
     try {
       JsonReader reader = new JsonReader(new ByteArrayInputStream(context.document()), source);
       JsonStructure contents = reader.readContextDocument();
+      Objects.requireNonNull(documentReader).addRemoteContext(reader);
       Document document = JsonDocument.of(contents);
       document.setDocumentUrl(escapedUrl);
       mayChangeBase |= reader.hasBaseKey();

@@ -58,6 +58,10 @@ final class JsonReader {
   /** The distinct keys within contexts, which bound the terms of an active context. */
   private Set<String> contextKeys = new HashSet<>();
 
+  /** These count for all later documents too, because the processor caches remote contexts. */
+  private final Set<String> remoteContextKeys = new HashSet<>();
+
+  private boolean hasRemoteScopedContext;
   private int totalContextCount;
   private int maxObjectDepth;
 
@@ -169,11 +173,23 @@ final class JsonReader {
       contextKeys.add(key);
     }
     maxObjectDepth = Math.max(maxObjectDepth, depth);
-    if (totalContextCount > 1
-        && (long) contextKeys.size() * maxObjectDepth > ParseLimits.MAX_JSON_LD_VALUES) {
+    checkTermCopies();
+  }
+
+  /** Counts the terms of the remote context that {@code contextReader} has read. */
+  void addRemoteContext(JsonReader contextReader) {
+    remoteContextKeys.addAll(contextReader.contextKeys);
+    hasRemoteScopedContext |= contextReader.totalContextCount > 1;
+    checkTermCopies();
+  }
+
+  private void checkTermCopies() {
+    long keyCount = (long) contextKeys.size() + remoteContextKeys.size();
+    if ((totalContextCount > 1 || hasRemoteScopedContext)
+        && keyCount * maxObjectDepth > ParseLimits.MAX_JSON_LD_VALUES) {
       throw createLimitError(
           "%d context keys times %d levels exceed the limit of %d"
-              .formatted(contextKeys.size(), maxObjectDepth, ParseLimits.MAX_JSON_LD_VALUES));
+              .formatted(keyCount, maxObjectDepth, ParseLimits.MAX_JSON_LD_VALUES));
     }
   }
 

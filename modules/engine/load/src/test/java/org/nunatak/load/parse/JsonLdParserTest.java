@@ -272,6 +272,27 @@ class JsonLdParserTest {
         .hasMessageContaining("levels exceed the limit");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "{'@context': 'http://example.org/context', 't1': 1}"})
+  void countsTheTermsOfARemoteContext(String earlierDocument) {
+    String context =
+        "{'@context': {%s}}"
+            .formatted(generateTerms(ParseLimits.MAX_JSON_LD_VALUES / 200, "'u:p'"));
+    RdfSource source =
+        RdfSource.of("input", RdfFormat.JSON_LD, null, null)
+            .addContexts(
+                List.of(
+                    new JsonLdContext(
+                        "http://example.org/context",
+                        toJson(context).getBytes(StandardCharsets.UTF_8))));
+    String documents =
+        "%s {'@context': 'http://example.org/context', 't1': %s 1 %s}"
+            .formatted(earlierDocument, "{'@context': {}, 't1': ".repeat(250), "}".repeat(250));
+    assertThatThrownBy(
+            () -> ParsedQuads.parse(source, toJson(documents).getBytes(StandardCharsets.UTF_8)))
+        .hasMessageContaining("levels exceed the limit");
+  }
+
   private static String generateTerms(int termCount, String definition) {
     return IntStream.range(0, termCount)
         .mapToObj(index -> "'t%d': %s".formatted(index, definition))
