@@ -3,6 +3,7 @@ package org.nunatak.replica;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.lexicon.Lexicon;
@@ -48,6 +49,7 @@ final class RecordApplier {
   private final List<Long> watermarkPins = new ArrayList<>();
   private volatile AppliedState state;
   private Predicate<ReplicaDamage> repairer = _ -> false;
+  private Consumer<List<Span>> lossListener = _ -> {};
 
   /** The term batches since {@link #startTermRecording}; null if one is missing. */
   private @Nullable List<TermBatch> recordedTerms;
@@ -127,6 +129,11 @@ final class RecordApplier {
   void discardEndedLoads(long position) {
     ClusterState cluster = state.cluster();
     store.discardLoads(loadId -> loadId > position || cluster.isLoadOpen(loadId));
+  }
+
+  /** {@code listener} gets the keys for which a publication names a seal that this node lost. */
+  void setLossListener(Consumer<List<Span>> listener) {
+    lossListener = listener;
   }
 
   /** Returns the current watermark, and collects no further until {@link #unpinWatermark}. */
@@ -324,6 +331,7 @@ final class RecordApplier {
     }
     SpanSet stored = state.coverage().stored();
     List<Span> missingSpans = new ArrayList<>();
+    List<Span> lostSpans = new ArrayList<>();
     for (LogRecord.StagedSpan staged : publish.spans()) {
       Span span = staged.span();
       // The record may refer to an earlier seal, which this node has lost.
@@ -332,11 +340,15 @@ final class RecordApplier {
           || !store.hasPublishedRows(
               publish.loadId(), span.keyspace().getOrder(), span.interval())) {
         missingSpans.addAll(stored.intersect(span));
+        if (staged.nodeIds().contains(nodeId)) {
+          lostSpans.addAll(stored.intersect(span));
+        }
       }
     }
     checkReplaceable(
         missingSpans, "the file %d.load or its segments".formatted(publish.loadId()), position);
     openGaps(SpanSet.of(missingSpans).getSpans(), position - 1, position);
+    lossListener.accept(lostSpans);
     if (isSealed || isDamaged) {
       // A segment may extend past this node's ranges, or its range may have moved away.
       SpanSet loaded =

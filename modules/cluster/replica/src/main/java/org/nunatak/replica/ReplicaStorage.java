@@ -37,6 +37,7 @@ public final class ReplicaStorage implements AutoCloseable {
     this.lexicon = lexicon;
     this.applier = applier;
     this.wal = wal;
+    applier.setLossListener(spans -> unconfirmedSpans = unconfirmedSpans.add(spans));
   }
 
   /**

@@ -3,15 +3,18 @@ package org.nunatak.storage;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiFunction;
 import java.util.function.IntSupplier;
 import java.util.function.LongPredicate;
@@ -80,6 +83,9 @@ public final class LsmStore implements StatementStore {
   private final byte @Nullable [] recoveredMetadata;
   private final List<String> unusedNames;
 
+  /** Keeps the intact segments of a damaged load, so that putting the others back restores it. */
+  private final Queue<SegmentFile> retainedLoadFiles = new ConcurrentLinkedQueue<>();
+
   /** What the recovery could not open, until it is dropped. */
   private StoreDamage recoveryDamage;
 
@@ -124,8 +130,13 @@ public final class LsmStore implements StatementStore {
               view ->
                   new Memtable(
                       view, flushByteCount / STATEMENT_BYTES, environment.getBackgroundExecutor()));
+      Set<SegmentFile> indexFiles = files.listOpenFiles();
       loads.recoverLoads(files);
       recoveryDamage = files.getDamage();
+      if (!recoveryDamage.isEmpty()) {
+        retainedLoadFiles.addAll(Sets.difference(files.listOpenFiles(), indexFiles));
+        retainedLoadFiles.forEach(SegmentFile::retain);
+      }
       unusedNames = new ArrayList<>(files.listUnusedNames());
     } catch (RuntimeException failure) {
       directory.close();
@@ -191,6 +202,15 @@ public final class LsmStore implements StatementStore {
   public void deleteUnusedFiles() {
     unusedNames.forEach(name -> directory.getDisk().delete(name));
     unusedNames.clear();
+    releaseLoadFiles();
+  }
+
+  private void releaseLoadFiles() {
+    for (SegmentFile file = retainedLoadFiles.poll();
+        file != null;
+        file = retainedLoadFiles.poll()) {
+      file.release();
+    }
   }
 
   @Override
@@ -403,6 +423,7 @@ public final class LsmStore implements StatementStore {
     states.close();
     checkpointer.close();
     loads.close();
+    releaseLoadFiles();
   }
 
   @Override

@@ -1,9 +1,12 @@
 package org.nunatak.clustersimulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.google.common.base.Throwables;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -139,10 +142,7 @@ final class ReplicaRepairTest {
     member.getMachine().crash();
     member.markCorrupt();
     List<String> names = List.of(findLargestFile(member, ".load").split("/"));
-    Disk directory =
-        member.getMachine().getDisk().openDirectory(names.get(0)).openDirectory(names.get(1));
-    directory.rename(names.get(2), "moved");
-    directory.syncDirectory();
+    renameFile(member.getMachine().getDisk(), names, names.get(2), "moved");
 
     for (int startCount = 1; startCount <= 2; startCount++) {
       context.cluster().startMember(member);
@@ -151,12 +151,7 @@ final class ReplicaRepairTest {
       assertThat(Throwables.getRootCause(haltCauses.getLast())).hasMessageContaining(names.get(2));
     }
 
-    member
-        .getMachine()
-        .getDisk()
-        .openDirectory(names.get(0))
-        .openDirectory(names.get(1))
-        .rename("moved", names.get(2));
+    renameFile(member.getMachine().getDisk(), names, "moved", names.get(2));
     context.cluster().startMember(member);
     recovery.checkRecovery();
   }
@@ -172,6 +167,54 @@ final class ReplicaRepairTest {
     simulation.runFor(Duration.ofMinutes(2));
 
     restartWithIntactFiles(members, restorations);
+  }
+
+  @Test
+  void losesNothingIfASegmentOfTheLastLoadThatAllNodesLackedIsPutBack() {
+    List<Member> members = startCluster(3, 3);
+    restartWithIntactFiles(members, startWithoutLoadFile(members, ".segment"));
+  }
+
+  @Test
+  void losesNothingIfTheSealOfTheLastLoadThatAllNodesLackedIsPutBack() {
+    List<Member> members = startCluster(3, 3);
+    List<Runnable> restorations = startWithoutLoadFile(members, ".load");
+    KnownIssue.expectFailure(() ->
+        assertThatCode(() -> restartWithIntactFiles(members, restorations))
+            .withFailMessage("the cluster does not recover")
+            .doesNotThrowAnyException());
+  }
+
+  /** Crashes all nodes after a load, and returns what puts back the one file that each lacks. */
+  private List<Runnable> startWithoutLoadFile(List<Member> members, String suffix) {
+    members.forEach(member -> simulation.await(member.getSession().getNode().prepareShutdown()));
+    Map<Member, Set<String>> earlierPaths =
+        Maps.toMap(members, member -> member.getMachine().getDisk().getFileSizes().keySet());
+    simulation.await(workload.getLoaders().runLoad(members.getFirst().getSession(), 0, true));
+    List<Runnable> restorations = new ArrayList<>();
+    for (Member member : members) {
+      member.getMachine().crash();
+      member.markCorrupt();
+      SimulatedDisk disk = member.getMachine().getDisk();
+      List<String> paths =
+          Sets.difference(disk.getFileSizes().keySet(), earlierPaths.get(member)).stream()
+              .filter(path -> path.endsWith(suffix))
+              .toList();
+      String path = paths.get(paths.size() / 2);
+      List<String> names = List.of(path.split("/"));
+      restorations.add(() -> renameFile(disk, names, "moved", names.getLast()));
+      renameFile(disk, names, names.getLast(), "moved");
+    }
+    members.forEach(context.cluster()::startMember);
+    simulation.runFor(Duration.ofMinutes(2));
+    return restorations;
+  }
+
+  private static void renameFile(
+      SimulatedDisk disk, List<String> pathNames, String oldName, String newName) {
+    Disk directory = disk.openDirectory(pathNames.get(0)).openDirectory(pathNames.get(1));
+    directory.rename(oldName, newName);
+    directory.syncDirectory();
   }
 
   @Test

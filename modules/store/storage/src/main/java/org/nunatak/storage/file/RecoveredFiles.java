@@ -2,6 +2,7 @@ package org.nunatak.storage.file;
 
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -53,6 +54,10 @@ public final class RecoveredFiles {
 
   public void addLostInterval(IndexOrder order, KeyInterval interval) {
     lostIntervals.computeIfAbsent(order, _ -> new ArrayList<>()).add(interval);
+  }
+
+  public Set<SegmentFile> listOpenFiles() {
+    return new LinkedHashSet<>(filesByName.values());
   }
 
   public StoreDamage getDamage() {
