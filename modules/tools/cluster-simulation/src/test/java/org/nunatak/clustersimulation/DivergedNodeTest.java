@@ -7,14 +7,17 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.gateway.commit.Transaction;
 import org.nunatak.protocol.ClusterSettings;
+import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.ClusterStatus;
 import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.LeaderMethods;
+import org.nunatak.protocol.LeaderTracker;
 import org.nunatak.protocol.Span;
 import org.nunatak.runtime.DivergenceException;
 import org.nunatak.runtime.Empty;
@@ -25,32 +28,18 @@ import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermIds;
 
 /**
- * Two of three nodes are rolled back and go on without commits that the third has. That loss is
+ * All nodes but one are rolled back and go on without commits that the last one has. That loss is
  * beyond the guarantees, so the checkers do not run.
  */
 final class DivergedNodeTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
   private static final int LOST_COMMIT_COUNT = 300;
 
-  private final RunContext context =
-      RunContext.create(
-          Scenario.createLarge(
-              1,
-              3,
-              new ClusterSettings(
-                  3,
-                  Duration.ofMinutes(1),
-                  Duration.ofMinutes(1),
-                  128 << 10,
-                  Duration.ofHours(1),
-                  Duration.ofSeconds(10),
-                  1 << 20,
-                  true)),
-          _ -> {});
-  private final Simulation simulation = context.simulation();
-  private final SimulatedCluster cluster = context.cluster();
   private final List<Member> haltedMembers = new ArrayList<>();
   private final List<Throwable> haltCauses = new ArrayList<>();
+  private RunContext context;
+  private Simulation simulation;
+  private SimulatedCluster cluster;
   private long commitCount;
   private Member diverged;
   private List<Member> others;
@@ -60,7 +49,7 @@ final class DivergedNodeTest {
   @CsvSource({"5, false", "5, true", "400, false", "400, true", "4000, false"})
   void stopsWithoutAnsweringOrDisturbingTheOthers(int laterCommitCount, boolean isPartitioned) {
     Key lostQuad = createQuad(commitCount);
-    divergeNode(laterCommitCount, isPartitioned);
+    divergeNode(3, laterCommitCount, isPartitioned);
 
     simulation.getNetwork().heal();
     if (!isPartitioned) {
@@ -90,7 +79,7 @@ final class DivergedNodeTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void answersNoReadOfAnotherNodeBeforeItIsChecked(boolean isPartitioned) {
-    divergeNode(5, isPartitioned);
+    divergeNode(3, 5, isPartitioned);
     Session reader = others.getFirst().getSession();
     long snapshot = simulation.await(commitQuad(others.getFirst()));
     if (!isPartitioned) {
@@ -123,7 +112,55 @@ final class DivergedNodeTest {
     assertThat(read).isCompletedExceptionally();
   }
 
-  private void divergeNode(int laterCommitCount, boolean isPartitioned) {
+  @Test
+  void stopsAfterMoreLeadershipsThanTheLineageHolds() {
+    // The fourth node is no log voter, whose log would reveal the divergence.
+    divergeNode(4, 2 * LOST_COMMIT_COUNT, false);
+    for (int count = 0; count < 1030; count++) {
+      replaceLeader();
+    }
+    // These commits release the log entry at the position of the node.
+    commitQuads(others.getFirst(), 4000);
+
+    cluster.startMember(diverged);
+    simulation.runFor(TIMEOUT);
+
+    KnownIssue.expectFailure(
+        () -> assertThat(haltedMembers).as("the diverged node stops").containsExactly(diverged));
+  }
+
+  private void replaceLeader() {
+    Member leader = cluster.findMember(getTracker(others.getFirst()).getLeader().nodeId());
+    Member follower = leader == others.getFirst() ? others.getLast() : others.getFirst();
+    long term = getTracker(others.getFirst()).getTerm();
+    simulation.getNetwork().partition(List.of(leader.getMachine()));
+    simulation.runUntil(() -> getTracker(follower).getTerm() > term, TIMEOUT);
+    simulation.getNetwork().heal();
+    commitQuads(others.getFirst(), 1);
+  }
+
+  private static LeaderTracker getTracker(Member member) {
+    return member.getSession().getNode().getGateway().getLeaderTracker();
+  }
+
+  private void divergeNode(int nodeCount, int laterCommitCount, boolean isPartitioned) {
+    context =
+        RunContext.create(
+            Scenario.createLarge(
+                1,
+                nodeCount,
+                new ClusterSettings(
+                    3,
+                    Duration.ofMinutes(1),
+                    Duration.ofMinutes(1),
+                    128 << 10,
+                    Duration.ofHours(1),
+                    Duration.ofSeconds(10),
+                    1 << 20,
+                    true)),
+            _ -> {});
+    simulation = context.simulation();
+    cluster = context.cluster();
     Checkers checkers = Checkers.create(context);
     cluster.start();
     ClusterStatus status =
@@ -132,7 +169,12 @@ final class DivergedNodeTest {
       haltedMembers.add(member);
       haltCauses.add(cause);
     });
-    diverged = cluster.findMember(status.leaderId());
+    diverged =
+        cluster.listMembers().stream()
+            .filter(member ->
+                !ClusterState.of(status.metadata()).getLogVoters().contains(member.getNodeId()))
+            .findFirst()
+            .orElseGet(() -> cluster.findMember(status.leaderId()));
     others = cluster.listMembers().stream().filter(member -> member != diverged).toList();
     List<Runnable> rollbacks =
         others.stream().map(member -> member.getMachine().getDisk().takeDeviceSnapshot()).toList();

@@ -12,6 +12,7 @@ import org.nunatak.gateway.bulk.BulkCommits;
 import org.nunatak.gateway.commit.Transaction;
 import org.nunatak.protocol.ChangeScope;
 import org.nunatak.protocol.ClusterSettings;
+import org.nunatak.runtime.StoreException;
 import org.nunatak.simulatedruntime.Simulation;
 
 final class LargeRetractionTest {
@@ -93,40 +94,96 @@ final class LargeRetractionTest {
     simulation.await(writers.commitChange(client, added, Readers.TIMEOUT));
     simulation.runFor(retention.dividedBy(2));
     long base = simulation.await(writers.runPlainTransaction(client));
-    Change replacement = createChange();
-    Loaders.Load load = simulation.await(loaders.beginLoad(client, replacement));
-    context.history().registerLoad(load.loadId(), replacement);
-    List<BulkCommits.Receipt> receipts =
-        simulation.await(loaders.stageChange(client, load.loadId(), replacement));
-    BulkCommits.RetractionCheck check =
-        new BulkCommits.RetractionCheck(
-            replacedSnapshot,
-            ChangeScope.createEmpty(),
-            true,
-            new long[] {added.getMarker().fourth()});
-    long timestamp =
-        simulation.await(
-            client.call(
-                "publish", _ -> load.commit().publishLoad(receipts, check, null, "loader")));
+    long timestamp = replaceGraph(added.getMarker().fourth(), replacedSnapshot);
     simulation.runFor(retention.multipliedBy(3).dividedBy(4));
     // The flush of this commit collects up to the watermark.
     simulation.await(writers.commitChange(client, createChange(), Readers.TIMEOUT));
     simulation.runFor(retention.dividedBy(8));
 
+    long retractionTimestamp = simulation.await(retractMarker(added, base));
+    assertThat(retractionTimestamp).isGreaterThan(timestamp);
+
+    simulation.runFor(retention.dividedBy(2));
+    assertThat(client.getNode().getGateway().getClusterState().getWatermark())
+        .isGreaterThanOrEqualTo(timestamp);
+  }
+
+  @Test
+  void aValidationOfMoreThanTenSecondsCommitsBesideLoads() {
+    long base = simulation.await(writers.runPlainTransaction(client));
+    Session loader = context.cluster().listSessions().getLast();
+    simulation.await(startPublication(loader, null));
+    // For the leader, a late submission is the same as a long validation.
+    client.getTransport().setSubmissionDelay(() -> context.delay(Duration.ofSeconds(12)));
+
+    CompletableFuture<Long> validated =
+        startPublication(
+            client,
+            new BulkCommits.RetractionCheck(base, ChangeScope.createEmpty(), false, new long[0]));
+    long endNanos = context.getNanoTime() + Duration.ofSeconds(90).toNanos();
+    while (context.getNanoTime() < endNanos) {
+      simulation.await(startPublication(loader, null));
+    }
+    boolean isCommittedBesideLoads = validated.isDone();
+    simulation.await(validated);
+
+    KnownIssue.expectFailure(
+        () -> assertThat(isCommittedBesideLoads).as("the update commits within 90 s").isTrue());
+  }
+
+  @Test
+  void anExpiredBaseGetsNoFalseConflictWithOverlappingReplacements() {
+    Duration retention = ClusterSettings.DEFAULTS.retention();
+    long replacedSnapshot = simulation.await(writers.runPlainTransaction(client));
+    Change added = createChange();
+    simulation.await(writers.commitChange(client, added, Readers.TIMEOUT));
+    long base = simulation.await(writers.runPlainTransaction(client));
+    replaceGraph(added.getMarker().fourth(), replacedSnapshot);
+    simulation.runFor(retention.dividedBy(2));
+    // This replacement of another graph holds the watermark within the first one.
+    replaceGraph(added.getMarker().fourth() + 1, base);
+    simulation.runFor(retention.multipliedBy(3).dividedBy(4));
+    simulation.await(writers.commitChange(client, createChange(), Readers.TIMEOUT));
+    simulation.runFor(retention.dividedBy(8));
+
+    boolean hasConflict =
+        simulation.await(
+            retractMarker(added, base)
+                .handle((_, failure) ->
+                    failure != null
+                        && StoreException.from(failure).getCode() == StoreException.Code.CONFLICT));
+
+    KnownIssue.expectFailure(
+        () -> assertThat(hasConflict).as("an unchanged statement conflicts").isFalse());
+  }
+
+  private long replaceGraph(long graphId, long replacedSnapshot) {
+    return simulation.await(
+        startPublication(
+            client,
+            new BulkCommits.RetractionCheck(
+                replacedSnapshot, ChangeScope.createEmpty(), true, new long[] {graphId})));
+  }
+
+  /** Stages a load of one statement, and starts to publish it through {@code session}. */
+  private CompletableFuture<Long> startPublication(
+      Session session, BulkCommits.RetractionCheck check) {
+    Change change = createChange();
+    Loaders.Load load = simulation.await(loaders.beginLoad(session, change));
+    context.history().registerLoad(load.loadId(), change);
+    List<BulkCommits.Receipt> receipts =
+        simulation.await(loaders.stageChange(session, load.loadId(), change));
+    return session.call("publish", _ -> load.commit().publishLoad(receipts, check, null, "loader"));
+  }
+
+  private CompletableFuture<Long> retractMarker(Change added, long base) {
     Change retraction =
         new Change(base, List.of(createChange().getMarker()), List.of(added.getMarker()));
     context.history().registerCommit(retraction);
     Transaction transaction =
         new Transaction(
             null, base, Quads.flatten(retraction.adds()), Quads.flatten(retraction.retractions()));
-    long retractionTimestamp =
-        simulation.await(
-            client.call("commit", gateway -> gateway.commit(transaction, Readers.TIMEOUT)));
-    assertThat(retractionTimestamp).isGreaterThan(timestamp);
-
-    simulation.runFor(retention.dividedBy(2));
-    assertThat(client.getNode().getGateway().getClusterState().getWatermark())
-        .isGreaterThanOrEqualTo(timestamp);
+    return client.call("commit", gateway -> gateway.commit(transaction, Readers.TIMEOUT));
   }
 
   private Change createChange() {
