@@ -16,7 +16,6 @@ import org.nunatak.node.Node;
 import org.nunatak.query.QueryEngine;
 import org.nunatak.query.distributed.StageCoordinator;
 import org.nunatak.query.text.TextSearch;
-import org.nunatak.runtime.FileDisk;
 import org.nunatak.runtime.MemoryBudget;
 import org.nunatak.server.files.DataDirectory;
 import org.nunatak.server.http.Routes;
@@ -53,7 +52,7 @@ final class DataServices implements AutoCloseable {
     BulkWriters bulkWriters =
         new BulkWriters(
             gateway,
-            new FileDisk(dataDirectory.createScratchDirectory("load")),
+            dataDirectory.createScratchDisk("load"),
             budget.getPool(MemoryBudget.Share.LOADS));
     closer.register(bulkWriters::close);
     bulkWriters.getDocumentEncoder().setNodeContexts(settings.readJsonLdContexts());

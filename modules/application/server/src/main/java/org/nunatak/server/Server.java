@@ -27,7 +27,6 @@ import org.nunatak.node.NodeFactory;
 import org.nunatak.node.NodeSettings;
 import org.nunatak.node.PeerFile;
 import org.nunatak.rpc.NettyTransport;
-import org.nunatak.runtime.FileDisk;
 import org.nunatak.runtime.MemoryBudget;
 import org.nunatak.runtime.SystemEnvironment;
 import org.nunatak.server.files.DataDirectory;
@@ -127,8 +126,7 @@ public final class Server implements AutoCloseable {
             new ConnectionTimeouts(shared.idleTimeout, shared.stallTimeout),
             dispatcher);
 
-    SystemEnvironment environment =
-        new SystemEnvironment(new FileDisk(settings.getDataDirectory()), haltHandler);
+    SystemEnvironment environment = new SystemEnvironment(dataDirectory.getDisk(), haltHandler);
     closer.register(environment::close);
     environment.setCommitTimer(new CommitMetrics(registry));
     NettyTransport transport =

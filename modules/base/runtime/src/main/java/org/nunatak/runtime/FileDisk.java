@@ -26,16 +26,26 @@ public final class FileDisk implements Disk {
 
   private final Path directory;
   private final SyncMonitor syncMonitor;
+  private final Runnable ownershipCheck;
 
   /**
    * Opens {@code directory}, creating it and its parents if they are absent, and makes its name
    * durable.
    */
   public FileDisk(Path directory) {
-    this(directory, new SyncMonitor(System::nanoTime));
+    this(directory, () -> {});
   }
 
-  private FileDisk(Path directory, SyncMonitor syncMonitor) {
+  /**
+   * Also runs {@code ownershipCheck}, which may throw, before an entry of {@code directory} or of a
+   * subdirectory is opened for writing, renamed or deleted.
+   */
+  public FileDisk(Path directory, Runnable ownershipCheck) {
+    this(directory, new SyncMonitor(System::nanoTime), ownershipCheck);
+  }
+
+  private FileDisk(Path directory, SyncMonitor syncMonitor, Runnable ownershipCheck) {
+    this.ownershipCheck = ownershipCheck;
     this.syncMonitor = syncMonitor;
     this.directory = directory.toAbsolutePath();
     Path parent = this.directory.getParent();
@@ -43,7 +53,7 @@ public final class FileDisk implements Disk {
       return;
     }
     if (!Files.isDirectory(this.directory)) {
-      FileDisk parentDisk = new FileDisk(parent, syncMonitor);
+      FileDisk parentDisk = new FileDisk(parent, syncMonitor, ownershipCheck);
       IoOperation.run(() -> Files.createDirectories(this.directory));
       parentDisk.syncDirectory();
       return;
@@ -60,11 +70,13 @@ public final class FileDisk implements Disk {
 
   @Override
   public FileDisk openDirectory(String name) {
-    return new FileDisk(resolveName(name), syncMonitor);
+    ownershipCheck.run();
+    return new FileDisk(resolveName(name), syncMonitor, ownershipCheck);
   }
 
   @Override
   public DiskFile openFile(String name) {
+    ownershipCheck.run();
     return new ChannelFile(
         resolveName(name),
         Set.of(StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE),
@@ -133,6 +145,7 @@ public final class FileDisk implements Disk {
 
   @Override
   public void rename(String sourceName, String targetName) {
+    ownershipCheck.run();
     syncMonitor.runWrite(() ->
         IoOperation.run(() ->
             Files.move(
@@ -141,6 +154,7 @@ public final class FileDisk implements Disk {
 
   @Override
   public void delete(String name) {
+    ownershipCheck.run();
     Path path = resolveName(name);
     try {
       if (Files.isDirectory(path)) {

@@ -10,7 +10,10 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.FileDisk;
 import org.nunatak.runtime.FileFormat;
 
@@ -24,6 +27,9 @@ public final class DataDirectory implements AutoCloseable {
   private final FileDisk disk;
   private final FileChannel lockChannel;
 
+  /** No other file can get this key while {@link #lockChannel} is open. */
+  private final @Nullable Object lockFileKey;
+
   /** Durably creates the directory if necessary, and locks it. */
   public DataDirectory(Path directory) throws IOException {
     this.directory = directory;
@@ -32,7 +38,7 @@ public final class DataDirectory implements AutoCloseable {
           directory + " belongs to a decommissioned node; delete it to join as a new node");
     }
     try {
-      disk = new FileDisk(directory);
+      disk = new FileDisk(directory, this::checkOwnership);
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
@@ -43,6 +49,12 @@ public final class DataDirectory implements AutoCloseable {
       lockChannel.close();
       throw new IOException(directory + " is in use by another node");
     }
+    lockFileKey = readLockFileKey();
+  }
+
+  /** Returns a disk that refuses changes once the lock file is deleted or replaced. */
+  public FileDisk getDisk() {
+    return disk;
   }
 
   public static boolean isDecommissioned(Path directory) {
@@ -77,6 +89,7 @@ public final class DataDirectory implements AutoCloseable {
 
   /** Returns an empty directory for spill and sort files. */
   public Path createScratchDirectory(String name) throws IOException {
+    checkOwnership();
     Path scratchDirectory = directory.resolve("scratch").resolve(name);
     if (Files.exists(scratchDirectory)) {
       MoreFiles.deleteRecursively(scratchDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
@@ -84,9 +97,36 @@ public final class DataDirectory implements AutoCloseable {
     return Files.createDirectories(scratchDirectory);
   }
 
+  /** Like {@link #createScratchDirectory}, with the ownership check of {@link #getDisk}. */
+  public FileDisk createScratchDisk(String name) throws IOException {
+    return new FileDisk(createScratchDirectory(name), this::checkOwnership);
+  }
+
   @Override
   public void close() throws IOException {
     lockChannel.close();
+  }
+
+  private void checkOwnership() {
+    try {
+      if (!Objects.equals(readLockFileKey(), lockFileKey)) {
+        throw new IOException(
+            "this process no longer owns %s: its lock file was deleted or replaced"
+                .formatted(directory));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Does not open the file, because closing any of its descriptors would release the lock. */
+  private @Nullable Object readLockFileKey() throws IOException {
+    try {
+      return Files.readAttributes(directory.resolve(LOCK_FILE_NAME), BasicFileAttributes.class)
+          .fileKey();
+    } catch (NoSuchFileException _) {
+      return null;
+    }
   }
 
   private static boolean tryLock(FileChannel channel) throws IOException {

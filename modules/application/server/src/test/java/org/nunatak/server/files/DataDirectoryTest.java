@@ -1,7 +1,9 @@
 package org.nunatak.server.files;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -12,6 +14,9 @@ import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.nunatak.runtime.Disk;
 
 /** Observes fsync calls through the JDK's flight recorder. */
 final class DataDirectoryTest {
@@ -40,6 +45,34 @@ final class DataDirectoryTest {
               parent -> assertThat(parent).isEqualTo(path));
     }
     assertThat(DataDirectory.isDecommissioned(path)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void changesNothingAfterItsLockFileIsLost(boolean isReplaced) throws IOException {
+    try (DataDirectory directory = new DataDirectory(root)) {
+      Disk subdirectory = directory.getDisk().openDirectory("store");
+      List<Disk> disks =
+          List.of(directory.getDisk(), subdirectory, directory.createScratchDisk("load"));
+      disks.forEach(disk -> disk.openFile("identity").close());
+      Files.delete(root.resolve("lock"));
+      if (isReplaced) {
+        new DataDirectory(root).close();
+      }
+
+      for (Disk disk : disks) {
+        List<String> expectedNames = disk.listNames();
+        for (Runnable change :
+            List.<Runnable>of(
+                () -> disk.openFile("identity.tmp").close(),
+                () -> disk.openDirectory("statements"),
+                () -> disk.rename("identity", "renamed"),
+                () -> disk.delete("identity"))) {
+          assertThatThrownBy(change::run).hasMessageContaining("no longer owns " + root);
+        }
+        assertThat(disk.listNames()).isEqualTo(expectedNames);
+      }
+    }
   }
 
   private List<Path> listSyncedPaths(Executable action) throws Throwable {
