@@ -22,3 +22,5 @@ of 3.0 s for the query above, in single runs on a busy machine. The combined res
 
 **Test.** All four cases of `RemoteAccessTest.remoteBlankNodeHasOneLabel` failed without the fix. The expected failure `service_blank_node`
 passed, and was removed.
+
+**Regressions.** The [combined call](new-combined-service-call.md) and the [reruns](new-service-rerun-never-ends.md) were changed later.
