@@ -38,6 +38,10 @@ What was reproduced has a [bug file](bugs/README.md).
 | `CopySelector` throws before its first measurement | Seen once, and not reproduced. It now waits for that measurement; no test shows it |
 | `WriteAdmission.startPause` is renewed past 10 s | Refuted by the code: a renewal keeps the start, and the waiting commits are admitted before a new pause can begin |
 | Seed 1864 ends with an exception of the checker | The synced manifest still named a damaged file that the node no longer used. The checker now counts such a key as missing from that disk, and the seed passes |
+| A start with a damaged segment of a load discards the seal | Reproduced as a loss; [fixed](bugs/new-damaged-load-lost.md) for segments |
+| `FailoverLatencyTest` fails for one seed in ten | Reproduced; [fixed](bugs/new-late-voter-probed-first.md) |
+| Remote JSON-LD contexts escape their limit, and an index map its timeout | Both [reproduced](bugs/new-jsonld-scoped-contexts.md); the first is fixed, the second a known issue |
+| 409 instead of 410 after overlapping replacements | Reproduced in the simulation; a known issue |
 | `TopSorter` and a long `BASE` use heap in no account | Reproduced in five ways; [fixed](bugs/new-wide-sorts-and-long-bases.md) |
 | `XPathCall.selector` and `LexiconFilters.expressions` keep long strings | Fixed with bug 55. 150 XPath calls on a literal of 1.6 MB pass or get 413 with `--memory 256m`; the filters' cache was only read |
 | `FrameWriter` stays stuck after a failed allocation | Reproduced with a failing allocator in `FrameTransferTest`, not on a real process. The connection now closes |
@@ -51,7 +55,7 @@ Most suspected crashes and hangs of the first tests are untried. The testers of 
 
 - `LocalCluster.startNode` once timed out in about 230 starts.
 - An `EXISTS` that compares a floating-point `SUM` with a value within its rounding error can differ between evaluations.
-- `FailoverLatencyTest` misses its p99 limit for a slow leader with `-Dseed=3`, one of ten seeds; see [the scrub](bugs/new-scrub-skips-identity.md). Probably every gateway tries the slow node again too often (`PeerState`).
+- A running node that finds a damaged segment of an unpublished load discards its whole seal without asking its peers. If all holders do so, a publication could leave a gap that none can fill.
 - Three random queries with `*` or `+` paths, on 300,000 statements and five nodes, take 1 to 3 s with `distributed-queries never`, and 16 to over 100 s with `always`. With the default they exceed 25 s, as on 0.2.0.
   This was reproduced, and is no hang: a thread dump shows a stage busy in `FrontierSearch`, and the timeout holds. The plans were not compared.
 - Two overlapping `PUT`s to an absent graph left both documents. Neither retracts anything, so promise 5 requires that both succeed.

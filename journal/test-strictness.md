@@ -45,6 +45,15 @@ The rest follow changed signatures, or add cases.
 
 `CommitPathTest.anOverloadRepeatsNoSubmissionAndEndsWithItsCause` required a p99 below 25 ms in the 500 ms after an overload. One more write of
 the identity file at the start changed the random numbers, and gave 28 ms. Eight seeds gave 20 to 30 ms, and three on the code before gave 18 to 27 ms,
-so the test had passed by its seed. In the three slowest runs, all commits above 25 ms fall into one interval of about 25 ms within 250 ms
-of the end of the overload, probably a last large fetch of the log. The same seed and workload now bound the p95 of that interval by 25 ms and its maximum, which had no bound, by 40 ms.
-The p99 of a further 500 ms has the old bound, and no commit may fail.
+so the test had passed by its seed. The bound was then replaced by a p95 of 25 ms and a maximum of 40 ms. An independent check found that this was a relaxation.
+
+The guess that a last large fetch of the log causes the stall was wrong. A trace showed responses of `lexicon.readTails` of 120 to 170 kB during the slow commits: a gateway's
+next poll fetched the hashes of the overload's terms at once, which occupies a node of this test for up to 10 ms. A response now has at most 8,192 hashes, and the poll continues a full one.
+
+| Seeds 1 to 40 | p99 of 25 ms or more in either interval | Worst p99 |
+|---|---|---|
+| One response | 7 | 26.8 ms |
+| Pages | 1 | 25.3 ms |
+
+The original bound is back, beside the maximum and the p99 of a further 500 ms; seed 1 gives 19.7 ms. The stall is smaller, not gone: with seed 14, several pages
+coincide. The simulation charges all traffic of a node to one queue, whereas real nodes have a separate thread for bulk traffic.

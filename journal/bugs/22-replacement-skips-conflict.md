@@ -31,7 +31,8 @@ comparison uses the later of the two. That left a false conflict: a statement th
 counted as kept once compaction had collected its timestamp. A real node with `retention = 30s` and a `PUT` of 26 s answered 409 that way.
 
 The leader now holds the watermark at the base snapshot of each replacement that follows a snapshot within `retention` or in use, which delays collection by the
-duration of one replacement. Keeping the watermark out of every replacement was rejected: overlapping ones would stop it for good. So a base snapshot that has expired, but is still readable, can get 409 instead of 410.
+duration of one replacement. Keeping the watermark out of every replacement was rejected: overlapping ones would stop it for good. So a base snapshot that has expired, but is still readable, can get 409 instead of 410
+if a second replacement holds the watermark within the first. The simulation reproduces that: `LargeRetractionTest.anExpiredBaseGetsNoFalseConflictWithOverlappingReplacements` is the expected failure.
 
 Cost: 8 bytes of log and of each voter's heap per replaced graph, for the retention period.
 

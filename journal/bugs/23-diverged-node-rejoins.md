@@ -44,6 +44,8 @@ current leader would delay all reads after each election. The chosen check costs
 
 - The lineage has the last 1,024 leaderships, and begins with this release. A node whose position is before it, or that has
   joined since the last checkpoint, is checked only by the log hash and by the digests.
+  `DivergedNodeTest.stopsAfterMoreLeadershipsThanTheLineageHolds` is the expected failure, with 1,030 leaderships. In two earlier drafts the node
+  stopped as it should: it was a log voter, or the log still had its position.
 - A wrongly predicted term ID from any other cause still halts the replicas: applying it would give wrong answers.
 
 ## Cost

@@ -21,6 +21,15 @@ A tester of this fix (a model) suspected that overlapping retractions starve a l
 the waiters of a pause were admitted newest first, and the first retraction among them started the next pause. Now the writes that cannot start a pause go first, and then the retractions in the order of their arrival.
 `LargeRetractionTest.publishesLoadsBetweenOverlappingRetractions` shows it.
 
+## Open: validations of more than 10 s
+
+An independent tester of the core (a model) repeated the scenario with 24 million statements. The `DROP` took 81 and 91 s instead of 11, and held commits to its graph for 17 and 14 s in total.
+A pause ends after 10 s even if its validation still runs. A waiting load then invalidates it, and the next pause gets another 10 s.
+In the simulation, an update whose attempts take 12 s commits only once the loads have ceased.
+
+No fix was tried. One limit for all pauses of an update would bring the starvation back, so it takes the change of the loaders' protocol above.
+`LargeRetractionTest.aValidationOfMoreThanTenSecondsCommitsBesideLoads` is the expected failure; real processes need minutes.
+
 ## Tests
 
 `LargeRetractionTest`. Scenario `core-large-retraction-starved`.

@@ -14,7 +14,7 @@ or it has copied them. Until then its last checkpoint and its write-ahead log re
 Waiting for the peers before the start was rejected: the node may be a log voter that they need. A node that waits with full memtables applies no log, and so
 would miss that its ranges have moved; it therefore takes the replicas to ask from the leader.
 
-**What remains.** The intact rows of such keys are not served meanwhile. A damaged segment of a load that is not yet published still discards that node's whole seal.
+**What remains.** The intact rows of such keys are not served meanwhile. Loads that no checkpoint covers have [their own entry](new-damaged-load-lost.md).
 
 **Cost.** While no reachable peer has the keys, the node stops applying the log, for all its ranges, once its memtables are full. `recover` refuses it as damaged.
 

@@ -16,7 +16,10 @@ Each level of nesting keeps its copy, which in the last case needs about three t
 
 **Cost.** That limit also refuses 100,000 terms with one scoped context at five levels, on that heap.
 
-**Not fixed.** The time stays quadratic, and the [check for dropped values](new-jsonld-ambiguous-alias.md) repeats the work on contexts. From reading the code: the values of one key of an index map are
-appended without any call that could poll, and the terms of a remote context do not count toward the document's limit.
+**Not fixed.** The time stays quadratic, and the [check for dropped values](new-jsonld-ambiguous-alias.md) repeats the work on contexts. The values of one key of an index map are
+appended without any call that could poll: 300,000 of them with `timeout=3` got no response in 15 s (`jsonld_index_map` in `tests/known-issues`).
+
+**Remote contexts** at first escaped the limit. The last case of the table, with its terms in a remote context and `timeout=60`, lost its connection after 68 s.
+Their terms now count, also for the later documents of a file, because Titanium caches them. `JsonLdParserTest.countsTheTermsOfARemoteContext` failed without that.
 
 **Test.** `JsonLdParserTest.letsTheConsumerCancelTheDefinitionOfScopedTerms`, `letsTheConsumerCancelALongLanguageMap` and `refusesNestedContextsWhoseCopiesExceedTheHeap`.

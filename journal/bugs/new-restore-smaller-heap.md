@@ -34,7 +34,8 @@ A fifth for several nodes was tried too: with four incompressible terms of that 
 once while it decoded a lookup and once while it read a frame. Once log entries were stored without copies, one of four restores failed, and none of three with read copies.
 Terms of 23 MiB passed three of three. A lower limit would again refuse backups of earlier releases.
 
-**Not changed.** A query that returns such a term can still get 413; `export` returns it.
+**Not changed.** A query that returns such a term can still get 413; `export` returns it, and `load` refuses that export. `term_above_limit` in `tests/known-issues` shows both.
+`long_term_restore` has the setup that ended the endpoint. No node ended in three runs of it, nor in three with other sizes; no cause was removed on purpose, so the issue stays open.
 
 ## Tests
 

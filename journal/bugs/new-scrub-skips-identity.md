@@ -12,7 +12,7 @@ after about 10 s. A halt, as for a [read of a damaged entry](new-damaged-log-ent
 Not scrubbed: the write-ahead log and the records of sealed loads, which are short-lived; the log's version files, which voters keep rewriting; markers; and `DIR.peers`.
 
 **A failure on the way.** The first version restarted the pass for each added set of files. That drew other random numbers, and `FailoverLatencyTest` failed for a slow leader, with a query p99 of 31 ms against 29.
-Without this fix, the same case fails for one of ten seeds. The restarts were redundant and were removed, and the test passes again, but the cause of that miss is not fixed.
+Without this fix, the same case fails for one of ten seeds. The restarts were redundant and were removed, and the test passes again, and that miss had [another cause](new-late-voter-probed-first.md).
 
 **Cost.** A damaged log segment is repaired only by its release or a restart, and does not make the cluster unsettled.
 
