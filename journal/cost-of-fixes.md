@@ -22,4 +22,21 @@ Three alternating runs of 3937eeb6 (0.2.0) and fd880136 on an otherwise idle vir
 The median of the analytic queries is 10% slower and the p99 at 400 clients 4%; both lie outside the range of 0.2.0, the first only just. The other medians lie inside it.
 In one run of each version, the host withheld three times as much CPU time as in the others, which gave the low rates of queries.
 
-Not measured: clusters with more nodes than replicas, where terms are read remotely, and the later commits that bound parsed requests and `DESCRIBE`.
+## With the later fixes
+
+These add bounds on parsed requests, reserved messages between nodes, a leadership ID in remote reads, timed writes and a second reference to each key's watch. The method is the same.
+
+| | 0.2.0 | 2c3e18d8 |
+|---|---|---|
+| Load, s | 8.9 (8.7-9.3) | 8.7 (8.6-8.8) |
+| Queries/s, 32 clients | 30,363 (28,042-33,446) | 28,972 (22,956-34,956) |
+| Queries/s, 400 clients | 58,877 (56,966-63,550) | 63,416 (50,670-64,535) |
+| p99 at 400 clients, ms | 25.3 (24.2-27.9) | 25.5 (24.8-27.7) |
+| Analytic geometric mean, ms | 8.7 (8.3-9.4) | 8.8 (7.4-9.7) |
+| Peak commits/s | 16,129 (15,986-17,902) | 14,258 (10,107-16,732) |
+| p99 at 2,000 commits/s, ms | 6.0 (5.8-6.1) | 6.1 (5.7-28.7) |
+
+The median peak rate of commits is 12% lower, and outside the range of 0.2.0. The other medians lie inside it. The three rates fall with the CPU time that the host withheld
+(14, 59 and 126 s), but 0.2.0 reached 16,129 with 71 s withheld, so a real cost is not ruled out.
+
+Not measured: clusters with more nodes than replicas, where terms and statements are read remotely, and read copies near their limit.
