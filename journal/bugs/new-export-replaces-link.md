@@ -6,6 +6,7 @@
 
 **Cause.** The command renames a new file over the given path.
 
-**Fix.** It replaces the file that an existing path resolves to, and gives the new file that one's mode before it writes a statement. The owner and the group are those of a new file.
+**Fix.** It replaces the file that an existing path resolves to, and gives the new file that one's mode before it writes a statement.
+A tester of this fix (a model) saw that an export by root then locked the file's owner out, so root now keeps the owner and the group too. A dangling link is still replaced.
 
-**Test.** `OperatorFilesTest.anExportKeepsTheLinkAndTheModeOfItsOutput` failed before the fix.
+**Test.** `OperatorFilesTest.anExportKeepsTheLinkAndTheModeOfItsOutput` and `anExportByRootKeepsTheOwnerOfItsOutput` failed before their fixes.

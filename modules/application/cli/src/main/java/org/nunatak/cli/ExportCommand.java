@@ -1,5 +1,7 @@
 package org.nunatak.cli;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -68,6 +70,8 @@ final class ExportCommand implements Callable<Integer> {
           OutputStream output =
               isCompressed ? new GZIPOutputStream(fileOutput, 1 << 16) : fileOutput) {
         if (isReplacement) {
+          new OwnerPreservingDisk(requireNonNull(target.getParent()), target)
+              .assignOwner(partialFile.getFileName().toString());
           Files.setPosixFilePermissions(partialFile, Files.getPosixFilePermissions(target));
         }
         response.getBody().transferTo(output);

@@ -1,6 +1,7 @@
 package org.nunatak.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -35,6 +36,20 @@ class OperatorFilesTest {
                 cat private.nq
                 """))
         .endsWith("private.nq\n640\n<urn:s> <urn:p> <urn:o> .\n");
+  }
+
+  @Test
+  void anExportByRootKeepsTheOwnerOfItsOutput() throws Exception {
+    assumeTrue(System.getProperty("user.name").equals("root"));
+    assertThat(
+            program.runSuccessfully(
+                """
+                touch private.nq
+                chown 1234:5678 private.nq
+                bin/nunatak export --output private.nq
+                stat -c %u:%g private.nq
+                """))
+        .endsWith("1234:5678\n");
   }
 
   @Test
