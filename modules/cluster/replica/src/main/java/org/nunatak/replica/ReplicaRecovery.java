@@ -132,6 +132,7 @@ final class ReplicaRecovery {
       damage.replaceByGaps(applier, store, lexicon);
     }
 
+    applier.setLossListener(spans -> hasLostData |= !spans.isEmpty());
     suspectNames = List.of(ReplicaDirectory.WAL);
     WriteAheadLog wal =
         new WriteAheadLog(

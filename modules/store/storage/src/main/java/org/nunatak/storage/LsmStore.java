@@ -133,10 +133,9 @@ public final class LsmStore implements StatementStore {
       Set<SegmentFile> indexFiles = files.listOpenFiles();
       loads.recoverLoads(files);
       recoveryDamage = files.getDamage();
-      if (!recoveryDamage.isEmpty()) {
-        retainedLoadFiles.addAll(Sets.difference(files.listOpenFiles(), indexFiles));
-        retainedLoadFiles.forEach(SegmentFile::retain);
-      }
+      // A missing seal is not part of recoveryDamage: only the caller's log can show it.
+      retainedLoadFiles.addAll(Sets.difference(files.listOpenFiles(), indexFiles));
+      retainedLoadFiles.forEach(SegmentFile::retain);
       unusedNames = new ArrayList<>(files.listUnusedNames());
     } catch (RuntimeException failure) {
       directory.close();

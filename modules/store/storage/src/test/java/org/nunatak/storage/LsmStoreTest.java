@@ -414,6 +414,7 @@ class LsmStoreTest {
       node.restart();
       store = openStore();
     }
+    store.deleteUnusedFiles();
     assertThat(store.publishLoad(1, 1)).isTrue();
     simulation.runFor(Duration.ofSeconds(1));
     assertThat(node.getDisk().listNames())

@@ -172,13 +172,20 @@ final class ReplicaRepairTest {
   @Test
   void losesNothingIfASegmentOfTheLastLoadThatAllNodesLackedIsPutBack() {
     List<Member> members = startCluster(3, 3);
-    restartWithIntactFiles(members, startWithoutLoadFile(members, ".segment"));
+    restartWithIntactFiles(members, startWithoutLoadFile(members, ".segment", Duration.ZERO));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".segment", ".load"})
+  void losesNothingIfAFileOfALoadInTheWriteAheadLogIsPutBack(String suffix) {
+    List<Member> members = startCluster(3, 3);
+    restartWithIntactFiles(members, startWithoutLoadFile(members, suffix, Duration.ofMillis(300)));
   }
 
   @Test
   void losesNothingIfTheSealOfTheLastLoadThatAllNodesLackedIsPutBack() {
     List<Member> members = startCluster(3, 3);
-    List<Runnable> restorations = startWithoutLoadFile(members, ".load");
+    List<Runnable> restorations = startWithoutLoadFile(members, ".load", Duration.ZERO);
     KnownIssue.expectFailure(() ->
         assertThatCode(() -> restartWithIntactFiles(members, restorations))
             .withFailMessage("the cluster does not recover")
@@ -186,11 +193,13 @@ final class ReplicaRepairTest {
   }
 
   /** Crashes all nodes after a load, and returns what puts back the one file that each lacks. */
-  private List<Runnable> startWithoutLoadFile(List<Member> members, String suffix) {
+  private List<Runnable> startWithoutLoadFile(
+      List<Member> members, String suffix, Duration crashDelay) {
     members.forEach(member -> simulation.await(member.getSession().getNode().prepareShutdown()));
     Map<Member, Set<String>> earlierPaths =
         Maps.toMap(members, member -> member.getMachine().getDisk().getFileSizes().keySet());
     simulation.await(workload.getLoaders().runLoad(members.getFirst().getSession(), 0, true));
+    simulation.runFor(crashDelay);
     List<Runnable> restorations = new ArrayList<>();
     for (Member member : members) {
       member.getMachine().crash();
