@@ -17,6 +17,7 @@ import net.sf.saxon.value.DoubleValue;
 import net.sf.saxon.value.FloatValue;
 import net.sf.saxon.value.IntegerValue;
 import net.sf.saxon.value.StringValue;
+import net.sf.saxon.value.Whitespace;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.term.TermBytes;
 import org.nunatak.term.TermKind;
@@ -33,6 +34,9 @@ final class XsdValues {
 
   /** The seconds per unit of groups 2 to 5 of {@link #DURATION_FIELDS}. */
   private static final int[] FIELD_SECONDS = {86_400, 3600, 60, 1};
+
+  private static final Pattern LANGUAGE_TAG =
+      Pattern.compile("[a-zA-Z]{1,8}+(?:-[a-zA-Z0-9]{1,8}+)*+");
 
   private XsdValues() {}
 
@@ -81,6 +85,9 @@ final class XsdValues {
 
   /** Returns the value of the lexical form {@code text} in {@code type}, or null if it has none. */
   static @Nullable AtomicValue parseText(Text text, BuiltInAtomicType type) {
+    if (type.equals(BuiltInAtomicType.LANGUAGE)) {
+      return parseLanguage(text.toString());
+    }
     BuiltInAtomicType primitiveType = type.getPrimitiveAtomicType();
     boolean hasDecimalDigits =
         type.isNumericType()
@@ -102,6 +109,18 @@ final class XsdValues {
     } catch (IllegalArgumentException | ArithmeticException outOfRange) {
       return null;
     }
+  }
+
+  /**
+   * Returns the xsd:language value of {@code lexicalForm}, or null if it has none. Saxon's
+   * converter keeps backtracking state for each subtag, which the possessive {@link #LANGUAGE_TAG}
+   * does not.
+   */
+  private static @Nullable AtomicValue parseLanguage(String lexicalForm) {
+    String tag = Whitespace.trim(lexicalForm);
+    return LANGUAGE_TAG.matcher(tag).matches()
+        ? new StringValue(tag, BuiltInAtomicType.LANGUAGE)
+        : null;
   }
 
   /**
@@ -138,6 +157,9 @@ final class XsdValues {
 
   /** Returns the XPath cast of {@code value} to {@code type}, or null for an error. */
   static @Nullable AtomicValue castValue(AtomicValue value, BuiltInAtomicType type) {
+    if (type.equals(BuiltInAtomicType.LANGUAGE)) {
+      return parseLanguage(value.getStringValue());
+    }
     Converter converter = findConverter(value, type);
     return converter != null && converter.convert(value) instanceof AtomicValue cast ? cast : null;
   }

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -71,6 +73,45 @@ class ExpressionLimitsTest {
   })
   void takesLinearTime(String text, String character, int count) {
     assertThat(testString(compileText(text), character.repeat(count))).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"?a", "xsd:token(?a)", "xsd:NCName(?a)", "STRDT(?a, xsd:language)"})
+  void castToLanguageAllocatesNoStatePerSubtag(String argument) {
+    Expression expression = compileText("STR(xsd:language(" + argument + ")) = ?a");
+    String tag = "a-".repeat(500_000) + "a";
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    assertThat(testString(expression, "en-GB")).isTrue();
+    long initialBytes = threads.getCurrentThreadAllocatedBytes();
+
+    assertThat(testString(expression, tag)).isTrue();
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - initialBytes)
+        .isLessThan(40L * tag.length());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "' en-GB ', true",
+    "abcdefgh-12345678-x, true",
+    "abcdefghi, false",
+    "a-123456789, false",
+    "a1, false",
+    "a-, false",
+    "-a, false",
+    "a--b, false",
+    "a b, false",
+    "é, false",
+    "'', false"
+  })
+  void castToLanguageValidatesEachSubtag(String tag, boolean expected) {
+    for (String argument :
+        List.of("?a", "xsd:token(?a)", "xsd:normalizedString(?a)", "xsd:anyURI(?a)")) {
+      String text =
+          "sameTerm(xsd:language(%s), '%s'^^xsd:language)".formatted(argument, tag.trim());
+
+      assertThat(testString(compileText(text), tag)).as(text).isEqualTo(expected);
+    }
   }
 
   @Test
