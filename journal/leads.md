@@ -48,6 +48,7 @@ What was reproduced has a [bug file](bugs/README.md).
 | A spill file fills the disk beside a flush; idle sockets on the internal port | By the code and its tests, fixed with bugs 62 and 49 |
 | Large entries delay heartbeats | Reproduced; [fixed](bugs/new-large-entries-delay-heartbeats.md) |
 | A node ran out of memory during its start | A replay revived discarded terms; [fixed](bugs/new-long-literal-writes.md) |
+| Elections without a fault; 4 to 7 s of 503 after the cut of a zone; staged joins that run past 45 s | Not reproduced in [two runs of 48 nodes](checked-48-nodes.md), with one such cut |
 
 ## Not tried
 
@@ -59,3 +60,10 @@ Most suspected crashes and hangs of the first tests are untried. The testers of 
 - Three random queries with `*` or `+` paths, on 300,000 statements and five nodes, take 1 to 3 s with `distributed-queries never`, and 16 to over 100 s with `always`. With the default they exceed 25 s, as on 0.2.0.
   This was reproduced, and is no hang: a thread dump shows a stage busy in `FrontierSearch`, and the timeout holds. The plans were not compared.
 - Two overlapping `PUT`s to an absent graph left both documents. Neither retracts anything, so promise 5 requires that both succeed.
+- At a5642a26, seed 865 fails `BoundedStall`: a query still decodes terms 250 ms after a node's power loss, which a restart followed within 100 ms. It was the only one of 1,500, and its cause is unknown.
+- Restored voters that verify each other and then restart again may skip the full poll, and serve old answers (bug 69).
+- Copies in chunks of 4 MiB have a timeout of 5 s, and may never finish on a slow link. A member that bypasses a failed relay fetches large entries on the heartbeats' connection.
+- A node's memory accounts add up to more than its heap. With deep regular expressions, a node of 256 MiB once had 382 MiB resident.
+- A replica that had missed one election answered a remote read, which the check of bug 23 should refuse. Read copies may explain that.
+- `credentials remove-user` seems to fail if the users file has invalid UTF-8. An interrupted `renew` leaves temporary files.
+- The check that a node still owns its `lock` file has not run on NFS or FUSE.

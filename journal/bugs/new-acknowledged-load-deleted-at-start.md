@@ -16,3 +16,6 @@ the node has caught up would cover that. It was not tried, because a node with a
 
 **Tests.** `ReplicaRepairTest.losesNothingIfAFileOfALoadInTheWriteAheadLogIsPutBack` fails for `.load` without the second fix. `losesNothingIfTheSealOfTheLastLoadThatAllNodesLackedIsPutBack`
 is the expected failure. `LsmStoreTest.aSealedLoadGivesItsSegmentsUntilItIsPublished` now calls `deleteUnusedFiles` after its restarts, as a node does. The tester's scenario passes for both kinds of file.
+
+**A fix left to try.** In a simulated trial, the remainder went away once `ReplicaRecovery` left `store.deleteUnusedFiles()` to `DamageRepairer` in every case. Three other tests failed in that
+trial, which may have mixed two builds, so the change was not kept.

@@ -6,6 +6,3 @@ Each is in the README's known issues. No fix was attempted beyond what the linke
 |---|---|---|---|
 | A voter with a gap collects no old versions | An independent tester of liveness | [Bug 86](86-gap-stops-collection.md) | `test_voter_gap_keeps_history` |
 | All listed nodes are emptied | The author of the fix of [bug 09](09-second-cluster.md) | Their state is that of a first start | `test_second_cluster` |
-
-These remainders have no test. They are known from the code or from a fix's measurements, and nobody has built a scenario for them:
-[22](22-replacement-skips-conflict.md), [23](23-diverged-node-rejoins.md), [24](24-recover-lexicon-ahead.md).
