@@ -24,8 +24,8 @@ record DocumentParser(RdfSource source, QuadBatcher batcher) {
     String warning = null;
     try {
       switch (source.format()) {
-        case TURTLE, TRIG -> TurtleParser.parseDocument(input, source, sink);
-        case RDF_XML -> RdfXmlParser.parseDocument(input, source, sink);
+        case TURTLE, TRIG -> TurtleParser.parseDocument(input, source, sink, growthListener);
+        case RDF_XML -> RdfXmlParser.parseDocument(input, source, sink, growthListener);
         case JSON_LD -> warning = new JsonLdParser(source, sink).parseDocuments(input);
         case NTRIPLES, NQUADS ->
             throw new IllegalArgumentException("line-based format " + source.format());

@@ -40,6 +40,11 @@ public final class ParseLimits {
     return "nesting exceeds the limit of %d levels".formatted(MAX_NESTING_DEPTH);
   }
 
+  static String describeLongNestedNames() {
+    return "the length of the names in open levels of nesting exceeds the limit of %d characters"
+        .formatted(MAX_STATEMENT_BYTES);
+  }
+
   static String describeLargeTerm(int byteCount) {
     return "a term of %d bytes exceeds the limit of %d bytes".formatted(byteCount, MAX_TERM_BYTES);
   }

@@ -3,6 +3,7 @@ package org.nunatak.load.parse;
 import static java.util.Objects.requireNonNull;
 
 import com.ctc.wstx.sax.WstxSAXParser;
+import com.google.common.base.Strings;
 import com.google.common.base.Throwables;
 import java.io.IOException;
 import java.io.InputStream;
@@ -10,6 +11,7 @@ import java.nio.CharBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import javax.xml.XMLConstants;
 import org.apache.jena.graph.Node;
 import org.apache.jena.vocabulary.RDF;
@@ -51,29 +53,36 @@ final class RdfXmlParser extends DefaultHandler2 {
 
   private record Scope(@Nullable String baseIri, String languageTag) {}
 
-  private record Frame(Scope scope, Content content) {}
+  /** {@code nameLength} is the length of the names that an element and its ancestors retain. */
+  private record Frame(Scope scope, Content content, long nameLength) {}
 
   /** A statement without its object; {@code reifier} is the IRI of an {@code rdf:ID}. */
   private record Property(Node subject, Node predicate, @Nullable Node reifier) {}
 
   private final StatementSink sink;
+  private final LongConsumer growthListener;
   private final Deque<Frame> frames = new ArrayDeque<>();
   private @Nullable Locator locator;
+
+  /** The length of the namespace declarations of the next element. */
+  private long declarationLength;
 
   /** Takes all events within an element with {@code rdf:parseType="Literal"}. */
   private @Nullable XmlLiteralWriter xmlLiteral;
 
-  private RdfXmlParser(RdfSource source, StatementSink sink) {
+  private RdfXmlParser(RdfSource source, StatementSink sink, LongConsumer growthListener) {
     this.sink = sink;
-    frames.push(new Frame(new Scope(source.baseIri(), ""), this::startRoot));
+    this.growthListener = growthListener;
+    frames.push(new Frame(new Scope(source.baseIri(), ""), this::startRoot, 0));
   }
 
   /**
    * The document must come from {@link XmlTranscoder} and pass {@link XmlEntityGuard#checkProlog}.
    */
-  static void parseDocument(InputStream input, RdfSource source, StatementSink sink)
+  static void parseDocument(
+      InputStream input, RdfSource source, StatementSink sink, LongConsumer growthListener)
       throws IOException {
-    RdfXmlParser handler = new RdfXmlParser(source, sink);
+    RdfXmlParser handler = new RdfXmlParser(source, sink, growthListener);
     XMLReader reader = new WstxSAXParser(XmlEntityGuard.createFactory(), /* nsPrefixes= */ false);
     reader.setContentHandler(handler);
     try {
@@ -102,6 +111,14 @@ final class RdfXmlParser extends DefaultHandler2 {
   }
 
   @Override
+  public void startPrefixMapping(@Nullable String prefix, @Nullable String namespace) {
+    if (xmlLiteral == null) {
+      declarationLength +=
+          Strings.nullToEmpty(prefix).length() + Strings.nullToEmpty(namespace).length();
+    }
+  }
+
+  @Override
   public void startElement(String namespace, String localName, String name, Attributes values) {
     updatePosition();
     if (frames.size() + (xmlLiteral == null ? 0 : xmlLiteral.getDepth())
@@ -116,6 +133,17 @@ final class RdfXmlParser extends DefaultHandler2 {
       throw sink.createError("the element <%s> has no namespace".formatted(name));
     }
     Frame parent = frames.element();
+    long nameLength =
+        parent.nameLength
+            + declarationLength
+            + namespace.length()
+            + name.length()
+            + sumRetainedLengths(values);
+    declarationLength = 0;
+    if (nameLength > ParseLimits.MAX_STATEMENT_BYTES) {
+      throw sink.createLimitError(ParseLimits.describeLongNestedNames());
+    }
+    growthListener.accept(nameLength);
     Scope scope = createScope(parent.scope, values);
     RdfXmlAttributes attributes = new RdfXmlAttributes(values, sink);
     Content content =
@@ -128,7 +156,19 @@ final class RdfXmlParser extends DefaultHandler2 {
       throw sink.createError(
           "the attribute %s is not allowed on this <%s>".formatted(unusedName, name));
     }
-    frames.push(new Frame(scope, content));
+    frames.push(new Frame(scope, content, nameLength));
+  }
+
+  /** Omits property attributes, whose values are released after the start tag. */
+  private static long sumRetainedLengths(Attributes values) {
+    long length = 0;
+    for (int index = 0; index < values.getLength(); index++) {
+      if (values.getURI(index).equals(XMLConstants.XML_NS_URI)
+          || RdfXmlAttributes.SYNTAX_NAMES.contains(values.getLocalName(index))) {
+        length += values.getValue(index).length();
+      }
+    }
+    return length;
   }
 
   private Scope createScope(Scope parent, Attributes values) {
@@ -279,7 +319,7 @@ final class RdfXmlParser extends DefaultHandler2 {
       }
       case "Collection" -> new NodeCollection(property);
       case "Literal", "literal", "Statements" -> {
-        XmlLiteralWriter writer = new XmlLiteralWriter();
+        XmlLiteralWriter writer = new XmlLiteralWriter(sink, growthListener);
         xmlLiteral = writer;
         yield new XmlLiteral(property, writer);
       }
@@ -329,6 +369,7 @@ final class RdfXmlParser extends DefaultHandler2 {
         return null;
       }
       hasNode = true;
+      releaseBuffer();
       PropertyList node = startNode(child);
       addStatement(property, node.subject);
       return node;
@@ -347,14 +388,18 @@ final class RdfXmlParser extends DefaultHandler2 {
       if (!hasNode) {
         String text = lexicalForm.toString();
         // The buffer of a long literal would otherwise stay on the heap while that is interned.
-        lexicalForm.setLength(0);
-        lexicalForm.trimToSize();
+        releaseBuffer();
         addStatement(
             property,
             datatype == null
                 ? sink.createString(text, scope.languageTag)
                 : TermNodes.createTypedLiteral(text, sink.resolveIri(scope.baseIri, datatype)));
       }
+    }
+
+    private void releaseBuffer() {
+      lexicalForm.setLength(0);
+      lexicalForm.trimToSize();
     }
   }
 

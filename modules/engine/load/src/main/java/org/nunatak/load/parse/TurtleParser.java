@@ -3,6 +3,7 @@ package org.nunatak.load.parse;
 import java.io.InputStream;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.LongConsumer;
 import java.util.regex.Pattern;
 import org.apache.jena.graph.Node;
 import org.apache.jena.graph.NodeFactory;
@@ -43,12 +44,15 @@ final class TurtleParser extends ParserProfileStd {
     baseIri = source.baseIri();
   }
 
-  static void parseDocument(InputStream input, RdfSource source, StatementSink sink) {
+  static void parseDocument(
+      InputStream input, RdfSource source, StatementSink sink, LongConsumer growthListener) {
     Context context = new Context();
     TurtleParser profile = new TurtleParser(source, sink, context);
     NestingLimitTokenizer tokenizer =
         new NestingLimitTokenizer(
-            TokenizerText.create().source(input).errorHandler(ERROR_HANDLER).build(), source);
+            TokenizerText.create().source(input).errorHandler(ERROR_HANDLER).build(),
+            source,
+            growthListener);
     StreamRDF output = new StatementForwarder(sink);
     try {
       if (source.format() == RdfFormat.TURTLE) {

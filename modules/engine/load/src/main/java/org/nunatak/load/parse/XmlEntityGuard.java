@@ -43,12 +43,15 @@ final class XmlEntityGuard {
     this.source = source;
   }
 
-  /**
-   * Returns a factory whose readers open no file or URL. It serves one document, since it retains
-   * the names that it has read.
-   */
+  /** Returns a factory whose readers open no file or URL, and retain only recent names. */
   static WstxInputFactory createFactory() {
-    WstxInputFactory factory = new WstxInputFactory();
+    WstxInputFactory factory =
+        new WstxInputFactory() {
+          @Override
+          public ReaderConfig createPrivateConfig() {
+            return getConfig().createNonShared(new BoundedSymbolTable());
+          }
+        };
     ReaderConfig config = factory.getConfig();
     config.doSupportExternalEntities(false);
     config.setDtdResolver((_, systemId, _, _) -> {

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import javax.xml.XMLConstants;
 import org.xml.sax.Attributes;
@@ -21,10 +22,19 @@ final class XmlLiteralWriter {
           .addEscape('\n', "&#xA;")
           .build();
 
+  private static final int ESCAPE_CHUNK_LENGTH = 4096;
+
+  private final StatementSink sink;
+  private final LongConsumer growthListener;
   private final StringBuilder text = new StringBuilder();
 
   /** The namespaces by prefix that each open element has declared, innermost first. */
   private final Deque<Map<String, String>> declarations = new ArrayDeque<>();
+
+  XmlLiteralWriter(StatementSink sink, LongConsumer growthListener) {
+    this.sink = sink;
+    this.growthListener = growthListener;
+  }
 
   private static Escapers.Builder createEscapers() {
     return Escapers.builder()
@@ -52,7 +62,7 @@ final class XmlLiteralWriter {
     namespaces.remove(XMLConstants.XML_NS_PREFIX);
     namespaces.entrySet().removeIf(entry -> entry.getValue().equals(findNamespace(entry.getKey())));
     declarations.push(namespaces);
-    text.append('<').append(name);
+    appendVerbatim("<", name);
     namespaces.forEach(
         (prefix, iri) -> appendAttribute(prefix.isEmpty() ? "xmlns" : "xmlns:" + prefix, iri));
     IntStream.range(0, attributes.getLength())
@@ -61,28 +71,51 @@ final class XmlLiteralWriter {
             Comparator.<Integer, String>comparing(attributes::getURI)
                 .thenComparing(attributes::getLocalName))
         .forEach(index -> appendAttribute(attributes.getQName(index), attributes.getValue(index)));
-    text.append('>');
+    appendVerbatim(">");
   }
 
   void endElement(String name) {
     declarations.pop();
-    text.append("</").append(name).append('>');
+    appendVerbatim("</", name, ">");
   }
 
   void appendText(CharSequence characters) {
-    text.append(TEXT_ESCAPER.escape(characters.toString()));
+    appendEscaped(characters, TEXT_ESCAPER);
   }
 
   void appendComment(String comment) {
-    text.append("<!--").append(comment).append("-->");
+    appendVerbatim("<!--", comment, "-->");
   }
 
   void appendInstruction(String target, String data) {
-    text.append("<?").append(target).append(data.isEmpty() ? "" : " " + data).append("?>");
+    appendVerbatim("<?", target, data.isEmpty() ? "" : " ", data, "?>");
   }
 
   private void appendAttribute(String name, String value) {
-    text.append(' ').append(name).append("=\"").append(ATTRIBUTE_ESCAPER.escape(value)).append('"');
+    appendVerbatim(" ", name, "=\"");
+    appendEscaped(value, ATTRIBUTE_ESCAPER);
+    appendVerbatim("\"");
+  }
+
+  private void appendEscaped(CharSequence characters, Escaper escaper) {
+    for (int start = 0; start < characters.length(); start += ESCAPE_CHUNK_LENGTH) {
+      int end = Math.min(characters.length(), start + ESCAPE_CHUNK_LENGTH);
+      appendVerbatim(escaper.escape(characters.subSequence(start, end).toString()));
+    }
+  }
+
+  /** Escapes and repeated namespaces can make {@code text} far longer than the input. */
+  private void appendVerbatim(String... parts) {
+    for (String part : parts) {
+      long length = (long) text.length() + part.length();
+      if (length > ParseLimits.MAX_TERM_BYTES) {
+        throw sink.createLimitError(
+            "the canonical form of an XML literal exceeds the limit of %d bytes"
+                .formatted(ParseLimits.MAX_TERM_BYTES));
+      }
+      growthListener.accept(length);
+      text.append(part);
+    }
   }
 
   private String findNamespace(String prefix) {
