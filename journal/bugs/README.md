@@ -70,7 +70,7 @@ One file per bug. Those that are still open, wholly or in part, are in the [know
 | 61 | [Regular expressions took the process to three times its memory](61-regex-stack-memory.md) |
 | 62 | [Spill files filled the data disk](62-spill-fills-disk.md) |
 | 63 | [`DISTINCT` without a bindable variable gets 500](63-distinct-without-columns.md) |
-| 64 | [A node exits when `statements` or `lexicon` is deleted under it (open)](64-deleted-directory.md) |
+| 64 | [A node exits when `statements` or `lexicon` is deleted under it](64-deleted-directory.md) |
 | 65 | [A stalled disk on the leader stopped all writes](65-leader-disk-stall.md) |
 | 66 | [A stalled disk on one follower hung loads and large updates](66-follower-disk-stall.md) |
 | 67 | [A leader that accepted no connections kept leading](67-leader-accepts-no-connections.md) |
@@ -80,7 +80,7 @@ One file per bug. Those that are still open, wholly or in part, are in the [know
 | 71 | [A waiting update ignored `/cancel` and disconnects](71-waiting-update-ignores-cancel.md) |
 | 72 | [Commits to an unavailable range made those to healthy ranges fail](72-blocked-commits-fill-window.md) |
 | 73 | [A large `DROP` never committed beside uploads to other graphs](73-large-retraction-starved.md) |
-| 74 | [One dead node and a `chmod` on another stop the cluster (open)](74-chmod-unverified-voter.md) |
+| 74 | [One dead node and a `chmod` on another stop the cluster (fixed except after a crash)](74-chmod-unverified-voter.md) |
 | 75 | [A new node never joined if the first eight entries of its join list were down](75-long-join-list.md) |
 | 76 | [String functions outlived the timeout, a disconnect and /cancel](76-string-functions-ignore-timeout.md) |
 | 77 | [A chain in `GRAPH ?g` is planned as a cross product](77-graph-variable-estimate.md) |
@@ -104,41 +104,78 @@ One file per bug. Those that are still open, wholly or in part, are in the [know
 
 ## Found during the work on 0.3.0
 
+- [A start without one file of a recent load deleted its other files](new-acknowledged-load-deleted-at-start.md)
+- [A subquery inside `EXISTS` made an aggregate a syntax error](new-aggregate-after-subquery.md)
 - [`BASE <file:a>` resolves against the working directory of the node](new-base-resolution.md)
 - [A closed loader went on reporting to its group](new-closed-loader-revived.md)
-- [Bug: Concurrent `credentials` commands overwrote each other](new-concurrent-remove-user.md)
+- [The combined `SERVICE` call fails, and `SILENT` then drops all remote data](new-combined-service-call.md)
+- [Concurrent `credentials` commands overwrote each other](new-concurrent-remove-user.md)
+- [Three contradictions between the documents](new-contradicting-documents.md)
+- [Damage at the start, or in the way of the log, deleted data that no peer had](new-damage-dropped-unconfirmed.md)
+- [A load was lost if all replicas started without one of its segments](new-damaged-load-lost.md)
 - [A damaged entry in the leader's log failed requests with 500 for good](new-damaged-log-entry.md)
 - [Arithmetic before 4713 BC gives malformed or shifted dates](new-dates-before-4713-bc.md)
 - [A disk that drops confirmed log writes loses acknowledged commits (open)](new-dropped-log-writes.md)
 - [Six days divided by 3 are a nanosecond less than two days](new-duration-division.md)
+- [One local blank node fails `EXISTS { SERVICE ... }`](new-exists-service-local-blank-node.md)
 - [A group with `EXISTS` of a subquery gets no outer rows, and times out](new-exists-subquery-timeout.md)
+- [`EXISTS` substitutes a variable that the outer row leaves unbound](new-exists-unbound-outer-variable.md)
 - [After a restart, expired keys filled the index, and keyed writes got 503](new-expired-keys-fill-index.md)
+- [`export --output` replaced a symbolic link, and widened a private file's mode](new-export-replaces-link.md)
+- [With five replicas, a new cluster acknowledged commits on three log voters](new-five-replicas-three-voters.md)
 - [`GROUP BY (LCASE(?name) AS ?name)` drops rows](new-group-by-rebinds-variable.md)
 - [An update that only inserts ignored `snapshot=`](new-insert-ignores-snapshot.md)
-- [Bug: Numbers in a JSON-LD JSON literal are changed](new-json-literal-numbers.md)
+- [Numbers in a JSON-LD JSON literal are changed](new-json-literal-numbers.md)
 - [Valid JSON-LD is refused because a value "belongs to no property"](new-jsonld-alias-false-refusal.md)
-- [Writes of literals near the term limit end nodes (open)](new-long-literal-writes.md)
-- [Bug: A very long regular expression silently matched nothing](new-long-pattern-matches-nothing.md)
+- [JSON-LD dropped a value under a term with two meanings](new-jsonld-ambiguous-alias.md)
+- [JSON-LD with many scoped contexts ignored its timeout](new-jsonld-scoped-contexts.md)
+- [One cast to `xsd:language` ends a node](new-language-cast.md)
+- [A long literal ended the leadership on a slow link](new-large-entries-delay-heartbeats.md)
+- [One slow voter delayed every snapshot of the leader's own queries](new-late-voter-probed-first.md)
+- [`load` failed on a directory with a file name that is not UTF-8](new-load-file-name-encoding.md)
+- [`LOAD` commits a document that Virtuoso marks as partial, and `SERVICE` replaces invalid UTF-8](new-load-partial-virtuoso-result.md)
+- [One zone of three could hold a majority of the log voters](new-log-majority-in-one-zone.md)
+- [Writes of literals near the term limit ended nodes](new-long-literal-writes.md)
+- [A very long regular expression silently matched nothing](new-long-pattern-matches-nothing.md)
 - [`EXISTS` does not substitute into the right operand of `MINUS`](new-minus-in-exists.md)
-- [Bug: A node started with a key that did not match its certificate](new-mismatched-node-key.md)
+- [A node started with a key that did not match its certificate](new-mismatched-node-key.md)
+- [`GET /data?graph=` as N-Quads got 400 beside a `DELETE`](new-nquads-get-two-snapshots.md)
 - [A node with the only copy quarantines its store once another node is a member](new-only-copy-quarantined.md)
-- [Bug: JSON-LD drops values outside a property, and truncated Turtle is accepted](new-parsers-drop-input.md)
+- [XML literals, XML names and nested IRIs ended a node](new-parser-retention.md)
+- [JSON-LD drops values outside a property, and truncated Turtle is accepted](new-parsers-drop-input.md)
 - [`LOAD` and `SERVICE` take a partial response for the whole](new-partial-remote-response.md)
+- [A random pattern that depends on outer values is evaluated again per joined row](new-pattern-per-outer-value.md)
 - [`recover` accepted a survivor with a damaged block](new-recover-damaged-block.md)
+- [`recover` forgot idempotency keys and replacements although a log had survived](new-recover-forgets-keys.md)
+- [`recover` kept a load whose files the survivor had lost](new-recover-lost-seal.md)
+- [Each change of the leader restarted the repair delay](new-repair-delay-restarts.md)
 - [After `recover`, an empty node joined the cluster of a removed node](new-replacement-joins-removed-node.md)
-- [`restore` into a cluster with less memory ended a node](new-restore-smaller-heap.md)
+- [A directory that was restored in place, without its times, stayed verified](new-restore-in-place-without-times.md)
+- [A damaged attribution file kept an intact backup from being restored](new-restore-needs-attribution.md)
+- [`restore` of long terms ended a node, or refused a backup of an earlier release](new-restore-smaller-heap.md)
 - [Wrong values from Saxon at the bounds of numbers and durations](new-saxon-values.md)
-- [The scrub does not see damage on the device under a cached page (open)](new-scrub-page-cache.md)
+- [The scrub overwrote the identity of another node](new-scrub-overwrites-other-identity.md)
+- [The scrub did not see damage on the device under a cached page](new-scrub-page-cache.md)
+- [The scrub did not read the identity or a voter's log](new-scrub-skips-identity.md)
 - [The scrub never verifies the lexicon's manifest](new-scrub-skips-manifest.md)
+- [A remote blank node gets a new label in each call of a `SERVICE`](new-service-blank-node.md)
 - [The substitution into a `SERVICE` changes `MINUS` and breaks `BIND`](new-service-exists-minus-bind.md)
 - [A filter in `SERVICE` in `EXISTS` does not see the outer row](new-service-in-exists.md)
-- [`EXISTS` does not substitute into a subquery inside `SERVICE` (open)](new-service-subquery-in-exists.md)
+- [`EXISTS { SERVICE ... }` in an aggregate or `ORDER BY` replaces the `WHERE` clause](new-service-replaces-pattern.md)
+- [A query with `SERVICE` in `EXISTS` runs again without bound](new-service-rerun-never-ends.md)
+- [`EXISTS` does not substitute into a subquery inside `SERVICE`](new-service-subquery-in-exists.md)
+- [Rdflib refuses or misreads the text of a `SERVICE`](new-service-text-rdflib.md)
+- [A `SERVICE` inside `GRAPH ?g` gives all graphs the same random values](new-service-uuid-per-graph.md)
 - [`/health?settled` is 200 while a whole zone holds no replica](new-settled-without-zone-spread.md)
 - [Smaller bugs and remainders of fixes (open)](new-smaller-open-bugs.md)
+- [A node that missed two elections cannot read a known snapshot without a leader (open)](new-snapshot-after-elections.md)
+- [A recently joined replica that restarts without a leader refuses remote reads (open)](new-snapshot-on-restarted-replica.md)
 - [A sole survivor overwrote its identity when one file was missing](new-sole-survivor-identity.md)
 - [A leader with a stalled disk resigns although no successor can be elected](new-stall-handover-stops-queries.md)
 - [Two wrong answers that the fixes of `EXISTS` caused](new-substitution-regressions.md)
 - [A trailing `VALUES` is ignored for a variable that `SELECT` assigns](new-trailing-values.md)
 - [Turtle output with a brace in an IRI cannot be loaded](new-turtle-escaped-brace.md)
 - [`HAVING` and `ORDER BY` see an ungrouped variable as unbound](new-unaggregated-having-order.md)
-- [Bug: After one failed read, a node never read the users file again](new-users-file-not-reread.md)
+- [After one failed read, a node never read the users file again](new-users-file-not-reread.md)
+- [The web page sent an update as a query if a comment followed `PREFIX`](new-web-page-comment-after-prefix.md)
+- [Wide sorts and long bases ended a node](new-wide-sorts-and-long-bases.md)
