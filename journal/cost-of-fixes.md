@@ -37,6 +37,17 @@ These add bounds on parsed requests, reserved messages between nodes, a leadersh
 | p99 at 2,000 commits/s, ms | 6.0 (5.8-6.1) | 6.1 (5.7-28.7) |
 
 The median peak rate of commits is 12% lower, and outside the range of 0.2.0. The other medians lie inside it. The three rates fall with the CPU time that the host withheld
-(14, 59 and 126 s), but 0.2.0 reached 16,129 with 71 s withheld, so a real cost is not ruled out.
+(14, 59 and 126 s), but 0.2.0 reached 16,129 with 71 s withheld, so those runs did not rule out a real cost. A repetition on a quieter host, with the paged lexicon
+tails and the order of probes as well, shows none:
+
+| | 0.2.0 | 7e33589a |
+|---|---|---|
+| Load, s | 8.1 (7.9-8.9) | 8.1 (7.7-8.2) |
+| Queries/s, 32 clients | 36,104 (33,652-37,150) | 36,299 (34,283-36,932) |
+| Queries/s, 400 clients | 66,373 (60,099-68,738) | 70,289 (65,727-72,481) |
+| p99 at 400 clients, ms | 24.5 (23.9-26.0) | 21.9 (21.1-23.9) |
+| Analytic geometric mean, ms | 7.9 (7.7-9.1) | 7.5 (7.2-8.0) |
+| Peak commits/s | 16,764 (16,659-18,397) | 17,933 (16,756-18,459) |
+| p99 at 2,000 commits/s, ms | 5.3 (4.9-6.6) | 5.9 (5.1-6.1) |
 
 Not measured: clusters with more nodes than replicas, where terms and statements are read remotely, and read copies near their limit.
