@@ -38,7 +38,9 @@ public record HedgePolicy(PeerHealth health, boolean isBulk) {
    * @param hasAnsweredOthers whether the node has answered anything since the last decision
    */
   public Action chooseAction(long nodeId, Duration elapsed, boolean hasAnsweredOthers) {
-    boolean isUnresponsive = health.isUnresponsive(nodeId);
+    // A restarted node answers pings, but not the requests to its previous process.
+    boolean isUnresponsive =
+        health.isUnresponsive(nodeId) || elapsed.compareTo(health.getPeer(nodeId).getUptime()) > 0;
     if (elapsed.compareTo(STRAGGLER_TIMEOUT) > 0) {
       boolean isLost =
           health.isSuspected(nodeId)

@@ -16,9 +16,11 @@ import org.nunatak.runtime.StoreException;
  * each node that joins or returns, so that a failover waits for no handshake. Thread-safe.
  */
 public final class PeerMonitor {
-  /** Returns the receiver's median round trip to the log voters in nanoseconds, or 0. */
-  private static final RpcMethod<Empty, Long> PING =
-      RpcMethod.of("node.ping", Empty.class, Long.class);
+  /** {@code voterRoundTripNanos} is the receiver's median round trip to the log voters, or 0. */
+  record PingResponse(long voterRoundTripNanos, long uptimeNanos) {}
+
+  private static final RpcMethod<Empty, PingResponse> PING =
+      RpcMethod.of("node.ping", Empty.class, PingResponse.class);
 
   static final RpcMethod<Empty, Empty> CONTROL_PING =
       RpcMethod.ofControl("node.pingControl", Empty.class, Empty.class);
@@ -53,8 +55,13 @@ public final class PeerMonitor {
     this.stateSupplier = stateSupplier;
     health = leaderTracker.getPeerHealth();
     nextNodeNumber = selfId;
+    long startNanos = loop.getNanoTime();
     transport.register(
-        PING, Runnable::run, _ -> CompletableFuture.completedFuture(voterRoundTripNanos));
+        PING,
+        Runnable::run,
+        _ ->
+            CompletableFuture.completedFuture(
+                new PingResponse(voterRoundTripNanos, loop.getNanoTime() - startNanos)));
     transport.register(CONTROL_PING, Runnable::run, CompletableFuture::completedFuture);
     loop.schedule(TICK_INTERVAL, this::tick);
   }
@@ -142,6 +149,9 @@ public final class PeerMonitor {
     state.recordPing();
     transport
         .call(peer, PING, Empty.INSTANCE, PING_TIMEOUT)
-        .thenAccept(peerRoundTripNanos -> state.recordPingResponse(sendNanos, peerRoundTripNanos));
+        .thenAccept(response -> {
+          state.recordPingResponse(sendNanos, response.voterRoundTripNanos());
+          state.recordUptime(response.uptimeNanos());
+        });
   }
 }

@@ -25,6 +25,7 @@ public final class PeerState {
   private boolean isPingUnanswered;
   private long firstPingNanos;
   private long lastPingNanos;
+  private long startNanos;
   private volatile long voterRoundTripNanos;
   private volatile boolean isConnected;
 
@@ -35,6 +36,7 @@ public final class PeerState {
     lastAnswerNanos = nowNanos;
     failureExpiryNanos = nowNanos;
     lastPingNanos = nowNanos;
+    startNanos = nowNanos - Long.MAX_VALUE / 2;
   }
 
   /** Must be followed by {@link #recordResponse} or {@link #recordFailure}. */
@@ -84,6 +86,15 @@ public final class PeerState {
           lastAnswerNanos - sendNanos;
     }
     voterRoundTripNanos = peerVoterRoundTripNanos;
+  }
+
+  synchronized void recordUptime(long uptimeNanos) {
+    startNanos = nanoClock.getAsLong() - uptimeNanos;
+  }
+
+  /** Returns the age of the peer's process, which is over a century until it has reported one. */
+  synchronized Duration getUptime() {
+    return Duration.ofNanos(nanoClock.getAsLong() - startNanos);
   }
 
   /** Returns the median of the last pings, which is 0 until half of them have been answered. */

@@ -44,4 +44,13 @@ class HedgePolicyTest {
     health.setSuspectedNodes(List.of(NODE_ID), ofSeconds(3));
     assertThat(bulkReads.chooseAction(NODE_ID, ofSeconds(4), false)).isEqualTo(Action.ABANDON);
   }
+
+  @Test
+  void hedgesABulkReadThatWasSentBeforeItsNodeRestarted() {
+    health.getPeer(NODE_ID).recordUptime(ofMillis(20).toNanos());
+    nowNanos += ofMillis(10).toNanos();
+
+    assertThat(bulkReads.chooseAction(NODE_ID, ofMillis(40), true)).isEqualTo(Action.HEDGE);
+    assertThat(bulkReads.chooseAction(NODE_ID, ofMillis(25), true)).isEqualTo(Action.WAIT);
+  }
 }
