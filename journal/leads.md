@@ -60,7 +60,6 @@ Most suspected crashes and hangs of the first tests are untried. The testers of 
 - Three random queries with `*` or `+` paths, on 300,000 statements and five nodes, take 1 to 3 s with `distributed-queries never`, and 16 to over 100 s with `always`. With the default they exceed 25 s, as on 0.2.0.
   This was reproduced, and is no hang: a thread dump shows a stage busy in `FrontierSearch`, and the timeout holds. The plans were not compared.
 - Two overlapping `PUT`s to an absent graph left both documents. Neither retracts anything, so promise 5 requires that both succeed.
-- At a5642a26, seed 865 fails `BoundedStall`: a query still decodes terms 250 ms after a node's power loss, which a restart followed within 100 ms. It was the only one of 1,500, and its cause is unknown.
 - Restored voters that verify each other and then restart again may skip the full poll, and serve old answers (bug 69).
 - Copies in chunks of 4 MiB have a timeout of 5 s, and may never finish on a slow link. A member that bypasses a failed relay fetches large entries on the heartbeats' connection.
 - A node's memory accounts add up to more than its heap. With deep regular expressions, a node of 256 MiB once had 382 MiB resident.
