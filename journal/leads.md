@@ -35,7 +35,7 @@ What was reproduced has a [bug file](bugs/README.md).
 | A decommission leaves two log voters, and a restart then refuses writes | Not reproduced in 90 simulated runs; the same fix rules out the refusal |
 | Three of five log voters are in one zone | Reproduced in the placement model; fixed |
 | Each new leader restarts the repair delay | Reproduced in the simulation; fixed |
-| `CopySelector` throws before its first measurement | Seen once, and not reproduced. It now waits for that measurement; no test shows it |
+| `CopySelector` throws before its first measurement | Seen once, and not reproduced. It now waits for that measurement (`CopySelectorTest`) |
 | `WriteAdmission.startPause` is renewed past 10 s | Refuted by the code: a renewal keeps the start, and the waiting commits are admitted before a new pause can begin |
 | Seed 1864 ends with an exception of the checker | The synced manifest still named a damaged file that the node no longer used. The checker now counts such a key as missing from that disk, and the seed passes |
 | A start with a damaged segment of a load discards the seal | Reproduced as a loss; [fixed](bugs/new-damaged-load-lost.md) for segments |
