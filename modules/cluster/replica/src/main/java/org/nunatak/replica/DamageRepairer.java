@@ -30,6 +30,11 @@ final class DamageRepairer {
   private final ReplicaContext context;
   private final GapFiller filler;
   private boolean hasUnusedFiles = true;
+  private boolean hasUnusedLoadFiles = true;
+
+  /** The first one from an active leader, or 0. No load from before the start has a higher ID. */
+  private long firstCommittedPosition;
+
   private boolean isProbing;
   private volatile boolean hasUnrepairedDamage;
   private final AtomicLong repairCount = new AtomicLong();
@@ -86,6 +91,24 @@ final class DamageRepairer {
             storage.lexicon.deleteUnusedFiles();
           });
     }
+    if (firstCommittedPosition == 0 && context.leaderTracker().getKnownSnapshot() > 0) {
+      firstCommittedPosition = context.leaderTracker().getCommittedPosition();
+    }
+    if (hasUnusedLoadFiles
+        && haveRecoveredLoadsEnded()
+        && storage.unconfirmedSpans.getSpans().isEmpty()) {
+      hasUnusedLoadFiles = false;
+      context.environment().getBackgroundExecutor().execute(storage.store::deleteUnusedLoadFiles);
+    }
+  }
+
+  /** Until then, a publication can name a seal that was missing at the start. */
+  private boolean haveRecoveredLoadsEnded() {
+    AppliedState state = context.writer().getProgress().applied();
+    return firstCommittedPosition > 0
+        && state.position() >= firstCommittedPosition
+        && state.cluster().getLoads().stream()
+            .allMatch(load -> load.loadId() > firstCommittedPosition);
   }
 
   /**

@@ -143,7 +143,7 @@ final class ReplicaRecovery {
 
     applier.discardEndedLoads(applier.getState().position());
     wal.deleteFilesBefore(checkpoint.replica().walFileNumber());
-    // Otherwise the files stay until the log has shown that no load needs them.
+    // Otherwise the files stay until the node has caught up.
     if (isReplicated && !hasSingleReplicas && !hasLostData) {
       store.deleteUnusedFiles();
     }

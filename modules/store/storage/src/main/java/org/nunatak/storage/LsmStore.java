@@ -81,7 +81,8 @@ public final class LsmStore implements StatementStore {
   private final Compactor compactor;
   private final Checkpointer checkpointer;
   private final byte @Nullable [] recoveredMetadata;
-  private final List<String> unusedNames;
+  private final List<String> unusedNames = new ArrayList<>();
+  private final List<String> unusedLoadNames = new ArrayList<>();
 
   /** Keeps the intact segments of a damaged load, so that putting the others back restores it. */
   private final Queue<SegmentFile> retainedLoadFiles = new ConcurrentLinkedQueue<>();
@@ -136,7 +137,9 @@ public final class LsmStore implements StatementStore {
       // A missing seal is not part of recoveryDamage: only the caller's log can show it.
       retainedLoadFiles.addAll(Sets.difference(files.listOpenFiles(), indexFiles));
       retainedLoadFiles.forEach(SegmentFile::retain);
-      unusedNames = new ArrayList<>(files.listUnusedNames());
+      for (String name : files.listUnusedNames()) {
+        (LoadStager.isLoadFile(name) ? unusedLoadNames : unusedNames).add(name);
+      }
     } catch (RuntimeException failure) {
       directory.close();
       throw failure;
@@ -201,6 +204,14 @@ public final class LsmStore implements StatementStore {
   public void deleteUnusedFiles() {
     unusedNames.forEach(name -> directory.getDisk().delete(name));
     unusedNames.clear();
+  }
+
+  @Override
+  public void deleteUnusedLoadFiles() {
+    // A load whose seal was damaged may have been sealed again under the same name.
+    unusedLoadNames.removeIf(loads::hasSealFile);
+    unusedLoadNames.forEach(name -> directory.getDisk().delete(name));
+    unusedLoadNames.clear();
     releaseLoadFiles();
   }
 
@@ -228,8 +239,8 @@ public final class LsmStore implements StatementStore {
         intervalsByOrder.put(order, intervals);
       }
     }
-    if (intervalsByOrder.isEmpty() && loads.findLoads(damagedNames).isEmpty()) {
-      // Only open views and the last checkpoint still use the files.
+    if (intervalsByOrder.isEmpty() && loads.findUnsealedLoads(damagedNames).isEmpty()) {
+      // Only open views, seals and the last checkpoint use the files.
       return recoveryDamage;
     }
     Set<String> fileNames = new TreeSet<>(damagedNames);
@@ -240,8 +251,7 @@ public final class LsmStore implements StatementStore {
   @Override
   public void dropDamage(StoreDamage damage) {
     states.dropDamage(damage);
-    Set<Long> loadIds = loads.findLoads(damage.fileNames());
-    loads.discardLoads(loadId -> !loadIds.contains(loadId));
+    loads.discardUnsealedLoads(damage.fileNames());
     recoveryDamage = StoreDamage.NONE;
     compactor.requestCompaction();
   }
@@ -308,7 +318,9 @@ public final class LsmStore implements StatementStore {
   @Override
   public CompletableFuture<Void> sealLoad(
       long loadId, long[] segmentIds, SealCoverage coverage, @Nullable Replacement replacement) {
-    return loads.sealLoad(loadId, segmentIds, coverage, replacement);
+    return loads
+        .sealLoad(loadId, segmentIds, coverage, replacement)
+        .thenCompose(_ -> loads.checkSealIntact(loadId));
   }
 
   @Override

@@ -61,18 +61,27 @@ public interface StatementStore extends StoreMaintenance, VerifiableFiles, AutoC
 
   /**
    * Deletes the files that a crash left behind, once the caller has accepted the recovered state.
-   * Blocking.
+   * Those of loads stay. Blocking.
    */
   void deleteUnusedFiles();
 
   /**
+   * Like {@link #deleteUnusedFiles}, for the files of loads. They may belong to a missing or
+   * damaged seal, so the caller must know that no publication depends on one. Blocking.
+   */
+  void deleteUnusedLoadFiles();
+
+  /**
    * Returns the damage that the recovery, a read or a verification has found. The store lacks the
    * files that the recovery could not open, so the caller must ask before it serves a read or
-   * starts a checkpoint.
+   * starts a checkpoint. Damage in a sealed load counts from its publication on.
    */
   StoreDamage findDamage();
 
-  /** Removes every version in the intervals of {@code damage}, and the loads that use its files. */
+  /**
+   * Removes every version in the intervals of {@code damage}, and the unsealed loads that use its
+   * files.
+   */
   void dropDamage(StoreDamage damage);
 
   /** Returns whether a checkpoint would release a significant amount of memory or disk space. */

@@ -327,6 +327,41 @@ class LsmStoreTest {
     store.close();
   }
 
+  @Test
+  void aDamagedSealIsNotConfirmedAgainButStillPublished(@TempDir Path directory) {
+    Disk disk = new FileDisk(directory);
+    store = LsmStore.open(node.getEnvironment(), disk, 1 << 20);
+    sealKeys(1, createKeys(0, 1000));
+    try (DiskFile file = disk.openFile(findSegmentName(disk))) {
+      file.truncate(0);
+    }
+    store.checkFileSizes();
+    store.dropDamage(store.findDamage());
+
+    assertThatThrownBy(() -> simulation.await(store.sealLoad(1, new long[] {0})))
+        .hasMessageContaining("damaged segment");
+    assertThat(store.listSeals()).isEmpty();
+    assertThat(store.publishLoad(1, 1)).isTrue();
+    assertThat(store.findDamage().intervals()).containsOnlyKeys(ORDER);
+    store.close();
+  }
+
+  @Test
+  void aSealThatReplacesADamagedOneIsNotDeletedAsUnused() {
+    sealKeys(1, createKeys(0, 1000));
+    node.crash();
+    node.restart();
+    node.getDisk().corruptByte("1.load", 30);
+    store = openStore();
+    store.dropDamage(store.findDamage());
+    loadKeys(1, createKeys(0, 1000));
+
+    store.deleteUnusedFiles();
+    store.deleteUnusedLoadFiles();
+
+    assertThat(node.getDisk().listNames()).contains("1.load");
+  }
+
   private static String findSegmentName(Disk disk) {
     return Iterables.getOnlyElement(
         disk.listNames().stream().filter(name -> name.endsWith(".segment")).toList());
@@ -414,7 +449,7 @@ class LsmStoreTest {
       node.restart();
       store = openStore();
     }
-    store.deleteUnusedFiles();
+    store.deleteUnusedLoadFiles();
     assertThat(store.publishLoad(1, 1)).isTrue();
     simulation.runFor(Duration.ofSeconds(1));
     assertThat(node.getDisk().listNames())
@@ -511,14 +546,18 @@ class LsmStoreTest {
   }
 
   private void loadKeys(long timestamp, List<Key> keys) {
+    sealKeys(timestamp, keys);
+    assertThat(store.publishLoad(timestamp, timestamp)).isTrue();
+  }
+
+  private void sealKeys(long loadId, List<Key> keys) {
     List<List<Key>> segments = Lists.partition(keys, 8192);
     for (int i = 0; i < segments.size(); i++) {
       simulation.await(
           store.stageSegment(
-              timestamp, i, ORDER, StoreReads.encodeLoadSegment(segments.get(i), false)));
+              loadId, i, ORDER, StoreReads.encodeLoadSegment(segments.get(i), false)));
     }
-    simulation.await(store.sealLoad(timestamp, LongStream.range(0, segments.size()).toArray()));
-    assertThat(store.publishLoad(timestamp, timestamp)).isTrue();
+    simulation.await(store.sealLoad(loadId, LongStream.range(0, segments.size()).toArray()));
   }
 
   private List<Key> readKeys(long snapshot) {

@@ -100,6 +100,7 @@ final class StoreScenario {
         LsmStore.open(node.getEnvironment(), node.getDisk(), 1 << 16, segmentRowCount);
     assertThat(opened.findDamage().fileNames()).isEmpty();
     opened.deleteUnusedFiles();
+    opened.deleteUnusedLoadFiles();
     return opened;
   }
 

@@ -1,7 +1,6 @@
 package org.nunatak.clustersimulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.google.common.base.Throwables;
 import com.google.common.collect.Iterables;
@@ -11,12 +10,14 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.apache.jena.graph.NodeFactory;
 import org.junit.jupiter.api.Test;
@@ -24,6 +25,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.nunatak.gateway.bulk.BulkCommits;
 import org.nunatak.node.Node;
 import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.TermShards;
@@ -185,11 +187,83 @@ final class ReplicaRepairTest {
   @Test
   void losesNothingIfTheSealOfTheLastLoadThatAllNodesLackedIsPutBack() {
     List<Member> members = startCluster(3, 3);
-    List<Runnable> restorations = startWithoutLoadFile(members, ".load", Duration.ZERO);
-    KnownIssue.expectFailure(() ->
-        assertThatCode(() -> restartWithIntactFiles(members, restorations))
-            .withFailMessage("the cluster does not recover")
-            .doesNotThrowAnyException());
+    restartWithIntactFiles(members, startWithoutLoadFile(members, ".load", Duration.ZERO));
+  }
+
+  @Test
+  void nodesRepairEachOtherIfAllFindADamagedSegmentBetweenTheSealAndThePublication() {
+    List<Member> members = startCluster(3, 3);
+    Runnable publication = sealLoad(members.getFirst().getSession());
+    for (int index = 0; index < members.size(); index++) {
+      Member member = members.get(index);
+      SimulatedDisk disk = member.getMachine().getDisk();
+      List<String> paths = listSealedPaths(member);
+      // A seal lists its files by index order, so no two nodes lose the same keys.
+      member.markCorrupt();
+      disk.corruptByte(paths.get(index * (paths.size() - 1) / 2), 20);
+      member.getSession().getNode().setScrubInterval(SCRUB_INTERVAL);
+    }
+    simulation.runFor(SCRUB_INTERVAL.multipliedBy(2));
+
+    publication.run();
+
+    members.forEach(this::scrubAndCheck);
+  }
+
+  @Test
+  void keepsTheSegmentsOfAMissingSealWhileItsLoadIsOpen() {
+    List<Member> members = startCluster(3, 3);
+    Runnable publication = sealLoad(members.getFirst().getSession());
+    Member victim = members.getLast();
+    SimulatedDisk disk = victim.getMachine().getDisk();
+    List<String> sealedPaths = listSealedPaths(victim);
+    victim.getMachine().crash();
+    victim.markCorrupt();
+    disk.deletePath(findLargestFile(victim, ".load"));
+    context.cluster().startMember(victim);
+    simulation.runFor(Duration.ofSeconds(3));
+    assertThat(victim.getSession().getNode().isReady()).isTrue();
+    assertThat(disk.getFileSizes().keySet()).containsAll(sealedPaths);
+
+    publication.run();
+
+    scrubAndCheck(victim);
+    assertThat(disk.getFileSizes().keySet()).doesNotContainAnyElementsOf(sealedPaths);
+  }
+
+  /** Runs a load up to the submission of its publication, and returns what completes it. */
+  private Runnable sealLoad(Session session) {
+    Loaders loaders = workload.getLoaders();
+    Change change = simulation.await(workload.getWriters().createChange(session, 100, 0));
+    Loaders.Load load = simulation.await(loaders.beginLoad(session, change));
+    List<BulkCommits.Receipt> receipts = new ArrayList<>();
+    // Overlapping segments are merged into files that only the seal refers to.
+    for (int count = 0; count < 2; count++) {
+      receipts.addAll(simulation.await(loaders.stageChange(session, load.loadId(), change)));
+    }
+    CompletableFuture<Void> submission = new CompletableFuture<>();
+    session.getTransport().setSubmissionDelay(() -> submission);
+    context.history().registerLoad(load.loadId(), change);
+    CompletableFuture<Long> outcome =
+        session.call("publish", _ -> load.commit().publishLoad(receipts, null, null, "loader"));
+    simulation.runFor(Duration.ofSeconds(1));
+    return () -> {
+      submission.complete(null);
+      simulation.await(outcome);
+    };
+  }
+
+  /** Returns the paths of the segments that the only seal of {@code member} names, in its order. */
+  private static List<String> listSealedPaths(Member member) {
+    SimulatedDisk disk = member.getMachine().getDisk();
+    String seal =
+        new String(disk.readFile(findLargestFile(member, ".load")), StandardCharsets.ISO_8859_1);
+    ToIntFunction<String> findOffset =
+        path -> seal.indexOf(path.replaceFirst(".*/statements/", ""));
+    return disk.getFileSizes().keySet().stream()
+        .filter(path -> findOffset.applyAsInt(path) >= 0)
+        .sorted(Comparator.comparingInt(findOffset))
+        .toList();
   }
 
   /** Crashes all nodes after a load, and returns what puts back the one file that each lacks. */

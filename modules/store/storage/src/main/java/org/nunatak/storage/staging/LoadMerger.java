@@ -208,6 +208,7 @@ final class LoadMerger {
 
   private RunWriter createWriter() {
     // The slack avoids a tiny last segment when the samples underestimate the interval.
-    return new RunWriter(directory, "merged", segmentRowCount + segmentRowCount / 8, false);
+    return new RunWriter(
+        directory, LoadStager.MERGED_LABEL, segmentRowCount + segmentRowCount / 8, false);
   }
 }

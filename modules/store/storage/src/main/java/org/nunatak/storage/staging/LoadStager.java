@@ -18,6 +18,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.DiskFile;
@@ -33,6 +34,8 @@ import org.nunatak.storage.segment.Segment;
 public final class LoadStager {
   /** A staged file is named {@code PREFIX.staged.LOAD_ID.SEGMENT_ID.ORDER.segment}. */
   private static final String STAGED_LABEL = "staged";
+
+  static final String MERGED_LABEL = "merged";
 
   private record StagedSegment(IndexOrder order, SegmentFile file) {}
 
@@ -115,18 +118,53 @@ public final class LoadStager {
     }
   }
 
-  /** Returns the IDs of the unpublished loads that use one of {@code fileNames}. */
-  public synchronized Set<Long> findLoads(Set<String> fileNames) {
+  /** Returns whether {@code name} is that of a seal, or of a segment that a seal could list. */
+  public static boolean isLoadFile(String name) {
+    return name.endsWith(SealedLoad.FILE_SUFFIX)
+        || name.contains("." + STAGED_LABEL + ".")
+        || name.contains("." + MERGED_LABEL + ".");
+  }
+
+  /** Returns whether {@code name} is the file of a current seal, published or not. */
+  public synchronized boolean hasSealFile(String name) {
+    return Stream.concat(
+            publishedLoads.values().stream(),
+            loads.values().stream().flatMap(load -> Stream.ofNullable(load.sealed)))
+        .anyMatch(sealed -> name.equals(sealed.loadId() + SealedLoad.FILE_SUFFIX));
+  }
+
+  /** Returns the IDs of the unsealed loads that use one of {@code fileNames}. */
+  public synchronized Set<Long> findUnsealedLoads(Set<String> fileNames) {
     Set<Long> loadIds = new TreeSet<>();
     loads.forEach((loadId, load) -> {
-      if (load.sealed != null
-          ? load.sealed.usesAnyFile(fileNames)
-          : load.stagedSegments.values().stream()
+      if (load.sealed == null
+          && load.stagedSegments.values().stream()
               .anyMatch(segment -> fileNames.contains(segment.file().getName()))) {
         loadIds.add(loadId);
       }
     });
     return loadIds;
+  }
+
+  /**
+   * Discards the unsealed loads that use one of {@code fileNames}. A publication may already count
+   * on a seal, whose intact rows could be the last copy.
+   */
+  public synchronized void discardUnsealedLoads(Set<String> fileNames) {
+    Set<Long> loadIds = findUnsealedLoads(fileNames);
+    discardLoads(loadId -> !loadIds.contains(loadId));
+  }
+
+  /** Fails if the seal of {@code loadId} has a file that is known to be damaged. */
+  public synchronized CompletableFuture<Void> checkSealIntact(long loadId) {
+    Load load = loads.get(loadId);
+    return load != null && load.sealed != null && isDamaged(load.sealed)
+        ? failSeal("the seal of load %d has a damaged segment".formatted(loadId))
+        : CompletableFuture.completedFuture(null);
+  }
+
+  private boolean isDamaged(SealedLoad sealed) {
+    return sealed.usesAnyFile(directory.getVerifier().getDamagedNames());
   }
 
   public synchronized CompletableFuture<Void> stageSegment(
@@ -238,11 +276,11 @@ public final class LoadStager {
     }
   }
 
-  /** Returns the coverage of each sealed and unpublished load, by its ID. */
+  /** Returns the coverage of each intact seal of an unpublished load, by its ID. */
   public synchronized Map<Long, SealCoverage> listSeals() {
     Map<Long, SealCoverage> sealsByLoadId = new TreeMap<>();
     loads.forEach((loadId, load) -> {
-      if (load.sealed != null) {
+      if (load.sealed != null && !isDamaged(load.sealed)) {
         sealsByLoadId.put(loadId, load.sealed.coverage());
       }
     });
@@ -282,8 +320,8 @@ public final class LoadStager {
     if (load != null && load.sealed != null) {
       publishedLoads.put(loadId, load.sealed);
       cancelExtension(load, load.sealed);
-      publisher.accept(load.sealed);
       releaseSegments(load.stagedSegments.values());
+      publisher.accept(load.sealed);
     } else if (load != null) {
       discardLoad(load);
     }

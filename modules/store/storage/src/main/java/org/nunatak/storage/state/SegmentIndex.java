@@ -292,9 +292,15 @@ public final class SegmentIndex {
               ? 1
               : 0;
     }
+    Key fileEnd = Slice.of(slice.file(), 0).getBounds().end();
     for (int row = slice.firstRow(); ; index++) {
-      long[] end = getInterval(partitions, index).end().toArray();
-      int endRow = new SegmentSearch().findRowAhead(slice.getSegment(), end, row, slice.rowLimit());
+      Key end = getInterval(partitions, index).end();
+      // A file that needs no cut is not read, so that its damage does not fail a publication.
+      int endRow =
+          fileEnd.compareTo(end) <= 0
+              ? slice.rowLimit()
+              : new SegmentSearch()
+                  .findRow(slice.getSegment(), end.toArray(), row, slice.rowLimit());
       if (endRow > row) {
         partitions.set(index, partitions.get(index).addSlice(slice.selectRows(row, endRow)));
       }
