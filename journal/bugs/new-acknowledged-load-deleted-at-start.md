@@ -6,16 +6,22 @@
 
 **Cause.** Until a checkpoint, a load is recovered from its seal. Without a usable seal, the publication opened gaps, the remaining segments were deleted, and the next checkpoint made the gaps final.
 
-**Fix.** The store retains the recovered files of loads until `deleteUnusedFiles`. A publication that names a seal that this node has lost defers that call and all checkpoints until peers
+**Fix.** The store retains the recovered files of loads until the replica tells it to delete them. A publication that names a seal that this node has lost defers that call and all checkpoints until peers
 confirm the keys. The first fix covered only a missing segment: a missing `.load` file is no damage that the store can see, so the replay of the write-ahead log now reports it.
 
-**What remains.** If the `.load` file is missing and the publication had not reached the write-ahead log, the start still deletes the segments. Keeping all unused files until
-the node has caught up would cover that. It was not tried, because a node with a full disk may need their space to catch up.
+**The remainder.** A log voter acknowledges a publication up to 100 ms before its write-ahead log has it. After a crash in that time, a start without the `.load` file still deleted the segments.
+The tester's scenario showed that on real nodes, with `SUFFIX=.load` and no delay before the kill.
 
-**Cost.** A node with the only copy keeps the recovered files of loads until it has caught up.
+| Option | Verdict |
+|---|---|
+| Delete no unused file until the node has caught up and has no gap | Each crash of a node with a full disk would add the output of a flush or compaction. It also deletes the segments of a load that is still open, whose publication may be on its way |
+| Delete other files at the start, and those of loads once no publication can depend on them | Chosen |
 
-**Tests.** `ReplicaRepairTest.losesNothingIfAFileOfALoadInTheWriteAheadLogIsPutBack` fails for `.load` without the second fix. `losesNothingIfTheSealOfTheLastLoadThatAllNodesLackedIsPutBack`
-is the expected failure. `LsmStoreTest.aSealedLoadGivesItsSegmentsUntilItIsPublished` now calls `deleteUnusedFiles` after its restarts, as a node does. The tester's scenario passes for both kinds of file.
+`DamageRepairer` calls `deleteUnusedLoadFiles` when the node has applied the first committed position that a leader named, every load that had begun by then has ended,
+and peers have confirmed the keys of each lost seal. The later deletion would have removed a new seal that took the name of a damaged one, so it skips current seals.
 
-**A fix left to try.** In a simulated trial, the remainder went away once `ReplicaRecovery` left `store.deleteUnusedFiles()` to `DamageRepairer` in every case. Three other tests failed in that
-trial, which may have mixed two builds, so the change was not kept.
+**Cost.** A restarted node keeps the leftover files of loads until all loads that were open at its start have ended.
+
+**Tests.** In `ReplicaRepairTest`, `losesNothingIfAFileOfALoadInTheWriteAheadLogIsPutBack` fails for `.load` without the second fix. `losesNothingIfTheSealOfTheLastLoadThatAllNodesLackedIsPutBack` and
+`keepsTheSegmentsOfAMissingSealWhileItsLoadIsOpen` failed without the third. `LsmStoreTest.aSealThatReplacesADamagedOneIsNotDeletedAsUnused` covers the reused name.
+The tester's scenario passes for both kinds of file, also without its delay.

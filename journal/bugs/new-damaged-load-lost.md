@@ -13,8 +13,6 @@ The first change alone did not pass the test.
 
 **Cost.** A node that has lost a seal writes no checkpoint until a peer confirms the keys or it has copied them.
 
-**Open.** A missing `ID.load` is not recognized as damage, so its segments are still deleted,
-[unless the write-ahead log has the publication](new-acknowledged-load-deleted-at-start.md).
+A missing `ID.load` is not recognized as damage, and needed [another fix](new-acknowledged-load-deleted-at-start.md).
 
 **Tests.** `ReplicaRepairTest.losesNothingIfASegmentOfTheLastLoadThatAllNodesLackedIsPutBack` failed without the fix, and the real nodes now recover.
-`losesNothingIfTheSealOfTheLastLoadThatAllNodesLackedIsPutBack` is the expected failure.
