@@ -38,7 +38,8 @@ What was reproduced has a [bug file](bugs/README.md).
 | `CopySelector` throws before its first measurement | Seen once, and not reproduced. It now waits for that measurement (`CopySelectorTest`) |
 | `WriteAdmission.startPause` is renewed past 10 s | Refuted by the code: a renewal keeps the start, and the waiting commits are admitted before a new pause can begin |
 | Seed 1864 ends with an exception of the checker | The synced manifest still named a damaged file that the node no longer used. The checker now counts such a key as missing from that disk, and the seed passes |
-| A start with a damaged segment of a load discards the seal | Reproduced as a loss; [fixed](bugs/new-damaged-load-lost.md) for segments |
+| A start with a damaged segment of a load discards the seal | Reproduced as a loss; [fixed](bugs/new-damaged-load-lost.md) |
+| A running node discards a seal with a damaged segment without asking its peers | Reproduced in the simulation; [fixed](bugs/new-damaged-seal-discarded.md) |
 | `FailoverLatencyTest` fails for one seed in ten | Reproduced; [fixed](bugs/new-late-voter-probed-first.md) |
 | Remote JSON-LD contexts escape their limit, and an index map its timeout | Both [reproduced](bugs/new-jsonld-scoped-contexts.md); the first is fixed, the second a known issue |
 | 409 instead of 410 after overlapping replacements | Reproduced in the simulation; a known issue |
@@ -56,7 +57,6 @@ Most suspected crashes and hangs of the first tests are untried. The testers of 
 
 - `LocalCluster.startNode` once timed out in about 230 starts.
 - An `EXISTS` that compares a floating-point `SUM` with a value within its rounding error can differ between evaluations.
-- A running node that finds a damaged segment of an unpublished load discards its whole seal without asking its peers. If all holders do so, a publication could leave a gap that none can fill.
 - Three random queries with `*` or `+` paths, on 300,000 statements and five nodes, take 1 to 3 s with `distributed-queries never`, and 16 to over 100 s with `always`. With the default they exceed 25 s, as on 0.2.0.
   This was reproduced, and is no hang: a thread dump shows a stage busy in `FrontierSearch`, and the timeout holds. The plans were not compared.
 - Two overlapping `PUT`s to an absent graph left both documents. Neither retracts anything, so promise 5 requires that both succeed.
