@@ -34,6 +34,7 @@ import org.nunatak.protocol.ClusterSettings;
 /** LOAD and SERVICE against two servers of the test's own, of which one is allowed. */
 class RemoteAccessTest {
   private static final AtomicInteger FORBIDDEN_REQUEST_COUNT = new AtomicInteger();
+  private static final AtomicInteger SERVICE_CALL_COUNT = new AtomicInteger();
 
   private static TestCluster cluster;
   private static HttpServer allowed;
@@ -118,6 +119,7 @@ class RemoteAccessTest {
     allowed.createContext(
         "/sparql",
         exchange -> {
+          SERVICE_CALL_COUNT.incrementAndGet();
           String form =
               new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
           String query =
@@ -324,6 +326,54 @@ class RemoteAccessTest {
                 "SELECT DISTINCT ?id { VALUES ?n { %s } SERVICE <%s/sparql> { { BIND(UUID() AS ?id) } VALUES ?n { %1$s } } }"
                     .formatted(inputs, getUrl(allowed))))
         .hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "REMOTE { BIND(STRUUID() AS ?id) }",
+        "?s :p ?o REMOTE { BIND(BNODE() AS ?id) }",
+        "REMOTE { REMOTE { BIND(UUID() AS ?id) } } ?s :p ?o",
+        "?s :p ?o OPTIONAL { REMOTE { BIND(UUID() AS ?id) FILTER(!BOUND(?g)) } }",
+        "?s :p ?o { REMOTE { BIND(UUID() AS ?id) } } UNION { ?s :absent ?id }",
+        "?s :p ?o ; :endpoint ?endpoint SERVICE ?endpoint { BIND(UUID() AS ?id) }",
+        "REMOTE { SELECT ?id {} GROUP BY (UUID() AS ?id) }",
+        "REMOTE { SELECT (MIN(UUID()) AS ?id) {} }",
+        "SELECT ?id { ?s :p ?o REMOTE { BIND(UUID() AS ?id) } } LIMIT 2",
+        "?s :p ?o GRAPH :run1 { REMOTE { BIND(UUID() AS ?id) } }",
+        "REMOTE { BIND(UUID() AS ?id) } MINUS { REMOTE { BIND(UUID() AS ?other) } }"
+      })
+  void serviceWithARandomFunctionHasOneResultPerGraph(String pattern) {
+    assertThat(
+            selectFromThreeGraphs(
+                "(COUNT(DISTINCT ?g) AS ?graphCount) (COUNT(DISTINCT ?id) AS ?idCount)",
+                "GRAPH ?g { %s }".formatted(pattern)))
+        .containsExactly("3 3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "GRAPH ?g { REMOTE { SELECT ?id { ?id a :Person } LIMIT 1 } }",
+        "GRAPH ?g { :run2 :p ?o REMOTE { BIND(UUID() AS ?id) } }",
+        "GRAPH ?g { REMOTE { BIND(UUID() AS ?id) } } VALUES ?g { :run2 :absent }"
+      })
+  void serviceInGraphMakesNoNeedlessCall(String pattern) {
+    int previousCallCount = SERVICE_CALL_COUNT.get();
+    assertThat(selectFromThreeGraphs("DISTINCT ?id", pattern)).hasSize(1);
+    assertThat(SERVICE_CALL_COUNT).hasValue(previousCallCount + 1);
+  }
+
+  private static List<String> selectFromThreeGraphs(String projection, String pattern) {
+    String endpoint = "<" + getUrl(allowed) + "/sparql>";
+    for (String graph : List.of(":run1", ":run2", ":run3")) {
+      cluster.runUpdate(
+          "INSERT DATA { GRAPH %1$s { %1$s :p 1, 2 ; :endpoint %2$s } }"
+              .formatted(graph, endpoint));
+    }
+    return cluster.selectLines(
+        "SELECT %s FROM NAMED :run1 FROM NAMED :run2 FROM NAMED :run3 { %s }"
+            .formatted(projection, pattern.replace("REMOTE", "SERVICE " + endpoint)));
   }
 
   @Test

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.query.distributed.DistributionMode;
 
@@ -136,6 +137,31 @@ class RepeatabilityTest {
       cluster.getCoordinators().forEach(coordinator -> coordinator.setMode(mode));
       assertThat(cluster.selectLines(query)).containsExactly(String.valueOf(TRIAL_COUNT));
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '→',
+      textBlock =
+          """
+          GRAPH :country0 { BIND(UUID() AS ?x) } → 2 2
+          ?s :p ?v GRAPH ?h { ?s :p ?o BIND(BNODE() AS ?x) } → 16 8
+          GRAPH ?g { BIND(UUID() AS ?x) } → 2 2
+          GRAPH :country0 { GRAPH ?h { BIND(UUID() AS ?x) } } → 4 4
+          GRAPH ?h { SELECT DISTINCT (UUID() AS ?x) { ?s :p ?o } } → 8 8
+          GRAPH ?h { SELECT (UUID() AS ?x) { ?s :p ?o } ORDER BY ?o LIMIT 1 } → 4 4
+          GRAPH :country0 { SELECT (UUID() AS ?x) { ?s :p ?o } ORDER BY ?o LIMIT 1 } → 2 2
+          GRAPH ?h { SELECT (MIN(UUID()) AS ?x) { ?s :p ?o } } → 4 4
+          GRAPH ?h { SELECT (MIN(UUID()) AS ?x) { ?s :p ?o } GROUP BY ?s } → 4 4
+          GRAPH ?h { BIND(UUID() AS ?x) MINUS { BIND(1 AS ?y) } } → 4 4
+          GRAPH :absent { BIND(UUID() AS ?x) } → 0 0
+          """)
+  void nestedGraphPatternRunsOncePerEnclosingGraph(String pattern, String expectedCounts) {
+    assertThat(
+            cluster.selectLines(
+                "SELECT (COUNT(?g) AS ?rowCount) (COUNT(DISTINCT ?x) AS ?valueCount) { GRAPH ?g { %s } }"
+                    .formatted(pattern)))
+        .containsExactly(expectedCounts);
   }
 
   @Test

@@ -84,7 +84,7 @@ final class CorrelatedMinus {
           Patterns.createSlice(
               rewrite.apply(slice.input()), slice.keys(), slice.offset(), slice.limit());
       case Pattern.PerGraph perGraph ->
-          Patterns.createPerGraph(rewrite.apply(perGraph.input()), perGraph.graphSlot());
+          Patterns.createPerGraph(rewrite.apply(perGraph.input()), perGraph.graphSlots());
       case Pattern.Extend extend when extend.slot() != slot ->
           Patterns.createExtend(rewrite.apply(extend.input()), extend.slot(), extend.formula());
       case Pattern.Extend extend ->
@@ -128,11 +128,12 @@ final class CorrelatedMinus {
         service.endpoint(),
         service.variables(),
         slots,
-        service.inputSlots().intersect(SlotSet.of(slots)),
+        service.graphSlots(),
+        service.inputSlots().subtract(SlotSet.of(slot)),
         sensitiveVariables,
         new Scope(
             scope.certain(),
-            SlotSet.of(slots).add(service.endpoint()),
+            service.graphSlots().add(slots).add(service.endpoint()),
             scope.mentioned().add(newSlot),
             scope.hidden(),
             SlotSet.of(Ints.toArray(sensitiveVariables.keySet()))));

@@ -71,7 +71,7 @@ final class ModifierTranslator {
         addSlice(order, 0, Long.MAX_VALUE);
         order = List.of();
       }
-      SlotSet keySlots = slots.add(names.graph());
+      SlotSet keySlots = slots.union(names.graphSlots());
       pattern =
           Patterns.createDistinct(DistinctPushdown.reducePattern(pattern, keySlots), keySlots);
     }
@@ -99,7 +99,7 @@ final class ModifierTranslator {
       calls.add(translateAggregate(aggregator, visibleSlots, SlotSet.of(keySlots.toIntArray())));
     }
     if (!keySlots.isEmpty()) {
-      keySlots.add(names.graph());
+      Arrays.stream(names.graphSlots().toArray()).forEach(keySlots::add);
     }
     Pattern.Group result = Patterns.createGroup(pattern, keySlots.toIntArray(), calls);
     if (EagerAggregation.findJoin(result) != null) {
@@ -145,7 +145,7 @@ final class ModifierTranslator {
       keys.add(new SortKey(evaluateInSlot(condition.getExpression()), isDescending));
     }
     Pattern input =
-        keys.isEmpty() || limit == Long.MAX_VALUE || Operands.isVariable(names.graph())
+        keys.isEmpty() || limit == Long.MAX_VALUE || !names.graphSlots().isEmpty()
             ? pattern
             : LimitPushdown.limitPattern(pattern, keys, LongMath.saturatedAdd(offset, limit));
     pattern = Patterns.createSlice(input, keys, offset, limit);
@@ -169,8 +169,8 @@ final class ModifierTranslator {
   }
 
   private Pattern repeatPerGraph(Pattern input) {
-    return Operands.isVariable(names.graph())
-        ? Patterns.createPerGraph(input, names.graph())
-        : input;
+    return names.graphSlots().isEmpty()
+        ? input
+        : Patterns.createPerGraph(input, names.graphSlots());
   }
 }

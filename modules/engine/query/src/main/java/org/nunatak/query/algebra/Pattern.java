@@ -75,7 +75,9 @@ public sealed interface Pattern {
   /**
    * SERVICE, with the slot of each of its {@code variables}.
    *
-   * @param inputSlots the variables that earlier patterns or VALUES bind, which every plan sends
+   * @param graphSlots the graph variables for each of whose values the endpoint is called
+   * @param inputSlots the variables that earlier patterns or VALUES bind, which restrict the calls
+   *     of every plan
    * @param sensitiveVariables the variable of each sensitive slot of {@code scope}
    */
   record Service(
@@ -83,13 +85,14 @@ public sealed interface Pattern {
       int endpoint,
       List<Var> variables,
       int[] slots,
+      SlotSet graphSlots,
       SlotSet inputSlots,
       Map<Integer, Var> sensitiveVariables,
       Scope scope)
       implements Pattern {}
 
-  /** Evaluates {@code input} once for each named graph, with {@code graphSlot} substituted. */
-  record PerGraph(Pattern input, int graphSlot, Scope scope) implements Pattern {}
+  /** Evaluates {@code input} once for each substitution of named graphs for {@code graphSlots}. */
+  record PerGraph(Pattern input, SlotSet graphSlots, Scope scope) implements Pattern {}
 
   /** An operator that needs all solutions of its input, and so ends a subquery. */
   sealed interface Modifier extends Pattern {

@@ -151,7 +151,7 @@ final class PatternTranslator {
   }
 
   private Pattern translateInNamedGraph(int graph, Op op) {
-    return createInnerTranslator(names.withGraph(graph)).translateInGraph(op);
+    return createInnerTranslator(names.withGraph(graph, op)).translateInGraph(op);
   }
 
   private Pattern translateExists(Op op) {
@@ -169,7 +169,7 @@ final class PatternTranslator {
     Pattern right =
         translateAfter(left.scope().possible(), () -> translatePattern(minus.getRight()));
     SlotSet sharedSlots = left.scope().possible().intersect(right.scope().possible());
-    SlotSet overlapSlots = sharedSlots.subtract(SlotSet.of(names.graph()));
+    SlotSet overlapSlots = sharedSlots.subtract(names.graphSlots());
     if (overlapSlots.isEmpty()) {
       return left;
     }
@@ -254,21 +254,24 @@ final class PatternTranslator {
     Set<Var> certainVariables = RemoteVariables.findCertainVariables(service.getSubOp());
     names.symbols().recordService();
     SlotSet sensitiveSlots = SlotSet.of(Ints.toArray(sensitiveVariables.keySet()));
-    SlotSet possibleSlots = SlotSet.of(slots).add(endpoint);
+    // Without a random function, the result of one call is valid for every graph.
+    SlotSet graphSlots =
+        Repeatability.hasRandomFunction(service) ? names.graphSlots() : SlotSet.EMPTY;
+    SlotSet possibleSlots = graphSlots.add(slots).add(endpoint);
     return new Pattern.Service(
         service,
         endpoint,
         variables,
         slots,
-        Repeatability.isRepeatable(service)
-            ? precedingSlots.intersect(SlotSet.of(slots))
-            : SlotSet.EMPTY,
+        graphSlots,
+        precedingSlots.intersect(
+            Repeatability.isRepeatable(service) ? SlotSet.of(slots) : graphSlots),
         sensitiveVariables,
         new Scope(
             // A SILENT failure has one solution, which binds nothing.
             service.getSilent()
-                ? SlotSet.EMPTY
-                : SlotSet.of(
+                ? graphSlots
+                : graphSlots.add(
                     variables.stream()
                         .filter(certainVariables::contains)
                         .mapToInt(names::getSlot)

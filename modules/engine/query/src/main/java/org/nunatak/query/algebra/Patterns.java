@@ -138,10 +138,10 @@ public final class Patterns {
     return new Slice(input, List.copyOf(keys), offset, limit, scope);
   }
 
-  static Pattern createPerGraph(Pattern input, int graphSlot) {
-    SlotSet graph = SlotSet.of(graphSlot);
-    Scope scope = input.scope().joinScope(Scope.ofLeaf(graph, graph));
-    return new Pattern.PerGraph(input, graphSlot, scope.projectSlots(scope.possible(), graph));
+  static Pattern createPerGraph(Pattern input, SlotSet graphSlots) {
+    Scope scope = input.scope().joinScope(Scope.ofLeaf(graphSlots, graphSlots));
+    return new Pattern.PerGraph(
+        input, graphSlots, scope.projectSlots(scope.possible(), graphSlots));
   }
 
   /** Returns the slots that {@code conditions} read. */

@@ -1,11 +1,14 @@
 package org.nunatak.query.algebra;
 
 import java.util.List;
+import org.apache.jena.sparql.algebra.Op;
 import org.apache.jena.sparql.algebra.OpVisitorBase;
 import org.apache.jena.sparql.algebra.op.OpGroup;
+import org.apache.jena.sparql.algebra.op.OpOrder;
 import org.apache.jena.sparql.algebra.op.OpService;
 import org.apache.jena.sparql.algebra.op.OpSlice;
 import org.apache.jena.sparql.algebra.walker.Walker;
+import org.apache.jena.sparql.expr.Expr;
 import org.apache.jena.sparql.expr.ExprAggregator;
 import org.apache.jena.sparql.expr.ExprFunction0;
 import org.apache.jena.sparql.expr.ExprFunction1;
@@ -76,9 +79,19 @@ public final class Repeatability {
 
   /** Returns whether every operator in the pattern of {@code service} is repeatable. */
   static boolean isRepeatable(OpService service) {
-    RemotePatternVisitor visitor = new RemotePatternVisitor();
-    Walker.walk(service.getSubOp(), visitor, visitor.expressionVisitor);
-    return visitor.isRepeatable;
+    AlgebraVisitor visitor = visitAlgebra(service.getSubOp());
+    return !visitor.hasRandomFunction && !visitor.dependsOnOrder;
+  }
+
+  /** Returns whether {@code op} has RAND, UUID, STRUUID or BNODE at any depth. */
+  static boolean hasRandomFunction(Op op) {
+    return visitAlgebra(op).hasRandomFunction;
+  }
+
+  private static AlgebraVisitor visitAlgebra(Op op) {
+    AlgebraVisitor visitor = new AlgebraVisitor();
+    Walker.walk(op, visitor, visitor.expressionVisitor);
+    return visitor;
   }
 
   private static boolean isOperatorRepeatable(Pattern pattern) {
@@ -109,26 +122,32 @@ public final class Repeatability {
         };
   }
 
-  /** Applies the same rules to the algebra of a SERVICE, which is not translated. */
-  private static final class RemotePatternVisitor extends OpVisitorBase {
-    private boolean isRepeatable = true;
+  /** Applies the same rules to Jena's algebra, such as that of a SERVICE. */
+  private static final class AlgebraVisitor extends OpVisitorBase {
+    private boolean hasRandomFunction;
+    private boolean dependsOnOrder;
 
     private final ExprVisitor expressionVisitor =
         new ExprVisitorBase() {
           @Override
           public void visit(ExprFunction0 function) {
-            isRepeatable &= Expression.isDeterministic(function);
+            hasRandomFunction |= !Expression.isDeterministic(function);
           }
 
           @Override
           public void visit(ExprFunction1 function) {
-            isRepeatable &= !Expression.isBlankNodeCall(function);
+            hasRandomFunction |= Expression.isBlankNodeCall(function);
           }
         };
 
     @Override
     public void visit(OpSlice slice) {
-      isRepeatable = false;
+      dependsOnOrder = true;
+    }
+
+    @Override
+    public void visit(OpOrder order) {
+      order.getConditions().forEach(condition -> visitExpression(condition.getExpression()));
     }
 
     @Override
@@ -136,13 +155,19 @@ public final class Repeatability {
       for (ExprAggregator call : group.getAggregators()) {
         Aggregator aggregator = call.getAggregator();
         ExprList arguments = aggregator.getExprList();
-        isRepeatable &=
-            (aggregator.getName().equals("COUNT")
-                    || (!(aggregator instanceof AggCustom)
-                        && isOrderIndependent(Aggregate.compile(aggregator))))
-                && (arguments == null
-                    || arguments.getList().stream().allMatch(Expression::isDeterministic));
+        dependsOnOrder |=
+            !aggregator.getName().equals("COUNT")
+                && (aggregator instanceof AggCustom
+                    || !isOrderIndependent(Aggregate.compile(aggregator)));
+        if (arguments != null) {
+          arguments.forEach(this::visitExpression);
+        }
       }
+    }
+
+    /** {@link Walker} skips sort conditions and the arguments of aggregates. */
+    private void visitExpression(Expr expression) {
+      Walker.walk(expression, this, expressionVisitor);
     }
   }
 }

@@ -51,7 +51,7 @@ final class ServiceCall {
    *
    * @param sentIndexes the indexes of the variables whose values are sent
    * @param blankIndexes the indexes of the variables that are bound to blank nodes
-   * @param substitutedIds the value of each substituted slot
+   * @param substitutedIds the value of each substituted slot, and then of each graph slot
    */
   record Target(
       long endpoint, IntList sentIndexes, IntList blankIndexes, LongList substitutedIds) {}

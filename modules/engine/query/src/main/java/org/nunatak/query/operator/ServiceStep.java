@@ -3,6 +3,7 @@ package org.nunatak.query.operator;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -34,10 +35,14 @@ public final class ServiceStep extends Step {
 
   private final int[] substitutedSlots;
 
+  /** The slots whose values identify an evaluation: {@code substitutedSlots}, then the graphs. */
+  private final int[] keySlots;
+
   /** {@code substitutedSlots} are those that an enclosing EXISTS has replaced. */
   public ServiceStep(Pattern.Service service, SlotSet substitutedSlots) {
     this.service = service;
     this.substitutedSlots = substitutedSlots.intersect(service.scope().sensitive()).toArray();
+    this.keySlots = Ints.concat(this.substitutedSlots, service.graphSlots().toArray());
   }
 
   @Override
@@ -76,7 +81,7 @@ public final class ServiceStep extends Step {
               new IntArrayList(),
               new IntArrayList(),
               new LongArrayList());
-      for (int slot : substitutedSlots) {
+      for (int slot : keySlots) {
         target.substitutedIds().add(batch.getColumn(slot)[row]);
       }
       LongList values = new LongArrayList();

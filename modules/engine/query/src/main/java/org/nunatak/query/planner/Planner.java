@@ -258,13 +258,14 @@ final class Planner {
   }
 
   /**
-   * Returns the variables of {@code input} that determine the result of {@code pattern}: endpoints
-   * and substituted variables. With the others, that result is only joined.
+   * Returns the variables of {@code input} that determine the result of {@code pattern}: endpoints,
+   * the graphs of a SERVICE, and substituted variables. With the others, that result is only
+   * joined.
    */
   private static SlotSet findParameterSlots(PartialPlan input, Pattern pattern) {
     SlotSet sensitiveSlots = pattern.scope().sensitive();
     if (pattern instanceof Pattern.PerGraph perGraph) {
-      sensitiveSlots = sensitiveSlots.subtract(SlotSet.of(perGraph.graphSlot()));
+      sensitiveSlots = sensitiveSlots.subtract(perGraph.graphSlots());
     }
     IntList endpoints = new IntArrayList();
     Patterns.visitPatterns(
@@ -274,13 +275,16 @@ final class Planner {
             endpoints.add(service.endpoint());
           }
         });
+    SlotSet graphSlots =
+        pattern instanceof Pattern.Service service ? service.graphSlots() : SlotSet.EMPTY;
     // For a row without the endpoint, a pattern that binds it has the solutions of all endpoints.
-    SlotSet endpointSlots =
-        SlotSet.of(endpoints.toIntArray())
+    SlotSet targetSlots =
+        graphSlots
+            .add(endpoints.toIntArray())
             .subtract(pattern.scope().certain().subtract(input.certain()));
     return input.substituted().intersects(sensitiveSlots)
-        ? endpointSlots.union(input.substituted())
-        : endpointSlots;
+        ? targetSlots.union(input.substituted())
+        : targetSlots;
   }
 
   /** Evaluates {@code pattern} once for each combination of values of {@code keySlots}. */
@@ -419,23 +423,32 @@ final class Planner {
    * A call gets a prohibitive cost until its endpoint and its inputs are bound. The size of the
    * remote pattern is unknown, so no estimate can justify requesting all of it.
    */
-  private static PartialPlan addService(PartialPlan input, Pattern.Service service) {
+  private PartialPlan addService(PartialPlan input, Pattern.Service service) {
+    PartialPlan graphs = joinGraphNames(input, service.graphSlots());
     boolean hasEndpoint =
-        !Operands.isVariable(service.endpoint()) || input.possible().contains(service.endpoint());
+        !Operands.isVariable(service.endpoint()) || graphs.possible().contains(service.endpoint());
     SlotSet substitutedSlots = input.substituted();
     boolean hasInputs = input.possible().containsAll(service.inputSlots());
     boolean isCorrelated = input.possible().intersects(SlotSet.of(service.slots()));
-    double rowCount = input.rowCount() * (isCorrelated ? 1 : ASSUMED_TABLE_ROW_COUNT);
-    return input.addStep(
+    double rowCount = graphs.rowCount() * (isCorrelated ? 1 : ASSUMED_TABLE_ROW_COUNT);
+    return graphs.addStep(
         () -> new ServiceStep(service, substitutedSlots),
         rowCount,
         (SERVICE_CALL_NANOS + rowCount * SERVICE_ROW_NANOS)
             * (!hasEndpoint ? 1e40 : hasInputs ? 1 : 1e20));
   }
 
+  private PartialPlan joinGraphNames(PartialPlan input, SlotSet graphSlots) {
+    PartialPlan plan = input;
+    for (int slot : graphSlots.toArray()) {
+      plan = joinPattern(plan, Patterns.createGraphName(slot));
+    }
+    return plan;
+  }
+
   private PartialPlan addPerGraph(PartialPlan input, Pattern.PerGraph perGraph) {
-    SlotSet graph = SlotSet.of(perGraph.graphSlot());
-    PartialPlan graphs = joinPattern(input, Patterns.createGraphName(perGraph.graphSlot()));
+    SlotSet graph = perGraph.graphSlots();
+    PartialPlan graphs = joinGraphNames(input, graph);
     SlotSet passed = graph.union(input.getSubstitutedSlots(perGraph));
     PartialPlan inner = passRows(graphs.startNested(passed, graph), perGraph.input());
     return addNestedJoin(graphs, inner, perGraph, passed, true);

@@ -63,7 +63,7 @@ final class QueryTraits {
       }
       case Pattern.Values values -> addComputedSlots(values.slots());
       case Pattern.GraphName name -> addComputedSlots(name.operand());
-      case Pattern.PerGraph perGraph -> addComputedSlots(perGraph.graphSlot());
+      case Pattern.PerGraph perGraph -> addComputedSlots(perGraph.graphSlots().toArray());
       case Pattern.Closure closure -> {
         addComputedSlots(closure.graph());
         if (closure.allowsZeroLength()) {
