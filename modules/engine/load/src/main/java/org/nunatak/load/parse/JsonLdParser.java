@@ -76,7 +76,9 @@ final class JsonLdParser {
         source.baseIri() == null ? null : URI.create(JsonLdEscapes.escapeBase(source.baseIri()));
     try {
       ActiveContext context = new ActiveContext(base, base, new PollingRuntime());
-      JsonValue expanded = Expansion.with(context, document, null, base).compute();
+      JsonValue expanded =
+          PrefixSharingJsonProvider.callWithSharing(
+              Expansion.with(context, document, null, base)::compute);
       dropCheck.checkDocument(context, document);
       return expanded;
     } catch (JsonLdError error) {

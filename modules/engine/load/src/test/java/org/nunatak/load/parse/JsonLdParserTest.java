@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.sun.management.ThreadMXBean;
 import java.io.ByteArrayInputStream;
+import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
@@ -44,6 +47,8 @@ class JsonLdParserTest {
         "{'@context': {'@base': 'http://other/a/', '@vocab': '#'}, '@id': '../b', 'p': {'@id': ''}}",
         "{'@context': {'a b': 'u:p', 'i': {'@id': 'u:i', '@container': '@index'}}, 'a b': 1, 'i': {'k': 2}}",
         "{'u:p': '\\uF700\\uF720\\uF780 \\u00A0#a#b%41'}",
+        "{'@context': {'u:i': {'@container': '@index'}, 'u:t': {'@container': '@type'}}, 'u:i': {'a': [1, 2], 'b': 3}, 'u:t': {'u:C': [{}, {'@type': 'u:D'}]}}",
+        "{'@context': {'t': '@type', 'i': '@included'}, '@type': ['u:C'], 't': 'u:D', '@included': [{'u:p': 1}], 'i': [{'u:p': 2}]}",
         "[]"
       })
   void agreesWithJena(String document) {
@@ -253,11 +258,21 @@ class JsonLdParserTest {
             .formatted(generateTerms(30_000, "{'@id': 'u:p', '@context': {}}")));
   }
 
-  @Test
-  void letsTheConsumerCancelALongLanguageMap() {
-    assertCancellable(
-        "{'@context': {'u:p': {'@container': '@language'}}, 'u:p': {'en': [%s 1]}}"
-            .formatted("'x',".repeat(100_000)));
+  /** A copy of the array for each value would allocate at least 80,000 bytes per value. */
+  @ParameterizedTest
+  @CsvSource({"@index, 1", "@language, \"x\"", "@id, {}", "@type, {}"})
+  void expandsAMapWithLinearAllocation(String container, String value) {
+    int valueCount = 40_000;
+    String document =
+        "{'@context': {'u:p': {'@container': '%s'}}, 'u:p': {'en': %s}}"
+            .formatted(container, Collections.nCopies(valueCount, value));
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+    ParsedQuads.parse(RdfFormat.JSON_LD, BASE, toJson(document));
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes)
+        .isBetween(1L, 20_000L * valueCount);
   }
 
   @Test
