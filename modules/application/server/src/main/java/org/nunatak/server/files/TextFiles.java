@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.nunatak.runtime.DurableFiles;
@@ -38,10 +40,29 @@ public final class TextFiles {
 
   /** Atomically and durably replaces {@code file} with one that only its owner can read. */
   public static void writePrivateText(Path file, String text) throws IOException {
+    writePrivateText(file, text, StandardCharsets.UTF_8);
+  }
+
+  /** Like {@link #writePrivateText(Path, String)}, but encodes {@code text} in {@code charset}. */
+  public static void writePrivateText(Path file, String text, Charset charset) throws IOException {
     Path directory = requireNonNull(file.toAbsolutePath().getParent());
     DurableFiles.createDirectories(directory);
     Path temporaryFile = Files.createTempFile(directory, ".nunatak", ".tmp");
-    Files.writeString(temporaryFile, text);
+    Files.writeString(temporaryFile, text, charset);
     DurableFiles.replaceFile(temporaryFile, file);
+  }
+
+  /**
+   * Deletes what interrupted writes left in {@code directory}. No write to it may be in progress.
+   */
+  public static void deleteTemporaryFiles(Path directory) throws IOException {
+    if (!Files.isDirectory(directory)) {
+      return;
+    }
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, ".nunatak[0-9]*.tmp")) {
+      for (Path file : files) {
+        Files.deleteIfExists(file);
+      }
+    }
   }
 }

@@ -35,6 +35,7 @@ public record ClusterCredentials(Path directory) {
     checkHosts(hosts);
     DurableFiles.createDirectories(directory);
     try (CredentialsLock _ = CredentialsLock.acquireLock(directory)) {
+      deleteTemporaryFiles();
       checkArgument(
           !Files.exists(getCaFile()) && !Files.exists(getNodeCredentials().directory()),
           "%s already holds credentials",
@@ -66,6 +67,7 @@ public record ClusterCredentials(Path directory) {
             TrustedCertificates.readCertificates(getCaFile())[0],
             PemFiles.readPrivateKeys(getCaKeyFile()).getFirst());
     try (CredentialsLock _ = CredentialsLock.acquireLock(directory)) {
+      deleteTemporaryFiles();
       writeNodeCertificate(authority, hosts, writer);
     }
   }
@@ -74,6 +76,7 @@ public record ClusterCredentials(Path directory) {
   public void addUser(Principal user) throws IOException {
     checkArgument(Files.exists(getCaFile()), "%s holds no credentials", directory);
     try (CredentialsLock _ = CredentialsLock.acquireLock(directory)) {
+      deleteTemporaryFiles();
       writeUser(user);
     }
   }
@@ -82,9 +85,16 @@ public record ClusterCredentials(Path directory) {
     Path userFile = getNodeCredentials().getUserFile();
     checkArgument(Files.exists(userFile), "%s holds no credentials", directory);
     try (CredentialsLock _ = CredentialsLock.acquireLock(directory)) {
+      deleteTemporaryFiles();
       UserFile.removeUser(userFile, name);
       Files.deleteIfExists(getTokenFile(name));
     }
+  }
+
+  /** An interrupted command can leave a copy of a key or token. The caller holds the lock. */
+  private void deleteTemporaryFiles() throws IOException {
+    TextFiles.deleteTemporaryFiles(directory);
+    TextFiles.deleteTemporaryFiles(getNodeCredentials().directory());
   }
 
   private void writeNodeCertificate(

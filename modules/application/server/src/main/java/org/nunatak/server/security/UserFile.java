@@ -1,6 +1,7 @@
 package org.nunatak.server.security;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.base.Splitter;
 import com.google.common.hash.Hashing;
@@ -95,12 +96,15 @@ public final class UserFile implements AccessPolicy.Authenticator {
 
   private Contents readContents() {
     try {
-      // Unlike TextFiles.readText, this lets invalid UTF-8 affect only its own line.
-      String text = new String(Files.readAllBytes(file), StandardCharsets.UTF_8);
-      return parseUsers(file, TextFiles.stripByteOrderMark(text));
+      return parseUsers(file, decodeText(Files.readAllBytes(file)));
     } catch (IOException failure) {
       return new Contents(Map.of(), "cannot read %s: %s".formatted(file, failure));
     }
+  }
+
+  /** Unlike {@link TextFiles#decodeText}, this lets invalid UTF-8 affect only its own line. */
+  private static String decodeText(byte[] bytes) {
+    return TextFiles.stripByteOrderMark(new String(bytes, StandardCharsets.UTF_8));
   }
 
   /** Adds a user, or replaces the one with the same name, and returns the new token. */
@@ -121,7 +125,7 @@ public final class UserFile implements AccessPolicy.Authenticator {
 
   static void removeUser(Path file, String name) throws IOException {
     checkArgument(
-        parseUsers(file, TextFiles.readText(file)).principalsByHash.values().stream()
+        parseUsers(file, decodeText(Files.readAllBytes(file))).principalsByHash.values().stream()
             .anyMatch(user -> user.name().equals(name)),
         "%s has no user %s",
         file,
@@ -129,15 +133,21 @@ public final class UserFile implements AccessPolicy.Authenticator {
     writeLines(file, readLinesExcept(file, name));
   }
 
+  /**
+   * Returns the lines with one character per byte, so that invalid UTF-8 is written back unchanged.
+   */
   private static List<String> readLinesExcept(Path file, String name) throws IOException {
-    return TextFiles.readText(file)
-        .lines()
-        .filter(line -> !FIELD_SPLITTER.splitToList(line.strip()).getFirst().equals(name))
+    return Files.readAllLines(file, ISO_8859_1).stream()
+        .filter(line -> !parseName(line.getBytes(ISO_8859_1)).equals(name))
         .collect(Collectors.toCollection(ArrayList::new));
   }
 
+  private static String parseName(byte[] line) {
+    return FIELD_SPLITTER.splitToList(decodeText(line).strip()).getFirst();
+  }
+
   private static void writeLines(Path file, List<String> lines) throws IOException {
-    TextFiles.writePrivateText(file, String.join("\n", lines) + "\n");
+    TextFiles.writePrivateText(file, String.join("\n", lines) + "\n", ISO_8859_1);
   }
 
   private static Contents parseUsers(Path file, String text) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.util.Comparator;
 import java.util.List;
@@ -59,6 +60,32 @@ class ClusterCredentialsTest {
 
     assertThat(users.findPrincipal(writeToken)).isNull();
     assertThat(users.findPrincipal(readToken)).isNotNull();
+  }
+
+  @Test
+  void changesOfUsersKeepALineWithInvalidUtf8() throws IOException {
+    Files.writeString(userFile, "\ufeff" + Files.readString(userFile));
+    Files.writeString(userFile, "# José\n", ISO_8859_1, StandardOpenOption.APPEND);
+
+    credentials.removeUser("admin");
+    credentials.addUser(new Principal("ada", Role.READ));
+
+    assertThat(Files.readString(userFile, ISO_8859_1))
+        .matches("write .*\nread .*\n# José\nada .*\n");
+  }
+
+  @Test
+  void aCommandDeletesTheTemporaryFilesOfAnInterruptedOne() throws Exception {
+    List<Path> temporaryFiles =
+        List.of(
+            Files.createFile(userFile.resolveSibling(".nunatak1.tmp")),
+            Files.createFile(credentials.directory().resolve(".nunatak2.tmp")));
+    Path otherFile = Files.createFile(userFile.resolveSibling(".nunatak-notes.tmp"));
+
+    credentials.issueNodeCertificate(List.of());
+
+    assertThat(temporaryFiles).noneMatch(Files::exists);
+    assertThat(otherFile).exists();
   }
 
   @Test
