@@ -41,7 +41,9 @@ What was reproduced has a [bug file](bugs/README.md).
 | A start with a damaged segment of a load discards the seal | Reproduced as a loss; [fixed](bugs/new-damaged-load-lost.md) |
 | A running node discards a seal with a damaged segment without asking its peers | Reproduced in the simulation; [fixed](bugs/new-damaged-seal-discarded.md) |
 | `FailoverLatencyTest` fails for one seed in ten | Reproduced; [fixed](bugs/new-late-voter-probed-first.md) |
-| Remote JSON-LD contexts escape their limit, and an index map its timeout | Both [reproduced](bugs/new-jsonld-scoped-contexts.md); the first is fixed, the second a known issue |
+| Remote JSON-LD contexts escape their limit, and an index map its timeout | Both [reproduced](bugs/new-jsonld-scoped-contexts.md); both are fixed |
+| `credentials remove-user` fails on invalid UTF-8; an interrupted `renew` leaves temporary files | Both reproduced and [fixed](bugs/new-credentials-file-handling.md) |
+| An `EXISTS` that compares a floating-point `SUM` differs between evaluations | [Refuted](bugs/new-exists-subquery-timeout.md) within one query. Between plans the rounding does differ, since SPARQL defines no order of the operands |
 | 409 instead of 410 after overlapping replacements | Reproduced in the simulation; a known issue |
 | `TopSorter` and a long `BASE` use heap in no account | Reproduced in five ways; [fixed](bugs/new-wide-sorts-and-long-bases.md) |
 | `XPathCall.selector` and `LexiconFilters.expressions` keep long strings | Fixed with bug 55. 150 XPath calls on a literal of 1.6 MB pass or get 413 with `--memory 256m`; the filters' cache was only read |
@@ -56,7 +58,6 @@ What was reproduced has a [bug file](bugs/README.md).
 Most suspected crashes and hangs of the first tests are untried. The testers of this release's fixes added these, all from reading the code:
 
 - `LocalCluster.startNode` once timed out in about 230 starts.
-- An `EXISTS` that compares a floating-point `SUM` with a value within its rounding error can differ between evaluations.
 - Three random queries with `*` or `+` paths, on 300,000 statements and five nodes, take 1 to 3 s with `distributed-queries never`, and 16 to over 100 s with `always`. With the default they exceed 25 s, as on 0.2.0.
   This was reproduced, and is no hang: a thread dump shows a stage busy in `FrontierSearch`, and the timeout holds. The plans were not compared.
 - Two overlapping `PUT`s to an absent graph left both documents. Neither retracts anything, so promise 5 requires that both succeed.
@@ -64,5 +65,4 @@ Most suspected crashes and hangs of the first tests are untried. The testers of 
 - Copies in chunks of 4 MiB have a timeout of 5 s, and may never finish on a slow link. A member that bypasses a failed relay fetches large entries on the heartbeats' connection.
 - A node's memory accounts add up to more than its heap. With deep regular expressions, a node of 256 MiB once had 382 MiB resident.
 - A replica that had missed one election answered a remote read, which the check of bug 23 should refuse. Read copies may explain that.
-- `credentials remove-user` seems to fail if the users file has invalid UTF-8. An interrupted `renew` leaves temporary files.
 - The check that a node still owns its `lock` file has not run on NFS or FUSE.
