@@ -1,6 +1,7 @@
 package org.nunatak.clustersimulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -146,15 +147,9 @@ final class LargeRetractionTest {
     simulation.await(writers.commitChange(client, createChange(), Readers.TIMEOUT));
     simulation.runFor(retention.dividedBy(8));
 
-    boolean hasConflict =
-        simulation.await(
-            retractMarker(added, base)
-                .handle((_, failure) ->
-                    failure != null
-                        && StoreException.from(failure).getCode() == StoreException.Code.CONFLICT));
-
-    KnownIssue.expectFailure(
-        () -> assertThat(hasConflict).as("an unchanged statement conflicts").isFalse());
+    assertThatThrownBy(() -> simulation.await(retractMarker(added, base)))
+        .extracting(failure -> StoreException.from(failure).getCode())
+        .isEqualTo(StoreException.Code.SNAPSHOT_COLLECTED);
   }
 
   private long replaceGraph(long graphId, long replacedSnapshot) {

@@ -81,12 +81,21 @@ public final class LsmView implements StoreView {
       }
       long timestamp = Rows.getTimestamp(version);
       Long baseSnapshot = baseSnapshotsByGraph.get(key[Rows.KEY_WIDTH - 1]);
+      if (timestamp > afterTimestamp) {
+        return true;
+      }
+      if (baseSnapshot == null || Rows.isRetraction(version)) {
+        return false;
+      }
+      // Compaction may have raised the timestamp from either side of the base snapshot.
+      if (timestamp > baseSnapshot && timestamp <= indexes.getCollectedTimestamp()) {
+        throw new StoreException(
+            StoreException.Code.SNAPSHOT_COLLECTED,
+            "snapshot %d is too old to validate: a later replacement of a graph read snapshot %d, which has been garbage collected"
+                .formatted(afterTimestamp, baseSnapshot));
+      }
       // A statement that was present at the base snapshot and still is, was added again.
-      // Compaction may have raised its timestamp up to the collected one.
-      return timestamp > afterTimestamp
-          || (baseSnapshot != null
-              && !Rows.isRetraction(version)
-              && timestamp <= Math.max(baseSnapshot, indexes.getCollectedTimestamp()));
+      return timestamp <= baseSnapshot;
     };
   }
 

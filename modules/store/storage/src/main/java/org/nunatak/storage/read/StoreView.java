@@ -27,7 +27,8 @@ public interface StoreView extends AutoCloseable {
 
   /**
    * Returns a test of whether a commit in (after, through] wrote the statement with an SPO key,
-   * which is at the start of its argument. The test is not thread-safe.
+   * which is at the start of its argument. The test is not thread-safe. It throws {@code
+   * SNAPSHOT_COLLECTED} if the answer depends on the collected base snapshot of a replacement.
    *
    * @param replacements at least those of the interval that concern the tested statements
    */
