@@ -18,7 +18,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiFunction;
 import java.util.function.IntSupplier;
 import java.util.function.LongPredicate;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.Environment;
@@ -36,12 +35,12 @@ import org.nunatak.storage.key.Key;
 import org.nunatak.storage.key.KeyInterval;
 import org.nunatak.storage.memtable.Memtable;
 import org.nunatak.storage.read.ChunkExporter;
+import org.nunatak.storage.read.CollisionSearch;
 import org.nunatak.storage.read.GraphReplacement;
 import org.nunatak.storage.read.LsmView;
 import org.nunatak.storage.read.MemtableSpiller;
 import org.nunatak.storage.read.StoreView;
 import org.nunatak.storage.read.TransferChunk;
-import org.nunatak.storage.read.VersionCursor;
 import org.nunatak.storage.row.Rows;
 import org.nunatak.storage.row.VersionBatch;
 import org.nunatak.storage.row.VersionFilter;
@@ -336,14 +335,12 @@ public final class LsmStore implements StatementStore {
       return null;
     }
     try (LsmView view = openLsmView()) {
-      Predicate<long[]> hasChanged =
-          view.createChangeTest(afterTimestamp, throughTimestamp, replacements);
+      CollisionSearch search =
+          new CollisionSearch(view, afterTimestamp, throughTimestamp, replacements);
       for (SegmentFile file : files) {
-        VersionCursor cursor = VersionCursor.mergeSegments(List.of(file.getSegment()), interval);
-        while (cursor.advance()) {
-          if (Rows.isRetraction(cursor.getVersion()) && hasChanged.test(cursor.row)) {
-            return Key.of(cursor.row, 0);
-          }
+        Key collision = search.findCollision(file, interval);
+        if (collision != null) {
+          return collision;
         }
       }
       return null;
