@@ -31,8 +31,10 @@ comparison uses the later of the two. That left a false conflict: a statement th
 counted as kept once compaction had collected its timestamp. A real node with `retention = 30s` and a `PUT` of 26 s answered 409 that way.
 
 The leader now holds the watermark at the base snapshot of each replacement that follows a snapshot within `retention` or in use, which delays collection by the
-duration of one replacement. Keeping the watermark out of every replacement was rejected: overlapping ones would stop it for good. So a base snapshot that has expired, but is still readable, can get 409 instead of 410
-if a second replacement holds the watermark within the first. The simulation reproduces that: `LargeRetractionTest.anExpiredBaseGetsNoFalseConflictWithOverlappingReplacements` is the expected failure.
+duration of one replacement. Keeping the watermark out of every replacement was rejected: overlapping ones would stop it for good. So a base snapshot that has expired, but is still readable, got a false 409
+if a second replacement held the watermark within the first. A timestamp between the replacement's base snapshot and the collected one proves neither answer, so the replica now answers 410 for it.
+`LargeRetractionTest.anExpiredBaseGetsNoFalseConflictWithOverlappingReplacements` failed before. By the code, a true conflict also gets 410 if the replacement had lost its snapshot
+before it was published, because its node died.
 
 Cost: 8 bytes of log and of each voter's heap per replaced graph, for the retention period.
 

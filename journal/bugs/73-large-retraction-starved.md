@@ -21,15 +21,30 @@ A tester of this fix (a model) suspected that overlapping retractions starve a l
 the waiters of a pause were admitted newest first, and the first retraction among them started the next pause. Now the writes that cannot start a pause go first, and then the retractions in the order of their arrival.
 `LargeRetractionTest.publishesLoadsBetweenOverlappingRetractions` shows it.
 
-## Open: validations of more than 10 s
+## Validations of more than 10 s
 
 An independent tester of the core (a model) repeated the scenario with 24 million statements. The `DROP` took 81 and 91 s instead of 11, and held commits to its graph for 17 and 14 s in total.
 A pause ends after 10 s even if its validation still runs. A waiting load then invalidates it, and the next pause gets another 10 s.
 In the simulation, an update whose attempts take 12 s commits only once the loads have ceased.
 
-No fix was tried. One limit for all pauses of an update would bring the starvation back, so it takes the change of the loaders' protocol above.
-`LargeRetractionTest.aValidationOfMoreThanTenSecondsCommitsBesideLoads` is the expected failure; real processes need minutes.
+The cause of the long validation: each repetition looked up every retracted statement, however little had changed since the previous one. `CollisionSearch` now reads the changes within the keys of each
+sealed file and looks them up in that file. It scans the file only if the changes outnumber its retractions, or if it has a statement of a graph that was replaced meanwhile, for which it decodes one column.
+
+| `DROP` of 24 million statements; one run each, on a busy machine | Before | After |
+|---|---|---|
+| Beside three uploaders, two with `PUT` | No response after 120 s; commits held for 20 s or more | 50 s; no commit took over 0.5 s |
+| From the seal to the response, with 12 uploaders that start at the seal | 9.1 s; held for 4 s | 0.7 s, before the first upload |
+| The tester's scenario | No response after 160 s, and no commit held yet | 88 s; held for 5 s |
+
+| Other option, not built | Reason |
+|---|---|
+| Hold loads back for as long as the validation takes | A large upload to the same graph would wait for more than the promised 10 s |
+| Send the graphs and predicates of each load | Does not help against writes to the same graph, and an incomplete list would hide a conflict |
+| Seek on both sides in turn | Each seek among the changes reads a compacted segment up to its next new version again |
+
+**Open.** The leader's rule is unchanged, so an update whose every attempt takes over 10 s for another reason still waits until the loads cease.
+`LargeRetractionTest.aValidationOfMoreThanTenSecondsCommitsBesideLoads` delays each submission by 12 s, and remains an expected failure. No run of real processes has shown that since.
 
 ## Tests
 
-`LargeRetractionTest`. Scenario `core-large-retraction-starved`.
+`LargeRetractionTest`, and `LoadValidationTest`, whose `readsOnlyTheRetractionsNearTheChanges` failed without `CollisionSearch`. Scenario `core-large-retraction-starved`.
