@@ -16,6 +16,7 @@ import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +24,7 @@ import org.slf4j.LoggerFactory;
 /** A directory of the file system. */
 public final class FileDisk implements Disk {
   private static final Logger LOGGER = LoggerFactory.getLogger(FileDisk.class);
+  private static final Path BOOT_ID_PATH = Path.of("/proc/sys/kernel/random/boot_id");
 
   private final Path directory;
   private final SyncMonitor syncMonitor;
@@ -175,6 +177,15 @@ public final class FileDisk implements Disk {
   @Override
   public boolean isStalled() {
     return syncMonitor.isStalled();
+  }
+
+  @Override
+  public long getBootId() {
+    try {
+      return UUID.fromString(Files.readString(BOOT_ID_PATH).strip()).getLeastSignificantBits();
+    } catch (IOException | IllegalArgumentException _) {
+      return 0;
+    }
   }
 
   @Override

@@ -76,6 +76,11 @@ public abstract class ForwardingDisk implements Disk {
   }
 
   @Override
+  public long getBootId() {
+    return delegate.getBootId();
+  }
+
+  @Override
   public long getUsableBytes() {
     return delegate.getUsableBytes();
   }

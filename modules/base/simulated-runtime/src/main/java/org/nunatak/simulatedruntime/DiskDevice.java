@@ -18,6 +18,9 @@ final class DiskDevice {
   /** Increases at each restart, which invalidates open files. */
   int generation;
 
+  /** Increases at each power loss. */
+  long bootId = 1;
+
   DiskDevice(long seed) {
     random = new SplittableRandom(seed);
   }

@@ -3,7 +3,6 @@ package org.nunatak.log;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.Disk;
@@ -14,16 +13,15 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The two files that show whether a log still has all that it synced. See journal/voter-files.md.
+ * The files that show whether a log still has all that it synced. See journal/voter-files.md.
  *
  * <p>{@code synced} holds a {@link SyncMark} within one sector. It is overwritten after each sync
- * of the log, before anything is acknowledged, and synced later. {@code origin} is written once and
- * the mark records its stamp, which no copy shares. Without a matching {@code origin} or {@link
- * StopRecord} the log is <em>unverified</em>: it may lack entries and votes that this member has
- * promised to keep.
+ * of the log, before anything is acknowledged, and synced later. The mark records the stamp of a
+ * {@link LogRunFile}, which no copy shares. Without the file {@code origin}, or without a matching
+ * stamp or {@link StopRecord}, the log is <em>unverified</em>: it may lack entries and votes that
+ * this member has promised to keep.
  *
- * <p>A restore may skip {@code origin}, which never differs. So the mark also records the stamp of
- * a file {@code run-N}, which each start and each clean stop replaces.
+ * <p>A restore in place keeps the inodes, but leaves the name of the run file ahead of the log.
  *
  * <p>One thread at a time may call the methods, and another one {@link #syncMark}.
  */
@@ -31,21 +29,22 @@ final class IntegrityFiles implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(IntegrityFiles.class);
   private static final String MARK_FILE_NAME = "synced";
   private static final String ORIGIN_FILE_NAME = "origin";
-  private static final String RUN_FILE_PREFIX = "run-";
   private static final FileFormat MARK_FORMAT = new FileFormat("log sync mark", 1);
   private static final FileFormat ORIGIN_FORMAT = new FileFormat("log origin", 1);
 
   private final Disk directory;
+  private final LogRunFile runFile;
   private volatile @Nullable DiskFile markFile;
-  private volatile long stampHash;
+  private long stampHash;
 
-  /** Null until this process has written one. */
-  private volatile @Nullable String runFileName;
+  /** The {@link #computeAttributeHash} when this process last knew the files to be its own. */
+  private volatile long attributeHash;
 
   private @Nullable String unverifiedReason;
 
   IntegrityFiles(Disk directory) {
     this.directory = directory;
+    runFile = new LogRunFile(directory);
   }
 
   /** Returns the stored mark, or {@link SyncMark#NONE}, and checks the stamps of the files. */
@@ -76,25 +75,33 @@ final class IntegrityFiles implements AutoCloseable {
   /** Writes a {@link StopRecord} for a closed log, or returns false if none would be valid. */
   boolean recordStop() {
     byte[] bytes = MARK_FORMAT.readFile(directory, MARK_FILE_NAME);
-    if (bytes != null
-        && directory.exists(ORIGIN_FILE_NAME)
-        && matchesStamps(SyncMark.decode(bytes))
-        && directory.getStamp(MARK_FILE_NAME).hasBirthTime()) {
-      SyncMark mark = SyncMark.decode(bytes);
-      replaceRunFile(() -> {
-        writeMark(mark.voteRank(), mark.segmentNumber(), mark.segmentSize(), mark.commitPosition());
-        syncMark();
-      });
-      StopRecord.writeRecord(directory);
-      return true;
+    if (bytes == null
+        || !directory.exists(ORIGIN_FILE_NAME)
+        || !directory.getStamp(MARK_FILE_NAME).hasBirthTime()) {
+      return false;
     }
-    return false;
+    SyncMark mark = SyncMark.decode(bytes);
+    if (!matchesStamps(mark) || runFile.isAheadOf(mark)) {
+      return false;
+    }
+    replaceRunFile(() -> {
+      writeMark(
+          new SyncMark(
+              stampHash,
+              mark.voteRank(),
+              mark.segmentNumber(),
+              mark.segmentSize(),
+              mark.commitPosition()));
+      syncMark();
+    });
+    StopRecord.writeRecord(directory);
+    return true;
   }
 
   /** Returns whether another program has changed the files of a verified log. Thread-safe. */
   boolean hasChangedStamps() {
     try {
-      return stampHash != computeStampHash(runFileName);
+      return attributeHash != computeAttributeHash();
     } catch (UncheckedIOException _) {
       return false; // An unverified log has no origin.
     }
@@ -109,56 +116,68 @@ final class IntegrityFiles implements AutoCloseable {
   void markUnverified(String reason) {
     unverifiedReason = reason;
     directory.delete(ORIGIN_FILE_NAME);
+    // A restore can bring back origin, but not the inode of the run file.
+    directory.delete(LogRunFile.DIRECTORY_NAME);
     directory.syncDirectory();
   }
 
   /** Makes the log verified. {@code markSaver} must write and sync a mark. */
   void markVerified(Runnable markSaver) {
     openMarkFile();
+    replaceRunFile(markSaver);
+    // Written last, so that a crash does not make an earlier mark valid.
     ORIGIN_FORMAT.writeFile(directory, ORIGIN_FILE_NAME, new byte[0]);
     unverifiedReason = null;
-    replaceRunFile(markSaver);
+    attributeHash = computeAttributeHash();
   }
 
-  /** Runs {@code markSaver} at a start, and makes all earlier marks invalid. */
-  void beginRun(Runnable markSaver) {
+  /**
+   * Runs {@code markSaver} at a start, and makes all earlier marks invalid.
+   *
+   * @param contents describes the recovered state and segments, which the stored mark may lag
+   */
+  void beginRun(SyncMark contents, Runnable markSaver) {
+    if (unverifiedReason == null && runFile.isAheadOf(contents)) {
+      markUnverified("the files hold less than was synced, as after a restore in place");
+    }
     if (unverifiedReason != null) {
       markSaver.run();
-    } else if (listRunFiles().isEmpty()) {
+    } else if (runFile.listNames().isEmpty()) {
       // The marks of an earlier release depend on origin alone.
       markVerified(markSaver);
     } else {
+      attributeHash = computeAttributeHash();
       replaceRunFile(markSaver);
     }
   }
 
-  /** Keeps the old file until the new mark is durable, so that a crash leaves the log verified. */
-  private void replaceRunFile(Runnable markSaver) {
-    List<String> oldNames = listRunFiles();
-    String name =
-        IntStream.rangeClosed(0, oldNames.size())
-            .mapToObj(number -> RUN_FILE_PREFIX + number)
-            .filter(candidate -> !oldNames.contains(candidate))
-            .findFirst()
-            .orElseThrow();
-    ORIGIN_FORMAT.writeFile(directory, name, new byte[0]);
-    runFileName = name;
-    stampHash = computeStampHash(name);
-    markSaver.run();
-    oldNames.forEach(directory::delete);
-    directory.syncDirectory();
+  /** Makes all earlier marks of an open, verified log invalid. */
+  void invalidateCopies(Runnable markSaver) {
+    if (markFile != null && unverifiedReason == null && directory.exists(MARK_FILE_NAME)) {
+      replaceRunFile(markSaver);
+    }
   }
 
-  private List<String> listRunFiles() {
-    return directory.listNames().stream()
-        .filter(name -> name.matches(RUN_FILE_PREFIX + "[0-9]+"))
-        .toList();
+  private void replaceRunFile(Runnable markSaver) {
+    runFile.replaceFile(stamp -> {
+      stampHash = computeStampHash(stamp);
+      markSaver.run();
+    });
+  }
+
+  /** Returns the {@link SyncMark#stampHash} of the next mark. */
+  long getStampHash() {
+    return stampHash;
   }
 
   /** Overwrites the mark. It survives the end of the process, but not yet a power loss. */
-  void writeMark(long voteRank, long segmentNumber, long segmentSize, long commitPosition) {
-    SyncMark mark = new SyncMark(stampHash, voteRank, segmentNumber, segmentSize, commitPosition);
+  void writeMark(SyncMark mark) {
     openMarkFile().write(0, MARK_FORMAT.encodeFile(mark.encode()));
+    runFile.renameFile(mark);
+  }
+
+  void syncRunFile() {
+    runFile.syncName();
   }
 
   /** Makes the last mark durable, unless the files are closed. */
@@ -166,6 +185,7 @@ final class IntegrityFiles implements AutoCloseable {
     DiskFile file = markFile;
     if (file != null) {
       file.sync();
+      runFile.syncName();
     }
   }
 
@@ -188,24 +208,43 @@ final class IntegrityFiles implements AutoCloseable {
   }
 
   private boolean matchesStamps(SyncMark mark) {
-    return (mark.stampHash() == computeStampHash(null)
-            || listRunFiles().stream().anyMatch(name -> mark.stampHash() == computeStampHash(name)))
-        && directory.getStamp(MARK_FILE_NAME).isLastChangeAWrite();
+    FileStamp markStamp = directory.getStamp(MARK_FILE_NAME);
+    List<LogRunFile.Name> names = findRunFileNames(mark);
+    if (markStamp.isLastChangeAWrite()) {
+      return !names.isEmpty() || mark.stampHash() == computeAttributeHash();
+    }
+    // The run file tells a chmod from a restore, unless a power loss may have undone a rename, or a
+    // restored file may have the stamp of a deleted one.
+    long bootId = directory.getBootId();
+    return markStamp.hasBirthTime()
+        && bootId != 0
+        && names.stream().anyMatch(name -> name.bootId() == bootId);
+  }
+
+  private List<LogRunFile.Name> findRunFileNames(SyncMark mark) {
+    return runFile.listNames().stream()
+        .filter(name -> mark.stampHash() == computeStampHash(runFile.getStamp(name)))
+        .toList();
   }
 
   /** Covers the inode of the mark too, because rsync replaces only the files that differ. */
-  private long computeStampHash(@Nullable String runName) {
+  private long computeStampHash(FileStamp runStamp) {
+    return Hashing.xxh3_64()
+        .hashStream()
+        .putLong(directory.getStamp(MARK_FILE_NAME).inodeNumber())
+        .putLong(runStamp.inodeNumber())
+        .putLong(runStamp.birthNanos())
+        .putLong(runStamp.modificationNanos())
+        .getAsLong();
+  }
+
+  /** Changes with the attributes of the files. It is the stamp hash of release 0.2.0. */
+  private long computeAttributeHash() {
     FileStamp origin = directory.getStamp(ORIGIN_FILE_NAME);
-    long hash =
-        Hashing.xxh3_64()
-            .hashLongLongLongToLong(
-                origin.inodeNumber(),
-                origin.changeNanos(),
-                directory.getStamp(MARK_FILE_NAME).inodeNumber());
-    if (runName == null) {
-      return hash;
-    }
-    FileStamp run = directory.getStamp(runName);
-    return Hashing.xxh3_64().hashLongLongLongToLong(hash, run.inodeNumber(), run.changeNanos());
+    return Hashing.xxh3_64()
+        .hashLongLongLongToLong(
+            origin.inodeNumber(),
+            origin.changeNanos(),
+            directory.getStamp(MARK_FILE_NAME).inodeNumber());
   }
 }

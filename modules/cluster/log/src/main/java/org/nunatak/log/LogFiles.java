@@ -114,7 +114,7 @@ final class LogFiles implements AutoCloseable, VerifiableFiles {
     checkSegmentsExistBefore(mark.segmentNumber() + (mark.segmentSize() > 0 ? 1 : 0));
     // The position of an earlier mark may refer to entries that have been dropped since.
     commitPosition = segments.containsKey(mark.segmentNumber()) ? mark.commitPosition() : 0;
-    integrity.beginRun(this::saveMark);
+    integrity.beginRun(createMark(), this::saveMark);
   }
 
   /** Returns why the log may lack entries or votes that it had synced, or null if it cannot. */
@@ -148,12 +148,12 @@ final class LogFiles implements AutoCloseable, VerifiableFiles {
    */
   void writeMark(long newCommitPosition) {
     commitPosition = newCommitPosition;
-    Map.Entry<Long, RecordFile> last = segments.lastEntry();
-    integrity.writeMark(
-        voteRank,
-        last == null ? nextSegmentNumber : last.getKey(),
-        last == null ? 0 : last.getValue().getSize(),
-        commitPosition);
+    integrity.writeMark(createMark());
+  }
+
+  /** Makes the part of the last mark durable that the {@link LogRunFile} states. */
+  void syncRunFile() {
+    integrity.syncRunFile();
   }
 
   /** Thread-safe. */
@@ -197,7 +197,11 @@ final class LogFiles implements AutoCloseable, VerifiableFiles {
     long firstSegmentNumber = first == null ? nextSegmentNumber : first.segmentNumber();
     storedState.writePayload(STATE_CODEC.encode(new StateFile(state, firstSegmentNumber)));
     hasStateChanged = true;
+    boolean hasNewVote = state.getVoteRank() > voteRank;
     voteRank = state.getVoteRank();
+    if (dropsEntries) {
+      commitPosition = 0;
+    }
     index.removeSegmentsBefore(firstSegmentNumber);
     largeEntries.removeSegmentsBefore(firstSegmentNumber);
     for (long number : List.copyOf(segments.headMap(firstSegmentNumber).keySet())) {
@@ -206,6 +210,10 @@ final class LogFiles implements AutoCloseable, VerifiableFiles {
         segment.close();
         directory.delete(getSegmentName(number));
       });
+    }
+    if (!hasNewVote) {
+      // Of the state, the name of the run file covers only the term and the vote.
+      integrity.invalidateCopies(this::saveMark);
     }
   }
 
@@ -271,6 +279,16 @@ final class LogFiles implements AutoCloseable, VerifiableFiles {
         segment = segments.pollFirstEntry()) {
       segment.getValue().close();
     }
+  }
+
+  private SyncMark createMark() {
+    Map.Entry<Long, RecordFile> last = segments.lastEntry();
+    return new SyncMark(
+        integrity.getStampHash(),
+        voteRank,
+        last == null ? nextSegmentNumber : last.getKey(),
+        last == null ? 0 : last.getValue().getSize(),
+        commitPosition);
   }
 
   private void saveMark() {

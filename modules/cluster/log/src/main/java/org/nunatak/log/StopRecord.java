@@ -57,7 +57,9 @@ final class StopRecord {
     HashStream64 hash =
         Hashing.xxh3_64().hashStream().putLong(stamp.inodeNumber()).putLong(stamp.birthNanos());
     for (String name : directory.listNames()) {
-      if (!name.equals(FILE_NAME) && !name.startsWith(LogFiles.SEGMENT_PREFIX)) {
+      if (!name.equals(FILE_NAME)
+          && !name.equals(LogRunFile.DIRECTORY_NAME)
+          && !name.startsWith(LogFiles.SEGMENT_PREFIX)) {
         hash.putString(name).putByteArray(readFile(directory, name).array());
       }
     }

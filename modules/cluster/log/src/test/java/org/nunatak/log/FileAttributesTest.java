@@ -49,6 +49,18 @@ final class FileAttributesTest {
     cluster.commitEntries(1, List.of(leader, victim));
   }
 
+  @Test
+  void twoVotersServeAfterAChangeBetweenAKillAndTheNextStart() {
+    startCluster(1);
+    lagging.machine.crash();
+    cluster.commitEntries(3, List.of(leader, victim));
+    stopVictim(false);
+    disk.changeAttributes();
+    victim.start(false);
+
+    cluster.commitEntries(1, List.of(leader, victim));
+  }
+
   static LongStream listSeeds() {
     return LongStream.range(0, 64);
   }
@@ -99,8 +111,8 @@ final class FileAttributesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"true, true", "true, false", "false, true"})
-  void aCopyFromBeforeAStartOrStopIsUnverifiedIfOnlyDifferingFilesAreOverwritten(
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void aCopyIsUnverifiedIfOnlyDifferingFilesAreOverwritten(
       boolean isCopiedWhileStopped, boolean isStoppedCleanly) {
     startCluster(1);
     lagging.machine.crash();
@@ -116,12 +128,75 @@ final class FileAttributesTest {
     stopVictim(isStoppedCleanly);
     leader.machine.crash();
 
+    overwriteDifferingFiles(backup);
+
+    checkStartsUnverified();
+  }
+
+  @Test
+  void aCopyThatMissedTheRunFileIsUnverified() {
+    startCluster(1);
+    SimulatedDisk backup = disk.copy();
+    backup.deletePath("log/run");
+    lagging.machine.crash();
+    cluster.commitEntries(3, List.of(leader, victim));
+    stopVictim(false);
+
+    overwriteDifferingFiles(backup);
+
+    checkStartsUnverified();
+  }
+
+  /** The power loss may undo each rename of the run file that is not synced. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void aCopyFromBeforeAPowerLossIsUnverified(long seed) {
+    boolean restoresTimes = (seed & 1) != 0;
+    startCluster(seed);
+    lagging.machine.crash();
+    cluster.commitEntries(1, List.of(leader, victim));
+    cluster.simulation.runFor(Timing.MARK_SYNC_DELAY);
+    SimulatedDisk backup = disk.copy();
+    if (!restoresTimes) {
+      cluster.simulation.runFor(Duration.ofSeconds(1));
+    }
+    cluster.commitEntries(1, List.of(leader, victim));
+    victim.machine.crash();
+
+    overwriteDifferingFiles(backup);
+    if (restoresTimes) {
+      disk.changeAttributes();
+    }
+
+    checkStartsUnverified();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void intactFilesAreVerifiedAfterAPowerLossAtAnyOperation(long operationCount) {
+    startCluster(operationCount);
+    stopVictim(false);
+    victim.start(false);
+    disk.schedulePowerLoss(operationCount);
+    for (int index = 0; index < 64; index++) {
+      cluster.commitEntries(1, List.of(leader, lagging));
+    }
+    victim.machine.crash();
+    victim.start(false);
+
+    assertThat(victim.log.hasBeenUnverified()).isFalse();
+  }
+
+  private void overwriteDifferingFiles(SimulatedDisk backup) {
     for (String path : backup.getFileSizes().keySet()) {
       byte[] contents = backup.readFile(path);
       if (!disk.getFileSizes().containsKey(path) || !Arrays.equals(contents, disk.readFile(path))) {
         disk.overwriteFile(path, contents);
       }
     }
+  }
+
+  private void checkStartsUnverified() {
     victim.start(false);
 
     assertThat(victim.log.hasBeenUnverified()).isTrue();

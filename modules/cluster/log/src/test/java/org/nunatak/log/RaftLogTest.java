@@ -163,10 +163,11 @@ final class RaftLogTest {
     cluster.changeVoters(remaining);
     cluster.simulation.runFor(Duration.ofSeconds(3));
     assertThat(removed.log.getVoters()).isEmpty();
-    assertThat(removed.machine.getDisk().getFileSizes())
-        .containsOnlyKeys(
+    assertThat(removed.machine.getDisk().getFileSizes().keySet())
+        .map(path -> path.replaceFirst("run/.*", "run/NAME"))
+        .containsExactly(
             "log/origin",
-            "log/run-0",
+            "log/run/NAME",
             "log/state",
             "log/synced",
             "log/versions-0",

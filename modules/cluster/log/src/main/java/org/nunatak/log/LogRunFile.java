@@ -1,0 +1,135 @@
+package org.nunatak.log;
+
+import com.google.common.base.Suppliers;
+import java.io.UncheckedIOException;
+import java.nio.file.NoSuchFileException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.Disk;
+import org.nunatak.runtime.FileFormat;
+import org.nunatak.runtime.FileStamp;
+
+/**
+ * The file in the directory {@code run}, whose name states how much of the log has been synced. It
+ * is renamed before each acknowledgement. A restore can overwrite, add or delete files, but does
+ * not give an inode its former name. See journal/voter-files.md.
+ *
+ * <p>It has a directory of its own, so that a program that traverses the files of a running node
+ * opens it right after it has read its name.
+ *
+ * <p>One thread at a time may call the methods, and another one {@link #syncName}.
+ */
+final class LogRunFile {
+  static final String DIRECTORY_NAME = "run";
+  private static final FileFormat FORMAT = new FileFormat("log run", 1);
+
+  /**
+   * The last three components are those of a {@link SyncMark}.
+   *
+   * @param serialNumber distinguishes a file from the one that it replaces
+   * @param bootId the {@link Disk#getBootId} at the creation of the file
+   */
+  record Name(long serialNumber, long bootId, long voteRank, long segmentNumber, long segmentSize) {
+    private static final Pattern PATTERN = Pattern.compile("[0-9a-f]{1,16}(-[0-9a-f]{1,16}){4}");
+
+    private static Name parseName(String text) {
+      long[] values =
+          Arrays.stream(text.split("-", -1))
+              .mapToLong(digits -> Long.parseUnsignedLong(digits, 16))
+              .toArray();
+      return new Name(values[0], values[1], values[2], values[3], values[4]);
+    }
+
+    private boolean isAheadOf(SyncMark mark) {
+      return voteRank > mark.voteRank()
+          || segmentNumber > mark.segmentNumber()
+          || (segmentNumber == mark.segmentNumber() && segmentSize > mark.segmentSize());
+    }
+
+    @Override
+    public String toString() {
+      return "%x-%x-%x-%x-%x".formatted(serialNumber, bootId, voteRank, segmentNumber, segmentSize);
+    }
+  }
+
+  private final Disk logDirectory;
+  private final Supplier<Disk> directory;
+
+  /** Null until this process has created a file. */
+  private volatile @Nullable Name currentName;
+
+  LogRunFile(Disk logDirectory) {
+    this.logDirectory = logDirectory;
+    directory = Suppliers.memoize(() -> logDirectory.openDirectory(DIRECTORY_NAME));
+  }
+
+  /** There are several after a restore, or after a crash in {@link #replaceFile}. */
+  List<Name> listNames() {
+    return directory.get().listNames().stream()
+        .filter(Name.PATTERN.asMatchPredicate())
+        .map(Name::parseName)
+        .toList();
+  }
+
+  /** Returns whether a name states a vote or entries that {@code mark} lacks. */
+  boolean isAheadOf(SyncMark mark) {
+    return listNames().stream().anyMatch(name -> name.isAheadOf(mark));
+  }
+
+  FileStamp getStamp(Name name) {
+    return directory.get().getStamp(name.toString());
+  }
+
+  /** Keeps the old file until {@code stampSaver} has durably recorded the stamp of the new one. */
+  void replaceFile(Consumer<FileStamp> stampSaver) {
+    Disk disk = logDirectory.openDirectory(DIRECTORY_NAME);
+    List<String> oldNames = disk.listNames();
+    long serialNumber = listNames().stream().mapToLong(Name::serialNumber).max().orElse(0) + 1;
+    Name name = new Name(serialNumber, disk.getBootId(), 0, 0, 0);
+    FORMAT.writeFile(disk, name.toString(), new byte[0]);
+    currentName = name;
+    stampSaver.accept(getStamp(name));
+    oldNames.forEach(disk::delete);
+    disk.syncDirectory();
+  }
+
+  /** The new name survives the end of the process, and after {@link #syncName} a power loss. */
+  void renameFile(SyncMark mark) {
+    changeFile(oldName -> {
+      Name name =
+          new Name(
+              oldName.serialNumber(),
+              oldName.bootId(),
+              mark.voteRank(),
+              mark.segmentNumber(),
+              mark.segmentSize());
+      if (!name.equals(oldName)) {
+        directory.get().rename(oldName.toString(), name.toString());
+        currentName = name;
+      }
+    });
+  }
+
+  void syncName() {
+    changeFile(_ -> directory.get().syncDirectory());
+  }
+
+  /** A deleted file needs no change, because the next start finds the log unverified. */
+  private void changeFile(Consumer<Name> change) {
+    Name name = currentName;
+    if (name == null) {
+      return;
+    }
+    try {
+      change.accept(name);
+    } catch (UncheckedIOException failure) {
+      if (!(failure.getCause() instanceof NoSuchFileException)) {
+        throw failure;
+      }
+    }
+  }
+}
