@@ -29,8 +29,10 @@ final class IntegrityFiles implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(IntegrityFiles.class);
   private static final String MARK_FILE_NAME = "synced";
   private static final String ORIGIN_FILE_NAME = "origin";
+  private static final String RESTORED_FILE_NAME = "restored";
   private static final FileFormat MARK_FORMAT = new FileFormat("log sync mark", 1);
   private static final FileFormat ORIGIN_FORMAT = new FileFormat("log origin", 1);
+  private static final FileFormat RESTORED_FORMAT = new FileFormat("log restored", 1);
 
   private final Disk directory;
   private final LogRunFile runFile;
@@ -112,6 +114,16 @@ final class IntegrityFiles implements AutoCloseable {
     return unverifiedReason;
   }
 
+  /** Returns whether the log is unverified, or was since {@link #clearUnverifiedHistory}. */
+  boolean hasBeenUnverified() {
+    return unverifiedReason != null || directory.exists(RESTORED_FILE_NAME);
+  }
+
+  void clearUnverifiedHistory() {
+    directory.delete(RESTORED_FILE_NAME);
+    directory.syncDirectory();
+  }
+
   /** Makes the log unverified until {@link #markVerified}, across restarts too. */
   void markUnverified(String reason) {
     unverifiedReason = reason;
@@ -123,6 +135,9 @@ final class IntegrityFiles implements AutoCloseable {
 
   /** Makes the log verified. {@code markSaver} must write and sync a mark. */
   void markVerified(Runnable markSaver) {
+    if (unverifiedReason != null) {
+      RESTORED_FORMAT.writeFile(directory, RESTORED_FILE_NAME, new byte[0]);
+    }
     openMarkFile();
     replaceRunFile(markSaver);
     // Written last, so that a crash does not make an earlier mark valid.

@@ -122,6 +122,15 @@ final class LogFiles implements AutoCloseable, VerifiableFiles {
     return integrity.getUnverifiedReason();
   }
 
+  /** See {@link IntegrityFiles#hasBeenUnverified}. */
+  boolean hasBeenUnverified() {
+    return integrity.hasBeenUnverified();
+  }
+
+  void clearUnverifiedHistory() {
+    integrity.clearUnverifiedHistory();
+  }
+
   /** See {@link IntegrityFiles#hasChangedStamps}. */
   boolean hasChangedStamps() {
     return integrity.hasChangedStamps();

@@ -64,7 +64,7 @@ final class LogStore {
     commitPosition = outline.getBasePosition();
     recoveredCommitPosition = Math.min(files.getCommitPosition(), outline.getLastPosition());
     unverifiedReason = files.getUnverifiedReason();
-    hasBeenUnverified = !isVerified();
+    hasBeenUnverified = files.hasBeenUnverified();
     cache.reset(outline.getLastPosition() + 1);
     writer =
         new LogWriter(
@@ -99,9 +99,16 @@ final class LogStore {
     return unverifiedReason == null;
   }
 
-  /** Returns whether the log was unverified at any time since it was opened. */
+  /** See {@link ReplicatedLog#hasBeenUnverified}. */
   boolean hasBeenUnverified() {
     return hasBeenUnverified;
+  }
+
+  void clearUnverifiedHistory() {
+    if (hasBeenUnverified && isVerified()) {
+      hasBeenUnverified = false;
+      writer.clearUnverifiedHistory();
+    }
   }
 
   void markUnverified(String reason) {

@@ -85,6 +85,10 @@ final class LogWriter {
     queueWrite(() -> files.markUnverified(reason));
   }
 
+  void clearUnverifiedHistory() {
+    queueWrite(files::clearUnverifiedHistory);
+  }
+
   void markVerified() {
     queueWrite(files::markVerified);
   }

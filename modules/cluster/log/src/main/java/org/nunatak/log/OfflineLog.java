@@ -105,6 +105,7 @@ public final class OfflineLog implements AutoCloseable {
     files.appendEntries(entries);
     entries.forEach(outline::addEntry);
     files.markVerified();
+    files.clearUnverifiedHistory();
   }
 
   @Override

@@ -166,6 +166,11 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
+  public void clearUnverifiedHistory() {
+    store.clearUnverifiedHistory();
+  }
+
+  @Override
   public void repeatVoters() {
     Leader leader = member.getLeaderRole();
     if (leader != null) {

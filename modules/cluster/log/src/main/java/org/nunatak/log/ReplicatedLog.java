@@ -91,8 +91,14 @@ public interface ReplicatedLog extends AutoCloseable, VerifiableFiles {
    */
   boolean hasRecoveredEntries();
 
-  /** Returns whether this run has found the log copied, restored, rolled back or damaged. */
+  /**
+   * Returns whether this run or an earlier one has found the log copied, restored, rolled back or
+   * damaged.
+   */
   boolean hasBeenUnverified();
+
+  /** Durably resets {@link #hasBeenUnverified}, unless the log is still unverified. */
+  void clearUnverifiedHistory();
 
   /**
    * On the leader, appends an entry that names the current voters again. No change of voters may be

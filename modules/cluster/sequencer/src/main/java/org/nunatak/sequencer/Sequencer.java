@@ -79,7 +79,6 @@ public final class Sequencer implements AutoCloseable {
   private volatile @Nullable Leadership leadership;
 
   private Runnable syncListener = () -> {};
-  private boolean hasSeenServingLeader;
   private List<Heartbeat.Suspect> lastSuspects = List.of();
 
   /**
@@ -135,7 +134,9 @@ public final class Sequencer implements AutoCloseable {
     }
 
     lastSuspects = heartbeat.suspects();
-    hasSeenServingLeader |= heartbeat.snapshot() > 0;
+    if (heartbeat.snapshot() > 0) {
+      log.clearUnverifiedHistory();
+    }
     history.addSample(loop.getNanoTime(), heartbeat.snapshot());
     committedLog.getOutcomes().expireThrough(history.getExpiredSnapshot());
   }
@@ -324,7 +325,7 @@ public final class Sequencer implements AutoCloseable {
               history,
               peerHealth,
               planningExecutor,
-              log.hasBeenUnverified() && !hasSeenServingLeader);
+              log.hasBeenUnverified());
       leadership.tick();
     }
 

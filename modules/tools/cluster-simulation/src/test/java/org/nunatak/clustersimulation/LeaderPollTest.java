@@ -43,21 +43,21 @@ final class LeaderPollTest {
     checkWriteRefused(session);
   }
 
-  @Test
-  void restoredVotersServeNothingUntilAnEmptiedNodeHasRejoined() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoredVotersServeNothingUntilAnEmptiedNodeHasRejoined(boolean restartsFollowers) {
     List<Member> voters = List.of(leader, followers.getFirst(), followers.getLast());
     crashOthers();
-    for (Member voter : voters) {
-      voter.getMachine().crash();
-      SimulatedDisk disk = voter.getMachine().getDisk();
-      disk.restoreFrom(disk.copy());
-    }
+    voters.forEach(LeaderPollTest::restoreDisk);
     // The voters verify each other, but the third one fails before they have elected a leader.
     voters.forEach(cluster::startMember);
     simulation.runUntil(() -> followers.stream().noneMatch(Member::hasVerifiedLog), ELECTION_TIME);
     simulation.runUntil(() -> followers.stream().allMatch(Member::hasVerifiedLog), ELECTION_TIME);
     leader.getMachine().crash();
     simulation.runFor(ELECTION_TIME);
+    if (restartsFollowers) {
+      restartFollowers();
+    }
 
     Session session = followers.getFirst().getSession();
     assertThat(session.getNode().isReady()).isFalse();
@@ -69,10 +69,34 @@ final class LeaderPollTest {
   }
 
   @Test
+  void restoredVotersThatHaveServedCountAsIntact() {
+    for (Member member : cluster.listMembers()) {
+      restoreDisk(member);
+    }
+    cluster.listMembers().forEach(cluster::startMember);
+    simulation.runFor(ELECTION_TIME);
+    crashOthers();
+    restartFollowers();
+
+    simulation.await(workload.getReaders().requestTimestamp(followers.getFirst().getSession()));
+  }
+
+  @Test
   void anEmptiedNodeJoinsTheLeaderThatNeedsIt() {
     crashOthers();
 
     checkEmptiedLeaderRejoins();
+  }
+
+  private static void restoreDisk(Member member) {
+    member.getMachine().crash();
+    SimulatedDisk disk = member.getMachine().getDisk();
+    disk.restoreFrom(disk.copy());
+  }
+
+  private void restartFollowers() {
+    followers.forEach(cluster::startMember);
+    simulation.runFor(ELECTION_TIME);
   }
 
   private void crashOthers() {
