@@ -39,6 +39,7 @@ final class LeaderPollTest {
     simulation.runFor(ELECTION_TIME);
 
     Session session = followers.getFirst().getSession();
+    assertThat(session.getNode().isReady()).isTrue();
     simulation.await(workload.getReaders().requestTimestamp(session));
     checkWriteRefused(session);
   }
@@ -79,6 +80,19 @@ final class LeaderPollTest {
     restartFollowers();
 
     simulation.await(workload.getReaders().requestTimestamp(followers.getFirst().getSession()));
+  }
+
+  @Test
+  void votersServeAfterAPowerLossAndAChangeOfAttributes() {
+    crashOthers();
+    followers.getFirst().getMachine().crash();
+    followers.getFirst().getMachine().getDisk().changeAttributes();
+    restartFollowers();
+
+    KnownIssue.expectFailure(() ->
+        assertThat(followers.getLast().getSession().getNode().isReady())
+            .as("the node is ready")
+            .isTrue());
   }
 
   @Test
