@@ -61,7 +61,6 @@ Most suspected crashes and hangs of the first tests are untried. The testers of 
 - Three random queries with `*` or `+` paths, on 300,000 statements and five nodes, take 1 to 3 s with `distributed-queries never`, and 16 to over 100 s with `always`. With the default they exceed 25 s, as on 0.2.0.
   This was reproduced, and is no hang: a thread dump shows a stage busy in `FrontierSearch`, and the timeout holds. The plans were not compared.
 - Two overlapping `PUT`s to an absent graph left both documents. Neither retracts anything, so promise 5 requires that both succeed.
-- Restored voters that verify each other and then restart again may skip the full poll, and serve old answers (bug 69).
 - Copies in chunks of 4 MiB have a timeout of 5 s, and may never finish on a slow link. A member that bypasses a failed relay fetches large entries on the heartbeats' connection.
 - A node's memory accounts add up to more than its heap. With deep regular expressions, a node of 256 MiB once had 382 MiB resident.
 - A replica that had missed one election answered a remote read, which the check of bug 23 should refuse. Read copies may explain that.

@@ -59,9 +59,24 @@ Rolling back a block device, a file system snapshot or a virtual machine restore
 disk then equals that of a node which was down since the snapshot, and that node must vote. Only its peers can
 tell the two apart.
 
+## The run file
+
+`rsync -r --inplace` [defeats both checks](bugs/new-restore-in-place-without-times.md). So the mark now records, instead of the stamp of `origin`, the inode number, birth time and modification time of a file
+in the directory `run`. Its name holds the synced term, vote, segment and size, and it is renamed after each fsync and before the acknowledgement.
+
+| Event | The next start finds |
+|---|---|
+| A kill | The inode, with a name that is not ahead of the log |
+| A power loss | The inode, perhaps with an earlier name |
+| A restore that keeps other files | A name that is ahead of the log: unverified |
+| A restore that deletes them | No such inode: unverified |
+
+Each start, clean stop and other change of `state` replaces the file. The name also holds the machine's boot ID. While that is unchanged no rename has been lost, so a changed time of the mark is no
+evidence of a restore.
+
 ## A change of attributes
 
-`chmod` and `chown` advance the change times, as a restore in place does. Two rules keep such a log verified.
+`chmod` and `chown` advance the change times, as a restore in place does. Two more rules keep such a log verified.
 
 A node that stops cleanly checks the stamps as a start would. If they match, it creates the file `stopped`, with a hash of that file's own inode
 number and birth time, and of the contents of all files but the segments. A start deletes it durably before it writes anything else, and trusts the
@@ -72,7 +87,7 @@ log if the hash matched. That is safe:
 - A restore that leaves the record alone changes the mark, the state or the versions, and so the hash. An older segment is shorter than the mark says.
 
 A running voter knows its own state. When it finds the stamp of `origin` changed, it writes `state`, `origin` and the mark again from memory, and the
-mark exposes any segment that was restored. [Bug 74](bugs/74-chmod-unverified-voter.md) has the case that neither rule covers.
+mark exposes any segment that was restored. [Bug 74](bugs/74-chmod-unverified-voter.md) has the case that no rule covers.
 
 ## What the peers know
 
