@@ -44,7 +44,7 @@ What was reproduced has a [bug file](bugs/README.md).
 | Remote JSON-LD contexts escape their limit, and an index map its timeout | Both [reproduced](bugs/new-jsonld-scoped-contexts.md); both are fixed |
 | `credentials remove-user` fails on invalid UTF-8; an interrupted `renew` leaves temporary files | Both reproduced and [fixed](bugs/new-credentials-file-handling.md) |
 | An `EXISTS` that compares a floating-point `SUM` differs between evaluations | [Refuted](bugs/new-exists-subquery-timeout.md) within one query. Between plans the rounding does differ, since SPARQL defines no order of the operands |
-| 409 instead of 410 after overlapping replacements | Reproduced in the simulation; a known issue |
+| 409 instead of 410 after overlapping replacements | Reproduced in the simulation; fixed with bug 22 |
 | `TopSorter` and a long `BASE` use heap in no account | Reproduced in five ways; [fixed](bugs/new-wide-sorts-and-long-bases.md) |
 | `XPathCall.selector` and `LexiconFilters.expressions` keep long strings | Fixed with bug 55. 150 XPath calls on a literal of 1.6 MB pass or get 413 with `--memory 256m`; the filters' cache was only read |
 | `FrameWriter` stays stuck after a failed allocation | Reproduced with a failing allocator in `FrameTransferTest`, not on a real process. The connection now closes |
