@@ -228,7 +228,7 @@ public final class QueryTerms implements TermSource {
   }
 
   /** Returns the value of NOW(), which is the same throughout the query. */
-  synchronized Instant getNow() {
+  public synchronized Instant getNow() {
     if (now == null) {
       now = Instant.now().truncatedTo(ChronoUnit.MILLIS);
     }

@@ -26,10 +26,12 @@ import org.apache.jena.vocabulary.RDF;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.protocol.ClusterSettings;
+import org.nunatak.runtime.StoreException;
 
 /** LOAD and SERVICE against two servers of the test's own, of which one is allowed. */
 class RemoteAccessTest {
@@ -107,6 +109,16 @@ class RemoteAccessTest {
                     .replace('\'', '"')
                     .getBytes(StandardCharsets.ISO_8859_1)));
     allowed.createContext(
+        "/dense",
+        exchange ->
+            sendText(
+                exchange,
+                200,
+                ResultFormat.JSON.getMediaType(),
+                "{'head':{'vars':['o']},'results':{'bindings':[{'o':[%s{}]}]}}"
+                    .replace('\'', '"')
+                    .formatted("{},".repeat(4_000_000))));
+    allowed.createContext(
         "/term",
         exchange ->
             sendText(
@@ -130,6 +142,7 @@ class RemoteAccessTest {
                 case "small" -> query.lines().count() > 600 ? 400 : 200;
                 case "tiny" -> query.lines().count() > 100 || !query.contains("VALUES") ? 413 : 200;
                 case "only-values" -> query.contains("VALUES") ? 200 : 500;
+                case "down" -> 503;
                 case "no-values" -> query.contains("VALUES") ? 400 : 200;
                 case "one-block" -> query.contains("<urn:person:0>") ? 200 : 429;
                 case "rdflib" -> query.matches("(?s).*([>)a] [+*?] |FILTER\\(false).*") ? 400 : 200;
@@ -476,11 +489,101 @@ class RemoteAccessTest {
         .containsExactly("1200");
   }
 
-  @Test
-  void silentDoesNotIgnoreTheFailureOfSomeBlocks() {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "MINUS { %s }",
+        "OPTIONAL { %s BIND(?endpoint AS ?source) }",
+        "OPTIONAL { ?s a ?type OPTIONAL { %s } }"
+      })
+  void silentDoesNotIgnoreAnEndpointThatIsOutOfScope(String pattern) {
     assertThatThrownBy(() ->
             selectRemotely(
-                "SELECT ?z { ?s a :Person SERVICE SILENT <ENDPOINT?one-block> { ?s :address/:zip ?z } }"))
+                "SELECT * { VALUES (?s ?endpoint) { (<urn:person:0> <ENDPOINT>) } %s }"
+                    .formatted(pattern.formatted("SERVICE SILENT ?endpoint { ?s :country ?c }"))))
+        .hasMessageContaining("?endpoint is not in scope");
+  }
+
+  @Test
+  void silentDoesNotIgnoreAResultThatIsTooLarge() {
+    String query =
+        "SELECT * { ?s a :Person MINUS { SERVICE SILENT <%s/cut?X-SPARQL-MaxRows> { ?s ?p ?o } } }"
+            .formatted(getUrl(allowed));
+    assertThatThrownBy(() -> cluster.selectLines(query)).hasMessageContaining("is partial");
+  }
+
+  @Test
+  void silentDoesNotCallAFailedEndpointForEachBlock() {
+    int previousCallCount = SERVICE_CALL_COUNT.get();
+    String inputs =
+        IntStream.range(0, 600).mapToObj(String::valueOf).collect(Collectors.joining(" "));
+    assertThat(
+            selectRemotely(
+                "SELECT ?z { VALUES ?z { %s } SERVICE SILENT <ENDPOINT?down> { ?a :zip ?z } }"
+                    .formatted(inputs)))
+        .hasSize(600);
+    // The first block is repeated without its bindings.
+    assertThat(SERVICE_CALL_COUNT).hasValue(previousCallCount + 2);
+  }
+
+  @Test
+  void allCallsHaveTheTimeOfTheQuery() {
+    assertThat(
+            selectRemotely(
+                "SELECT (COUNT(*) AS ?n) { FILTER(?time = NOW()) ?s a :Person SERVICE <ENDPOINT?only-values> { ?s a :Person BIND(now( ) AS ?time) } }"))
+        .containsExactly("1200");
+  }
+
+  @Test
+  void combinedCallWithANestedServiceIsNotSplit() {
+    assertThatThrownBy(() ->
+            selectRemotely(
+                "SELECT DISTINCT ?c { ?s a :Person SERVICE <ENDPOINT?small> { SERVICE <ENDPOINT> { ?s :country ?c } } }"))
+        .hasMessageContaining("one label each");
+  }
+
+  @Test
+  void substitutionReservesMemoryForEachOccurrence() {
+    String query =
+        "SELECT * { BIND('%s' AS ?v) FILTER EXISTS { SERVICE SILENT <urn:endpoint> { ?s ?p ?o FILTER(?o IN (%s 1)) } } }"
+            .formatted("x".repeat(50_000), "?v,".repeat(2000));
+    assertExceedsLimit(query);
+  }
+
+  @Test
+  void responseReservesMemoryForEachJsonValue() {
+    assertExceedsLimit("SELECT * { SERVICE <%s/dense> { ?s ?p ?o } }".formatted(getUrl(allowed)));
+  }
+
+  private static void assertExceedsLimit(String query) {
+    assertThatThrownBy(() -> cluster.selectLines(query))
+        .hasFieldOrPropertyWithValue("code", StoreException.Code.LIMIT_EXCEEDED);
+  }
+
+  /** Work that doubles with each level would take days. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT DISTINCT ?s { ?s :absent ?o } ORDER BY (EXISTS { %s })",
+        "SELECT * { GRAPH ?g { %s } }",
+        "SELECT * { SERVICE <ENDPOINT> { %s } }"
+      })
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void translatesDeeplyNestedExists(String query) {
+    String pattern = "?s :absent ?o FILTER EXISTS { ".repeat(40) + "}".repeat(40);
+    assertThat(selectRemotely(query.formatted(pattern))).isEmpty();
+  }
+
+  @Test
+  void silentDoesNotIgnoreTheFailureOfSomeBlocks() {
+    String persons =
+        IntStream.range(0, 600)
+            .mapToObj("<urn:person:%d>"::formatted)
+            .collect(Collectors.joining(" "));
+    assertThatThrownBy(() ->
+            selectRemotely(
+                "SELECT ?z { VALUES ?s { %s } SERVICE SILENT <ENDPOINT?one-block> { ?s :address/:zip ?z } }"
+                    .formatted(persons)))
         .hasMessageContaining("only some of its bindings");
   }
 

@@ -88,6 +88,14 @@ public final class Repeatability {
     return visitAlgebra(op).hasRandomFunction;
   }
 
+  /**
+   * Returns whether the pattern of {@code service} has a SERVICE, and so new labels in each
+   * evaluation.
+   */
+  public static boolean hasNestedService(OpService service) {
+    return visitAlgebra(service.getSubOp()).hasService;
+  }
+
   private static AlgebraVisitor visitAlgebra(Op op) {
     AlgebraVisitor visitor = new AlgebraVisitor();
     Walker.walk(op, visitor, visitor.expressionVisitor);
@@ -126,6 +134,7 @@ public final class Repeatability {
   private static final class AlgebraVisitor extends OpVisitorBase {
     private boolean hasRandomFunction;
     private boolean dependsOnOrder;
+    private boolean hasService;
 
     private final ExprVisitor expressionVisitor =
         new ExprVisitorBase() {
@@ -143,6 +152,11 @@ public final class Repeatability {
     @Override
     public void visit(OpSlice slice) {
       dependsOnOrder = true;
+    }
+
+    @Override
+    public void visit(OpService service) {
+      hasService = true;
     }
 
     @Override

@@ -100,6 +100,11 @@ public final class ServiceCallLog {
       }
     }
 
+    /** Returns whether the evaluation has failed. */
+    public synchronized boolean hasSilentFailure() {
+      return silentFailure != null;
+    }
+
     private synchronized boolean prepareRerun() {
       boolean hasConflict = blankResponseCount > 1;
       blankResponseCount = 0;

@@ -68,7 +68,7 @@ final class CombinedServiceResult {
       RemoteFailure failure) {
     IntList keyIndexes = new IntArrayList(ServiceCall.getBoundIndexes(inputs.getFirst()));
     inputs.forEach(input -> keyIndexes.retainAll(ServiceCall.getBoundIndexes(input)));
-    if (keyIndexes.isEmpty()) {
+    if (keyIndexes.isEmpty() || !call.supportsKeySearch()) {
       throw failure;
     }
     int variableCount = inputs.getFirst().size();

@@ -24,6 +24,7 @@ import org.apache.jena.sparql.engine.binding.BindingBuilder;
 import org.apache.jena.sparql.engine.binding.BindingFactory;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.query.algebra.Pattern;
+import org.nunatak.query.algebra.Repeatability;
 import org.nunatak.query.execution.Execution;
 import org.nunatak.query.execution.ServiceInputs;
 import org.nunatak.query.execution.ServiceInputs.KeySearch;
@@ -134,6 +135,11 @@ final class ServiceCall {
     }
   }
 
+  /** A key search joins two copies of the pattern, whose nested calls would share no blank node. */
+  boolean supportsKeySearch() {
+    return !Repeatability.hasNestedService(service.op());
+  }
+
   /** Passes each key of a {@link KeySearch} to {@code consumer}, in the form of an input. */
   void searchKeys(IntList keyIndexes, IntList nodeIndexes, Consumer<LongList> consumer) {
     callWithInputs(
@@ -215,18 +221,16 @@ final class ServiceCall {
     QueryMemory memory = execution.getMemory();
     long[] reservedBytes = {0};
     boolean[] isConsuming = {false};
+    LongConsumer byteReserver =
+        byteCount -> {
+          memory.reserveBytes(byteCount);
+          reservedBytes[0] += byteCount;
+        };
     try {
-      List<Binding> bindings =
-          createBindings(
-              inputs,
-              tagVariable,
-              byteCount -> {
-                memory.reserveBytes(byteCount);
-                reservedBytes[0] += byteCount;
-              });
       callService(
-          bindings,
+          createBindings(inputs, tagVariable, byteReserver),
           keySearch,
+          byteReserver,
           part -> {
             isConsuming[0] = true;
             consumer.accept(part);
@@ -245,7 +249,10 @@ final class ServiceCall {
   }
 
   private void callService(
-      List<Binding> inputs, @Nullable KeySearch keySearch, Consumer<List<Binding>> consumer) {
+      List<Binding> inputs,
+      @Nullable KeySearch keySearch,
+      LongConsumer byteReserver,
+      Consumer<List<Binding>> consumer) {
     OpService op = service.op();
     if (!TermIds.isIri(target.endpoint)) {
       throw new StoreException(
@@ -259,17 +266,25 @@ final class ServiceCall {
         .callService(
             execution.getTerms().getNode(target.endpoint),
             op,
-            new ServiceInputs(inputs, unboundVariables, createSubstitution(), keySearch),
+            new ServiceInputs(
+                inputs,
+                unboundVariables,
+                createSubstitution(byteReserver),
+                keySearch,
+                execution.getTerms().getNow(),
+                byteCount -> byteReserver.accept(SENT_VALUE_COPY_COUNT * byteCount)),
             consumer);
   }
 
-  private Binding createSubstitution() {
+  private Binding createSubstitution(LongConsumer byteReserver) {
     BindingBuilder substitution = Binding.builder();
     for (int index = 0; index < substitutedSlots.length; index++) {
       Var variable = service.sensitiveVariables().get(substitutedSlots[index]);
       long id = target.substitutedIds.getLong(index);
       if (id != TermIds.UNBOUND) {
-        substitution.add(variable, execution.getTerms().getNode(id));
+        TermBatch value = execution.getTerms().getTerms(new long[] {id}, 1);
+        byteReserver.accept((long) Character.BYTES * value.getByteCount());
+        substitution.add(variable, value.getNode(0));
       }
     }
     return substitution.build();

@@ -38,8 +38,16 @@ public final class ServiceStep extends Step {
   /** The slots whose values identify an evaluation: {@code substitutedSlots}, then the graphs. */
   private final int[] keySlots;
 
-  /** {@code substitutedSlots} are those that an enclosing EXISTS has replaced. */
-  public ServiceStep(Pattern.Service service, SlotSet substitutedSlots) {
+  private final boolean hasEndpoint;
+
+  /**
+   * Creates a step.
+   *
+   * @param substitutedSlots the variables that an enclosing EXISTS has replaced
+   * @param hasEndpoint false if the endpoint is a variable that no input row can bind
+   */
+  public ServiceStep(Pattern.Service service, SlotSet substitutedSlots, boolean hasEndpoint) {
+    this.hasEndpoint = hasEndpoint;
     this.service = service;
     this.substitutedSlots = substitutedSlots.intersect(service.scope().sensitive()).toArray();
     this.keySlots = Ints.concat(this.substitutedSlots, service.graphSlots().toArray());
@@ -59,6 +67,13 @@ public final class ServiceStep extends Step {
   protected Operator createOperator(PipelineDriver driver, Operator next) {
     BatchWriter writer = new BatchWriter(driver, getLiveSlots(), next);
     return batch -> {
+      // This is no failure of a call, so SILENT does not apply.
+      if (!hasEndpoint && batch.getRowCount() > 0) {
+        throw new StoreException(
+            StoreException.Code.INVALID_INPUT,
+            "the SERVICE endpoint %s is not in scope; bind it in the group of the SERVICE"
+                .formatted(service.op().getService()));
+      }
       for (Map.Entry<Target, Map<LongList, IntList>> group : groupRows(driver, batch).entrySet()) {
         if (!new TargetJoin(driver, batch, group.getKey(), group.getValue(), writer).joinRows()) {
           return false;
@@ -193,6 +208,11 @@ public final class ServiceStep extends Step {
     /** Returns the solutions for {@code inputs}, or null if they must be halved. */
     private @Nullable JoinTable fetchTable(List<LongList> inputs) {
       ServiceCall call = new ServiceCall(driver.getExecution(), service, substitutedSlots, target);
+      if (service.op().getSilent()
+          && keySlots.length == 0
+          && log.getEntry(service, logKey).hasSilentFailure()) {
+        return call.createSilentTable();
+      }
       try {
         JoinTable table = call.fetchTable(inputs);
         recordResponse(call, inputs);
@@ -202,10 +222,11 @@ public final class ServiceStep extends Step {
         if (remote.exceedsLimit() && inputs.size() > 1) {
           return null;
         }
-        if (!service.op().getSilent()) {
+        boolean isUnrestricted = target.sentIndexes().isEmpty() && target.blankIndexes().isEmpty();
+        if (!service.op().getSilent() || (isUnrestricted && remote.exceedsLimit())) {
           throw remote.failure;
         }
-        return target.sentIndexes().isEmpty() && target.blankIndexes().isEmpty()
+        return isUnrestricted
             ? ignoreFailure(call, remote.failure)
             : fetchWithoutBindings(inputs, remote.failure);
       }

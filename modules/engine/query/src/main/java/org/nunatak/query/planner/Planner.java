@@ -432,7 +432,7 @@ final class Planner {
     boolean isCorrelated = input.possible().intersects(SlotSet.of(service.slots()));
     double rowCount = graphs.rowCount() * (isCorrelated ? 1 : ASSUMED_TABLE_ROW_COUNT);
     return graphs.addStep(
-        () -> new ServiceStep(service, substitutedSlots),
+        () -> new ServiceStep(service, substitutedSlots, hasEndpoint),
         rowCount,
         (SERVICE_CALL_NANOS + rowCount * SERVICE_ROW_NANOS)
             * (!hasEndpoint ? 1e40 : hasInputs ? 1 : 1e20));

@@ -13,6 +13,7 @@ import org.apache.jena.graph.Node;
 import org.apache.jena.graph.NodeFactory;
 import org.apache.jena.query.ARQ;
 import org.apache.jena.riot.Lang;
+import org.apache.jena.riot.resultset.ResultSetLang;
 import org.apache.jena.riot.rowset.RowSetReaderRegistry;
 import org.apache.jena.sparql.engine.binding.Binding;
 import org.apache.jena.sparql.engine.binding.BindingBuilder;
@@ -25,10 +26,13 @@ import org.nunatak.runtime.StoreException;
 
 /** Parses one SERVICE response in parts, and reserves the memory of each as its bytes are read. */
 final class SolutionReader {
-  private static final int PART_BYTES = 256 << 10;
+  private static final int PART_HEAP_BYTES = 2 << 20;
 
   /** The parser's buffer, the strings and nodes, and their term bytes. */
   private static final long HEAP_BYTES_PER_BYTE = 8;
+
+  /** The JSON parser builds a tree of each solution, with an object for each bracket or comma. */
+  private static final long HEAP_BYTES_PER_JSON_DELIMITER = 128;
 
   private final String url;
   private final InputStream content;
@@ -38,7 +42,7 @@ final class SolutionReader {
   private final String labelPrefix =
       new String(BlankNodeLabels.createLabel(), StandardCharsets.UTF_8);
 
-  private long partByteCount;
+  private long partHeapBytes;
   private @Nullable StoreException memoryFailure;
 
   SolutionReader(String url, InputStream content, HeapReservation reservation) {
@@ -53,12 +57,12 @@ final class SolutionReader {
         runParser(() ->
             RowSetReaderRegistry.createReader(format)
                 .read(
-                    new ReservingInput(),
+                    new ReservingInput(format.equals(ResultSetLang.RS_JSON)),
                     ARQ.getContext().copy().set(ARQ.inputGraphBNodeLabels, true)));
     while (runParser(rows::hasNext)) {
       consumer.accept(runParser(() -> readPart(rows)));
-      reservation.releaseBytes(HEAP_BYTES_PER_BYTE * partByteCount);
-      partByteCount = 0;
+      reservation.releaseBytes(partHeapBytes);
+      partHeapBytes = 0;
     }
   }
 
@@ -68,7 +72,7 @@ final class SolutionReader {
       BindingBuilder solution = BindingBuilder.create();
       rows.next().forEach((variable, node) -> solution.add(variable, convertNode(node)));
       solutions.add(solution.build());
-    } while (partByteCount < PART_BYTES && rows.hasNext());
+    } while (partHeapBytes < PART_HEAP_BYTES && rows.hasNext());
     return solutions;
   }
 
@@ -93,31 +97,49 @@ final class SolutionReader {
   }
 
   private final class ReservingInput extends FilterInputStream {
-    ReservingInput() {
+    private final boolean isJson;
+    private boolean isInString;
+    private boolean isEscaped;
+
+    ReservingInput(boolean isJson) {
       super(content);
+      this.isJson = isJson;
     }
 
     @Override
     public int read() throws IOException {
-      reserveInput(1);
-      return super.read();
+      int value = super.read();
+      reserveHeap(measureByte(value));
+      return value;
     }
 
     @Override
     public int read(byte[] target, int offset, int length) throws IOException {
       int byteCount = super.read(target, offset, length);
-      reserveInput(Math.max(0, byteCount));
+      long heapBytes = 0;
+      for (int index = 0; index < byteCount; index++) {
+        heapBytes += measureByte(target[offset + index]);
+      }
+      reserveHeap(heapBytes);
       return byteCount;
     }
 
-    private void reserveInput(int byteCount) {
+    /** Returns the heap that the next byte of the response needs. */
+    private long measureByte(int value) {
+      isInString ^= value == '"' && !isEscaped;
+      isEscaped = value == '\\' && !isEscaped;
+      boolean isDelimiter = isJson && !isInString && (value == '{' || value == '[' || value == ',');
+      return isDelimiter ? HEAP_BYTES_PER_JSON_DELIMITER : HEAP_BYTES_PER_BYTE;
+    }
+
+    private void reserveHeap(long heapBytes) {
       try {
-        reservation.reserveBytes(HEAP_BYTES_PER_BYTE * byteCount);
+        reservation.reserveBytes(heapBytes);
       } catch (StoreException failure) {
         memoryFailure = failure;
         throw failure;
       }
-      partByteCount += byteCount;
+      partHeapBytes += heapBytes;
     }
   }
 }

@@ -102,9 +102,9 @@ public final class ServiceSource extends NodeValueString {
                 Iterables.filter(((OpFilter) service.getSubOp()).getExprs(), ServiceSource.class)));
     ServiceInputs.KeySearch keySearch = inputs.keySearch();
     if (keySearch != null) {
-      return source.prologue + source.formatKeySearch(keySearch, inputs.substitution());
+      return source.prologue + source.formatKeySearch(keySearch, inputs);
     }
-    String pattern = ServiceSubstitution.substituteVariables(source.tokens, inputs.substitution());
+    String pattern = ServiceSubstitution.substituteVariables(source.tokens, inputs);
     if (!inputs.unboundVariables().isEmpty()) {
       pattern =
           inputs.unboundVariables().stream()
@@ -139,7 +139,7 @@ public final class ServiceSource extends NodeValueString {
   }
 
   /** An incomplete key counts twice, because it can match several inputs. */
-  private String formatKeySearch(ServiceInputs.KeySearch search, Binding substitution) {
+  private String formatKeySearch(ServiceInputs.KeySearch search, ServiceInputs inputs) {
     String name = "nunatak_node";
     while (asString().contains(name)) {
       name += "_";
@@ -154,7 +154,7 @@ public final class ServiceSource extends NodeValueString {
                         .map(token ->
                             token.startsWith("_:") ? labelPrefix + token.substring(2) : token)
                         .toList(),
-                    substitution),
+                    inputs),
                 search.nodeVariables(),
                 node);
     return """

@@ -1,16 +1,21 @@
 package org.nunatak.sparql.syntax;
 
+import com.google.common.base.Utf8;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
+import org.apache.jena.graph.Node;
 import org.apache.jena.sparql.engine.binding.Binding;
+import org.apache.jena.vocabulary.XSD;
 import org.nunatak.query.execution.ServiceInputs;
 
 /**
- * Substitutes the outer row of an EXISTS into the text of a SERVICE pattern.
+ * Substitutes the outer row of an EXISTS, and the time of the query, into the text of a SERVICE
+ * pattern.
  *
  * <p>A group that binds a substituted variable is restricted to its value, and an expression reads
  * the value itself. Thus no operand of a MINUS gains a variable that the other one has. In a
@@ -37,23 +42,31 @@ final class ServiceSubstitution {
 
   private final List<String> tokens;
   private final Binding outerRow;
+  private final LongConsumer textReserver;
 
   /** The replacement of each token. */
   private final String[] output;
 
   private int index;
 
-  private ServiceSubstitution(List<String> tokens, Binding outerRow) {
+  private ServiceSubstitution(List<String> tokens, ServiceInputs inputs) {
     this.tokens = tokens;
-    this.outerRow = outerRow;
+    this.outerRow = inputs.substitution();
+    this.textReserver = inputs.textReserver();
     this.output = tokens.toArray(String[]::new);
+    for (int offset = 0; offset < output.length; offset++) {
+      if (tokens.get(offset).equalsIgnoreCase("NOW")) {
+        output[offset] = "COALESCE";
+        output[offset + 1] = "(\"%s\"^^<%s>)".formatted(inputs.now(), XSD.NS + "dateTime");
+      }
+    }
   }
 
-  /** Returns the text of the pattern {@code tokens} after the substitution of {@code outerRow}. */
-  static String substituteVariables(List<String> tokens, Binding outerRow) {
-    ServiceSubstitution substitution = new ServiceSubstitution(tokens, outerRow);
+  /** Returns the text of the pattern {@code tokens} after the substitution of {@code inputs}. */
+  static String substituteVariables(List<String> tokens, ServiceInputs inputs) {
+    ServiceSubstitution substitution = new ServiceSubstitution(tokens, inputs);
     Set<String> names = new LinkedHashSet<>();
-    outerRow.forEach((variable, _) -> names.add(variable.getName()));
+    inputs.substitution().forEach((variable, _) -> names.add(variable.getName()));
     if (!names.isEmpty()) {
       substitution.readGroup(names, new LinkedHashSet<>());
     }
@@ -308,7 +321,16 @@ final class ServiceSubstitution {
       throw new ServiceInputs.UnsupportedInputException(
           "EXISTS binds ?%s to a blank node, which cannot be sent to a SERVICE".formatted(name));
     }
-    return ServiceSource.formatTerm(outerRow.get(name));
+    Node value = outerRow.get(name);
+    List<String> parts =
+        value.isURI()
+            ? List.of(value.getURI())
+            : List.of(
+                value.getLiteralLexicalForm(),
+                value.getLiteralDatatypeURI(),
+                value.getLiteralLanguage());
+    textReserver.accept(parts.stream().mapToLong(Utf8::encodedLength).sum());
+    return ServiceSource.formatTerm(value);
   }
 
   private boolean isBlank(String name) {
