@@ -1,12 +1,16 @@
 package org.nunatak.runtime;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The time limit, cancellation flag and scheduling class of one request. Thread-safe. */
 public final class Deadline {
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(50);
+
   private final LongSupplier nanoClock;
   private final long startNanos;
   private final long timeoutNanos;
@@ -106,6 +110,13 @@ public final class Deadline {
           "the request exceeded its timeout of %d ms"
               .formatted(TimeUnit.NANOSECONDS.toMillis(timeoutNanos)));
     }
+  }
+
+  /** Waits for permits, and throws like {@link #checkActive}. Not for simulated code. */
+  public void acquirePermits(Semaphore semaphore, int permitCount) {
+    do {
+      checkActive();
+    } while (!Uninterruptibles.tryAcquireUninterruptibly(semaphore, permitCount, CHECK_INTERVAL));
   }
 
   private void checkNotCancelled() {

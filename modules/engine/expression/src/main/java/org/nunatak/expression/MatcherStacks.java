@@ -1,7 +1,5 @@
 package org.nunatak.expression;
 
-import com.google.common.util.concurrent.Uninterruptibles;
-import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import org.nunatak.runtime.Deadline;
@@ -19,7 +17,6 @@ final class MatcherStacks {
       (int) Math.max(DeepStack.STACK_BYTES >> 20, (Runtime.getRuntime().maxMemory() / 64) >> 20);
 
   private static final Semaphore FREE_MIB = new Semaphore(TOTAL_LIMIT_MIB, true);
-  private static final Duration DEADLINE_CHECK_INTERVAL = Duration.ofMillis(250);
 
   private MatcherStacks() {}
 
@@ -37,10 +34,7 @@ final class MatcherStacks {
 
   private static <T> T runOnStack(
       Supplier<T> match, int stackMib, String overflowMessage, Deadline deadline) {
-    do {
-      deadline.checkActive();
-    } while (!Uninterruptibles.tryAcquireUninterruptibly(
-        FREE_MIB, stackMib, DEADLINE_CHECK_INTERVAL));
+    deadline.acquirePermits(FREE_MIB, stackMib);
     try {
       return DeepStack.runTask(match, (long) stackMib << 20, overflowMessage);
     } finally {

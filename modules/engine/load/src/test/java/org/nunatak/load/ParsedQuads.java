@@ -16,6 +16,7 @@ import org.apache.jena.sparql.core.Quad;
 import org.apache.jena.sparql.util.IsoMatcher;
 import org.nunatak.load.parse.DocumentPart;
 import org.nunatak.load.parse.DocumentSplitter;
+import org.nunatak.load.parse.ParseBudget;
 import org.nunatak.load.parse.RdfFormat;
 import org.nunatak.load.parse.RdfParser;
 import org.nunatak.load.parse.RdfSource;
@@ -62,7 +63,10 @@ public final class ParsedQuads {
     List<Quad> quads = new ArrayList<>();
     try {
       RdfParser.parseDocument(
-          new ByteArrayInputStream(bytes), source, batch -> quads.addAll(toQuads(batch)));
+          new ByteArrayInputStream(bytes),
+          source,
+          ParseBudget.createUnlimited(),
+          batch -> quads.addAll(toQuads(batch)));
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }

@@ -1,5 +1,6 @@
 package org.nunatak.query;
 
+import com.google.common.base.Ascii;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -21,9 +22,15 @@ import org.nunatak.query.planner.Plan;
 import org.nunatak.query.stage.Fragment;
 import org.nunatak.query.stage.SegmentStep;
 import org.nunatak.query.stage.Stage;
+import org.nunatak.runtime.StoreException;
 
 /** Formats a plan as an indented list of steps, with measurements if there is a profile. */
 final class PlanFormatter {
+  /** A plan repeats a term or a name in each step, so the query's length does not bound its own. */
+  private static final int MAX_TEXT_LENGTH = 1_000_000;
+
+  private static final int MAX_OPERAND_LENGTH = 500;
+
   private final Symbols symbols;
   private final Bindings bindings;
   private final @Nullable Profile profile;
@@ -117,6 +124,11 @@ final class PlanFormatter {
                 report.roundCount()));
       }
       text.append(")\n");
+      if (text.length() > MAX_TEXT_LENGTH) {
+        throw new StoreException(
+            StoreException.Code.LIMIT_EXCEEDED,
+            "the text of the plan exceeds the limit of %d characters".formatted(MAX_TEXT_LENGTH));
+      }
       // A lookup on the owner of its keys never switches to its hash join.
       if (!ownerLookups.contains(step)) {
         step.getChildren()
@@ -127,8 +139,10 @@ final class PlanFormatter {
   }
 
   private String formatOperand(int operand) {
-    return Operands.isVariable(operand)
-        ? symbols.getSlotName(operand)
-        : NodeFmtLib.strNT(bindings.terms().getNode(bindings.getConstant(operand)));
+    String operandText =
+        Operands.isVariable(operand)
+            ? symbols.getSlotName(operand)
+            : NodeFmtLib.strNT(bindings.terms().getNode(bindings.getConstant(operand)));
+    return Ascii.truncate(operandText, MAX_OPERAND_LENGTH, "...");
   }
 }

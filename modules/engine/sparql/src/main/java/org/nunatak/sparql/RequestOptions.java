@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.load.parse.ParseBudget;
 import org.nunatak.protocol.Attribution;
 import org.nunatak.runtime.Deadline;
 
@@ -77,5 +78,9 @@ public record RequestOptions(
 
   public boolean hasDataset() {
     return !defaultGraphs.isEmpty() || !namedGraphs.isEmpty();
+  }
+
+  public ParseBudget createParseBudget() {
+    return new ParseBudget(deadline, memoryReserver);
   }
 }

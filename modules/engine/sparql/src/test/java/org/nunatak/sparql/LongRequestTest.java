@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -14,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.nunatak.runtime.Deadline;
 
 /** Requests as programs generate them, with thousands of repeated parts. */
 class LongRequestTest {
@@ -114,5 +118,33 @@ class LongRequestTest {
     return IntStream.range(0, count)
         .mapToObj(part::formatted)
         .collect(Collectors.joining(separator));
+  }
+
+  @Test
+  void abbreviatesTermsInAPlanAndLimitsItsText() {
+    String frame = "SELECT * { <urn:" + "s".repeat(10_000) + "> :p %s }";
+
+    assertThat(cluster.explainQuery(frame.formatted("1, 2")))
+        .contains("sss...")
+        .hasSizeLessThan(2000);
+    assertThatThrownBy(() -> cluster.explainQuery(frame.formatted(repeatPart("%d", 2500, ","))))
+        .hasMessageContaining("the text of the plan exceeds");
+  }
+
+  /** Each check of the deadline advances its clock by a second. */
+  @Test
+  void checksTheDeadlineWhileItExpandsALongTemplate() {
+    AtomicLong nowNanos = new AtomicLong();
+    Deadline deadline =
+        new Deadline(Duration.ofSeconds(30_000), () -> nowNanos.addAndGet(1_000_000_000));
+    RequestOptions options =
+        new RequestOptions(
+            deadline, OptionalLong.empty(), null, List.of(), List.of(), false, "urn:base");
+    String update =
+        "INSERT { ?unbound :p %s } WHERE { ?s :p ?v VALUES ?w { %s } }"
+            .formatted(repeatPart("%d", 4000, ","), repeatPart("%d", 10, " "));
+
+    assertThatThrownBy(() -> cluster.runUpdate(update, options))
+        .hasMessageContaining("exceeded its timeout");
   }
 }

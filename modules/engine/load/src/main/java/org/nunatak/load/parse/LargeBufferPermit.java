@@ -1,6 +1,7 @@
 package org.nunatak.load.parse;
 
 import java.util.concurrent.Semaphore;
+import org.nunatak.runtime.Deadline;
 
 /**
  * The right of one document to buffer more than a few megabytes. A statement near the size limit is
@@ -13,23 +14,29 @@ final class LargeBufferPermit implements AutoCloseable {
           Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_PERMIT, 1, 16), true);
 
   private final long thresholdBytes;
+  private final Deadline deadline;
   private boolean isHeld;
 
-  LargeBufferPermit(RdfFormat format) {
+  LargeBufferPermit(RdfFormat format, Deadline deadline) {
+    this.deadline = deadline;
     // JSON-LD takes many times its size in memory.
     thresholdBytes = format == RdfFormat.JSON_LD ? 256 << 10 : 1 << 20;
   }
 
-  /** Waits for the permit if {@code byteCount} bytes need it. It is held until {@link #close}. */
+  /** Waits for the permit if {@code byteCount} bytes need it. It is held until its release. */
   void prepareToBuffer(long byteCount) {
     if (byteCount > thresholdBytes && !isHeld) {
-      PERMITS.acquireUninterruptibly();
+      deadline.acquirePermits(PERMITS, 1);
       isHeld = true;
     }
   }
 
   @Override
   public void close() {
+    releasePermit();
+  }
+
+  void releasePermit() {
     if (isHeld) {
       isHeld = false;
       PERMITS.release();

@@ -1,6 +1,7 @@
 package org.nunatak.load.parse;
 
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBatchBuilder;
 
@@ -10,8 +11,11 @@ final class QuadBatcher {
 
   private final TermBatchBuilder terms = new TermBatchBuilder(1024, 32 << 10);
   private final Consumer<TermBatch> consumer;
+  private final LongConsumer sizeListener;
 
-  QuadBatcher(Consumer<TermBatch> consumer) {
+  /** {@code sizeListener} receives the size of a growing batch, up to the size of a full one. */
+  QuadBatcher(Consumer<TermBatch> consumer, LongConsumer sizeListener) {
+    this.sizeListener = sizeListener;
     this.consumer = consumer;
   }
 
@@ -20,6 +24,7 @@ final class QuadBatcher {
   }
 
   void flushIfFull() {
+    sizeListener.accept(Math.min(terms.getSizeInBytes(), BATCH_BYTES));
     if (terms.getSizeInBytes() >= BATCH_BYTES) {
       flush();
     }

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.function.Consumer;
 import org.apache.jena.sys.JenaSystem;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.term.TermBatch;
 
 /**
@@ -27,7 +28,8 @@ public final class RdfParser {
   private static final int OVERSIZED_PIECE_BYTES =
       Math.min(3 << 20, ParseLimits.MAX_TERM_BYTES / 3);
 
-  private record UnparsedText(DocumentPart part) implements DocumentPiece {
+  private record UnparsedText(DocumentPart part, ExpansionAccount account)
+      implements DocumentPiece {
     @Override
     public boolean isOversized() {
       return part.length() > OVERSIZED_PIECE_BYTES;
@@ -35,7 +37,7 @@ public final class RdfParser {
 
     @Override
     public void parsePiece(Consumer<TermBatch> consumer) {
-      QuadBatcher batcher = new QuadBatcher(consumer);
+      QuadBatcher batcher = new QuadBatcher(consumer, account::reserveBatch);
       if (part.source().format().isLineBased()) {
         new LineParser(part.source(), batcher, null).parseChunk(part.data(), part.length());
       } else {
@@ -66,12 +68,14 @@ public final class RdfParser {
 
   /** Cuts a document into pieces. Text that cannot be cut is parsed on the calling thread. */
   public static void splitDocument(
-      InputStream input, RdfSource source, Consumer<DocumentPiece> consumer) throws IOException {
+      InputStream input, RdfSource source, ParseBudget budget, Consumer<DocumentPiece> consumer)
+      throws IOException {
     int pieceBytes = source.format().isLineBased() ? PIECE_BYTES : TURTLE_PIECE_BYTES;
-    try (LargeBufferPermit permit = new LargeBufferPermit(source.format())) {
+    ExpansionAccount account = new ExpansionAccount(input, budget.memoryReserver());
+    try (LargeBufferPermit permit = new LargeBufferPermit(source.format(), budget.deadline())) {
       DocumentSplitter splitter =
           DocumentSplitter.create(
-              ForeignFormats.checkStart(input, source),
+              ForeignFormats.checkStart(account.getInput(), source),
               source,
               pieceBytes,
               permit::prepareToBuffer);
@@ -79,17 +83,24 @@ public final class RdfParser {
           part != null;
           part = splitter.readPart(null)) {
         if (part.continuation() == null) {
-          consumer.accept(new UnparsedText(part));
+          consumer.accept(new UnparsedText(part, account));
+          if (part.length() <= OVERSIZED_PIECE_BYTES) {
+            // After a longer part, the splitter may still hold a long remainder.
+            permit.releasePermit();
+          }
         } else if (source.format().isLineBased()) {
           // This thread holds the permit already. The batcher is not reused, so its batch stays
           // valid.
-          QuadBatcher batcher = new QuadBatcher(batch -> consumer.accept(new ParsedQuads(batch)));
+          QuadBatcher batcher =
+              new QuadBatcher(
+                  batch -> consumer.accept(new ParsedQuads(batch)), account::reserveBatch);
           new LineParser(part.source(), batcher, null)
               .parseLongLine(part.data(), part.length(), part.continuation());
           batcher.flush();
         } else {
-          parseDocument(
-              part.openStream(), part.source(), batch -> consumer.accept(copyQuads(batch)));
+          QuadBatcher batcher =
+              new QuadBatcher(batch -> consumer.accept(copyQuads(batch)), account::reserveBatch);
+          parseStream(part.openStream(), part.source(), budget.deadline(), batcher, null);
         }
       }
     }
@@ -111,8 +122,9 @@ public final class RdfParser {
    * and may be empty.
    */
   public static void parseDocument(
-      InputStream input, RdfSource source, Consumer<TermBatch> consumer) throws IOException {
-    parseDocument(input, source, consumer, null);
+      InputStream input, RdfSource source, ParseBudget budget, Consumer<TermBatch> consumer)
+      throws IOException {
+    parseDocument(input, source, budget, consumer, null);
   }
 
   /**
@@ -120,15 +132,27 @@ public final class RdfParser {
    * Returns a warning about other ignored input, or null.
    */
   public static @Nullable String parseDocument(
+      InputStream input,
+      RdfSource source,
+      ParseBudget budget,
+      Consumer<TermBatch> consumer,
+      @Nullable InvalidLineHandler invalidLineHandler)
+      throws IOException {
+    ExpansionAccount account = new ExpansionAccount(input, budget.memoryReserver());
+    QuadBatcher batcher = new QuadBatcher(consumer, account::reserveBatch);
+    return parseStream(account.getInput(), source, budget.deadline(), batcher, invalidLineHandler);
+  }
+
+  private static @Nullable String parseStream(
       InputStream rawInput,
       RdfSource source,
-      Consumer<TermBatch> consumer,
+      Deadline deadline,
+      QuadBatcher batcher,
       @Nullable InvalidLineHandler invalidLineHandler)
       throws IOException {
     InputStream input = ForeignFormats.checkStart(rawInput, source);
     String warning = null;
-    QuadBatcher batcher = new QuadBatcher(consumer);
-    try (LargeBufferPermit permit = new LargeBufferPermit(source.format())) {
+    try (LargeBufferPermit permit = new LargeBufferPermit(source.format(), deadline)) {
       if (source.format().isLineBased()) {
         new LineParser(source, batcher, invalidLineHandler).parseLines(input, permit);
       } else {

@@ -12,12 +12,14 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.load.encode.QuadEncoder;
 import org.nunatak.load.parse.DocumentPiece;
 import org.nunatak.load.parse.InvalidLineHandler;
 import org.nunatak.load.parse.JsonLdContext;
+import org.nunatak.load.parse.ParseBudget;
 import org.nunatak.load.parse.RdfParser;
 import org.nunatak.load.parse.RdfSource;
 import org.nunatak.protocol.Futures;
@@ -109,7 +111,11 @@ public final class DocumentEncoder {
         batchConsumer ->
             warning.set(
                 RdfParser.parseDocument(
-                    input, addNodeContexts(source), batchConsumer, invalidLineHandler));
+                    input,
+                    addNodeContexts(source),
+                    ParseBudget.createUnlimited(),
+                    batchConsumer,
+                    invalidLineHandler));
     Futures.await(CompletableFuture.runAsync(() -> encodeBatches(batches, consumer), workers));
     return warning.get();
   }
@@ -119,49 +125,83 @@ public final class DocumentEncoder {
    * order on the calling thread. A small document needs no worker.
    */
   public void encodeDocument(
-      InputStream input, RdfSource source, Deadline deadline, Consumer<long[]> consumer)
+      InputStream input, RdfSource source, ParseBudget budget, Consumer<long[]> consumer)
       throws IOException {
-    Queue<CompletableFuture<List<long[]>>> results = new ArrayDeque<>();
+    Queue<QueuedPiece> queue = new ArrayDeque<>();
+    IntConsumer drainQueue =
+        remainingCount -> {
+          while (queue.size() > remainingCount) {
+            queue.remove().finishPiece(budget.deadline(), consumer);
+          }
+        };
     AtomicBoolean isFirstPiece = new AtomicBoolean(true);
     RdfParser.splitDocument(
         input,
         addNodeContexts(source),
+        budget,
         piece -> {
-          if (isFirstPiece.getAndSet(false) || piece.isOversized()) {
-            drainResults(results, 0, deadline, consumer);
-            QuadEncoder encoder = new QuadEncoder(dictionary);
-            piece.parsePiece(batch -> consumer.accept(encoder.encodeQuads(batch)));
+          boolean usesWorker = !isFirstPiece.getAndSet(false) && !piece.isOversized();
+          while (usesWorker && !piecePermits.tryAcquire()) {
+            usesWorker = !queue.isEmpty();
+            drainQueue.accept(Math.max(0, queue.size() - 1));
+          }
+          if (usesWorker) {
+            QueuedPiece queued = new QueuedPiece(piece);
+            queue.add(queued);
+            workers.execute(queued::encodeOnWorker);
+            drainQueue.accept(MAX_PIECES_PER_DOCUMENT);
           } else {
-            results.add(startPiece(piece));
-            drainResults(results, MAX_PIECES_PER_DOCUMENT, deadline, consumer);
+            drainQueue.accept(0);
+            encodeOnCaller(piece, consumer);
           }
         });
-    drainResults(results, 0, deadline, consumer);
+    drainQueue.accept(0);
   }
 
-  private static void drainResults(
-      Queue<CompletableFuture<List<long[]>>> results,
-      int remainingCount,
-      Deadline deadline,
-      Consumer<long[]> consumer) {
-    while (results.size() > remainingCount) {
-      Futures.await(results.remove(), deadline).forEach(consumer);
+  private void encodeOnCaller(DocumentPiece piece, Consumer<long[]> consumer) {
+    QuadEncoder encoder = new QuadEncoder(dictionary);
+    piece.parsePiece(batch -> consumer.accept(encoder.encodeQuads(batch)));
+  }
+
+  /**
+   * A piece that holds one of {@code piecePermits}. Its request never waits for a free worker:
+   * loads may occupy all of them, and may wait for the parser's buffer permit, which the request
+   * holds.
+   */
+  private final class QueuedPiece {
+    private final AtomicReference<@Nullable DocumentPiece> unclaimedPiece;
+    private final CompletableFuture<List<long[]>> result = new CompletableFuture<>();
+
+    QueuedPiece(DocumentPiece piece) {
+      unclaimedPiece = new AtomicReference<>(piece);
     }
-  }
 
-  private CompletableFuture<List<long[]>> startPiece(DocumentPiece piece) {
-    piecePermits.acquireUninterruptibly();
-    return CompletableFuture.supplyAsync(
-        () -> {
-          try {
-            List<long[]> quads = new ArrayList<>();
-            encodeBatches(piece::parsePiece, quads::add);
-            return quads;
-          } finally {
-            piecePermits.release();
-          }
-        },
-        workers);
+    void encodeOnWorker() {
+      DocumentPiece piece = unclaimedPiece.getAndSet(null);
+      if (piece != null) {
+        result.completeAsync(
+            () -> {
+              List<long[]> quads = new ArrayList<>();
+              encodeBatches(piece::parsePiece, quads::add);
+              return quads;
+            },
+            Runnable::run);
+        piecePermits.release();
+      }
+    }
+
+    void finishPiece(Deadline deadline, Consumer<long[]> consumer) {
+      DocumentPiece piece = unclaimedPiece.getAndSet(null);
+      if (piece == null) {
+        Futures.await(result, deadline).forEach(consumer);
+      } else {
+        try {
+          encodeOnCaller(piece, consumer);
+        } finally {
+          piecePermits.release();
+        }
+      }
+    }
   }
 
   private void encodeBatches(BatchSource source, Consumer<long[]> consumer) {

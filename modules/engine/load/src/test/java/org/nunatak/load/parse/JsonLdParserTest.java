@@ -320,6 +320,7 @@ class JsonLdParserTest {
             RdfParser.parseDocument(
                 new ByteArrayInputStream(document),
                 RdfSource.of("input", RdfFormat.JSON_LD, null, null),
+                ParseBudget.createUnlimited(),
                 batch -> {
                   throw new CancellationException(batch.getCount() + " terms");
                 }))

@@ -138,6 +138,7 @@ class LineParserTest {
     RdfParser.splitDocument(
         new ByteArrayInputStream(document),
         SOURCE,
+        ParseBudget.createUnlimited(),
         piece -> piece.parsePiece(batch -> termCounts.add(batch.getCount())));
     assertThat(termCounts).containsExactly(4, 4, 4);
 
@@ -161,7 +162,8 @@ class LineParserTest {
         new SequenceInputStream(
             new ByteArrayInputStream(prefix.getBytes(StandardCharsets.UTF_8)),
             new InfiniteCircularInputStream(new byte[] {(byte) character}));
-    assertThatThrownBy(() -> RdfParser.parseDocument(input, SOURCE, _ -> {}))
+    assertThatThrownBy(
+            () -> RdfParser.parseDocument(input, SOURCE, ParseBudget.createUnlimited(), _ -> {}))
         .hasMessageContainingAll("line 1", "exceeds the limit");
   }
 
@@ -177,7 +179,8 @@ class LineParserTest {
             .getBytes(StandardCharsets.UTF_8);
     for (int length = 32; length <= line.length; length++) {
       List<Quad> quads = new ArrayList<>();
-      QuadBatcher batcher = new QuadBatcher(batch -> quads.addAll(ParsedQuads.toQuads(batch)));
+      QuadBatcher batcher =
+          new QuadBatcher(batch -> quads.addAll(ParsedQuads.toQuads(batch)), _ -> {});
       new LineParser(SOURCE, batcher, null)
           .parseLongLine(
               Arrays.copyOf(line, length + LineSplitter.PADDING),

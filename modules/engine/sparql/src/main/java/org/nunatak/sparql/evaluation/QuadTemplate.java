@@ -92,6 +92,7 @@ public final class QuadTemplate {
       long statementCount = (long) rowCount * operands.length / width;
       long[] ids = new long[width * (int) Math.min(BATCH_SIZE, statementCount)];
       int size = 0;
+      long expandedCount = 0;
       for (int row = 0; row < rowCount; row++) {
         long firstBlankNode = terms.allocateBlankNodes(blankNodeCount);
         for (int start = 0; start < operands.length; start += width) {
@@ -110,6 +111,9 @@ public final class QuadTemplate {
             ids[size + position] = id;
           }
           size += valid ? width : 0;
+          if (++expandedCount % BATCH_SIZE == 0) {
+            evaluation.getTerms().getDeadline().checkActive();
+          }
           if (size == ids.length) {
             sink.acceptStatements(ids, size / width);
             size = 0;

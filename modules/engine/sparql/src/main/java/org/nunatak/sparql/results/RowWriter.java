@@ -23,6 +23,9 @@ public abstract class RowWriter {
 
   private static final int SERIAL_ROW_COUNT = 512;
 
+  /** Bounds the arrays of IDs and indexes, about 30 bytes per cell, that are in no account. */
+  private static final int MAX_CELL_COUNT = 16_384;
+
   final OutputBuffer output;
   final TermCursor cursor;
 
@@ -80,6 +83,18 @@ public abstract class RowWriter {
 
   /** Decodes and writes rows, or queues them if the result is large. */
   public final void writeColumns(long[][] columns, int rowCount, RowDecoder decoder) {
+    int rowLimit = Math.ceilDiv(MAX_CELL_COUNT, Math.max(1, columns.length));
+    if (rowCount <= rowLimit) {
+      writeSlice(columns, rowCount, decoder);
+      return;
+    }
+    for (int start = 0; start < rowCount; start += rowLimit) {
+      int end = Math.min(rowCount, start + rowLimit);
+      writeSlice(copyRows(columns, start, end), end - start, decoder);
+    }
+  }
+
+  private void writeSlice(long[][] columns, int rowCount, RowDecoder decoder) {
     if (encoder == null
         && query != null
         && writtenRowCount > 0
@@ -93,7 +108,7 @@ public abstract class RowWriter {
     int count = query != null && rowCount > 2 * SERIAL_ROW_COUNT ? SERIAL_ROW_COUNT : rowCount;
     writeDirectly(columns, count, decoder);
     if (count < rowCount) {
-      writeColumns(copyRows(columns, count, rowCount), rowCount - count, decoder);
+      writeSlice(copyRows(columns, count, rowCount), rowCount - count, decoder);
     }
   }
 

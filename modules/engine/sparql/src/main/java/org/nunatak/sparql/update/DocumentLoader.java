@@ -8,11 +8,11 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.jena.sparql.modify.request.UpdateLoad;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.load.parse.ParseBudget;
 import org.nunatak.load.parse.RdfFormat;
 import org.nunatak.load.parse.RdfParser;
 import org.nunatak.load.parse.RdfSource;
 import org.nunatak.load.write.DocumentEncoder;
-import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.sparql.evaluation.DownloadFile;
 import org.nunatak.sparql.evaluation.RemoteClient;
@@ -29,7 +29,7 @@ record DocumentLoader(RemoteClient client, DocumentEncoder encoder) {
 
   void loadDocument(UpdateLoad load, UpdateTransaction transaction) {
     try (DownloadFile file = new DownloadFile(client.createDownloadFile())) {
-      RdfSource source = downloadDocument(load, file, transaction.getOptions().deadline());
+      RdfSource source = downloadDocument(load, file, transaction.getOptions().createParseBudget());
       if (source != null) {
         file.readContent(content -> transaction.addDocument(content, source));
       }
@@ -40,7 +40,7 @@ record DocumentLoader(RemoteClient client, DocumentEncoder encoder) {
 
   /** Returns how to parse {@code file}, or null if a SILENT operation failed. */
   private @Nullable RdfSource downloadDocument(
-      UpdateLoad load, DownloadFile file, Deadline deadline) throws IOException {
+      UpdateLoad load, DownloadFile file, ParseBudget budget) throws IOException {
     String url = load.getSource();
     try {
       HttpResponse<Void> response =
@@ -50,14 +50,14 @@ record DocumentLoader(RemoteClient client, DocumentEncoder encoder) {
               HttpResponse.BodyHandlers.ofByteArrayConsumer(
                   bytes -> bytes.ifPresent(file::appendBytes)),
               BYTE_LIMIT,
-              deadline);
+              budget.deadline());
       String graphIri = load.getDest() == null ? null : load.getDest().getURI();
       RdfSource source =
           encoder.addNodeContexts(
               RdfSource.of(url, findFormat(response), response.uri().toString(), graphIri));
       if (load.isSilent()) {
-        file.readContent(
-            content -> RdfParser.parseDocument(content, source, _ -> deadline.checkActive()));
+        file.readContent(content ->
+            RdfParser.parseDocument(content, source, budget, _ -> budget.deadline().checkActive()));
       }
       return source;
     } catch (StoreException failure) {

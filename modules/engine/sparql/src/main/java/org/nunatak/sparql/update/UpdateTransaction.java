@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.commit.Transaction;
 import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.load.encode.QuadEncoder;
+import org.nunatak.load.parse.ParseBudget;
 import org.nunatak.load.parse.ParseLimits;
 import org.nunatak.load.parse.RdfParser;
 import org.nunatak.load.parse.RdfSource;
@@ -271,14 +272,15 @@ final class UpdateTransaction implements AutoCloseable {
           }
           changes.addQuads(quads, quads.length / WIDTH);
         };
+    ParseBudget budget = options.createParseBudget();
     try {
       if (changes.retainsAdds()) {
         // Later operations look up these terms in the dictionary of this transaction.
         QuadEncoder encoder = new QuadEncoder(dictionary);
         RdfParser.parseDocument(
-            content, source, batch -> addQuads.accept(encoder.encodeQuads(batch)));
+            content, source, budget, batch -> addQuads.accept(encoder.encodeQuads(batch)));
       } else {
-        documentEncoder.encodeDocument(content, source, options.deadline(), addQuads);
+        documentEncoder.encodeDocument(content, source, budget, addQuads);
       }
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);

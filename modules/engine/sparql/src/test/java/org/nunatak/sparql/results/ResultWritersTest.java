@@ -7,8 +7,10 @@ import com.google.common.collect.Lists;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.apache.jena.graph.Graph;
 import org.apache.jena.graph.Node;
 import org.apache.jena.graph.NodeFactory;
@@ -132,6 +134,25 @@ class ResultWritersTest {
     assertThat(body.toString(StandardCharsets.UTF_8))
         .isEqualTo(
             "<http://nunatak.invalid/_:b1><urn:a%20b%3E>\"1\"^^<http://nunatak.invalid/relative>\"a\"@und");
+  }
+
+  @Test
+  void decodesWideRowsInSlicesOfFewCells() {
+    long[][] columns = new long[1000][];
+    Arrays.fill(columns, LongStream.range(0, 100).toArray());
+    List<Long> lastColumn = new ArrayList<>();
+
+    new ResultWriters(List.of())
+        .createTableWriter(ResultFormat.CSV, sink)
+        .writeColumns(
+            columns,
+            100,
+            (slice, rowCount, _) -> {
+              assertThat(rowCount * slice.length).isLessThan(20_000);
+              Arrays.stream(slice[999], 0, rowCount).forEach(lastColumn::add);
+            });
+
+    assertThat(lastColumn).isEqualTo(LongStream.range(0, 100).boxed().toList());
   }
 
   private void writeColumns(RowWriter writer, long[]... columns) {
