@@ -136,7 +136,7 @@ class LongRequestTest {
   void checksTheDeadlineWhileItExpandsALongTemplate() {
     AtomicLong nowNanos = new AtomicLong();
     Deadline deadline =
-        new Deadline(Duration.ofSeconds(30_000), () -> nowNanos.addAndGet(1_000_000_000));
+        new Deadline(Duration.ofMinutes(500), () -> nowNanos.addAndGet(1_000_000_000));
     RequestOptions options =
         new RequestOptions(
             deadline, OptionalLong.empty(), null, List.of(), List.of(), false, "urn:base");
