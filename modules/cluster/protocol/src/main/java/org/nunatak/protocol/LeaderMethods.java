@@ -61,8 +61,8 @@ public final class LeaderMethods {
   public static final RpcMethod<LoadSamples, Long> PREPARE_LOAD =
       RpcMethod.ofControl("leader.prepareLoad", LoadSamples.class, Long.class);
 
-  public static final RpcMethod<Long, Empty> ABORT_LOAD =
-      RpcMethod.ofControl("leader.abortLoad", Long.class, Empty.class);
+  public static final RpcMethod<Long, Long> ABORT_LOAD =
+      RpcMethod.ofControl("leader.abortLoad", Long.class, Long.class);
 
   /** Adds a member, or updates its address and zone. Returns false for a decommissioned node. */
   public static final RpcMethod<JoinRequest, Boolean> JOIN =

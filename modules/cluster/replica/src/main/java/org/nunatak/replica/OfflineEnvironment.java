@@ -15,7 +15,7 @@ import org.nunatak.runtime.OverloadController;
 
 /**
  * Opens the files of a stopped node on the calling thread. Executors run their tasks at once and
- * event loops discard theirs, so nothing is compacted and equal files give equal results.
+ * event loops discard theirs, so equal files give equal results.
  */
 final class OfflineEnvironment implements Environment {
   private static final long MEMORY_BYTES = 64 << 20;

@@ -12,7 +12,6 @@ import org.nunatak.protocol.TransactionId;
 import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.OverlayDisk;
-import org.nunatak.storage.read.StoreView;
 import org.nunatak.storage.staging.SealCoverage;
 import org.nunatak.term.TermIds;
 
@@ -62,7 +61,7 @@ public record ReplicaSummary(
           state.hash(),
           state.cluster().getMetadata(),
           state.coverage().gaps(),
-          findOldestTimestamp(storage),
+          storage.store.getOldestTimestamp(),
           IntStream.range(0, TermIds.SHARD_COUNT)
               .mapToObj(shard -> storage.lexicon.computeDigest(shard, Long.MAX_VALUE))
               .toList(),
@@ -72,20 +71,6 @@ public record ReplicaSummary(
                       staged.id(), staged.spans(), TermShards.computeFingerprints(staged.terms())))
               .toList(),
           storage.store.listSeals());
-    }
-  }
-
-  /** The next flush collects up to the store's watermark, which stops when a gap opens. */
-  private static long findOldestTimestamp(ReplicaStorage storage) {
-    AppliedState state = storage.applier.getState();
-    long watermark =
-        state.coverage().gaps().stream()
-            .filter(gap -> !gap.span().isLexicon())
-            .mapToLong(
-                gap -> gap.afterTimestamp() > 0 ? gap.afterTimestamp() : gap.throughPosition())
-            .reduce(state.cluster().getWatermark(), Math::min);
-    try (StoreView view = storage.store.openView()) {
-      return Math.max(watermark, view.getCollectedTimestamp());
     }
   }
 }

@@ -168,6 +168,13 @@ public final class LsmStore implements StatementStore {
   }
 
   @Override
+  public long getOldestTimestamp() {
+    try (StoreView view = openView()) {
+      return Math.max(states.getWatermark(), view.getCollectedTimestamp());
+    }
+  }
+
+  @Override
   public void setWatermark(long timestamp) {
     if (states.advanceWatermark(timestamp)) {
       compactor.requestCompactionAfter(WATERMARK_DELAY);

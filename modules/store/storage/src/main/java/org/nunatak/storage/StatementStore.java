@@ -40,6 +40,9 @@ public interface StatementStore extends StoreMaintenance, VerifiableFiles, AutoC
    */
   void setWatermark(long timestamp);
 
+  /** Returns the oldest snapshot that stays exact through the next flush or compaction. */
+  long getOldestTimestamp();
+
   /** Returns an immutable view of everything added so far. Cheap and thread-safe. */
   StoreView openView();
 

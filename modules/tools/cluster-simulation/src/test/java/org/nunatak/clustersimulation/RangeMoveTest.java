@@ -13,6 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.gateway.bulk.BulkCommits;
 import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.ClusterStatus;
+import org.nunatak.replica.ReplicaSummary;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.simulatedruntime.Simulation;
 import org.nunatak.storage.key.Key;
@@ -144,6 +145,27 @@ final class RangeMoveTest {
     }
 
     recovery.checkRecovery();
+  }
+
+  /** A forced recovery rewinds a survivor to any snapshot from its oldest timestamp on. */
+  @Test
+  void aStoppedLearnerReportsTheWatermarkOfItsWriteAheadLog() {
+    ClusterStatus status = startFilledCluster(3, BYTES_PER_SECOND, Duration.ofSeconds(1));
+    Session session = context.cluster().listSessions().getFirst();
+    Member learner = addLearner(status, session);
+    for (int count = 0; count < 100; count++) {
+      var _ = workload.getWriters().runTransaction(session, 2);
+      simulation.runFor(Duration.ofMillis(50));
+    }
+    learner.getMachine().kill();
+
+    ReplicaSummary summary =
+        ReplicaSummary.read(
+            learner.getMachine().getDisk().openDirectory(learner.getStorePath()),
+            learner.getNodeId());
+
+    assertThat(summary.gaps()).anyMatch(gap -> !gap.span().isLexicon());
+    assertThat(summary.oldestTimestamp()).isEqualTo(summary.metadata().watermark() - 1);
   }
 
   private Member addLearner(ClusterStatus status, Session session) {

@@ -45,4 +45,37 @@ class ReleasedLoadTest {
 
     assertThat(session.getNode().getGateway().getClusterState().isLoadOpen(load.loadId())).isTrue();
   }
+
+  @Test
+  void aDeposedLeaderNeitherEndsNorPublishesALoadOfItsSuccessor() {
+    Member deposed = settled.context().cluster().findMember(settled.status().leaderId());
+    Session session =
+        settled.context().cluster().listSessions().stream()
+            .filter(other -> !other.getMember().equals(deposed))
+            .findFirst()
+            .orElseThrow();
+    deposed.getMachine().pause(Duration.ofSeconds(5));
+    simulation.getNetwork().partition(List.of(deposed.getMachine()));
+    // A task that is queued first runs before the timer that ends the leadership.
+    CompletableFuture<Long> loadId = new CompletableFuture<>();
+    deposed
+        .getSession()
+        .call(
+            "resume",
+            gateway -> gateway.getBulkCommits().resumeLoad(loadId.resultNow()).getOutcome());
+    simulation.runFor(Duration.ofSeconds(2));
+    Change change = simulation.await(settled.workload().getWriters().createChange(session, 40, 0));
+    Loaders.Load load = simulation.await(loaders.beginLoad(session, change));
+    loadId.complete(load.loadId());
+    List<BulkCommits.Receipt> receipts =
+        simulation.await(loaders.stageChange(session, load.loadId(), change));
+
+    simulation.runFor(Duration.ofSeconds(4));
+    simulation.getNetwork().heal();
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(session.getNode().getGateway().getClusterState().isLoadOpen(load.loadId())).isTrue();
+    simulation.await(loaders.publishLoad(load, receipts));
+    settled.recovery().checkRecovery();
+  }
 }

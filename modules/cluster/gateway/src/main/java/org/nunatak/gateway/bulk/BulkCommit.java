@@ -287,7 +287,8 @@ public final class BulkCommit {
     return retryUnlessReleased(() ->
         requests
             .abortLoad(closedLoadId)
-            .thenCompose(_ -> requests.findOutcome(closedLoadId, key, earliestPosition)));
+            .thenCompose(closedPosition ->
+                requests.findOutcome(closedLoadId, key, earliestPosition, closedPosition)));
   }
 
   private StoreException interpretFailure(StoreException lookupFailure, StoreException refusal) {

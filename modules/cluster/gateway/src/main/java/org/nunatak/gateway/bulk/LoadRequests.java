@@ -10,7 +10,6 @@ import org.nunatak.gateway.commit.CollisionFinder;
 import org.nunatak.gateway.commit.Committer;
 import org.nunatak.gateway.context.GatewayContext;
 import org.nunatak.gateway.read.RangeReader;
-import org.nunatak.protocol.Attribution;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.IdempotencyKey;
 import org.nunatak.protocol.KeySample;
@@ -18,7 +17,6 @@ import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.NodeInfo;
-import org.nunatak.protocol.RequestBinding;
 import org.nunatak.protocol.Span;
 import org.nunatak.protocol.Submission;
 import org.nunatak.protocol.TransactionId;
@@ -120,23 +118,30 @@ final class LoadRequests {
   }
 
   /**
-   * Returns the timestamp of a closed load, or fails with {@code CANCELLED} if it has none. It *
-   * fails with {@code TIMEOUT} if the leader may have forgotten an outcome after {@code
-   * earliestPosition}.
+   * Returns the timestamp of a load that is closed at {@code closedPosition}, or fails with {@code
+   * CANCELLED} if it has none. The failure is transient if the leader may have forgotten an outcome
+   * after {@code earliestPosition}.
    */
   CompletableFuture<Long> findOutcome(
-      long loadId, @Nullable IdempotencyKey key, long earliestPosition) {
-    // Publishing a closed load changes nothing.
-    LogRecord.Publish record =
-        new LogRecord.Publish(getTransactionId(loadId, key), loadId, List.of());
-    RequestBinding binding = key == null ? null : key.binding();
+      long loadId, @Nullable IdempotencyKey key, long earliestPosition, long closedPosition) {
+    TransactionId id = getTransactionId(loadId, key);
     return context
         .leader()
         .call(
-            LeaderMethods.SUBMIT,
-            new Submission(record, binding, Attribution.NO_USER, earliestPosition, 0, null),
+            LeaderMethods.FIND_OUTCOME,
+            new LeaderMethods.OutcomeQuery(id, earliestPosition),
             CONTROL_TIMEOUT)
-        .thenApply(result -> committer.getTimestamp(record.id(), binding, result));
+        .thenApply(result -> {
+          if (result instanceof Submission.Absent(long position)) {
+            throw position < closedPosition
+                ? new StoreException(
+                    StoreException.Code.UNAVAILABLE,
+                    "a deposed leader lacks log position " + closedPosition)
+                : new StoreException(
+                    StoreException.Code.CANCELLED, "load %d was aborted".formatted(loadId));
+          }
+          return committer.getTimestamp(id, key == null ? null : key.binding(), result);
+        });
   }
 
   /** Without a client key, the load itself identifies the commit. */
@@ -144,12 +149,9 @@ final class LoadRequests {
     return TransactionId.ofIdempotencyKey(key != null ? key.value() : "\0load " + loadId);
   }
 
-  /** Aborts the load, unless it is published. */
-  CompletableFuture<Void> abortLoad(long loadId) {
-    return context
-        .leader()
-        .call(LeaderMethods.ABORT_LOAD, loadId, CONTROL_TIMEOUT)
-        .thenAccept(_ -> {});
+  /** Aborts the load, unless it is published. Returns a position at which it is closed. */
+  CompletableFuture<Long> abortLoad(long loadId) {
+    return context.leader().call(LeaderMethods.ABORT_LOAD, loadId, CONTROL_TIMEOUT);
   }
 
   private CompletableFuture<List<Key>> findCollisions(

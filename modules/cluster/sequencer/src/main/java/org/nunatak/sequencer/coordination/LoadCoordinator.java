@@ -37,13 +37,17 @@ public final class LoadCoordinator {
   }
 
   public CompletableFuture<Empty> keepLoadAlive(long loadId) {
-    context.checkLoadOpen(loadId);
+    if (!context.getState().isLoadOpen(loadId)) {
+      return refuseClosedLoad(loadId);
+    }
     keepAliveNanosByLoad.put(loadId, context.loop().getNanoTime());
     return CompletableFuture.completedFuture(Empty.INSTANCE);
   }
 
   public CompletableFuture<Long> prepareLoad(LeaderMethods.LoadSamples request) {
-    context.checkLoadOpen(request.loadId());
+    if (!context.getState().isLoadOpen(request.loadId())) {
+      return refuseClosedLoad(request.loadId());
+    }
     if (requestIdsByLoad
         .computeIfAbsent(request.loadId(), _ -> new HashSet<>())
         .add(request.requestId())) {
@@ -56,11 +60,20 @@ public final class LoadCoordinator {
         .future();
   }
 
-  public CompletableFuture<Empty> abortLoad(long loadId) {
-    if (context.getState().isLoadOpen(loadId)) {
+  /** Returns a committed position at which the load is not open. */
+  public CompletableFuture<Long> abortLoad(long loadId) {
+    // A successor may have begun a load beyond this log. Then the record can never commit.
+    if (context.getState().isLoadOpen(loadId) || loadId > context.appender().getLastPosition()) {
       context.appender().append(new LogRecord.AbortLoad(loadId));
     }
-    return context.appender().waitForLastCommit();
+    return context.appender().waitForCommit(context.appender().getLastPosition());
+  }
+
+  /** Fails with {@code CANCELLED} once the committed log confirms that the load is not open. */
+  private <T> CompletableFuture<T> refuseClosedLoad(long loadId) {
+    return abortLoad(loadId)
+        .thenCompose(
+            _ -> CompletableFuture.failedFuture(LeaderContext.createClosedLoadException(loadId)));
   }
 
   /** Aborts abandoned loads and releases those whose ranges are ready. */

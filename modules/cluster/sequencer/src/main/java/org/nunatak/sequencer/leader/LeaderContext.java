@@ -34,9 +34,13 @@ public record LeaderContext(
 
   public void checkLoadOpen(long loadId) {
     if (!getState().isLoadOpen(loadId)) {
-      throw new StoreException(
-          StoreException.Code.CANCELLED,
-          "load %d is not open: it was published, aborted or abandoned".formatted(loadId));
+      throw createClosedLoadException(loadId);
     }
+  }
+
+  public static StoreException createClosedLoadException(long loadId) {
+    return new StoreException(
+        StoreException.Code.CANCELLED,
+        "load %d is not open: it was published, aborted or abandoned".formatted(loadId));
   }
 }
