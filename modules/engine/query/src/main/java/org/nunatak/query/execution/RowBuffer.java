@@ -31,8 +31,9 @@ public final class RowBuffer implements RowWindow.RowConsumer, AutoCloseable {
 
   /** Passes the rows from {@code startIndex} to {@code endIndex} to {@code consumer}. */
   public void replayRows(int startIndex, int endIndex, RowWindow.RowConsumer consumer) {
-    for (int index = startIndex; index < endIndex; index += Batch.MAX_ROW_COUNT) {
-      int count = Math.min(Batch.MAX_ROW_COUNT, endIndex - index);
+    int rowLimit = Batch.getRowLimit(readColumns.length);
+    for (int index = startIndex; index < endIndex; index += rowLimit) {
+      int count = Math.min(rowLimit, endIndex - index);
       rows.readRows(index, count, readColumns);
       if (!consumer.acceptRows(readColumns, count)) {
         return;

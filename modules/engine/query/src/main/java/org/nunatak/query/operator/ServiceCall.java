@@ -188,7 +188,7 @@ final class ServiceCall {
   private void addSolutions(List<Binding> solutions, JoinTable table) {
     int[] slots = service.slots();
     Batch results = execution.createBatch();
-    for (List<Binding> part : Lists.partition(solutions, Batch.MAX_ROW_COUNT)) {
+    for (List<Binding> part : Lists.partition(solutions, Batch.getRowLimit(slots.length))) {
       for (int i = 0; i < slots.length; i++) {
         Var variable = service.variables().get(i);
         if (part.stream().anyMatch(row -> row.contains(variable) && row.get(variable).isBlank())) {

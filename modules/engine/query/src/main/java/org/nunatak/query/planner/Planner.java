@@ -56,8 +56,6 @@ final class Planner {
   private static final double SERVICE_ROW_NANOS = 4000;
   private static final double ASSUMED_TABLE_ROW_COUNT = 1000;
   private static final long SMALL_LIMIT = 10_000;
-  private static final int THREAD_BUFFER_BYTES = 4 << 20;
-  private static final int MIN_BATCH_ROW_LIMIT = 8;
 
   /** The heap that a remembered plan of a pattern takes for each of its items, apart from slots. */
   private static final int BRANCH_ITEM_BYTES = 512;
@@ -118,11 +116,7 @@ final class Planner {
     pipeline.applyDemand(Demand.of(SlotSet.of(query.resultSlots()), offset == 0 && limit == 1));
     SubjectStars.assignStars(pipeline, SlotSet.of(query.resultSlots()));
 
-    int batchRowLimit =
-        Math.clamp(
-            THREAD_BUFFER_BYTES / Long.BYTES / (pipeline.countColumns() + 1),
-            MIN_BATCH_ROW_LIMIT,
-            Batch.MAX_ROW_COUNT);
+    int batchRowLimit = Batch.getRowLimit(pipeline.countColumns());
     double share = costs.stopsEarly() ? Math.min(1, (offset + limit) / plan.rowCount()) : 1;
     return new Plan(
         pipeline,

@@ -36,6 +36,8 @@ public final class Batch {
   @SuppressWarnings("MutablePublicArray") // As above.
   public static final long[] ROW_NUMBERS = LongStream.rangeClosed(1, MAX_ROW_COUNT).toArray();
 
+  private static final int THREAD_BUFFER_BYTES = 4 << 20;
+  private static final int MIN_BATCH_ROW_LIMIT = 8;
   private static final long[] UNBOUND_COLUMN = new long[MAX_ROW_COUNT];
 
   private final long[] @Nullable [] columns;
@@ -50,6 +52,12 @@ public final class Batch {
     Batch batch = new Batch(slotCount);
     batch.rowCount = 1;
     return batch;
+  }
+
+  /** Returns the rows of a batch for a thread that holds {@code columnCount} columns at once. */
+  public static int getRowLimit(long columnCount) {
+    return Math.clamp(
+        THREAD_BUFFER_BYTES / Long.BYTES / (columnCount + 1), MIN_BATCH_ROW_LIMIT, MAX_ROW_COUNT);
   }
 
   public int getRowCount() {

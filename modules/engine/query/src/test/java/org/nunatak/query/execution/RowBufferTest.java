@@ -1,0 +1,37 @@
+package org.nunatak.query.execution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.nunatak.query.table.ArrayPool;
+import org.nunatak.query.table.MemoryLimits;
+import org.nunatak.query.table.QueryMemory;
+import org.nunatak.runtime.MemoryPool;
+
+/** The batches in which collected rows are passed on. */
+class RowBufferTest {
+  @Test
+  void replaysWideRowsInSmallBatches(@TempDir Path directory) {
+    long[] expectedIds = LongStream.range(0, 1000).toArray();
+    long[][] columns = new long[2000][];
+    Arrays.fill(columns, expectedIds);
+    LongArrayList ids = new LongArrayList();
+    MemoryPool pool = new MemoryPool("queries", 1L << 30);
+    try (QueryMemory memory =
+            new QueryMemory(MemoryLimits.forPool(pool, directory), new ArrayPool(0));
+        RowBuffer buffer = new RowBuffer(memory, columns.length)) {
+      buffer.acceptRows(columns, expectedIds.length);
+      buffer.replayRows((batch, rowCount) -> {
+        assertThat(rowCount * batch.length * Long.BYTES).isLessThanOrEqualTo(4 << 20);
+        ids.addElements(ids.size(), batch[0], 0, rowCount);
+        return true;
+      });
+    }
+    assertThat(ids.toLongArray()).isEqualTo(expectedIds);
+  }
+}
