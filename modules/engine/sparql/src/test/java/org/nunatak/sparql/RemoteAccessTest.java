@@ -109,6 +109,15 @@ class RemoteAccessTest {
                     .replace('\'', '"')
                     .getBytes(StandardCharsets.ISO_8859_1)));
     allowed.createContext(
+        "/accept",
+        exchange ->
+            sendText(
+                exchange,
+                200,
+                "text/turtle",
+                "<urn:a> <urn:p> '%s' ."
+                    .formatted(exchange.getRequestHeaders().getFirst("Accept"))));
+    allowed.createContext(
         "/dense",
         exchange ->
             sendText(
@@ -177,6 +186,15 @@ class RemoteAccessTest {
         .containsExactlyInAnyOrder("1", "2");
     assertThatThrownBy(() -> cluster.runUpdate("LOAD <%s/bad>".formatted(getUrl(allowed))))
         .hasMessageContaining("line 1");
+  }
+
+  @Test
+  void loadIntoAGraphPrefersFormatsWithoutGraphs() {
+    cluster.runUpdate("LOAD <%s/accept> INTO GRAPH :accept".formatted(getUrl(allowed)));
+    assertThat(cluster.selectLines("SELECT ?o { GRAPH :accept { ?s ?p ?o } }"))
+        .singleElement()
+        .asString()
+        .contains("text/turtle,", "n-quads;q=0.5", "trig;q=0.5", "ld+json;q=0.5");
   }
 
   @Test

@@ -67,7 +67,8 @@ public final class PartitionBuffers implements AutoCloseable {
     private final RowConsumer consumer;
     private final HashPartitioner partitioner = new HashPartitioner();
     private final int[] rowCounts = new int[HashPartitioner.PARTITION_COUNT];
-    private final long[][] chunk = new long[width][CHUNK_ROW_COUNT];
+    private final int chunkRowLimit = Math.min(CHUNK_ROW_COUNT, Batch.getRowLimit(width));
+    private final long[][] chunk = new long[width][chunkRowLimit];
 
     private Writer(RowConsumer consumer) {
       this.consumer = consumer;
@@ -129,14 +130,14 @@ public final class PartitionBuffers implements AutoCloseable {
       for (long[] block : blocks) {
         int blockRowCount = block.length / width;
         for (int start = 0; start < blockRowCount; ) {
-          int count = Math.min(blockRowCount - start, CHUNK_ROW_COUNT - chunkRowCount);
+          int count = Math.min(blockRowCount - start, chunkRowLimit - chunkRowCount);
           for (int column = 0; column < width; column++) {
             System.arraycopy(
                 block, column * blockRowCount + start, chunk[column], chunkRowCount, count);
           }
           start += count;
           chunkRowCount += count;
-          if (chunkRowCount == CHUNK_ROW_COUNT) {
+          if (chunkRowCount == chunkRowLimit) {
             consumer.acceptRows(partition, chunk, chunkRowCount);
             chunkRowCount = 0;
           }

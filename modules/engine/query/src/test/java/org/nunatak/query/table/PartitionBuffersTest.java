@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -63,5 +64,21 @@ class PartitionBuffersTest {
       long[] hashes = Arrays.stream(values).map(value -> value % USED_PARTITION_COUNT).toArray();
       target.addRows(new long[][] {writers, values}, hashes, Batch.ALL_ROWS, values.length);
     }
+  }
+
+  @Test
+  void flushesWideRowsInSmallChunks(@TempDir Path spillDirectory) {
+    int width = 2000;
+    MemoryLimits limits = MemoryLimits.forPool(new MemoryPool("queries", 1L << 30), spillDirectory);
+    int[] chunkBytes = {0};
+    try (QueryMemory memory = new QueryMemory(limits, new ArrayPool(0));
+        PartitionBuffers buffers = new PartitionBuffers(memory, width)) {
+      PartitionBuffers.Writer writer =
+          buffers.createWriter(
+              (_, columns, _) -> chunkBytes[0] = width * columns[0].length * Long.BYTES);
+      writer.addRows(new long[width][1], new long[1], Batch.ALL_ROWS, 1);
+      IntStream.range(0, HashPartitioner.PARTITION_COUNT).forEach(writer::flushPartition);
+    }
+    assertThat(chunkBytes[0]).isBetween(1, 4 << 20);
   }
 }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.jena.sparql.modify.request.UpdateLoad;
@@ -22,10 +23,8 @@ import org.nunatak.sparql.evaluation.RemoteClient;
  */
 record DocumentLoader(RemoteClient client, DocumentEncoder encoder) {
   private static final long BYTE_LIMIT = 1L << 30;
-  private static final String ACCEPTED_TYPES =
-      Stream.of(RdfFormat.values())
-          .map(RdfFormat::getMediaType)
-          .collect(Collectors.joining(", ", "", ", */*;q=0.1"));
+  private static final Set<RdfFormat> DATASET_FORMATS =
+      Set.of(RdfFormat.NQUADS, RdfFormat.TRIG, RdfFormat.JSON_LD);
 
   void loadDocument(UpdateLoad load, UpdateTransaction transaction) {
     try (DownloadFile file = new DownloadFile(client.createDownloadFile())) {
@@ -46,7 +45,8 @@ record DocumentLoader(RemoteClient client, DocumentEncoder encoder) {
       HttpResponse<Void> response =
           client.sendRequest(
               url,
-              HttpRequest.newBuilder().header("Accept", ACCEPTED_TYPES),
+              HttpRequest.newBuilder()
+                  .header("Accept", formatAcceptedTypes(load.getDest() != null)),
               HttpResponse.BodyHandlers.ofByteArrayConsumer(
                   bytes -> bytes.ifPresent(file::appendBytes)),
               BYTE_LIMIT,
@@ -68,6 +68,15 @@ record DocumentLoader(RemoteClient client, DocumentEncoder encoder) {
       }
       throw failure;
     }
+  }
+
+  /** A statement keeps the graph that it names, so formats without graphs suit a target better. */
+  private static String formatAcceptedTypes(boolean hasTargetGraph) {
+    return Stream.of(RdfFormat.values())
+        .map(format ->
+            format.getMediaType()
+                + (hasTargetGraph && DATASET_FORMATS.contains(format) ? ";q=0.5" : ""))
+        .collect(Collectors.joining(", ", "", ", */*;q=0.1"));
   }
 
   /** File servers label RDF as plain text or bytes, so the extension decides for those. */

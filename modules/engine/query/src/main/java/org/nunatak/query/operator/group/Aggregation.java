@@ -226,8 +226,9 @@ final class Aggregation implements AutoCloseable {
       RowTable table, int groupCount, int[] resultSlots, long[][] results, ResultEmitter emitter) {
     int[] slots = Ints.concat(keySlots, resultSlots);
     long[][] columns = new long[slots.length][];
-    for (int start = 0; start < groupCount; start += Batch.MAX_ROW_COUNT) {
-      int count = Math.min(Batch.MAX_ROW_COUNT, groupCount - start);
+    int rowLimit = Batch.getRowLimit(slots.length);
+    for (int start = 0; start < groupCount; start += rowLimit) {
+      int count = Math.min(rowLimit, groupCount - start);
       table.getRows().readRows(start, count, columns);
       for (int i = 0; i < results.length; i++) {
         columns[keySlots.length + i] =
