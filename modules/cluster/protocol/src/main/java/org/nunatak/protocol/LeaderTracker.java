@@ -9,8 +9,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.RpcMethod;
@@ -45,7 +45,7 @@ public final class LeaderTracker {
   private volatile @Nullable Heartbeat lastHeartbeat;
   private volatile long lastHeartbeatNanos;
   private volatile Predicate<Heartbeat> heartbeatFilter = _ -> true;
-  private volatile LongSupplier appliedLeadershipId = () -> Lineage.NO_LEADERSHIP;
+  private volatile Supplier<AppliedHistory> appliedHistory = () -> AppliedHistory.EMPTY;
 
   public LeaderTracker(EventLoop loop, Transport transport) {
     this(loop, transport, new PeerHealth(loop::getNanoTime));
@@ -69,36 +69,27 @@ public final class LeaderTracker {
     heartbeatFilter = filter;
   }
 
-  /** Sets the thread-safe source of the last leadership in the log that this node has applied. */
-  public void setAppliedLeadershipId(LongSupplier supplier) {
-    appliedLeadershipId = supplier;
+  /** Sets the thread-safe source of what this node has applied. */
+  public void setAppliedHistory(Supplier<AppliedHistory> supplier) {
+    appliedHistory = supplier;
   }
 
-  /** Returns the leadership that this node has followed last, which its requests for data name. */
-  public long getLeadershipId() {
-    Heartbeat heartbeat = lastHeartbeat;
-    return heartbeat == null
-        ? appliedLeadershipId.getAsLong()
-        : heartbeat.lineage().getLastLeadershipId();
+  /** Returns the end of the history that this node knows, which its requests for data name. */
+  public Lineage.Point getKnownPoint() {
+    return appliedHistory.get().getKnownPoint(getFollowedLineage(), getKnownSnapshot());
   }
 
   /**
-   * Refuses a request for data unless this node is known to share the history of its sender. A node
-   * with commits that the cluster has lost neither follows nor applies a later leadership.
+   * Refuses a request for data unless this node is known to share the history of its sender.
    *
-   * @param leadershipId the sender's {@link #getLeadershipId}
+   * @param senderPoint the sender's {@link #getKnownPoint}
    */
-  public void checkSharedHistory(long leadershipId) {
-    Heartbeat heartbeat = lastHeartbeat;
-    boolean isShared =
-        (leadershipId > Lineage.NO_LEADERSHIP && leadershipId == appliedLeadershipId.getAsLong())
-            || (heartbeat != null
-                && heartbeat.lineage().marks().stream()
-                    .anyMatch(mark -> mark.leadershipId() == leadershipId));
-    if (!isShared) {
+  public void checkSharedHistory(Lineage.Point senderPoint) {
+    if (!appliedHistory.get().containsPoint(getFollowedLineage(), senderPoint)) {
       throw new StoreException(
           StoreException.Code.WRONG_NODE,
-          "the node has not followed leadership %d of the requesting node".formatted(leadershipId));
+          "the node's history lacks position %d in leadership %d of the requesting node"
+              .formatted(senderPoint.position(), senderPoint.leadershipId()));
     }
   }
 
@@ -190,6 +181,11 @@ public final class LeaderTracker {
   /** Records a timestamp that a leader has issued or acknowledged. */
   public void observeSnapshot(long timestamp) {
     knownSnapshot.accumulateAndGet(timestamp, Math::max);
+  }
+
+  private Lineage getFollowedLineage() {
+    Heartbeat heartbeat = lastHeartbeat;
+    return heartbeat == null ? Lineage.EMPTY : heartbeat.lineage();
   }
 
   private CompletableFuture<Empty> handleHeartbeat(Heartbeat heartbeat) {

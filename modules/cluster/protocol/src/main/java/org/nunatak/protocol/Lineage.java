@@ -1,6 +1,7 @@
 package org.nunatak.protocol;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The leaderships that have written a log, oldest first. Each wrote one linear part of it, so this
@@ -14,6 +15,10 @@ public record Lineage(List<Mark> marks) {
 
   /** The leadership ID of a node that has skipped entries and not applied a lineage since. */
   public static final long UNKNOWN_LEADERSHIP = -1;
+
+  /** The lineage of a node with {@link #UNKNOWN_LEADERSHIP}. */
+  public static final Lineage UNKNOWN =
+      EMPTY.appendMark(new Mark(UNKNOWN_LEADERSHIP, 0, new long[0]));
 
   /**
    * The start of a leadership.
@@ -51,9 +56,9 @@ public record Lineage(List<Mark> marks) {
 
   /** Returns the position at which the successor of a leadership begins, or 0 if none is known. */
   public long findEnd(long leadershipId) {
-    for (int index = 1; index < marks.size(); index++) {
-      if (marks.get(index - 1).leadershipId() == leadershipId) {
-        return marks.get(index).firstPosition();
+    for (int index = marks.size() - 1; index >= 0; index--) {
+      if (marks.get(index).leadershipId() == leadershipId) {
+        return index + 1 < marks.size() ? marks.get(index + 1).firstPosition() : 0;
       }
     }
     return 0;
@@ -61,6 +66,10 @@ public record Lineage(List<Mark> marks) {
 
   public long getLastLeadershipId() {
     return marks.isEmpty() ? NO_LEADERSHIP : marks.getLast().leadershipId();
+  }
+
+  public Lineage appendMark(Mark mark) {
+    return new Lineage(Stream.concat(marks.stream(), Stream.of(mark)).toList());
   }
 
   /** Returns the lineage of at most the last {@code count} leaderships. */

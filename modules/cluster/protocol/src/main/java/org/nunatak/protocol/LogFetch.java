@@ -67,6 +67,19 @@ public record LogFetch(
    */
   public record Reset(ClusterMetadata metadata, long position, long hash) implements Advance {}
 
+  /** A reset to the end of the log, which no {@link LogRecord.SetLineage} follows soon. */
+  public record LineageReset(Reset reset, Lineage lineage) implements Advance {
+    @Override
+    public long position() {
+      return reset.position();
+    }
+
+    @Override
+    public long hash() {
+      return reset.hash();
+    }
+  }
+
   /** The server has nothing after the position yet. */
   public record Idle() implements Response {}
 

@@ -118,8 +118,17 @@ public sealed interface LogRecord extends LogPayload {
   /**
    * Begins a leadership, whose mark {@code lineage} then still lacks, or repeats the lineage after
    * a checkpoint.
+   *
+   * @param predictedMark the mark of the leadership in its first heartbeats
    */
-  record SetLineage(long leadershipId, Lineage lineage) implements LogRecord {}
+  record SetLineage(Lineage.Mark predictedMark, Lineage lineage) implements LogRecord {
+    /** Returns the lineage after this record for a replica, which sees no entry without payload. */
+    public Lineage predictLineage() {
+      return lineage.getLastLeadershipId() == predictedMark.leadershipId()
+          ? lineage
+          : lineage.appendMark(predictedMark);
+    }
+  }
 
   /** Advances the oldest readable snapshot. */
   record SetWatermark(long timestamp) implements LogRecord {}

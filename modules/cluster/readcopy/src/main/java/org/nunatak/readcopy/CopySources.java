@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.nunatak.gateway.read.RangeReader;
 import org.nunatak.lexicon.TermFile;
 import org.nunatak.protocol.Gap;
+import org.nunatak.protocol.Lineage;
 import org.nunatak.protocol.OpenLoad;
 import org.nunatak.protocol.Span;
 import org.nunatak.replica.LocalRead;
@@ -43,9 +44,9 @@ final class CopySources {
   static final RpcMethod<LoadRowRequest, TransferChunk> READ_LOAD_ROWS =
       RpcMethod.ofBulk("copy.readLoadRows", LoadRowRequest.class, TransferChunk.class);
 
-  /** Takes the leadership that the requesting node follows. */
-  static final RpcMethod<Long, TermFiles> LIST_TERM_FILES =
-      RpcMethod.ofBulk("copy.listTermFiles", Long.class, TermFiles.class);
+  /** Takes the end of the history that the requesting node knows. */
+  static final RpcMethod<Lineage.Point, TermFiles> LIST_TERM_FILES =
+      RpcMethod.ofBulk("copy.listTermFiles", Lineage.Point.class, TermFiles.class);
 
   static final RpcMethod<TermFileRequest, byte[]> READ_TERM_FILE =
       RpcMethod.ofBulk("copy.readTermFile", TermFileRequest.class, byte[].class);
@@ -87,7 +88,7 @@ final class CopySources {
     transport.register(
         LIST_TERM_FILES,
         executor,
-        leadershipId -> CompletableFuture.completedFuture(listTermFiles(leadershipId)));
+        senderPoint -> CompletableFuture.completedFuture(listTermFiles(senderPoint)));
     transport.register(
         READ_TERM_FILE,
         executor,
@@ -138,8 +139,8 @@ final class CopySources {
   }
 
   /** A load has minted its terms when it stages, and copies get them only from files. */
-  private TermFiles listTermFiles(long leadershipId) {
-    context.leaderTracker().checkSharedHistory(leadershipId);
+  private TermFiles listTermFiles(Lineage.Point senderPoint) {
+    context.leaderTracker().checkSharedHistory(senderPoint);
     for (OpenLoad load : context.getState().getLoads()) {
       if (load.isStaging()
           && flushedLoadId.getAndAccumulate(load.loadId(), Math::max) < load.loadId()) {

@@ -110,7 +110,7 @@ final class TermFileFetcher {
             .call(
                 source,
                 CopySources.LIST_TERM_FILES,
-                context.leaderTracker().getLeadershipId(),
+                context.leaderTracker().getKnownPoint(),
                 CopyContext.CALL_TIMEOUT),
         context.loop(),
         listing -> {

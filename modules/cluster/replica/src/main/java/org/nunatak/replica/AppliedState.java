@@ -10,13 +10,13 @@ import org.nunatak.protocol.SpanSet;
  *
  * @param position every record up to here is applied
  * @param hash the log hash at {@code position}
- * @param leadershipId see {@link Lineage.Point}
+ * @param lineage the leaderships that have written the log up to {@code position}
  * @param cluster the cluster state at {@code position} or shortly after it
  */
 record AppliedState(
-    long position, long hash, long leadershipId, ClusterState cluster, Coverage coverage) {
+    long position, long hash, Lineage lineage, ClusterState cluster, Coverage coverage) {
   Lineage.Point getPoint() {
-    return new Lineage.Point(leadershipId, position, hash);
+    return new Lineage.Point(lineage.getLastLeadershipId(), position, hash);
   }
 
   /**

@@ -56,7 +56,7 @@ final class CopyServer {
   }
 
   private ReplicaMethods.CopiedVersions readVersions(ReplicaMethods.VersionCopy copy) {
-    context.leaderTracker().checkSharedHistory(copy.leadershipId());
+    context.leaderTracker().checkSharedHistory(copy.senderPoint());
     ReplicaContext.ConsistentView opened = context.openView();
     try (StoreView view = opened.view()) {
       AppliedState state = opened.state();
@@ -110,7 +110,7 @@ final class CopyServer {
   }
 
   private ReplicaMethods.CopiedTerms readTerms(ReplicaMethods.TermCopy copy) {
-    context.leaderTracker().checkSharedHistory(copy.leadershipId());
+    context.leaderTracker().checkSharedHistory(copy.senderPoint());
     Lexicon lexicon = context.storage().lexicon;
     long dropCount = lexicon.getDropCount();
     checkSource(context.getState(), copy.span(), copy.minimumPosition());

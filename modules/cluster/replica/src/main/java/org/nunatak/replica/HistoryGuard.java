@@ -1,6 +1,7 @@
 package org.nunatak.replica;
 
 import java.time.Duration;
+import org.nunatak.protocol.AppliedHistory;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.Heartbeat;
 import org.nunatak.protocol.LeaderMethods;
@@ -21,7 +22,12 @@ final class HistoryGuard {
 
   HistoryGuard(ReplicaContext context) {
     this.context = context;
-    context.leaderTracker().setAppliedLeadershipId(() -> context.getState().leadershipId());
+    context
+        .leaderTracker()
+        .setAppliedHistory(() -> {
+          AppliedState state = context.getState();
+          return new AppliedHistory(state.lineage(), state.position(), state.hash());
+        });
   }
 
   /** Returns whether to follow the sender. If the heartbeat does not show that, asks the sender. */

@@ -54,7 +54,7 @@ final class LexiconCopy extends RangeCopy {
     callSource(
         ReplicaMethods.COPY_TERMS,
         new ReplicaMethods.TermCopy(
-            context.leaderTracker().getLeadershipId(),
+            context.leaderTracker().getKnownPoint(),
             part.span(),
             nextIndexes,
             !isPrefixChecked,

@@ -78,7 +78,7 @@ final class LogFollower implements LogSubscription.Subscriber {
           context.self().nodeId(),
           state.position(),
           state.hash(),
-          state.leadershipId(),
+          state.lineage().getLastLeadershipId(),
           LogFetch.UNFILTERED,
           null);
     }
@@ -88,7 +88,7 @@ final class LogFollower implements LogSubscription.Subscriber {
         context.self().nodeId(),
         state.position(),
         state.hash(),
-        state.leadershipId(),
+        state.lineage().getLastLeadershipId(),
         filterVersion,
         spans);
   }

@@ -73,7 +73,7 @@ final class RecordApplier {
         Coverage.of(cluster.getRangeMap().getStoredSpans(nodeId), checkpoint.gaps());
     state =
         new AppliedState(
-            checkpoint.position(), checkpoint.hash(), saved.leadershipId(), cluster, coverage);
+            checkpoint.position(), checkpoint.hash(), saved.lineage(), cluster, coverage);
     checkpoint.stagedTerms().forEach(staged -> stagedBatches.addBatch(staged, SearchStarts.NONE));
     updateWatermark();
   }
@@ -94,26 +94,30 @@ final class RecordApplier {
   }
 
   void apply(LogFetch.Advance advance) {
-    long leadershipId = state.leadershipId();
+    Lineage lineage = state.lineage();
     switch (advance) {
       case LogFetch.Batch batch -> {
         for (LogFetch.Entry entry : batch.entries()) {
           LogRecord record = LogRecord.decode(entry.payload());
           applyRecord(record, entry.position());
-          if (record instanceof LogRecord.SetLineage lineage) {
-            leadershipId = lineage.leadershipId();
+          if (record instanceof LogRecord.SetLineage setLineage) {
+            lineage = setLineage.predictLineage();
           }
         }
         flushVersions();
       }
       case LogFetch.Reset reset -> {
         applyReset(reset);
-        leadershipId = Lineage.UNKNOWN_LEADERSHIP;
+        lineage = Lineage.UNKNOWN;
+      }
+      case LogFetch.LineageReset reset -> {
+        applyReset(reset.reset());
+        lineage = reset.lineage();
       }
     }
     state =
         new AppliedState(
-            advance.position(), advance.hash(), leadershipId, state.cluster(), state.coverage());
+            advance.position(), advance.hash(), lineage, state.cluster(), state.coverage());
   }
 
   /** Sets the action that turns damage into gaps, and returns whether it did. */
@@ -436,7 +440,6 @@ final class RecordApplier {
   }
 
   private void publish(ClusterState cluster, Coverage coverage) {
-    state =
-        new AppliedState(state.position(), state.hash(), state.leadershipId(), cluster, coverage);
+    state = new AppliedState(state.position(), state.hash(), state.lineage(), cluster, coverage);
   }
 }

@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.lexicon.SearchStarts;
 import org.nunatak.lexicon.ShardDigest;
 import org.nunatak.protocol.Gap;
+import org.nunatak.protocol.Lineage;
 import org.nunatak.protocol.Span;
 import org.nunatak.protocol.TransactionId;
 import org.nunatak.rpc.RpcMethod;
@@ -55,7 +56,8 @@ public final class ReplicaMethods {
    *
    * @param lastMissingPosition the position through which a full copy must be complete
    */
-  record VersionCopy(long leadershipId, Gap gap, long lastMissingPosition, ChunkLimit limit) {}
+  record VersionCopy(
+      Lineage.Point senderPoint, Gap gap, long lastMissingPosition, ChunkLimit limit) {}
 
   /**
    * The versions that fill the start of a gap, which are exact from {@code watermark} on.
@@ -76,7 +78,7 @@ public final class ReplicaMethods {
    * @param needsDigests whether the receiver has yet to check the terms before those indexes
    */
   record TermCopy(
-      long leadershipId,
+      Lineage.Point senderPoint,
       Span span,
       long[] firstIndexes,
       boolean needsDigests,

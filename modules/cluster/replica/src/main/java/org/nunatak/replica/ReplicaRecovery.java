@@ -120,7 +120,7 @@ final class ReplicaRecovery {
     if (termCounts == null) {
       checkLexiconWithoutCounts(store, lexicon, applier.getState());
       store.replaceRecoveredMetadata(
-          SavedCheckpoint.of(checkpoint.replica(), lexicon, checkpoint.leadershipId()).encode());
+          SavedCheckpoint.of(checkpoint.replica(), lexicon, checkpoint.lineage()).encode());
     } else {
       reopenShortShards(applier, lexicon, lexiconDirectory, termCounts);
     }

@@ -142,7 +142,7 @@ final class ReplicaRewinder {
   private void writeCheckpoint() {
     environment.checkSuccess(
         store.checkpoint(
-            new SavedCheckpoint(checkpoint, termCounts, Lineage.UNKNOWN_LEADERSHIP).encode(),
+            new SavedCheckpoint(checkpoint, termCounts, Lineage.UNKNOWN).encode(),
             lexicon.checkpoint()));
   }
 }

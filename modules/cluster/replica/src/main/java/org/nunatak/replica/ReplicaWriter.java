@@ -115,6 +115,8 @@ final class ReplicaWriter {
     long startNanos = loop.getNanoTime();
     if (advance instanceof LogFetch.Reset reset) {
       checkReplaceable(reset);
+    } else if (advance instanceof LogFetch.LineageReset reset) {
+      checkReplaceable(reset.reset());
     }
     if (!(advance instanceof LogFetch.Batch batch && batch.entries().isEmpty())) {
       unsyncedAfterPositions.add(applier.getState().position());
@@ -257,8 +259,7 @@ final class ReplicaWriter {
     prerequisites.add(storage.lexicon.checkpoint());
     Futures.onCompletion(
         storage.store.checkpoint(
-            SavedCheckpoint.of(checkpoint, storage.lexicon, applier.getState().leadershipId())
-                .encode(),
+            SavedCheckpoint.of(checkpoint, storage.lexicon, applier.getState().lineage()).encode(),
             CompletableFuture.allOf(prerequisites.toArray(CompletableFuture<?>[]::new))),
         loop,
         _ -> {

@@ -15,35 +15,33 @@ import org.nunatak.term.TermIds;
  *
  * @param termCounts for each shard, the number of terms that the lexicon had made durable; null in
  *     a checkpoint of an earlier version of the program, which consists of {@code replica} alone
- * @param leadershipId see {@link Lineage.Point}
+ * @param lineage see {@link AppliedState}
  */
-record SavedCheckpoint(ReplicaCheckpoint replica, long @Nullable [] termCounts, long leadershipId) {
+record SavedCheckpoint(ReplicaCheckpoint replica, long @Nullable [] termCounts, Lineage lineage) {
   /** The contents of version 1. */
   private record FirstVersion(ReplicaCheckpoint replica, long @Nullable [] termCounts) {}
 
   static final SavedCheckpoint INITIAL =
-      new SavedCheckpoint(
-          ReplicaCheckpoint.INITIAL, new long[TermIds.SHARD_COUNT], Lineage.NO_LEADERSHIP);
+      new SavedCheckpoint(ReplicaCheckpoint.INITIAL, new long[TermIds.SHARD_COUNT], Lineage.EMPTY);
 
   private static final FileFormat FIRST_FORMAT = new FileFormat("replica-checkpoint", 1);
   private static final FileFormat FORMAT = new FileFormat("replica-checkpoint", 2);
   private static final Codec<SavedCheckpoint> CODEC = Codecs.of(SavedCheckpoint.class);
 
-  static SavedCheckpoint of(ReplicaCheckpoint replica, Lexicon lexicon, long leadershipId) {
+  static SavedCheckpoint of(ReplicaCheckpoint replica, Lexicon lexicon, Lineage lineage) {
     long[] termCounts = new long[TermIds.SHARD_COUNT];
     Arrays.setAll(termCounts, lexicon::getTermCount);
-    return new SavedCheckpoint(replica, termCounts, leadershipId);
+    return new SavedCheckpoint(replica, termCounts, lineage);
   }
 
   static SavedCheckpoint decode(byte[] bytes) {
     if (!FORMAT.hasHeader(bytes)) {
-      return new SavedCheckpoint(
-          ReplicaCheckpoint.CODEC.decode(bytes), null, Lineage.NO_LEADERSHIP);
+      return new SavedCheckpoint(ReplicaCheckpoint.CODEC.decode(bytes), null, Lineage.EMPTY);
     }
     byte[] payload = Arrays.copyOfRange(bytes, FileFormat.HEADER_BYTES, bytes.length);
     if (Arrays.equals(FIRST_FORMAT.createHeader(), Arrays.copyOf(bytes, FileFormat.HEADER_BYTES))) {
       FirstVersion first = Codecs.of(FirstVersion.class).decode(payload);
-      return new SavedCheckpoint(first.replica(), first.termCounts(), Lineage.NO_LEADERSHIP);
+      return new SavedCheckpoint(first.replica(), first.termCounts(), Lineage.EMPTY);
     }
     FORMAT.checkHeader(bytes, "the checkpoint in the statement manifest");
     return CODEC.decode(payload);

@@ -58,7 +58,7 @@ final class StatementCopy extends RangeCopy {
     callSource(
             ReplicaMethods.COPY_VERSIONS,
             new ReplicaMethods.VersionCopy(
-                context.leaderTracker().getLeadershipId(),
+                context.leaderTracker().getKnownPoint(),
                 part.withSpan(remainder),
                 Math.max(lastMissingPosition, pin),
                 limit),

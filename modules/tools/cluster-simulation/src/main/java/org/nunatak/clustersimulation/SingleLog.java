@@ -98,7 +98,9 @@ final class SingleLog {
                   history.applyRecord(LogRecord.decode(entry.payload()), entry.position()));
       case LogFetch.Reset reset when history.getPosition() == 0 ->
           history.start(ClusterState.of(reset.metadata()), reset.position());
-      case LogFetch.Reset _ -> {
+      case LogFetch.LineageReset reset when history.getPosition() == 0 ->
+          history.start(ClusterState.of(reset.reset().metadata()), reset.position());
+      case LogFetch.Reset _, LogFetch.LineageReset _ -> {
         recorder.check(
             this,
             request.afterPosition() < history.getPosition(),

@@ -1,6 +1,7 @@
 package org.nunatak.clustersimulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Throwables;
 import java.time.Duration;
@@ -21,6 +22,7 @@ import org.nunatak.protocol.LeaderTracker;
 import org.nunatak.protocol.Span;
 import org.nunatak.runtime.DivergenceException;
 import org.nunatak.runtime.Empty;
+import org.nunatak.runtime.StoreException;
 import org.nunatak.simulatedruntime.Simulation;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
@@ -110,6 +112,17 @@ final class DivergedNodeTest {
     simulation.runFor(TIMEOUT);
 
     assertThat(read).isCompletedExceptionally();
+  }
+
+  @Test
+  void isAnsweredByNoNodeThatKnowsTheEndOfItsLeadership() {
+    divergeNode(3, 2 * LOST_COMMIT_COUNT, true);
+
+    for (Member member : others) {
+      assertThatThrownBy(
+              () -> getTracker(member).checkSharedHistory(getTracker(diverged).getKnownPoint()))
+          .isInstanceOf(StoreException.class);
+    }
   }
 
   @Test

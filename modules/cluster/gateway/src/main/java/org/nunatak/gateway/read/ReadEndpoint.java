@@ -73,7 +73,7 @@ final class ReadEndpoint<Q, R> {
     }
     ReadEnvelope envelope =
         new ReadEnvelope(
-            context.leaderTracker().getLeadershipId(),
+            context.leaderTracker().getKnownPoint(),
             snapshot,
             ReadEnvelope.packSpans(spans),
             method.requestCodec().encode(request));
@@ -91,7 +91,7 @@ final class ReadEndpoint<Q, R> {
   }
 
   private CompletableFuture<ReadEnvelope> handleRequest(ReadEnvelope request) {
-    context.leaderTracker().checkSharedHistory(request.leadershipId());
+    context.leaderTracker().checkSharedHistory(request.senderPoint());
     List<Span> spans = request.unpackSpans();
     return serve(
         request.snapshot(),
@@ -99,7 +99,7 @@ final class ReadEndpoint<Q, R> {
         read -> {
           R response = handler.handle(read, spans, method.requestCodec().decode(request.payload()));
           return new ReadEnvelope(
-              request.leadershipId(),
+              request.senderPoint(),
               request.snapshot(),
               request.packedSpans(),
               method.responseCodec().encode(response));

@@ -4,6 +4,7 @@ import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.nunatak.protocol.Keyspace;
+import org.nunatak.protocol.Lineage;
 import org.nunatak.protocol.Span;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
@@ -11,10 +12,10 @@ import org.nunatak.storage.key.Key;
 /**
  * A routed read or its reply on the wire. The spans travel as one array, which is cheap to compare.
  *
- * @param leadershipId the leadership that the reading node follows
+ * @param senderPoint the end of the history that the reading node knows
  * @param packedSpans the spans that the request asks for, or that the reply covers
  */
-record ReadEnvelope(long leadershipId, long snapshot, long[] packedSpans, byte[] payload) {
+record ReadEnvelope(Lineage.Point senderPoint, long snapshot, long[] packedSpans, byte[] payload) {
   private static final Keyspace[] KEYSPACES = Keyspace.values();
   private static final int LONGS_PER_SPAN = 1 + 2 * IndexOrder.COLUMN_COUNT;
 

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.log.LogEntry;
 import org.nunatak.log.ReplicatedLog;
 import org.nunatak.protocol.ClusterState;
+import org.nunatak.protocol.Lineage;
 import org.nunatak.protocol.LogPayload;
 import org.nunatak.protocol.LogRecord;
 
@@ -18,7 +19,7 @@ import org.nunatak.protocol.LogRecord;
  */
 public final class CommittedLog {
   /** The last committed entry and the state after it. */
-  public record Head(long position, long hash, ClusterState state) {}
+  public record Head(long position, long hash, ClusterState state, Lineage lineage) {}
 
   private final OutcomeIndex outcomes = new OutcomeIndex();
   private final ReplacementIndex replacements = new ReplacementIndex();
@@ -32,7 +33,7 @@ public final class CommittedLog {
   private long deliveredBytes;
   private long lastChangePosition;
   private long lastPublishPosition;
-  private volatile Head head = new Head(0, 0, ClusterState.EMPTY);
+  private volatile Head head = new Head(0, 0, ClusterState.EMPTY, Lineage.EMPTY);
 
   /** Applies {@code entries} and releases the part of {@code log} that they make obsolete. */
   public void apply(List<LogEntry> entries, ReplicatedLog log) {
@@ -84,7 +85,7 @@ public final class CommittedLog {
       }
     }
     if (!entries.isEmpty()) {
-      head = new Head(position, entries.getLast().hash(), state);
+      head = new Head(position, entries.getLast().hash(), state, lineages.getLineage());
     }
   }
 

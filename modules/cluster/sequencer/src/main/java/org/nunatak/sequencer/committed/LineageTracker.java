@@ -1,8 +1,6 @@
 package org.nunatak.sequencer.committed;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.List;
-import java.util.stream.Stream;
 import org.nunatak.log.LogEntry;
 import org.nunatak.protocol.Lineage;
 import org.nunatak.protocol.LogRecord;
@@ -40,7 +38,8 @@ public final class LineageTracker {
   }
 
   void applyRecord(LogRecord record, long position) {
-    if (record instanceof LogRecord.SetLineage(long leadershipId, Lineage recorded)) {
+    if (record instanceof LogRecord.SetLineage(Lineage.Mark predictedMark, Lineage recorded)) {
+      long leadershipId = predictedMark.leadershipId();
       lineage =
           recorded.getLastLeadershipId() == leadershipId
               ? recorded
@@ -54,7 +53,6 @@ public final class LineageTracker {
     Lineage.Mark mark =
         new Lineage.Mark(
             leadershipId, lastPosition + 1 - trailingHashes.size(), trailingHashes.toLongArray());
-    List<Lineage.Mark> marks = Stream.concat(earlier.marks().stream(), Stream.of(mark)).toList();
-    return new Lineage(marks).selectLast(MARK_LIMIT);
+    return earlier.appendMark(mark).selectLast(MARK_LIMIT);
   }
 }

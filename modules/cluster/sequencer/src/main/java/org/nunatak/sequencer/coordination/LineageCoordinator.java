@@ -31,7 +31,9 @@ public final class LineageCoordinator {
 
   /** Follows each checkpoint, at which the retained log may start. Needs {@link #isRecorded}. */
   void appendLineage() {
-    context.appender().append(new LogRecord.SetLineage(leadershipId, getLineage()));
+    context
+        .appender()
+        .append(new LogRecord.SetLineage(predictedLineage.marks().getLast(), getLineage()));
   }
 
   /** Returns the end of the lineage, which names this leadership last. */

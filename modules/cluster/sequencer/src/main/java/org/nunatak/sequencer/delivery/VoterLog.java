@@ -40,7 +40,11 @@ public final class VoterLog implements ServedLog {
         && head.position() >= log.getFirstPosition()
         && head.state().getRangeMap().getRanges().stream()
             .noneMatch(range -> range.voters().contains(request.nodeId()))) {
-      return new LogFetch.Reset(head.state().getMetadata(), head.position(), head.hash());
+      LogFetch.Reset reset =
+          new LogFetch.Reset(head.state().getMetadata(), head.position(), head.hash());
+      return head.lineage().marks().isEmpty()
+          ? reset
+          : new LogFetch.LineageReset(reset, head.lineage());
     }
     Lineage lineage = committedLog.getLineages().getLineage();
     if (lineage.checkPoint(request.getPoint()) == Lineage.Verdict.CONTRADICTED) {

@@ -283,7 +283,7 @@ public final class StageCoordinator {
         0,
         plan.description(),
         fragmentIndex,
-        gateway.getLeaderTracker().getLeadershipId(),
+        gateway.getLeaderTracker().getKnownPoint(),
         snapshot,
         bindings.terms().getTerms(bindings.constants(), bindings.constants().length),
         decodeGraphs(bindings.terms(), bindings.defaultGraphs()),

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.protocol.Lineage;
 import org.nunatak.query.exchange.BlockBuffer;
 import org.nunatak.query.exchange.Routing;
 import org.nunatak.query.execution.ScanKeys;
@@ -40,7 +41,7 @@ final class StageMessages {
    * One attempt at one fragment of a query.
    *
    * @param plan an encoded {@link PlanDescription}
-   * @param leadershipId the leadership that the coordinator follows
+   * @param senderPoint the end of the history that the coordinator knows
    * @param constants the terms of the constant operands, since nodes can disagree on their IDs
    * @param defaultGraphs the names of the dataset's graphs, or null for all
    * @param isDelegated whether the receiver coordinates the fragment and returns its rows
@@ -49,7 +50,7 @@ final class StageMessages {
       long sessionId,
       byte[] plan,
       int fragmentIndex,
-      long leadershipId,
+      Lineage.Point senderPoint,
       long snapshot,
       TermBatch constants,
       @Nullable TermBatch defaultGraphs,
@@ -62,7 +63,7 @@ final class StageMessages {
           newSessionId,
           plan,
           fragmentIndex,
-          leadershipId,
+          senderPoint,
           snapshot,
           constants,
           defaultGraphs,

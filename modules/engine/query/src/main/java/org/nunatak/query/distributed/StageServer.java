@@ -75,7 +75,7 @@ public final class StageServer implements AutoCloseable {
   }
 
   private StageSession createSession(StageMessages.TaskRequest request) {
-    services.gateway().getLeaderTracker().checkSharedHistory(request.context().leadershipId());
+    services.gateway().getLeaderTracker().checkSharedHistory(request.context().senderPoint());
     return new StageSession(services, taskThreads, this::getPlan, request.timeout());
   }
 

@@ -20,6 +20,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.LeaderTracker;
+import org.nunatak.protocol.Lineage;
 import org.nunatak.protocol.PeerMonitor;
 import org.nunatak.query.distributed.StageMessages.SessionContext;
 import org.nunatak.query.exchange.Exchange;
@@ -276,7 +277,7 @@ class StageSimulationTest {
               1,
               new byte[0],
               0,
-              0,
+              new Lineage.Point(0, 0, 0),
               0,
               TermBatch.fromNodes(List.of()),
               null,
