@@ -26,10 +26,10 @@ without a check, the node kept its lexicon, and the copy continued each shard fr
 
 At first, other nodes only avoided an unconfirmed node. In the simulation they read its lost commits when no other replica answered.
 Now each routed read, copy of a gap, listing of lexicon files and stage names the leadership that its sender follows. A node answers only if that is
-the last one that it has applied, or one of the two in the last heartbeat that it has accepted.
+one that it has applied or followed, and the sender is [not past its end](new-snapshot-after-elections.md).
 
 Refusing reads until the first accepted heartbeat would miss a node that was cut off and never restarted. Reading only from nodes that have reported to the
-current leader would delay all reads after each election. The chosen check costs 8 bytes per request, and a replica that has heard of the current leadership from nobody no longer serves even old snapshots to nodes that have.
+current leader would delay all reads after each election. The chosen check costs 24 bytes per request, and a replica that has heard of the current leadership from nobody no longer serves even old snapshots to nodes that have.
 `DivergedNodeTest.answersNoReadOfAnotherNodeBeforeItIsChecked` failed without it.
 
 ## Options that were rejected
@@ -42,8 +42,8 @@ current leader would delay all reads after each election. The chosen check costs
 
 ## What remains
 
-- The lineage has the last 1,024 leaderships, and begins with this release. A node whose position is before it, or that has
-  joined since the last checkpoint, is checked only by the log hash and by the digests.
+- The lineage has the last 1,024 leaderships, and begins with this release. A node whose position is before it
+  is checked only by the log hash and by the digests.
   `DivergedNodeTest.stopsAfterMoreLeadershipsThanTheLineageHolds` is the expected failure, with 1,030 leaderships. In two earlier drafts the node
   stopped as it should: it was a log voter, or the log still had its position.
 - A wrongly predicted term ID from any other cause still halts the replicas: applying it would give wrong answers.
