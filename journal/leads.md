@@ -63,5 +63,4 @@ Most suspected crashes and hangs of the first tests are untried. The testers of 
 - Two overlapping `PUT`s to an absent graph left both documents. Neither retracts anything, so promise 5 requires that both succeed.
 - Copies in chunks of 4 MiB have a timeout of 5 s, and may never finish on a slow link. A member that bypasses a failed relay fetches large entries on the heartbeats' connection.
 - A node's memory accounts add up to more than its heap. With deep regular expressions, a node of 256 MiB once had 382 MiB resident.
-- A replica that had missed one election answered a remote read, which the check of bug 23 should refuse. Read copies may explain that.
 - The check that a node still owns its `lock` file has not run on NFS or FUSE.
