@@ -1,0 +1,13 @@
+# New bug: A `SERVICE` or `GROUP BY` with 9,000 variables ends a node
+
+**Found by** an independent tester of clients (a model). Its fixer found the case of `GROUP BY`; two wide sorts passed.
+
+**Symptom.** Three such queries on 4,900 rows ended a node with `--memory 800m`.
+
+**Cause.** `RowBuffer`, `ServiceCall.addSolutions`, `Aggregation.emitTable` and `PartitionBuffers` allocated a fixed number of rows for every column.
+
+**Fix.** They take their row count from `Batch.getRowLimit`, as the planner does.
+
+**Cost.** Smaller batches for rows of 64 or more columns.
+
+**Test.** `RowBufferTest` and `PartitionBuffersTest.flushesWideRowsInSmallChunks` failed without the fix. The other two allocations are covered only by the scenario, which failed and now passes.
