@@ -251,7 +251,7 @@ final class MembershipClient {
   private CompletableFuture<Void> maintainFiles(ClusterState state) {
     NodeIdentity updated =
         (initialReplication.isComplete(state) ? identity.withoutInitialReplication() : identity)
-            .withKnownPeers(identity.selectPeers(state));
+            .withKnownPeers(selectKnownPeers());
     boolean isChanged = !updated.equals(identity);
     // The files of an earlier identity are kept until its replicas have all been replaced.
     boolean deletesOldStores =
@@ -292,9 +292,22 @@ final class MembershipClient {
         });
   }
 
+  /** A node that replays the log may pass through the time when it was alone. */
+  private boolean isCurrent() {
+    long snapshot = leaderTracker.getKnownSnapshot();
+    return snapshot > 0 && gateway.getAppliedPosition() >= snapshot;
+  }
+
+  private List<Peer> selectKnownPeers() {
+    boolean isCurrent = isCurrent();
+    List<Peer> peers = identity.selectPeers(gateway.getClusterState());
+    return isCurrent || peers.size() >= identity.knownPeers().size()
+        ? peers
+        : identity.knownPeers();
+  }
+
   private boolean isUnreplicated() {
-    // A node that replays the log may pass through the time when it was alone.
-    boolean isCurrent = gateway.getAppliedPosition() >= leaderTracker.getKnownSnapshot();
+    boolean isCurrent = isCurrent();
     ClusterState state = gateway.getClusterState();
     List<Long> selfIds = List.of(self.getNodeId());
     return state.getReplicationFactor() == 1

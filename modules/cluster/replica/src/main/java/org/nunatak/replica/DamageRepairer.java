@@ -141,7 +141,9 @@ final class DamageRepairer {
 
   private boolean isReplicated() {
     ClusterState cluster = context.getState().cluster();
-    return cluster.getNodes().size() > 1 && cluster.getReplicationFactor() > 1;
+    // A replay that waits for a checkpoint may have stopped before the other nodes joined.
+    return (cluster.getNodes().size() > 1 || context.writer().isFull())
+        && cluster.getReplicationFactor() > 1;
   }
 
   private ReplicaDamage findDamage() {
