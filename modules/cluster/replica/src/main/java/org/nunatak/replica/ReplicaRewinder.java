@@ -1,5 +1,7 @@
 package org.nunatak.replica;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -43,6 +45,11 @@ final class ReplicaRewinder {
     this.environment = environment;
     this.storage = storage;
     store = storage.store;
+    checkState(
+        store.getOldestTimestamp() <= rewind.position(),
+        "cannot rewind to position %s: the oldest snapshot of the files is %s",
+        rewind.position(),
+        store.getOldestTimestamp());
     lexicon = storage.lexicon;
     keptSpans = SpanSet.of(rewind.keptSpans());
     Arrays.setAll(termCounts, this::countKeptTerms);
