@@ -6,7 +6,9 @@ import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.concurrent.Callable;
@@ -62,7 +64,7 @@ final class ExportCommand implements Callable<Integer> {
       throw new CommandException("--output " + file + " is not a regular file");
     }
     boolean isReplacement = Files.exists(file);
-    Path target = isReplacement ? file.toRealPath() : file;
+    Path target = resolveLinks(file);
     Path partialFile = Path.of(target + "." + ProcessHandle.current().pid() + ".partial");
     boolean isCompressed = file.toString().toLowerCase(Locale.ROOT).endsWith(".gz");
     try {
@@ -70,9 +72,7 @@ final class ExportCommand implements Callable<Integer> {
           OutputStream output =
               isCompressed ? new GZIPOutputStream(fileOutput, 1 << 16) : fileOutput) {
         if (isReplacement) {
-          new OwnerPreservingDisk(requireNonNull(target.getParent()), target)
-              .assignOwner(partialFile.getFileName().toString());
-          Files.setPosixFilePermissions(partialFile, Files.getPosixFilePermissions(target));
+          copyOwnerAndMode(target, partialFile);
         }
         response.getBody().transferTo(output);
       }
@@ -80,5 +80,35 @@ final class ExportCommand implements Callable<Integer> {
     } finally {
       Files.deleteIfExists(partialFile);
     }
+  }
+
+  /** Like {@link Path#toRealPath}, but the last link may name a file that does not exist. */
+  private static Path resolveLinks(Path file) throws IOException {
+    Path target = file.toAbsolutePath();
+    while (Files.isSymbolicLink(target)) {
+      // Neither holds for a cycle, or for a link that the kernel does not let this user follow.
+      if (!Files.exists(target) && !Files.notExists(target)) {
+        throw new CommandException("--output " + file + " is a link that cannot be followed");
+      }
+      Path directory = requireNonNull(target.getParent()).toRealPath();
+      if (directory.startsWith("/proc")) {
+        throw new CommandException(
+            "--output " + file + " is a file descriptor; omit --output for standard output");
+      }
+      target = directory.resolve(Files.readSymbolicLink(target));
+    }
+    return target;
+  }
+
+  private static void copyOwnerAndMode(Path source, Path target) throws IOException {
+    new OwnerPreservingDisk(requireNonNull(target.getParent()), source)
+        .assignOwner(target.getFileName().toString());
+    try {
+      Files.setAttribute(
+          target, "unix:gid", Files.getAttribute(source, "unix:gid"), LinkOption.NOFOLLOW_LINKS);
+    } catch (FileSystemException _) {
+      // Only root and the members of a group may assign it.
+    }
+    Files.setPosixFilePermissions(target, Files.getPosixFilePermissions(source));
   }
 }

@@ -6,6 +6,8 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** How commands treat the files that exist on the operator's machine. */
@@ -39,6 +41,33 @@ class OperatorFilesTest {
   }
 
   @Test
+  void anExportCreatesTheTargetOfADanglingLink() throws Exception {
+    assertThat(
+            program.runSuccessfully(
+                """
+                mkdir volume
+                ln -s volume/all.nq link.nq
+                bin/nunatak export --output link.nq
+                readlink link.nq
+                cat volume/all.nq
+                """))
+        .endsWith("volume/all.nq\n<urn:s> <urn:p> <urn:o> .\n");
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void anExportDoesNotReplaceTheFileOfADescriptor() throws Exception {
+    assertThat(
+            program.runSuccessfully(
+                """
+                echo earlier > all.nq
+                bin/nunatak export --output /dev/stdout 2>&1 >> all.nq || cat all.nq
+                """))
+        .contains("is a file descriptor")
+        .endsWith("earlier\n");
+  }
+
+  @Test
   void anExportByRootKeepsTheOwnerOfItsOutput() throws Exception {
     assumeTrue(System.getProperty("user.name").equals("root"));
     assertThat(
@@ -47,9 +76,12 @@ class OperatorFilesTest {
                 touch private.nq
                 chown 1234:5678 private.nq
                 bin/nunatak export --output private.nq
-                stat -c %u:%g private.nq
+                touch group.nq
+                chown 0:5678 group.nq
+                bin/nunatak export --output group.nq
+                stat -c %u:%g private.nq group.nq
                 """))
-        .endsWith("1234:5678\n");
+        .endsWith("1234:5678\n0:5678\n");
   }
 
   @Test
