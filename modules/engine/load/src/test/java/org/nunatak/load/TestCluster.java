@@ -31,6 +31,7 @@ import org.nunatak.load.write.GraphScanner;
 import org.nunatak.node.LocalCluster;
 import org.nunatak.protocol.RetryPolicy;
 import org.nunatak.runtime.FileDisk;
+import org.nunatak.runtime.ForwardingDisk;
 import org.nunatak.runtime.MemoryPool;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.term.TermBatch;
@@ -51,6 +52,7 @@ public final class TestCluster implements AutoCloseable {
   private final List<GraphScanner> scanners = new ArrayList<>();
   private final List<LoadService> services = new ArrayList<>();
   private final Set<Integer> stoppedNodes = ConcurrentHashMap.newKeySet();
+  private final Set<Integer> nodesWithoutDiskSpace = ConcurrentHashMap.newKeySet();
   private final Set<Integer> partitionedNodes = ConcurrentHashMap.newKeySet();
   private final Map<Integer, Queue<Runnable>> delayedRequestsByNode = new ConcurrentHashMap<>();
   private volatile ResponseListener responseListener = (_, _, _) -> {};
@@ -69,7 +71,12 @@ public final class TestCluster implements AutoCloseable {
       writers.add(
           new BulkWriters(
               cluster.getGateway(index),
-              new FileDisk(directory.resolve("scratch-" + index)),
+              new ForwardingDisk(new FileDisk(directory.resolve("scratch-" + index))) {
+                @Override
+                public long getUsableBytes() {
+                  return nodesWithoutDiskSpace.contains(nodeIndex) ? 0 : super.getUsableBytes();
+                }
+              },
               new MemoryPool("loads", LOAD_MEMORY_BYTES)));
       scanners.add(new GraphScanner(cluster.getGateway(index)));
       services.add(
@@ -126,6 +133,11 @@ public final class TestCluster implements AutoCloseable {
   /** Lets {@code filter} replace the body of each request, given its method name. */
   public void setRequestFilter(BiFunction<String, byte[], byte[]> filter) {
     requestFilter = filter;
+  }
+
+  /** Makes the scratch directory of a node report no free space. */
+  public void exhaustDiskSpace(int index) {
+    nodesWithoutDiskSpace.add(index);
   }
 
   public void stopNode(int index) {

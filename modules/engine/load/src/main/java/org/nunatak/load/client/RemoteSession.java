@@ -8,6 +8,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.load.protocol.DiskSpaceFailures;
 import org.nunatak.load.protocol.LoadMethods;
 import org.nunatak.load.protocol.LoadMethods.OpenedSession;
 import org.nunatak.load.protocol.LoadMethods.SessionProgress;
@@ -118,7 +119,7 @@ final class RemoteSession {
     try {
       return isLost.get() ? null : connection.call(method, request, attachment, Duration.ZERO);
     } catch (StoreException failure) {
-      if (isCausedByInput(failure)) {
+      if (isCausedByInput(failure) && !DiskSpaceFailures.isDiskSpaceFailure(failure)) {
         throw failure;
       }
       markLost(failure);

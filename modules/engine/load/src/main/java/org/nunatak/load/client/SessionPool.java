@@ -3,9 +3,11 @@ package org.nunatak.load.client;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -15,6 +17,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.load.protocol.DiskSpaceFailures;
 import org.nunatak.load.protocol.LoadMethods;
 import org.nunatak.load.protocol.LoadMethods.SessionProgress;
 import org.nunatak.runtime.Empty;
@@ -48,10 +52,12 @@ final class SessionPool implements AutoCloseable {
   private final Map<RemoteSession, Integer> partCounts = new LinkedHashMap<>();
   private final Map<LoadConnection, Long> failureNanos = new HashMap<>();
   private final Map<LoadConnection, Long> openingNanos = new HashMap<>();
+  private final Set<LoadConnection> nodesWithoutDiskSpace = new HashSet<>();
   private final SessionLosses<RemoteSession> losses = new SessionLosses<>();
   private final Consumer<RemoteSession> sessionStager;
   private int stagingSessionCount;
   private String lastFailure = "";
+  private @Nullable StoreException diskSpaceFailure;
   private final CompletableFuture<Void> cancellation = new CompletableFuture<>();
 
   /**
@@ -98,11 +104,15 @@ final class SessionPool implements AutoCloseable {
           return leastLoaded;
         }
       } else if (System.nanoTime() - lastAvailableNanos > OUTAGE_TIMEOUT.toNanos()) {
-        throw new StoreException(
-            StoreException.Code.UNAVAILABLE, "no node accepts the load: " + lastFailure);
+        throw Objects.requireNonNullElseGet(
+            diskSpaceFailure, () -> createRefusal(StoreException.Code.UNAVAILABLE));
       }
       TimeUnit.SECONDS.timedWait(this, 1);
     }
+  }
+
+  private StoreException createRefusal(StoreException.Code code) {
+    return new StoreException(code, "no node accepts the load: " + lastFailure);
   }
 
   synchronized void releaseSession(RemoteSession session, int weight) {
@@ -144,6 +154,9 @@ final class SessionPool implements AutoCloseable {
     if (cancellation.isDone()) {
       throw StoreException.from(cancellation.exceptionNow());
     }
+    if (diskSpaceFailure != null && nodesWithoutDiskSpace.containsAll(nodes)) {
+      throw diskSpaceFailure;
+    }
     if (losses.hasStalled()) {
       throw new StoreException(
           StoreException.Code.UNAVAILABLE,
@@ -167,7 +180,7 @@ final class SessionPool implements AutoCloseable {
 
   /**
    * A node that has failed is tried again only if there is no session, or sessions are staged
-   * early.
+   * early. One that has run out of disk space is never tried again.
    */
   private void startOpening(List<RemoteSession> sessions) {
     long now = System.nanoTime();
@@ -186,6 +199,7 @@ final class SessionPool implements AutoCloseable {
         .filter(node ->
             !usedNodes.contains(node)
                 && !openingNanos.containsKey(node)
+                && !nodesWithoutDiskSpace.contains(node)
                 && (sessions.isEmpty() || losses.stagesEarly() || !failureNanos.containsKey(node))
                 && getNanosSinceFailure.applyAsLong(node) > NODE_RETRY_DELAY.toNanos())
         .min(Comparator.comparingLong(getNanosSinceFailure).reversed())
@@ -261,7 +275,13 @@ final class SessionPool implements AutoCloseable {
   private synchronized void recordLoss(RemoteSession session, StoreException cause) {
     recordFailure(session.getConnection(), cause);
     if (session.isLost() && !cancellation.isDone()) {
-      losses.recordLoss(session);
+      if (DiskSpaceFailures.isDiskSpaceFailure(cause)) {
+        // Counting it as a loss could start early staging, which would use the remaining space.
+        nodesWithoutDiskSpace.add(session.getConnection());
+        diskSpaceFailure = createRefusal(StoreException.Code.LIMIT_EXCEEDED);
+      } else {
+        losses.recordLoss(session);
+      }
       warningListener.accept("sending the parts of a failed node again; " + lastFailure);
     }
     notifyAll();

@@ -3,10 +3,10 @@ package org.nunatak.load.write;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import org.nunatak.load.protocol.DiskSpaceFailures;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.DiskFile;
 import org.nunatak.runtime.MappedFile;
-import org.nunatak.runtime.StoreException;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
 import org.nunatak.storage.key.KeyInterval;
@@ -65,10 +65,7 @@ final class RunFile implements AutoCloseable {
   Extent appendSegment(byte[] segment, Key firstKey, Key lastKey) {
     long usableBytes = directory.getUsableBytes();
     if (usableBytes < RESERVED_DISK_BYTES + segment.length) {
-      throw new StoreException(
-          StoreException.Code.LIMIT_EXCEEDED,
-          "a node has %d bytes of free disk space, and a load needs more than %d"
-              .formatted(usableBytes, RESERVED_DISK_BYTES + segment.length));
+      throw DiskSpaceFailures.createFailure(usableBytes, RESERVED_DISK_BYTES + segment.length);
     }
     long offset = size.getAndAdd(segment.length);
     file.write(offset, ByteBuffer.wrap(segment));

@@ -204,6 +204,29 @@ class LoadFaultTest {
   }
 
   @Test
+  void anotherNodeParsesThePartsOfANodeWithoutDiskSpace() throws Exception {
+    cluster.exhaustDiskSpace(0);
+    startLoader(0, null, false, openText("<urn:s> <urn:p> <urn:o> .")).get();
+    assertThat(cluster.readGraph(0, GRAPH)).hasSize(1);
+  }
+
+  @Test
+  void aLoadFailsOnceEveryNodeHasLackedDiskSpace() throws Exception {
+    List<Integer> nodeIndexes = List.of(0, 1, 2);
+    nodeIndexes.forEach(cluster::exhaustDiskSpace);
+    List<Integer> openedIndexes = new CopyOnWriteArrayList<>();
+    cluster.setRequestListener((nodeIndex, methodName) -> {
+      if (methodName.equals(LoadMethods.OPEN_SESSION.name())) {
+        openedIndexes.add(nodeIndex);
+      }
+    });
+
+    assertThatThrownBy(startLoader(0, null, false, openText("<urn:s> <urn:p> <urn:o> ."))::get)
+        .hasMessageFindingMatch("node \\d: .* free disk space");
+    assertThat(openedIndexes).containsExactlyInAnyOrderElementsOf(nodeIndexes);
+  }
+
+  @Test
   void joinedLoadersMeetWhicheverNodesTheyReach() throws Exception {
     List<Future<BulkLoad.Result>> results = new ArrayList<>();
     for (int shard = 0; shard < 2; shard++) {
