@@ -10,7 +10,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * Lays out a store that is still almost empty, whenever its members change.
+ * Lays out a store that is still almost empty, whenever the members with free disk space change.
  *
  * <p>The copies of a key space are laid end to end and cut into one interval per node, zone by
  * zone. Each node thus holds one run of adjacent ranges. If the replication factor divides the node
@@ -24,10 +24,13 @@ final class InitialLayout {
 
   /** Returns whether it has planned a layout, which excludes all other moves in this round. */
   boolean planLayout(ClusterPlan plan) {
-    List<Long> nodeIds = plan.eligibleNodes.stream().map(node -> node.nodeId).toList();
+    List<NodePlan> nodes =
+        plan.eligibleNodes.stream().filter(NodePlan::hasMinimumDiskSpace).toList();
+    List<Long> nodeIds = nodes.stream().map(node -> node.nodeId).toList();
     if (nodeIds.equals(laidOutNodeIds)
         || !plan.hasSpareNodes()
-        || plan.getRemainingNodeCount() != nodeIds.size()
+        || plan.getRemainingNodeCount() != plan.eligibleNodes.size()
+        || nodes.size() < plan.replicationFactor
         || !plan.ranges.stream().allMatch(range -> range.estimate.isKnown)
         || plan.ranges.stream().mapToLong(range -> range.estimate.byteCount).sum()
             > MAX_STORED_BYTES) {
@@ -37,7 +40,7 @@ final class InitialLayout {
       return true;
     }
     laidOutNodeIds = nodeIds;
-    NavigableMap<Double, NodePlan> nodesByOffset = computeIntervals(plan);
+    NavigableMap<Double, NodePlan> nodesByOffset = computeIntervals(plan, nodes);
     plan.ranges.stream()
         .collect(Collectors.partitioningBy(range -> range.shardCount > 0))
         .values()
@@ -62,9 +65,10 @@ final class InitialLayout {
   }
 
   /** Returns the nodes by the start of their interval, in units of one copy of the data. */
-  private static NavigableMap<Double, NodePlan> computeIntervals(ClusterPlan plan) {
+  private static NavigableMap<Double, NodePlan> computeIntervals(
+      ClusterPlan plan, List<NodePlan> nodes) {
     Collection<List<NodePlan>> zones =
-        plan.eligibleNodes.stream()
+        nodes.stream()
             .collect(Collectors.groupingBy(node -> node.zone, TreeMap::new, Collectors.toList()))
             .values();
     int zoneLimit = 1;

@@ -52,6 +52,13 @@ final class NodePlan {
     return role == NodeRole.ELIGIBLE;
   }
 
+  /**
+   * Returns whether the disk has room for empty ranges, which is assumed until the first report.
+   */
+  boolean hasMinimumDiskSpace() {
+    return usableDiskBytes > MIN_FREE_DISK_BYTES;
+  }
+
   /** Returns whether the disk has room for a copy of {@code range} and for compacting it. */
   boolean hasDiskSpaceFor(RangePlan range) {
     return range.isFilledOn(this)

@@ -51,6 +51,19 @@ class BalancerTest {
     assertQuiescent(cluster);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {3000, 3100})
+  void anEmptyClusterGivesNoRangeToANodeWithoutDiskSpace(int joinMillis) {
+    ModelCluster cluster = new ModelCluster(ClusterSettings.DEFAULTS, 3, 1);
+    // Nodes report their free space at each full second.
+    cluster.runFor(Duration.ofMillis(joinMillis));
+    cluster.usableDiskBytesByNode.put(4L, 30L << 20);
+    cluster.addNode("zone0");
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(countReplicas(cluster, 4)).isZero();
+  }
+
   @Test
   void noZoneOfThreeHasAMajorityOfTheLogVoters() {
     ModelCluster cluster = new ModelCluster(ClusterSettings.DEFAULTS, 4, 3);

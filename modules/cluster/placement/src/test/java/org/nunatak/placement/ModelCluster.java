@@ -41,6 +41,7 @@ final class ModelCluster implements ClusterObservation {
   final Balancer balancer;
   final Map<Keyspace, NavigableMap<Key, Long>> bytesByKey = new EnumMap<>(Keyspace.class);
   final Map<Keyspace, NavigableMap<Key, Double>> workByKey = new EnumMap<>(Keyspace.class);
+  final Map<Long, Long> usableDiskBytesByNode = new HashMap<>();
   long actionCount;
   long copiedBytes;
 
@@ -281,7 +282,7 @@ final class ModelCluster implements ClusterObservation {
           node.getNodeId(),
           new NodeStatistics(
               node.getNodeId(),
-              1L << 42,
+              usableDiskBytesByNode.getOrDefault(node.getNodeId(), 1L << 42),
               0,
               reportsByNode.getOrDefault(node.getNodeId(), List.of())));
     }
