@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.LeaderTracker;
 import org.nunatak.protocol.NodeInfo;
+import org.nunatak.protocol.TransferTimeouts;
 import org.nunatak.replica.Replica;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.Transport;
@@ -38,6 +39,10 @@ record CopyContext(
   CopyContext withEnvironment(Environment newEnvironment, EventLoop newLoop) {
     return new CopyContext(
         newEnvironment, newLoop, transport, self, leaderTracker, replica, chunkBytes);
+  }
+
+  TransferTimeouts createTransferTimeouts() {
+    return new TransferTimeouts(loop::getNanoTime, CALL_TIMEOUT);
   }
 
   boolean isLeader(long nodeId) {

@@ -15,6 +15,7 @@ import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.Span;
 import org.nunatak.protocol.SpanSet;
+import org.nunatak.protocol.TransferTimeouts;
 import org.nunatak.rpc.Peer;
 
 /**
@@ -26,6 +27,7 @@ final class TermFileFetcher {
   private static final int MAX_READ_COUNT = 3;
 
   private final CopyContext context;
+  private final TransferTimeouts timeouts;
   private final TermFileSet files;
   private final CopyBudget budget;
   private final TransferPacer fillPacer;
@@ -52,6 +54,7 @@ final class TermFileFetcher {
       TransferPacer refreshPacer) {
     this.budget = budget;
     this.context = context;
+    timeouts = context.createTransferTimeouts();
     this.files = files;
     this.fillPacer = fillPacer;
     this.refreshPacer = refreshPacer;
@@ -201,9 +204,10 @@ final class TermFileFetcher {
       CopySources.TermFileRequest request =
           new CopySources.TermFileRequest(bootId, file.number(), offset, byteCount);
       Futures.onCompletion(
-          context
-              .transport()
-              .call(source, CopySources.READ_TERM_FILE, request, CopyContext.CALL_TIMEOUT),
+          timeouts.startCall(
+              source,
+              timeout ->
+                  context.transport().call(source, CopySources.READ_TERM_FILE, request, timeout)),
           context.loop(),
           bytes ->
               Futures.onCompletion(

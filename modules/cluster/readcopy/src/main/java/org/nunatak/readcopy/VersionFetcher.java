@@ -15,6 +15,7 @@ import org.nunatak.protocol.Range;
 import org.nunatak.protocol.RangeMap;
 import org.nunatak.protocol.Span;
 import org.nunatak.protocol.SpanSet;
+import org.nunatak.protocol.TransferTimeouts;
 import org.nunatak.rpc.Peer;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.storage.read.TransferChunk;
@@ -37,6 +38,7 @@ final class VersionFetcher {
   }
 
   private final CopyContext context;
+  private final TransferTimeouts timeouts;
   private final CopySources sources;
   private final StatementCopies copies;
   private final TransferPacer pacer;
@@ -59,6 +61,7 @@ final class VersionFetcher {
       CopyBudget budget) {
     this.budget = budget;
     this.context = context;
+    timeouts = context.createTransferTimeouts();
     this.sources = sources;
     this.copies = copies;
     this.pacer = pacer;
@@ -145,12 +148,11 @@ final class VersionFetcher {
 
     fetches.add(fetch);
     Futures.onCompletion(
-        sources.versions.readFrom(
+        timeouts.startCall(
             source,
-            part.throughPosition(),
-            List.of(part.span()),
-            request,
-            CopyContext.CALL_TIMEOUT),
+            timeout ->
+                sources.versions.readFrom(
+                    source, part.throughPosition(), List.of(part.span()), request, timeout)),
         context.loop(),
         reply -> importVersions(fetch, reply),
         failure -> {

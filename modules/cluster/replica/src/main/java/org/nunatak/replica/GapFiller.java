@@ -1,6 +1,7 @@
 package org.nunatak.replica;
 
 import com.google.common.collect.Lists;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -12,6 +13,7 @@ import org.nunatak.protocol.Gap;
 import org.nunatak.protocol.NodeInfo;
 import org.nunatak.protocol.Range;
 import org.nunatak.protocol.Span;
+import org.nunatak.protocol.TransferTimeouts;
 import org.nunatak.rpc.Peer;
 
 /**
@@ -20,6 +22,7 @@ import org.nunatak.rpc.Peer;
  */
 final class GapFiller {
   private static final int MAX_COPY_COUNT = 4;
+  private static final Duration MIN_CALL_TIMEOUT = Duration.ofSeconds(5);
 
   private final ReplicaContext context;
   private final RangeCopy.Shared shared;
@@ -40,6 +43,7 @@ final class GapFiller {
                 context.loop()::getNanoTime,
                 limits.bytesPerSecond(),
                 context.environment().getOverloadController()::isUnderPressure),
+            new TransferTimeouts(context.loop()::getNanoTime, MIN_CALL_TIMEOUT),
             this::advanceCopies);
   }
 

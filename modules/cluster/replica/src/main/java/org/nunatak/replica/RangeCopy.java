@@ -1,11 +1,11 @@
 package org.nunatak.replica;
 
 import com.google.common.base.Throwables;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.Gap;
+import org.nunatak.protocol.TransferTimeouts;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.runtime.CorruptDataException;
@@ -16,13 +16,12 @@ import org.nunatak.runtime.StoreException;
  * Confined to the apply loop.
  */
 abstract sealed class RangeCopy permits StatementCopy, LexiconCopy {
-  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
-
   /** What the copies of one node share. {@code progressListener} runs after each state change. */
   record Shared(
       ReplicaContext context,
       CopyLimits limits,
       CopyThrottle throttle,
+      TransferTimeouts timeouts,
       Runnable progressListener) {}
 
   final Gap part;
@@ -102,7 +101,10 @@ abstract sealed class RangeCopy permits StatementCopy, LexiconCopy {
     isFetching = true;
     CompletableFuture<Void> handled = new CompletableFuture<>();
     Futures.onCompletion(
-        context.transport().call(source, method, request, CALL_TIMEOUT),
+        shared
+            .timeouts()
+            .startCall(
+                source, timeout -> context.transport().call(source, method, request, timeout)),
         context.loop(),
         chunk -> {
           isFetching = false;

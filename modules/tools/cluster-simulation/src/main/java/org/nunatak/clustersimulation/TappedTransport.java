@@ -34,6 +34,8 @@ final class TappedTransport implements Transport {
   private final ResponseListener submissionListener;
   private final Map<String, Registration<?, ?>> registrationsByName = new HashMap<>();
   private final Map<String, Supplier<CompletableFuture<Void>>> delaysByPrefix = new TreeMap<>();
+  private final Map<String, Supplier<CompletableFuture<Void>>> responseDelaysByName =
+      new HashMap<>();
 
   TappedTransport(Transport transport, ResponseListener submissionListener) {
     this.transport = transport;
@@ -55,7 +57,8 @@ final class TappedTransport implements Transport {
       RpcMethod<Q, R> method, Executor executor, Function<Q, CompletableFuture<R>> handler) {
     registrationsByName.put(method.name(), new Registration<>(executor, handler));
     if (!method.name().startsWith(LeaderMethods.SUBMIT.name())) {
-      transport.register(method, executor, handler);
+      transport.register(
+          method, executor, request -> delayResponse(method.name(), handler.apply(request)));
       return;
     }
     transport.register(
@@ -85,6 +88,16 @@ final class TappedTransport implements Transport {
   /** Like {@link #setSubmissionDelay}, for the methods whose names start with {@code prefix}. */
   void setCallDelay(String prefix, @Nullable Supplier<CompletableFuture<Void>> delay) {
     delaysByPrefix.compute(prefix, (_, _) -> delay);
+  }
+
+  /** Delays each later response of this node to a method, within the caller's timeout. */
+  void setResponseDelay(String methodName, Supplier<CompletableFuture<Void>> delay) {
+    responseDelaysByName.put(methodName, delay);
+  }
+
+  private <R> CompletableFuture<R> delayResponse(String methodName, CompletableFuture<R> response) {
+    Supplier<CompletableFuture<Void>> delay = responseDelaysByName.get(methodName);
+    return delay == null ? response : delay.get().thenCompose(_ -> response);
   }
 
   /** Delays each later submission of this node until its future from {@code delay} completes. */

@@ -9,8 +9,10 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.ClusterStatus;
+import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.LogFetch;
 import org.nunatak.protocol.LogStream;
+import org.nunatak.runtime.EventLoop;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.simulatedruntime.SimulatedDisk;
 import org.nunatak.simulatedruntime.Simulation;
@@ -133,6 +135,28 @@ final class CatchUpTest {
     simulation.runFor(Duration.ofSeconds(3));
     settled.recovery().checkRecovery();
     assertThat(leader.getSession().getNode().getDamageStatistics().hasUnrepairedDamage()).isFalse();
+  }
+
+  @Test
+  void aReplicaCatchesUpIfEachChunkTakesSixSeconds() {
+    startCluster(LARGE_LOG_BYTES);
+    first.getMachine().kill();
+    publishLoad(List.of());
+    delayResponses(
+        List.of(leader, second), TappedTransport.COPY_PREFIX + "Versions", Duration.ofSeconds(6));
+
+    cluster.startMember(first);
+    settled.recovery().checkRecovery();
+  }
+
+  private static void delayResponses(List<Member> members, String methodName, Duration delay) {
+    for (Member member : members) {
+      EventLoop loop = member.getMachine().getEnvironment().createEventLoop("responses");
+      member
+          .getSession()
+          .getTransport()
+          .setResponseDelay(methodName, () -> Futures.delay(loop, delay));
+    }
   }
 
   private void startCluster(long logByteLimit) {
