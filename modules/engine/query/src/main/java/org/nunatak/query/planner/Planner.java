@@ -116,7 +116,8 @@ final class Planner {
     pipeline.applyDemand(Demand.of(SlotSet.of(query.resultSlots()), offset == 0 && limit == 1));
     SubjectStars.assignStars(pipeline, SlotSet.of(query.resultSlots()));
 
-    int batchRowLimit = Batch.getRowLimit(pipeline.countColumns());
+    int batchRowLimit =
+        Batch.getRowLimit(Math.max(pipeline.countColumns(), query.resultSlots().length));
     double share = costs.stopsEarly() ? Math.min(1, (offset + limit) / plan.rowCount()) : 1;
     return new Plan(
         pipeline,
