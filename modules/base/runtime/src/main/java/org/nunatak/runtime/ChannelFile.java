@@ -14,6 +14,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 
 /**
@@ -27,6 +28,7 @@ final class ChannelFile implements DiskFile {
   private final Path path;
   private final AsynchronousFileChannel channel;
   private final SyncMonitor syncMonitor;
+  private final AtomicLong unsyncedBytes = new AtomicLong();
 
   ChannelFile(Path path, Set<StandardOpenOption> options, SyncMonitor syncMonitor) {
     this.syncMonitor = syncMonitor;
@@ -55,11 +57,15 @@ final class ChannelFile implements DiskFile {
 
   @Override
   public void write(long offset, ByteBuffer source) {
-    transferBytes(
-        "write",
-        offset,
-        source,
-        (chunk, chunkOffset) -> syncMonitor.runWrite(() -> channel.write(chunk, chunkOffset)));
+    transferBytes("write", offset, source, this::writeChunk);
+  }
+
+  private Future<Integer> writeChunk(ByteBuffer chunk, long offset) {
+    int byteCount = chunk.remaining();
+    Future<Integer> result = syncMonitor.runWrite(() -> channel.write(chunk, offset));
+    syncMonitor.recordBytes(byteCount);
+    unsyncedBytes.addAndGet(byteCount);
+    return result;
   }
 
   @Override
@@ -74,7 +80,9 @@ final class ChannelFile implements DiskFile {
 
   @Override
   public void sync() {
+    long byteCount = unsyncedBytes.getAndSet(0);
     syncMonitor.runSync(this::forceContents);
+    syncMonitor.recordBytes(byteCount);
   }
 
   private void forceContents() {

@@ -77,4 +77,9 @@ public interface Disk {
   default boolean isStalled() {
     return false;
   }
+
+  /** Returns the speed of the recent writes and fsyncs in this directory tree. */
+  default DiskSpeed getSpeed() {
+    return DiskSpeed.NORMAL;
+  }
 }

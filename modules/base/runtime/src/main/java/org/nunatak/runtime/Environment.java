@@ -28,6 +28,10 @@ public interface Environment {
     return getDisk().isStalled();
   }
 
+  default DiskSpeed getDiskSpeed() {
+    return getDisk().getSpeed();
+  }
+
   /** Returns a thread-safe source of randomness. */
   RandomGenerator getRandom();
 

@@ -180,6 +180,11 @@ public final class FileDisk implements Disk {
   }
 
   @Override
+  public DiskSpeed getSpeed() {
+    return syncMonitor.getSpeed();
+  }
+
+  @Override
   public long getBootId() {
     try {
       return UUID.fromString(Files.readString(BOOT_ID_PATH).strip()).getLeastSignificantBits();

@@ -91,6 +91,11 @@ public abstract class ForwardingDisk implements Disk {
   }
 
   @Override
+  public DiskSpeed getSpeed() {
+    return delegate.getSpeed();
+  }
+
+  @Override
   public String toString() {
     return delegate.toString();
   }

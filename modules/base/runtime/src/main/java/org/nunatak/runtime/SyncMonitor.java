@@ -8,7 +8,9 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Notices that a write or an fsync does not return, as on a detached volume. Thread-safe. */
+/**
+ * Notices that writes or fsyncs do not return, as on a detached volume, or are slow. Thread-safe.
+ */
 public final class SyncMonitor {
   /** Far above the longest fsync of a busy disk. */
   public static final Duration STALL_TIMEOUT = Duration.ofSeconds(10);
@@ -19,6 +21,7 @@ public final class SyncMonitor {
 
   // Guarded by this, and ordered by age.
   private final SequencedMap<Long, Long> startNanosBySync = new LinkedHashMap<>();
+  private final DiskDelay delay = new DiskDelay();
   private long syncCount;
   private boolean isStalled;
 
@@ -28,20 +31,24 @@ public final class SyncMonitor {
 
   /** Returns the argument of {@link #endSync}. */
   public synchronized long beginSync() {
-    startNanosBySync.put(++syncCount, nanoClock.getAsLong());
+    long nowNanos = advanceDelay();
+    startNanosBySync.put(++syncCount, nowNanos);
     return syncCount;
   }
 
   public synchronized void endSync(long syncNumber) {
-    startNanosBySync.remove(syncNumber);
+    endCall(syncNumber);
+    delay.recordSync(startNanosBySync.size() + 1);
   }
 
   /** Runs {@code sync} on the calling thread. */
   void runSync(Runnable sync) {
-    runWrite(() -> {
+    long syncNumber = beginSync();
+    try {
       sync.run();
-      return true;
-    });
+    } finally {
+      endSync(syncNumber);
+    }
   }
 
   /** Times {@code write} like an fsync, which a thread that it blocks would never reach. */
@@ -50,8 +57,31 @@ public final class SyncMonitor {
     try {
       return write.get();
     } finally {
-      endSync(syncNumber);
+      endCall(syncNumber);
     }
+  }
+
+  /** Records that a call has written or synced {@code byteCount} bytes. */
+  synchronized void recordBytes(long byteCount) {
+    delay.recordBytes(byteCount);
+  }
+
+  /** Must be called at least once per second; see {@link DiskDelay}. */
+  public synchronized DiskSpeed getSpeed() {
+    advanceDelay();
+    return delay.getSpeed();
+  }
+
+  private synchronized void endCall(long syncNumber) {
+    advanceDelay();
+    startNanosBySync.remove(syncNumber);
+  }
+
+  /** Returns the current time. */
+  private long advanceDelay() {
+    long nowNanos = nanoClock.getAsLong();
+    delay.advanceTo(nowNanos, !startNanosBySync.isEmpty());
+    return nowNanos;
   }
 
   /** Returns whether an fsync has been pending for {@link #STALL_TIMEOUT}, and logs each change. */

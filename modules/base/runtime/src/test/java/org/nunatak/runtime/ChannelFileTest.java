@@ -14,18 +14,18 @@ import org.junit.jupiter.api.io.TempDir;
 final class ChannelFileTest {
   @Test
   void theMonitorTimesEveryCallThatChangesTheFile(@TempDir Path directory) {
-    AtomicLong timedCallCount = new AtomicLong();
+    AtomicLong clockReadCount = new AtomicLong();
     try (ChannelFile file =
         new ChannelFile(
             directory.resolve("file"),
             Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE),
-            new SyncMonitor(timedCallCount::incrementAndGet))) {
-      assertThat(timedCallCount.getAndSet(0)).isOne();
+            new SyncMonitor(clockReadCount::incrementAndGet))) {
+      assertThat(clockReadCount.getAndSet(0)).isEqualTo(2);
       for (Runnable call :
           List.<Runnable>of(
               () -> file.write(0, ByteBuffer.allocate(2)), () -> file.truncate(1), file::sync)) {
         call.run();
-        assertThat(timedCallCount.getAndSet(0)).isOne();
+        assertThat(clockReadCount.getAndSet(0)).isEqualTo(2);
       }
     }
   }

@@ -9,6 +9,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.Cancellable;
 import org.nunatak.runtime.Disk;
+import org.nunatak.runtime.DiskSpeed;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.EventLoop;
 import org.nunatak.runtime.OverloadController;
@@ -60,6 +61,11 @@ final class SimulatedProcess implements Environment {
   @Override
   public boolean isDiskStalled() {
     return syncMonitor.isStalled();
+  }
+
+  @Override
+  public DiskSpeed getDiskSpeed() {
+    return syncMonitor.getSpeed();
   }
 
   @Override

@@ -14,6 +14,7 @@ import org.nunatak.rpc.Peer;
  * @param expiredKeyPosition a position after which the log has a record of every idempotency key of
  *     the retention period
  * @param suspects the nodes that have missed several heartbeats
+ * @param slowDiskNodeIds the nodes with a slow disk that no range needs for its majority
  * @param relayCount the number of relays, which is 0 in a small cluster
  * @param relaysCommits whether commits are so frequent that relays should batch them
  * @param relay the relay of the receiving node; log voters have none
@@ -28,6 +29,7 @@ public record Heartbeat(
     long snapshot,
     long expiredKeyPosition,
     List<Suspect> suspects,
+    List<Long> slowDiskNodeIds,
     int relayCount,
     boolean relaysCommits,
     @Nullable Peer relay,
@@ -54,6 +56,7 @@ public record Heartbeat(
         snapshot,
         expiredKeyPosition,
         suspects,
+        slowDiskNodeIds,
         relayCount,
         relaysCommits,
         newRelay,

@@ -3,6 +3,7 @@ package org.nunatak.protocol;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.RpcMethod;
@@ -41,6 +42,7 @@ public final class PeerMonitor {
   private final Supplier<ClusterState> stateSupplier;
   private long nextNodeNumber;
   private volatile long voterRoundTripNanos;
+  private volatile List<Long> slowDiskNodeIds = List.of();
 
   public PeerMonitor(
       EventLoop loop,
@@ -55,6 +57,7 @@ public final class PeerMonitor {
     this.stateSupplier = stateSupplier;
     health = leaderTracker.getPeerHealth();
     nextNodeNumber = selfId;
+    leaderTracker.addListener(heartbeat -> slowDiskNodeIds = heartbeat.slowDiskNodeIds());
     long startNanos = loop.getNanoTime();
     transport.register(
         PING,
@@ -80,20 +83,41 @@ public final class PeerMonitor {
   /** Like {@link Transport#call}, but fails as soon as the leader suspects {@code peer}. */
   public <Q, R> CompletableFuture<R> callUnlessSuspected(
       Peer peer, RpcMethod<Q, R> method, Q request, Duration timeout) {
-    return health.isSuspected(peer.nodeId())
-        ? failAsUnreachable(peer, StoreException.Code.UNAVAILABLE)
-        : awaitUnlessSuspected(peer, transport.call(peer, method, request, timeout));
+    return callUnlessSkipped(
+        peer, health::isSuspected, () -> transport.call(peer, method, request, timeout));
   }
 
-  private <R> CompletableFuture<R> awaitUnlessSuspected(Peer peer, CompletableFuture<R> response) {
+  /**
+   * Returns whether the node is sent no staged data, because it is suspected or its disk is slow.
+   */
+  public boolean isSkippedInStaging(long nodeId) {
+    return health.isSuspected(nodeId) || slowDiskNodeIds.contains(nodeId);
+  }
+
+  /** Like {@link Transport#call}, but fails as soon as {@link #isSkippedInStaging} holds. */
+  public <Q, R> CompletableFuture<R> callForStaging(
+      Peer peer, RpcMethod<Q, R> method, Q request, Duration timeout) {
+    return callUnlessSkipped(
+        peer, this::isSkippedInStaging, () -> transport.call(peer, method, request, timeout));
+  }
+
+  private <R> CompletableFuture<R> callUnlessSkipped(
+      Peer peer, LongPredicate isSkipped, Supplier<CompletableFuture<R>> call) {
+    return isSkipped.test(peer.nodeId())
+        ? failAsUnreachable(peer, StoreException.Code.UNAVAILABLE)
+        : awaitUnlessSkipped(peer, isSkipped, call.get());
+  }
+
+  private <R> CompletableFuture<R> awaitUnlessSkipped(
+      Peer peer, LongPredicate isSkipped, CompletableFuture<R> response) {
     return Futures.waitAtMost(loop, response, TICK_INTERVAL)
         .thenCompose(_ -> {
           if (response.isDone()) {
             return response;
           }
-          return health.isSuspected(peer.nodeId())
+          return isSkipped.test(peer.nodeId())
               ? failAsUnreachable(peer, StoreException.Code.TIMEOUT)
-              : awaitUnlessSuspected(peer, response);
+              : awaitUnlessSkipped(peer, isSkipped, response);
         });
   }
 

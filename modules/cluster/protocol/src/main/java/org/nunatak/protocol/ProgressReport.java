@@ -1,6 +1,7 @@
 package org.nunatak.protocol;
 
 import java.util.List;
+import org.nunatak.runtime.DiskSpeed;
 
 /**
  * What a node has applied and made durable.
@@ -26,6 +27,7 @@ public record ProgressReport(
     List<Gap> gaps,
     long voterPosition,
     boolean hasDamage,
+    DiskSpeed diskSpeed,
     long oldestPinnedSnapshot) {
 
   /** Returns whether this report replaces {@code previous}, which is of the same node. */

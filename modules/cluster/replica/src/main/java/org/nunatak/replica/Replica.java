@@ -289,6 +289,7 @@ public final class Replica {
             progress.gaps(),
             voteCheck.getAsBoolean() ? logSyncedPosition.getAsLong() : 0,
             repairer.hasUnrepairedDamage(),
+            context.environment().getDiskSpeed(),
             oldestPinnedSnapshot);
     return lastReport;
   }

@@ -53,6 +53,9 @@ final class Leadership {
   /** Longer than the silence after which a node no longer counts toward a write's majority. */
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
 
+  /** Lets a healthy disk finish a large entry that the other voters have synced first. */
+  private static final Duration SYNC_BACKLOG_TIMEOUT = Duration.ofSeconds(2);
+
   private enum Phase {
     POLLING,
     ACTIVE,
@@ -78,6 +81,7 @@ final class Leadership {
   private final long startNanos;
   private boolean hasPollTimedOut;
   private long incompleteSinceNanos;
+  private long syncBacklogSinceNanos;
   private volatile Phase phase = Phase.POLLING;
   private boolean isAcknowledgementScheduled;
   private boolean isHandingOver;
@@ -98,6 +102,7 @@ final class Leadership {
       boolean isLogRestored) {
     this.isLogRestored = isLogRestored;
     startNanos = context.loop().getNanoTime();
+    syncBacklogSinceNanos = startNanos;
     slowNodes = new SlowNodeDetector(peerHealth, context.loop().getNanoTime());
     lineage = new LineageCoordinator(context, leadershipId);
     heartbeats = new HeartbeatSender(self, transport, context, slowNodes, lineage);
@@ -189,6 +194,7 @@ final class Leadership {
       handlePollTimeout();
     }
     sendHeartbeats();
+    checkSyncBacklog();
     if (isActive() && context.nodes().isMajorityReachable()) {
       membership.updateLogVoters();
       ranges.advanceMoves();
@@ -201,6 +207,19 @@ final class Leadership {
         context.log().transferLeadership();
       }
       snapshots.tick();
+    }
+  }
+
+  /** Hands over before the entries that wait for this node's disk alone make it refuse writes. */
+  private void checkSyncBacklog() {
+    long nowNanos = context.loop().getNanoTime();
+    if (!context.appender().hasSyncBacklog()) {
+      syncBacklogSinceNanos = nowNanos;
+    } else if (nowNanos - syncBacklogSinceNanos > SYNC_BACKLOG_TIMEOUT.toNanos()) {
+      syncBacklogSinceNanos = nowNanos;
+      LOGGER.warn(
+          "handing over the leadership, because this node's disk is behind those of the other voters");
+      startHandover(context.appender()::hasSyncBacklog);
     }
   }
 

@@ -84,7 +84,18 @@ final class ResubmissionTest {
               peer,
               LeaderTracker.HEARTBEAT,
               new Heartbeat(
-                  peer, term, Lineage.EMPTY, 1, 1, 0, List.of(), 1, true, peer, relayBootId));
+                  peer,
+                  term,
+                  Lineage.EMPTY,
+                  1,
+                  1,
+                  0,
+                  List.of(),
+                  List.of(),
+                  1,
+                  true,
+                  peer,
+                  relayBootId));
           simulation.runFor(LeaderTracker.HEARTBEAT_INTERVAL);
         };
     sendHeartbeat.accept(1);

@@ -15,8 +15,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Sends staging requests to replicas. It does not wait for a node that the leader suspects, since
- * {@link LoadSealer} later copies what that node has missed.
+ * Sends staging requests to replicas. It does not wait for a node that is suspected or has a slow
+ * disk, since {@link LoadSealer} later copies what that node has missed.
  */
 final class StagingClient {
   private static final Logger LOGGER = LoggerFactory.getLogger(StagingClient.class);
@@ -99,6 +99,6 @@ final class StagingClient {
           new StoreException(
               StoreException.Code.UNAVAILABLE, "node %d is unreachable".formatted(nodeId)));
     }
-    return context.peers().callUnlessSuspected(node.peer(), method, request, CALL_TIMEOUT);
+    return context.peers().callForStaging(node.peer(), method, request, CALL_TIMEOUT);
   }
 }

@@ -176,7 +176,7 @@ final class TermMinter {
       List<Range> stagedRanges = new ArrayList<>();
       List<Range> loggedRanges = new ArrayList<>();
       for (Range range : indexesByRange.keySet()) {
-        if (range.getReplicas().stream().anyMatch(context.leaderTracker()::isSuspected)) {
+        if (range.getReplicas().stream().anyMatch(context.peers()::isSkippedInStaging)) {
           loggedRanges.add(range);
         } else {
           stagedRanges.add(range);
@@ -209,7 +209,7 @@ final class TermMinter {
               select(terms.terms(), listIndexes(ranges)));
       return context
           .peers()
-          .callUnlessSuspected(
+          .callForStaging(
               getPeer(nodeId),
               ReplicaMethods.STAGE_TERMS,
               new ReplicaMethods.TermStaging(part, starts),

@@ -97,6 +97,7 @@ public final class HeartbeatSender {
                     new Heartbeat.Suspect(
                         nodeId, context.nodes().getSilenceDuration(nodeId).toMillis()))
                 .toList(),
+            context.nodes().getSlowDiskNodeIds(),
             groups.size(),
             relaysCommits,
             null,

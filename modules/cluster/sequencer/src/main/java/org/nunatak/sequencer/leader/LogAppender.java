@@ -112,6 +112,11 @@ public final class LogAppender {
     return Math.max(uncommittedBytes, log.getPendingBytes()) > UNCOMMITTED_BYTE_LIMIT;
   }
 
+  /** Returns whether committed entries that this node has not synced fill half of the limit. */
+  public boolean hasSyncBacklog() {
+    return log.getPendingBytes() - uncommittedBytes > UNCOMMITTED_BYTE_LIMIT / 2;
+  }
+
   public void onCommitted(long position) {
     lastPosition = Math.max(lastPosition, position);
     while (!uncommitted.isEmpty() && uncommitted.getFirst().position() <= position) {

@@ -19,10 +19,14 @@ import org.nunatak.protocol.ProgressReport;
 import org.nunatak.protocol.Range;
 import org.nunatak.protocol.Span;
 import org.nunatak.rpc.Peer;
+import org.nunatak.runtime.DiskSpeed;
 import org.nunatak.runtime.EventLoop;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The reports that one leadership has received. */
 public final class NodeTracker implements ClusterObservation {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NodeTracker.class);
   private static final Duration SUSPICION_TIMEOUT = Duration.ofMillis(350);
   private static final Duration REACHABILITY_TIMEOUT = Duration.ofSeconds(1);
 
@@ -39,6 +43,7 @@ public final class NodeTracker implements ClusterObservation {
   private Set<Long> silentNodeIds = Set.of();
 
   private boolean isMajorityReachable = true;
+  private List<Long> slowDiskNodeIds = List.of();
 
   /** {@code earlierSuspects} are those of the last heartbeat of an earlier leadership. */
   public NodeTracker(
@@ -69,7 +74,7 @@ public final class NodeTracker implements ClusterObservation {
     statisticsByNode.put(statistics.nodeId(), statistics);
   }
 
-  /** Re-evaluates which nodes are silent, and forgets those that have left. */
+  /** Re-evaluates which nodes are silent or have a slow disk, and forgets those that have left. */
   public void refresh() {
     Set<Long> silent = Set.copyOf(findSilentNodes(REACHABILITY_TIMEOUT));
     silentNodeIds = silent;
@@ -77,6 +82,42 @@ public final class NodeTracker implements ClusterObservation {
     for (Map<Long, ?> reports : List.of(progressByNode, reportNanosByNode, statisticsByNode)) {
       reports.keySet().removeIf(nodeId -> getState().findNode(nodeId) == null);
     }
+    updateSlowDiskNodes();
+  }
+
+  /** See {@link Heartbeat#slowDiskNodeIds}. */
+  public List<Long> getSlowDiskNodeIds() {
+    return slowDiskNodeIds;
+  }
+
+  private void updateSlowDiskNodes() {
+    List<Long> nodeIds =
+        progressByNode.values().stream()
+            .filter(progress -> progress.diskSpeed() == DiskSpeed.SLOW)
+            .map(ProgressReport::nodeId)
+            .filter(this::hasHealthyMajorities)
+            .sorted()
+            .toList();
+    if (!nodeIds.equals(slowDiskNodeIds)) {
+      LOGGER.warn("the nodes that loads skip because of a slow disk are now {}", nodeIds);
+      slowDiskNodeIds = nodeIds;
+    }
+  }
+
+  /** Returns whether each range of the node has a majority of healthy replicas. */
+  private boolean hasHealthyMajorities(long nodeId) {
+    return getState().getRangeMap().getRanges().stream()
+        .filter(range -> range.isStoredOn(nodeId))
+        .allMatch(range -> range.hasMajority(voterId -> isHealthyReplica(voterId, range.span())));
+  }
+
+  private boolean isHealthyReplica(long nodeId, Span span) {
+    ProgressReport progress = progressByNode.get(nodeId);
+    return progress != null
+        && progress.diskSpeed() == DiskSpeed.NORMAL
+        && !progress.hasDamage()
+        && progress.isDurable(span, progress.durablePosition())
+        && isReachable(nodeId);
   }
 
   /**

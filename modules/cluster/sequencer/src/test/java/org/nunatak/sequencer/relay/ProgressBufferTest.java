@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.nunatak.protocol.ProgressReport;
+import org.nunatak.runtime.DiskSpeed;
 
 class ProgressBufferTest {
   private static final long SELF_ID = 1;
@@ -41,7 +42,19 @@ class ProgressBufferTest {
 
   private Duration addReport(long nodeId, long position) {
     return buffer.addReport(
-        new ProgressReport(nodeId, 1, position, position, 0, position, 0, List.of(), 0, false, 0),
+        new ProgressReport(
+            nodeId,
+            1,
+            position,
+            position,
+            0,
+            position,
+            0,
+            List.of(),
+            0,
+            false,
+            DiskSpeed.NORMAL,
+            0),
         ROUND_INTERVAL);
   }
 }
