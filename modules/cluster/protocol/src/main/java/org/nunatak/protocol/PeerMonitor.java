@@ -91,7 +91,12 @@ public final class PeerMonitor {
    * Returns whether the node is sent no staged data, because it is suspected or its disk is slow.
    */
   public boolean isSkippedInStaging(long nodeId) {
-    return health.isSuspected(nodeId) || slowDiskNodeIds.contains(nodeId);
+    return health.isSuspected(nodeId) || hasSlowDisk(nodeId);
+  }
+
+  /** Returns whether the node is among the last {@link Heartbeat#slowDiskNodeIds}. */
+  public boolean hasSlowDisk(long nodeId) {
+    return slowDiskNodeIds.contains(nodeId);
   }
 
   /** Like {@link Transport#call}, but fails as soon as {@link #isSkippedInStaging} holds. */

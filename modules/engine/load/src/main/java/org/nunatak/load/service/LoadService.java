@@ -145,6 +145,9 @@ public final class LoadService implements AutoCloseable {
     List<NodeInfo> nodes =
         gateway.getClusterState().getNodes().stream()
             .filter(node -> node.state() != NodeInfo.State.LOST)
+            .filter(node ->
+                node.getNodeId() == gateway.getNodeId()
+                    || !gateway.getPeerMonitor().hasSlowDisk(node.getNodeId()))
             .toList();
     return new NodeList(
         Lists.transform(nodes, NodeInfo::httpUrl),
