@@ -29,6 +29,13 @@ public final class TimeIndex {
   private final Deque<Block> blocks = new ArrayDeque<>();
   private long latestCommitEpochMillis = Long.MIN_VALUE;
 
+  /** Whether the next checkpoint follows commits whose times this index has not seen. */
+  private boolean hasUnknownCommits = true;
+
+  void setHasUnknownCommits(boolean hasUnknownCommits) {
+    this.hasUnknownCommits = hasUnknownCommits;
+  }
+
   void addRecord(LogPayload.AttributedRecord attributed, long position, long byteOffset) {
     Block block = blocks.peekLast();
     // The log is truncated at checkpoints, so a block is retained or released as a whole.
@@ -44,9 +51,10 @@ public final class TimeIndex {
     } else {
       block.checkpointEpochMillis = epochMillis;
     }
-    if (isCommit(attributed) || latestCommitEpochMillis == Long.MIN_VALUE) {
+    if (isCommit(attributed) || hasUnknownCommits) {
       latestCommitEpochMillis = Math.max(latestCommitEpochMillis, epochMillis);
     }
+    hasUnknownCommits &= isCommit(attributed);
   }
 
   /** A checkpoint has a time too, but changes no statement. */
@@ -55,8 +63,8 @@ public final class TimeIndex {
   }
 
   /**
-   * Returns the latest time of any commit or publication. The first checkpoint stands for those
-   * that the log had released before this node started.
+   * Returns the latest time of any commit or publication, or {@code Long.MIN_VALUE} if there is
+   * none. The checkpoint that follows commits with unknown times stands for them.
    */
   public long getLatestCommitEpochMillis() {
     return latestCommitEpochMillis;
