@@ -50,7 +50,7 @@ class NettyTransportTest {
   }
 
   private static void assertConcurrentEchoes(Transport client, Peer serverPeer) {
-    IntStream.range(0, 2000)
+    IntStream.range(0, 4000)
         .parallel()
         .forEach(seed -> {
           Random random = new Random(seed);

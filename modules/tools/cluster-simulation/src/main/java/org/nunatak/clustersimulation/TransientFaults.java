@@ -162,7 +162,7 @@ final class TransientFaults {
               stopMembers(
                   "graceful restart",
                   List.of(member),
-                  _ -> stopAndChangeAttributes(member),
+                  random.nextBoolean() ? SimulatedNode::kill : _ -> stopAndChangeAttributes(member),
                   Choices.drawDuration(random, 2000)))
           .whenComplete((_, _) -> pendingStopCount--);
     }

@@ -6,7 +6,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.gateway.context.ReadCopies;
 import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.simulatedruntime.Simulation;
@@ -16,8 +17,9 @@ import org.nunatak.storage.key.Key;
 final class CopyBudgetTest {
   private static final long COPY_BYTE_LIMIT = 32 << 10;
 
-  @Test
-  void commitsAndLoadsDoNotTakeTheReadCopiesPastTheirLimit() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 300})
+  void commitsAndLoadsDoNotTakeTheReadCopiesPastTheirLimit(int commitCount) {
     ClusterSettings defaults = ClusterSettings.DEFAULTS;
     ClusterSettings settings =
         new ClusterSettings(
@@ -50,7 +52,7 @@ final class CopyBudgetTest {
     simulation.runFor(Duration.ofSeconds(10));
     assertThat(measureLargestCopies(sessions)).isPositive();
 
-    for (int count = 0; count < 300; count++) {
+    for (int count = 0; count < commitCount; count++) {
       simulation.await(
           writers
               .createChange(client, 20, 0)

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.nunatak.gateway.bulk.BulkCommits;
 import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.ClusterStatus;
@@ -102,13 +102,13 @@ final class RangeMoveTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aLearnerCollectsOldVersionsWhileItCopies(boolean missesLoad) {
+  @CsvSource({"false, false", "true, false", "true, true"})
+  void aLearnerCollectsOldVersionsWhileItCopies(boolean missesLoad, boolean savesCheckpoint) {
     ClusterStatus status = startFilledCluster(3, BYTES_PER_SECOND, Duration.ofSeconds(1));
     Session session = context.cluster().listSessions().getFirst();
     Member learner = addLearner(status, session);
     if (missesLoad) {
-      missLoad(learner, session);
+      missLoad(learner, session, savesCheckpoint);
     }
     for (int count = 0; count < 100; count++) {
       var _ = workload.getWriters().runTransaction(session, 2);
@@ -131,7 +131,7 @@ final class RangeMoveTest {
     ClusterStatus status = startFilledCluster(3, BYTES_PER_SECOND, Duration.ofSeconds(1));
     Session session = context.cluster().listSessions().getFirst();
     Member learner = addLearner(status, session);
-    missLoad(learner, session);
+    missLoad(learner, session, /* savesCheckpoint= */ true);
     simulation.runUntil(() -> learner.getSession() != null, Duration.ofSeconds(10));
     TappedTransport transport = learner.getSession().getTransport();
     StoreException failure = new StoreException(StoreException.Code.TIMEOUT, "the copy failed");
@@ -177,9 +177,11 @@ final class RangeMoveTest {
   }
 
   /** The load retracts statements that {@code learner} has already copied. */
-  private void missLoad(Member learner, Session session) {
+  private void missLoad(Member learner, Session session, boolean savesCheckpoint) {
     simulation.runFor(Duration.ofSeconds(8));
-    simulation.await(learner.getSession().getNode().prepareShutdown());
+    if (savesCheckpoint) {
+      simulation.await(learner.getSession().getNode().prepareShutdown());
+    }
     learner.getMachine().crash();
     simulation.await(workload.getLoaders().runLoad(session, 300, true));
     context.cluster().startMember(learner);
