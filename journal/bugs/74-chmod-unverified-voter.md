@@ -29,7 +29,7 @@ A file system without birth times gets neither fix.
 **Cost.** Three fsyncs at a stop and one at a start. A voter reads two stamps twice a second, off the commit path.
 
 **Tests.** Both cases of `FileAttributesTest` with a change of attributes fail without the fix. Of its 64 restores in place, 32 fail if the record omits its inode, and 8
-if it omits the contents. The simulation now changes the attributes after each graceful stop, and puts half of its old copies back in place.
+if it omits the contents. The simulation now changes the attributes after half of its graceful stops, and puts half of its old copies back in place.
 `liveness-j18-unverified-voter` passes. So does a scenario that kills the node, which failed before the rename, as did `twoVotersServeAfterAChangeBetweenAKillAndTheNextStart`.
 The expected failure is `LeaderPollTest.votersServeAfterAPowerLossAndAChangeOfAttributes`.
 

@@ -70,6 +70,16 @@ public final class TimeIndex {
     return latestCommitEpochMillis;
   }
 
+  /**
+   * Returns the time for a new checkpoint. It depends on {@code nowMillis} only while no commit
+   * time can replace that, because after a restart the time of a checkpoint bounds all later ones.
+   */
+  public long getCheckpointEpochMillis(long nowMillis) {
+    return hasUnknownCommits || latestCommitEpochMillis == Long.MIN_VALUE
+        ? Math.max(nowMillis, latestCommitEpochMillis)
+        : latestCommitEpochMillis;
+  }
+
   void releaseBefore(long position) {
     while (!blocks.isEmpty() && blocks.getFirst().firstPosition < position) {
       blocks.removeFirst();

@@ -18,6 +18,7 @@ import org.nunatak.protocol.TransactionId;
 import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.sequencer.committed.CommittedLog;
+import org.nunatak.sequencer.committed.TimeIndex;
 
 /** Appends records during one leadership, and tracks the state that they will produce. */
 public final class LogAppender {
@@ -27,6 +28,7 @@ public final class LogAppender {
 
   private final ReplicatedLog log;
   private final LongSupplier wallClock;
+  private final TimeIndex times;
   private final PositionWaiters commitWaiters = new PositionWaiters();
   private final Deque<Uncommitted> uncommitted = new ArrayDeque<>();
   private final Map<TransactionId, Long> uncommittedPositionsById = new HashMap<>();
@@ -38,7 +40,8 @@ public final class LogAppender {
   public LogAppender(ReplicatedLog log, CommittedLog committedLog, LongSupplier wallClock) {
     this.log = log;
     this.wallClock = wallClock;
-    latestCommitEpochMillis = committedLog.getTimes().getLatestCommitEpochMillis();
+    times = committedLog.getTimes();
+    latestCommitEpochMillis = times.getLatestCommitEpochMillis();
     CommittedLog.Head head = committedLog.getHead();
     state = head.state();
     lastPosition = head.position();
@@ -86,7 +89,8 @@ public final class LogAppender {
   /** A checkpoint's time stands for the commits before it, once the log has released them. */
   private long assignTime(LogRecord record) {
     if (record instanceof LogRecord.Checkpoint) {
-      return Math.max(wallClock.getAsLong(), latestCommitEpochMillis);
+      return Math.max(
+          times.getCheckpointEpochMillis(wallClock.getAsLong()), latestCommitEpochMillis);
     }
     long epochMillis = wallClock.getAsLong();
     latestCommitEpochMillis = Math.max(latestCommitEpochMillis, epochMillis);
