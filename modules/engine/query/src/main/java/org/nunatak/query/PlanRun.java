@@ -87,11 +87,15 @@ final class PlanRun {
   }
 
   void runPlan(ResultSink sink) {
-    if (planned.plan().limit() == 0) {
+    Plan plan = planned.plan();
+    if (plan.limit() == 0) {
       return;
     }
-    if (planned.plan().size().needsReservation()) {
-      memory.reserveBytes(planned.plan().size().planBytes());
+    if (plan.size().needsReservation()) {
+      memory.reserveBytes(plan.size().planBytes());
+    }
+    if (!plan.size().isOversized()) {
+      plan.size().reserveOperators(running, plan.pipeline(), plan.batchRowLimit());
     }
     sink.startRows(running);
     for (boolean isFirstRun = true; ; isFirstRun = false) {

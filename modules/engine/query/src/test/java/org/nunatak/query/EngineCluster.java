@@ -37,10 +37,16 @@ final class EngineCluster implements AutoCloseable {
 
   private final LocalCluster cluster;
   private final List<QueryEngine> engines = new ArrayList<>();
-  private final MemoryPool pool = new MemoryPool("queries", 1L << 30);
+  private final MemoryPool pool;
   private final Gateway gateway;
 
   EngineCluster(Path directory, int nodeCount, long heapByteLimit, long spillByteLimit) {
+    this(directory, nodeCount, 1L << 30, heapByteLimit, spillByteLimit);
+  }
+
+  EngineCluster(
+      Path directory, int nodeCount, long poolBytes, long heapByteLimit, long spillByteLimit) {
+    pool = new MemoryPool("queries", poolBytes);
     cluster = LocalCluster.start(directory.resolve("nodes"), nodeCount, createSettings(nodeCount));
     for (int index = 0; index < nodeCount; index++) {
       engines.add(

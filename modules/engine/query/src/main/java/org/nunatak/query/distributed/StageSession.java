@@ -31,6 +31,7 @@ import org.nunatak.query.exchange.StageInput;
 import org.nunatak.query.exchange.StageOutput;
 import org.nunatak.query.execution.Bindings;
 import org.nunatak.query.execution.Execution;
+import org.nunatak.query.execution.Pipeline;
 import org.nunatak.query.execution.PipelineRun;
 import org.nunatak.query.execution.PlanPart;
 import org.nunatak.query.execution.Profile;
@@ -38,6 +39,7 @@ import org.nunatak.query.execution.ScanKeys;
 import org.nunatak.query.execution.ServiceCallLog;
 import org.nunatak.query.execution.Step;
 import org.nunatak.query.execution.Worker;
+import org.nunatak.query.planner.PlanSize;
 import org.nunatak.query.schedule.RunningQuery;
 import org.nunatak.query.stage.Stage;
 import org.nunatak.query.table.Buffers;
@@ -132,6 +134,9 @@ final class StageSession implements SessionTable.Session {
     if (stage.readsRemotely() && !execution.getBindings().source().isLocal()) {
       query.markRemote();
     }
+    Pipeline producer = stage.output().getProducer();
+    PlanSize.measurePipeline(producer, plan.slotCount(), plan.planBytes())
+        .reserveOperators(query, producer, plan.batchRowLimit());
     assignInput(execution, stage, request);
     StageOutput output =
         new StageOutput(
@@ -141,7 +146,7 @@ final class StageSession implements SessionTable.Session {
             request.outputRouting(),
             stage.rowLimit());
     PipelineRun.runPipeline(
-        stage.output().getProducer(),
+        producer,
         execution.createUnitBatch(),
         new Worker(execution),
         stage.rowLimit(),

@@ -2,16 +2,31 @@ package org.nunatak.query.execution;
 
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.query.schedule.OperatorMemory;
 import org.nunatak.query.table.Batch;
 import org.nunatak.query.table.Buffers;
 
 /** Builds an operator's output from pairs of left and right rows, and pushes it on in batches. */
 public final class BatchWriter {
+  /** The rows that a batch may have without a reservation of its own. */
+  public static final int SMALL_BATCH_ROW_COUNT = 32;
+
+  /** The keys, row indexes and matches that the next operator holds for each row. */
+  private static final int SCRATCH_BYTES_PER_ROW = 48;
+
+  /** The buffers with which the next operator merges a batch that is not small with an index. */
+  private static final int MERGE_BUFFER_BYTES = 40 << 10;
+
+  private final OperatorMemory.Account account;
   private final int[] slots;
   private final Operator next;
   private final Batch output;
   private final long[] @Nullable [] buffers;
-  private final int rowLimit;
+  private final int planRowLimit;
+
+  /** The rows for which memory is reserved. */
+  private int rowLimit;
+
   private int rowCount;
   private int flushRowCount;
 
@@ -21,8 +36,10 @@ public final class BatchWriter {
     this.next = next;
     this.output = driver.getExecution().createBatch();
     this.buffers = new long[slots.length][];
-    this.rowLimit = driver.getExecution().getBatchRowLimit();
-    this.flushRowCount = Math.min(rowLimit, driver.getFirstBatchRowCount());
+    this.account = driver.getBatchAccount();
+    this.planRowLimit = driver.getExecution().getBatchRowLimit();
+    this.rowLimit = Math.min(planRowLimit, SMALL_BATCH_ROW_COUNT);
+    this.flushRowCount = Math.min(planRowLimit, driver.getFirstBatchRowCount());
   }
 
   /** Returns the number of rows at which the next batch is pushed, which grows with each batch. */
@@ -59,7 +76,7 @@ public final class BatchWriter {
     }
     output.setRowCount(rowCount);
     if (rowCount >= flushRowCount) {
-      flushRowCount = Math.min(rowLimit, 4 * flushRowCount);
+      flushRowCount = Math.min(planRowLimit, 4 * flushRowCount);
     }
     rowCount = 0;
     boolean needsMoreRows = next.pushBatch(output);
@@ -80,6 +97,9 @@ public final class BatchWriter {
       int[] rightRows,
       int count,
       boolean mustFlush) {
+    if (rowCount + count > rowLimit) {
+      growRowLimit(Math.min(planRowLimit, rowCount + count));
+    }
     if (count > rowLimit) {
       return writeSlices(left, leftRows, right, rightRows, count);
     }
@@ -109,10 +129,25 @@ public final class BatchWriter {
     return !flushes || flushRows();
   }
 
+  /** Raises {@code rowLimit} to {@code requiredRowCount} or more, as far as the memory allows. */
+  private void growRowLimit(int requiredRowCount) {
+    long rowBytes = SCRATCH_BYTES_PER_ROW + (long) slots.length * Long.BYTES;
+    while (rowLimit < requiredRowCount) {
+      int newLimit = Math.min(planRowLimit, 4 * rowLimit);
+      int fixedBytes = rowLimit == SMALL_BATCH_ROW_COUNT ? MERGE_BUFFER_BYTES : 0;
+      if (!account.tryGrowBatch(newLimit, fixedBytes + (newLimit - rowLimit) * rowBytes)) {
+        flushRowCount = Math.min(flushRowCount, rowLimit);
+        return;
+      }
+      rowLimit = newLimit;
+    }
+  }
+
   private boolean writeSlices(
       Batch left, int[] leftRows, @Nullable Batch right, int[] rightRows, int count) {
-    for (int start = 0; start < count; start += rowLimit) {
-      int end = Math.min(count, start + rowLimit);
+    int sliceRowCount = rowLimit;
+    for (int start = 0; start < count; start += sliceRowCount) {
+      int end = Math.min(count, start + sliceRowCount);
       int[] leftSlice = Arrays.copyOfRange(leftRows, start, end);
       int[] rightSlice = Arrays.copyOfRange(rightRows, start, end);
       if (!writeRows(left, leftSlice, right, rightSlice, end - start, true)) {

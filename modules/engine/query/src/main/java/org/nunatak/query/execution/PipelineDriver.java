@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.query.schedule.OperatorMemory;
 import org.nunatak.query.table.Batch;
 
 /**
@@ -22,6 +23,7 @@ public final class PipelineDriver {
 
   private final Worker worker;
   private final int firstBatchRowCount;
+  private final OperatorMemory.Account batchAccount;
 
   /** Null in a nested pipeline, whose caller needs all output before the push returns. */
   private final @Nullable PipelineRun run;
@@ -30,10 +32,19 @@ public final class PipelineDriver {
 
   private @Nullable LongPredicate isRowDecided;
 
-  PipelineDriver(Worker worker, int firstBatchRowCount, @Nullable PipelineRun run) {
+  PipelineDriver(
+      Worker worker,
+      int firstBatchRowCount,
+      OperatorMemory.Account batchAccount,
+      @Nullable PipelineRun run) {
     this.worker = worker;
     this.firstBatchRowCount = firstBatchRowCount;
+    this.batchAccount = batchAccount;
     this.run = run;
+  }
+
+  OperatorMemory.Account getBatchAccount() {
+    return batchAccount;
   }
 
   public Worker getWorker() {
@@ -73,7 +84,7 @@ public final class PipelineDriver {
 
   /** Creates the operators of a pipeline that delivers all output before each push returns. */
   public Operator createNestedChain(Pipeline pipeline, Operator terminal) {
-    return (run == null ? this : new PipelineDriver(worker, firstBatchRowCount, null))
+    return (run == null ? this : new PipelineDriver(worker, firstBatchRowCount, batchAccount, null))
         .createChain(pipeline, terminal);
   }
 
@@ -82,7 +93,7 @@ public final class PipelineDriver {
    * that {@code isDecided} accepts. No step of the pipeline may renumber or combine rows.
    */
   public Operator createTestChain(Pipeline pipeline, Operator terminal, LongPredicate isDecided) {
-    PipelineDriver driver = new PipelineDriver(worker, firstBatchRowCount, null);
+    PipelineDriver driver = new PipelineDriver(worker, firstBatchRowCount, batchAccount, null);
     driver.isRowDecided = isDecided;
     return driver.createChain(pipeline, terminal);
   }

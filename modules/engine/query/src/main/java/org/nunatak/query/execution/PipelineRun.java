@@ -3,6 +3,7 @@ package org.nunatak.query.execution;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.nunatak.query.schedule.OperatorMemory;
 import org.nunatak.query.table.Batch;
 
 /**
@@ -22,6 +23,7 @@ public final class PipelineRun {
   private final int firstBatchRowCount;
   private final SharedValues sharedValues = new SharedValues();
   private final TaskScope scope;
+  private final OperatorMemory.Account batchAccount;
   private volatile boolean isStopped;
   private volatile boolean isOrdered;
 
@@ -30,6 +32,7 @@ public final class PipelineRun {
     this.pipeline = pipeline;
     this.execution = caller.getExecution();
     this.scope = new TaskScope(caller.getScope(), this::createHelperRunner);
+    this.batchAccount = execution.getQuery().openBatchAccount();
     this.terminalFactory = terminalFactory;
     this.firstBatchRowCount =
         Math.clamp(rowLimit, MIN_FIRST_BATCH_ROW_COUNT, DEFAULT_FIRST_BATCH_ROW_COUNT);
@@ -78,7 +81,7 @@ public final class PipelineRun {
   /** Runs {@code task} for each index below {@code count}, on several threads. */
   public static void runTasks(Worker worker, int count, IndexedTask task) {
     PipelineRun run = new PipelineRun(new Pipeline(List.of()), worker, _ -> _ -> true, 0);
-    PipelineDriver callerDriver = new PipelineDriver(worker, 0, run);
+    PipelineDriver callerDriver = new PipelineDriver(worker, 0, run.batchAccount, run);
     for (int next = 0; next < count && !run.isStopped; next++) {
       int index = next;
       Predicate<PipelineDriver> action =
@@ -96,14 +99,16 @@ public final class PipelineRun {
   }
 
   private void runSeed(Batch seed, Worker worker) {
-    PipelineDriver driver = new PipelineDriver(worker, firstBatchRowCount, this);
+    PipelineDriver driver = new PipelineDriver(worker, firstBatchRowCount, batchAccount, this);
     runTask(
         _ -> driver.createChain(pipeline, terminalFactory.apply(worker)).pushBatch(seed), driver);
     finishTasks(driver);
   }
 
   private void finishTasks(PipelineDriver driver) {
-    execution.getTaskPool().awaitScope(scope, task -> runTask(task, driver));
+    try (batchAccount) {
+      execution.getTaskPool().awaitScope(scope, task -> runTask(task, driver));
+    }
     execution.throwIfFailed();
   }
 
@@ -124,7 +129,7 @@ public final class PipelineRun {
 
   private TaskScope.Runner createHelperRunner() {
     Worker worker = new Worker(execution);
-    PipelineDriver driver = new PipelineDriver(worker, firstBatchRowCount, this);
+    PipelineDriver driver = new PipelineDriver(worker, firstBatchRowCount, batchAccount, this);
     runTask(_ -> driver.createChain(pipeline, terminalFactory.apply(worker)) != null, driver);
     return task -> runTask(task, driver);
   }

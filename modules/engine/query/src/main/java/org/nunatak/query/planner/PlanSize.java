@@ -1,7 +1,9 @@
 package org.nunatak.query.planner;
 
+import org.nunatak.query.execution.BatchWriter;
 import org.nunatak.query.execution.Pipeline;
 import org.nunatak.query.execution.Step;
+import org.nunatak.query.schedule.RunningQuery;
 
 /**
  * The dimensions that decide the heap and the stack of a plan. Each step has state for each slot,
@@ -21,6 +23,9 @@ public record PlanSize(int stepCount, int slotCount, int depth, long planBytes) 
   /** An ordinary plan is within the reservation of its request. */
   private static final long MAX_ORDINARY_PLAN_BYTES = 64 << 10;
 
+  /** So are operators of this size. */
+  private static final long MAX_UNRESERVED_OPERATOR_BYTES = 64 << 10;
+
   /** The nodes that run stages derive the plan again, outside any memory account. */
   private static final long MAX_STAGED_PLAN_BYTES = 1 << 20;
 
@@ -30,7 +35,7 @@ public record PlanSize(int stepCount, int slotCount, int depth, long planBytes) 
   /** An operator has about four arrays of references to columns, and some short columns. */
   private static final int OPERATOR_BYTES_PER_SLOT = 24;
 
-  static PlanSize measurePipeline(Pipeline pipeline, int slotCount, long planBytes) {
+  public static PlanSize measurePipeline(Pipeline pipeline, int slotCount, long planBytes) {
     int stepCount = 0;
     int depth = 0;
     for (Step step : pipeline.steps()) {
@@ -59,6 +64,19 @@ public record PlanSize(int stepCount, int slotCount, int depth, long planBytes) 
   /** Returns an estimate of the heap of one thread's operators. */
   public long getOperatorBytes() {
     return stepCount * (OPERATOR_BYTES + (long) slotCount * OPERATOR_BYTES_PER_SLOT);
+  }
+
+  /**
+   * Reserves one thread's operators of {@code pipeline}, which has this size, with small batches.
+   */
+  public void reserveOperators(RunningQuery query, Pipeline pipeline, int batchRowLimit) {
+    long columnBytes =
+        (long) Math.min(batchRowLimit, BatchWriter.SMALL_BATCH_ROW_COUNT) * Long.BYTES;
+    long excessBytes = getOperatorBytes() - MAX_UNRESERVED_OPERATOR_BYTES;
+    // The upper bound spares a small query the counting of its columns.
+    if (excessBytes + columnBytes * stepCount * slotCount > 0) {
+      query.reserveOperators(Math.max(0, excessBytes + columnBytes * pipeline.countColumns()));
+    }
   }
 
   /** Returns whether the plan must run on one thread, with a large stack and reserved memory. */

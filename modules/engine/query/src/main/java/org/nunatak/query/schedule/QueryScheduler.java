@@ -55,6 +55,7 @@ public final class QueryScheduler implements AutoCloseable {
   private final int coreCount;
   private final IntSupplier colocatedNodeCount;
   private final int longQueryLimit;
+  private final OperatorMemory operatorMemory;
   private final ExecutorService helpers;
   private final ExecutorService backgroundRunners;
   private final Set<RunningQuery> queries = ConcurrentHashMap.newKeySet();
@@ -74,7 +75,8 @@ public final class QueryScheduler implements AutoCloseable {
   /**
    * Creates a scheduler.
    *
-   * @param memoryBytes the heap that the buffers of all helper threads may take
+   * @param memoryBytes the heap for intermediate results, from which the number of helper threads
+   *     and the heap of all operators are derived
    * @param colocatedNodeCount gives the number of nodes on this machine, including this one
    */
   public QueryScheduler(
@@ -87,6 +89,7 @@ public final class QueryScheduler implements AutoCloseable {
     this.coreCount = coreCount;
     this.coreShare = coreCount;
     this.longQueryLimit = Math.max(MIN_LONG_QUERY_LIMIT, MAX_LONG_QUERIES_PER_CORE * coreCount);
+    this.operatorMemory = new OperatorMemory(memoryBytes / 4 * 5);
     this.helpers =
         createPool(
             "query-helper-",
@@ -119,6 +122,10 @@ public final class QueryScheduler implements AutoCloseable {
 
   public int getQueryCount() {
     return queries.size();
+  }
+
+  OperatorMemory.Account openAccount() {
+    return operatorMemory.new Account();
   }
 
   void admitLongQuery(RunningQuery query) {

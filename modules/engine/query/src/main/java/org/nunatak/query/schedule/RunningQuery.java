@@ -11,6 +11,7 @@ public final class RunningQuery implements AutoCloseable {
 
   private final QueryScheduler scheduler;
   private final Deadline deadline;
+  private final OperatorMemory.Account operatorAccount;
   private final long startNanos = System.nanoTime();
   private final AtomicLong processedRowCount = new AtomicLong();
   private final AtomicBoolean isLong = new AtomicBoolean();
@@ -20,6 +21,17 @@ public final class RunningQuery implements AutoCloseable {
   RunningQuery(QueryScheduler scheduler, Deadline deadline) {
     this.scheduler = scheduler;
     this.deadline = deadline;
+    this.operatorAccount = scheduler.openAccount();
+  }
+
+  /** Reserves {@code byteCount} of operator memory until the query ends, or fails the query. */
+  public void reserveOperators(long byteCount) {
+    operatorAccount.reserveBytes(byteCount);
+  }
+
+  /** Returns an account for growing batches, which the caller must close. */
+  public OperatorMemory.Account openBatchAccount() {
+    return scheduler.openAccount();
   }
 
   public Deadline getDeadline() {
@@ -90,6 +102,7 @@ public final class RunningQuery implements AutoCloseable {
 
   @Override
   public void close() {
+    operatorAccount.close();
     scheduler.removeQuery(this);
   }
 }
