@@ -11,6 +11,7 @@ import org.apache.jena.datatypes.BaseDatatype;
 import org.apache.jena.datatypes.TypeMapper;
 import org.apache.jena.graph.Node;
 import org.apache.jena.graph.NodeFactory;
+import org.apache.jena.graph.impl.LiteralLabelFactory;
 import org.apache.jena.sparql.core.Quad;
 import org.apache.jena.sys.JenaSystem;
 
@@ -64,12 +65,23 @@ public final class TermNodes {
       case TermBytes.BLANK -> NodeFactory.createBlankNode(text);
       case TermBytes.STRING -> NodeFactory.createLiteralString(text);
       case TermBytes.LANGUAGE_STRING ->
-          NodeFactory.createLiteralLang(text, decodeText(data, textEnd + 1, end));
+          createLanguageString(text, decodeText(data, textEnd + 1, end));
       case TermBytes.TYPED -> createTypedLiteral(text, decodeText(data, textEnd + 1, end));
       default ->
           createTypedLiteral(
               text, requireNonNull(XsdType.fromTypeByte(data[start]), "not an RDF term").getIri());
     };
+  }
+
+  /**
+   * Returns a literal with a language tag. A long tag keeps its case until it is encoded, because
+   * Jena would normalize it by creating a string for each subtag.
+   */
+  @SuppressWarnings("deprecation") // No other factory method leaves the tag as it is.
+  public static Node createLanguageString(String text, String languageTag) {
+    return languageTag.length() > MAX_PARSED_LENGTH
+        ? NodeFactory.createLiteral(LiteralLabelFactory.createLang(text, languageTag))
+        : NodeFactory.createLiteralLang(text, languageTag);
   }
 
   /**

@@ -8,9 +8,14 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
+import com.google.common.base.Strings;
+import com.google.common.collect.Sets;
+import com.google.common.math.LongMath;
+import jakarta.json.JsonArray;
 import jakarta.json.JsonArrayBuilder;
 import jakarta.json.JsonObject;
 import jakarta.json.JsonObjectBuilder;
+import jakarta.json.JsonString;
 import jakarta.json.JsonStructure;
 import jakarta.json.JsonValue;
 import java.io.IOException;
@@ -37,8 +42,8 @@ final class JsonReader {
                   .build())
           .build();
 
-  /** Context strings up to this length are taken not to be prefixes of each other. */
-  private static final int SHORT_IRI_LENGTH = 256;
+  /** The heap that one value may take has room for a base IRI of this length. */
+  private static final int SHORT_BASE_LENGTH = 256;
 
   private final JsonParser parser;
   private final RdfSource source;
@@ -49,11 +54,13 @@ final class JsonReader {
   /** The number of {@code @context} keys around the current value. */
   private int contextDepth;
 
-  /** The length of all long strings in contexts, which can be prefixes of each other. */
-  private long longContextBytes;
+  private JsonLdDefinitions definitions = new JsonLdDefinitions();
+  private int maxContextStringLength;
 
-  /** The length of the longest other string in a context. */
-  private int shortContextBytes;
+  /** The most strings in one object and its arrays, each of which could be one of its types. */
+  private int maxTypeCount;
+
+  private JsonValue currentDocument = JsonValue.NULL;
 
   /** The distinct keys within contexts, which bound the terms of an active context. */
   private Set<String> contextKeys = new HashSet<>();
@@ -61,6 +68,7 @@ final class JsonReader {
   /** These count for all later documents too, because the processor caches remote contexts. */
   private final Set<String> remoteContextKeys = new HashSet<>();
 
+  private final Set<String> remoteWrappingTerms = new HashSet<>();
   private boolean hasRemoteScopedContext;
   private int totalContextCount;
   private int maxObjectDepth;
@@ -82,12 +90,17 @@ final class JsonReader {
       }
       documentLineNumber = parser.currentTokenLocation().getLineNr();
       valueCount = 0;
-      longContextBytes = 0;
-      shortContextBytes = 0;
+      currentDocument = JsonValue.NULL;
+      definitions = new JsonLdDefinitions();
+      maxContextStringLength = 0;
+      maxTypeCount = 0;
       contextKeys = new HashSet<>();
       totalContextCount = 0;
       maxObjectDepth = 0;
-      return (JsonStructure) readValue(0);
+      currentDocument = readValue(0);
+      checkExpandedIris();
+      checkWrappedValues();
+      return (JsonStructure) currentDocument;
     } catch (StreamConstraintsException error) {
       throw createLimitError(
           "a number exceeds the limit of %d digits"
@@ -152,19 +165,64 @@ final class JsonReader {
               .formatted(ParseLimits.MAX_JSON_LD_VALUES));
     }
     if (contextDepth > 0 && parser.currentToken() == JsonToken.VALUE_STRING) {
-      int length = parser.getTextLength();
-      if (length > SHORT_IRI_LENGTH) {
-        longContextBytes += length;
-      } else {
-        shortContextBytes = Math.max(shortContextBytes, length);
-      }
+      maxContextStringLength = Math.max(maxContextStringLength, parser.getTextLength());
     }
-    long iriLength = longContextBytes + shortContextBytes;
-    if (valueCount * iriLength > ParseLimits.MAX_JSON_LD_EXPANSION_BYTES) {
+  }
+
+  private void checkExpandedIris() {
+    long levelCount = maxObjectDepth + 1L;
+    // Each level can apply an inline context, and those of its property, its map key and its types.
+    long resolvedLength =
+        definitions.computeMaxIriLength(
+            Math.min(totalContextCount, levelCount), levelCount * (3 + maxTypeCount));
+    int baseLength = Strings.nullToEmpty(source.baseIri()).length();
+    long iriLength =
+        LongMath.saturatedAdd(
+            Math.max(resolvedLength, maxContextStringLength),
+            Math.max(0, baseLength - SHORT_BASE_LENGTH));
+    if (iriLength > ParseLimits.MAX_JSON_LD_EXPANSION_BYTES / valueCount) {
       throw createLimitError(
           "%d keys and values with context IRIs of %d characters exceed the limit of %d expanded bytes"
               .formatted(valueCount, iriLength, ParseLimits.MAX_JSON_LD_EXPANSION_BYTES));
     }
+  }
+
+  /** Expansion creates a second object for each value of a graph container or a property index. */
+  private void checkWrappedValues() {
+    Set<String> wrappingTerms = Sets.union(definitions.getWrappingTerms(), remoteWrappingTerms);
+    if (!wrappingTerms.isEmpty()
+        && valueCount
+                + countWrappedValues(currentDocument, wrappingTerms, /* isInContainer= */ false)
+            > ParseLimits.MAX_JSON_LD_VALUES) {
+      throw createLimitError(
+          "the JSON-LD document exceeds the limit of %d keys and values, of which those in graph containers and property indexes count twice"
+              .formatted(ParseLimits.MAX_JSON_LD_VALUES));
+    }
+  }
+
+  private static long countWrappedValues(
+      JsonValue value, Set<String> wrappingTerms, boolean isInContainer) {
+    long count = isInContainer ? 1 : 0;
+    if (value instanceof JsonArray array) {
+      for (JsonValue item : array) {
+        count += countWrappedValues(item, wrappingTerms, isInContainer);
+      }
+    } else if (value instanceof JsonObject object) {
+      for (Map.Entry<String, JsonValue> entry : object.entrySet()) {
+        count +=
+            countWrappedValues(
+                entry.getValue(),
+                wrappingTerms,
+                isInContainer || wrappingTerms.contains(entry.getKey()));
+      }
+    }
+    return count;
+  }
+
+  private static int countStrings(JsonValue value) {
+    return value instanceof JsonArray array
+        ? (int) array.stream().filter(JsonString.class::isInstance).count()
+        : (value instanceof JsonString ? 1 : 0);
   }
 
   /** With scoped or nested contexts, expansion may hold a copy of all terms at each level. */
@@ -181,6 +239,9 @@ final class JsonReader {
     remoteContextKeys.addAll(contextReader.contextKeys);
     hasRemoteScopedContext |= contextReader.totalContextCount > 1;
     checkTermCopies();
+    if (remoteWrappingTerms.addAll(contextReader.definitions.getWrappingTerms())) {
+      checkWrappedValues();
+    }
   }
 
   private void checkTermCopies() {
@@ -209,6 +270,7 @@ final class JsonReader {
   private JsonValue readObject(int depth) throws IOException {
     JsonObjectBuilder object = JsonProvider.instance().createObjectBuilder();
     Map<String, JsonValue> values = new HashMap<>();
+    int typeCount = 0;
     for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
       countValue();
       int contextCount = key.equals("@context") ? 1 : 0;
@@ -220,6 +282,12 @@ final class JsonReader {
               ? readBase()
               : readValue(depth + 1);
       contextDepth -= contextCount;
+      if (contextCount > 0) {
+        definitions.addContext(value, /* isScoped= */ contextDepth > 0);
+      } else if (contextDepth == 0) {
+        typeCount += countStrings(value);
+        maxTypeCount = Math.max(maxTypeCount, typeCount);
+      }
       JsonValue previousValue = values.put(key, value);
       if (previousValue != null && !previousValue.equals(value)) {
         throw createError(

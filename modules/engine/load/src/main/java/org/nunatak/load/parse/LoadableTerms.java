@@ -64,7 +64,7 @@ public final class LoadableTerms {
           node.getLiteralLexicalForm(), repairIri(node.getLiteralDatatypeURI()));
     }
     String tag = node.getLiteralLanguage().replaceAll("[^a-zA-Z0-9]+", "-");
-    return NodeFactory.createLiteralLang(
+    return TermNodes.createLanguageString(
         node.getLiteralLexicalForm(), isLanguageTag(tag) ? tag : UNDETERMINED_LANGUAGE);
   }
 

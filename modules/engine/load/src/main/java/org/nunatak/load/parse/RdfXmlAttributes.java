@@ -11,8 +11,12 @@ import org.xml.sax.Attributes;
 
 /** The attributes of one RDF/XML element, divided into syntax and properties. */
 final class RdfXmlAttributes {
-  /** A property attribute. */
-  record Property(String iri, String value) {}
+  /** A property attribute. Many can share a long {@code namespace}, so the IRI is not kept. */
+  record Property(String namespace, String name, String value) {
+    String iri() {
+      return namespace + name;
+    }
+  }
 
   static final Set<String> SYNTAX_NAMES =
       Set.of("ID", "about", "parseType", "resource", "nodeID", "datatype");
@@ -60,7 +64,7 @@ final class RdfXmlAttributes {
     } else if (isIts && name.equals("dir")) {
       throw sink.createError(StatementSink.DIRECTION_ERROR);
     } else if (!((isRdf || isIts) && name.equals("version"))) {
-      properties.add(new Property(namespace + name, value));
+      properties.add(new Property(namespace, name, value));
     }
   }
 

@@ -103,7 +103,7 @@ final class StatementSink {
     if (!LoadableTerms.isLanguageTag(languageTag)) {
       throw createError("'%s' is not a language tag".formatted(languageTag));
     }
-    return NodeFactory.createLiteralLang(text, languageTag);
+    return TermNodes.createLanguageString(text, languageTag);
   }
 
   /** A null {@code graph} is the graph of the source. */

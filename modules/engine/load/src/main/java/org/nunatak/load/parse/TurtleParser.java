@@ -93,6 +93,15 @@ final class TurtleParser extends ParserProfileStd {
   }
 
   @Override
+  public Node createLangLiteral(String text, String languageTag, long line, long column) {
+    sink.setPosition(line, column);
+    if (languageTag.contains("--")) {
+      throw sink.createError(StatementSink.DIRECTION_ERROR);
+    }
+    return TermNodes.createLanguageString(text, languageTag);
+  }
+
+  @Override
   public Triple createTriple(Node subject, Node predicate, Node object, long line, long column) {
     checkTriple(subject, predicate, object, line, column);
     sink.setPosition(line, column);

@@ -5,12 +5,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.nunatak.load.ParsedQuads.parse;
 
 import com.ctc.wstx.sr.BasicStreamReader;
+import com.sun.management.ThreadMXBean;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.io.StringReader;
+import java.lang.management.ManagementFactory;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import javax.xml.stream.XMLStreamException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.runtime.StoreException;
 
@@ -36,6 +43,105 @@ class ParserMemoryTest {
     assertThatThrownBy(() -> parse(format, document))
         .hasMessageContaining(message)
         .hasFieldOrPropertyWithValue("code", StoreException.Code.LIMIT_EXCEEDED);
+  }
+
+  private static long measureAllocatedBytes(Runnable action) {
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+    action.run();
+    return threads.getCurrentThreadAllocatedBytes() - startBytes;
+  }
+
+  private static String joinItems(int itemCount, String template, String separator) {
+    return IntStream.range(0, itemCount)
+        .mapToObj(index -> template.formatted(index, index + 1))
+        .collect(Collectors.joining(separator));
+  }
+
+  @Test
+  void doesNotExpandAllXmlAttributesAtOnce() {
+    // The last attribute is an error, so no statement is reached.
+    String property =
+        "<u:p xmlns:h='u:%s' %s r:li=''/>"
+            .formatted("x".repeat(100_000), joinItems(2000, "h:p%d=''", " "));
+    Runnable action =
+        () ->
+            assertThatThrownBy(() -> parse(RdfFormat.RDF_XML, createXmlDocument(property)))
+                .hasMessageContaining("rdf:li is not allowed");
+    assertThat(measureAllocatedBytes(action)).isLessThan(100_000_000);
+  }
+
+  @Test
+  void doesNotSplitALongLanguageTag() {
+    String template = "<u:s> <u:p> 'a'@A%s .";
+    long unsplitBytes =
+        measureAllocatedBytes(
+            () -> parse(RdfFormat.TURTLE, template.formatted("aa".repeat(1_000_000))));
+    String subtags = "-a".repeat(1_000_000);
+    Runnable action =
+        () ->
+            assertThat(
+                    parse(RdfFormat.TURTLE, template.formatted(subtags))
+                        .getFirst()
+                        .getObject()
+                        .getLiteralLanguage())
+                .isEqualTo("a" + subtags);
+    assertThat(measureAllocatedBytes(action)).isLessThan(unsplitBytes + 20_000_000);
+  }
+
+  static List<String> listGrowingContexts() {
+    String suffix = "x".repeat(240) + "/";
+    return List.of(
+        "'@context': [{'@vocab': 'u:'}" + (",{'@vocab': '" + suffix + "'}").repeat(5000) + "]",
+        "'@context': [{'@base': 'u:/'}" + (",{'@base': '" + suffix + "'}").repeat(5000) + "]",
+        "'@context': {'a0': 'u:/', "
+            + joinItems(5000, "'a%2$d': 'a%1$d:" + suffix + "'", ",")
+            + "}",
+        "'@context': [{'a': 'u:/'}" + (",{'b': 'a:" + suffix + "'},{'a': 'b'}").repeat(5000) + "]",
+        "'@context': {'@vocab': 'u:', 'T': {'@context': {'@vocab': '%s'}}}, '@type': [%s'T']"
+            .formatted(suffix, "'T',".repeat(5000)));
+  }
+
+  @ParameterizedTest(name = "{index}")
+  @MethodSource("listGrowingContexts")
+  void limitsContextIrisThatExtendEachOther(String entries) {
+    assertThatThrownBy(() -> readJson("{" + entries + "}")).hasMessageContaining("expanded bytes");
+  }
+
+  @Test
+  void doesNotAddUpTheContextsOfSiblings() {
+    String node =
+        "{'@context': {'@base': 'directory/', '@vocab': 'terms/', 'b': 'a:part/'}, '@id': 's%d', 'b:p': 1, 'q': 2}";
+    String document =
+        "{'@context': {'@base': 'u:/', '@vocab': 'u:/', 'a': 'u:/'}, '@graph': [%s]}"
+            .formatted(joinItems(10_000, node, ","));
+    assertThat(parse(RdfFormat.JSON_LD, document.replace('\'', '"'))).hasSize(20_000);
+  }
+
+  @Test
+  void refusesADirectionAfterALongLanguageTag() {
+    assertThatThrownBy(
+            () -> parse(RdfFormat.TURTLE, "<u:s> <u:p> 'a'@" + "a".repeat(2000) + "--ltr ."))
+        .isInstanceOf(StoreException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"@graph", "@index', '@index': 'u:i"})
+  void countsWrappedValuesTwice(String container) throws IOException {
+    String template =
+        "{'r': ["
+            + "1,".repeat(ParseLimits.MAX_JSON_LD_VALUES / 2)
+            + "1], '@context': {'r': {'@id': 'u:p', '@container': '%s'}}}";
+    readJson(template.formatted("@set"));
+    assertThatThrownBy(() -> readJson(template.formatted(container)))
+        .hasMessageContaining("count twice");
+  }
+
+  private static void readJson(String document) throws IOException {
+    byte[] bytes = document.replace('\'', '"').getBytes(StandardCharsets.UTF_8);
+    new JsonReader(
+            new ByteArrayInputStream(bytes), RdfSource.of("input", RdfFormat.JSON_LD, null, null))
+        .readDocument();
   }
 
   @Test

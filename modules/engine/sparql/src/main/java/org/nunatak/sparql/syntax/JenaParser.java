@@ -252,7 +252,7 @@ final class JenaParser extends SPARQLParser11 {
   protected Node createLiteral(
       String lexicalForm, @Nullable String language, @Nullable String datatype) {
     return datatype == null
-        ? super.createLiteral(lexicalForm, language, null)
+        ? TermNodes.createLanguageString(lexicalForm, language == null ? "" : language)
         : TermNodes.createTypedLiteral(lexicalForm, datatype);
   }
 

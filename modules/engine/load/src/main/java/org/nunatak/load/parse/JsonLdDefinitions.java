@@ -1,0 +1,168 @@
+package org.nunatak.load.parse;
+
+import static org.nunatak.load.parse.JsonLdConverter.listItems;
+
+import com.apicatalog.jsonld.lang.Keywords;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.Multiset;
+import com.google.common.math.LongMath;
+import jakarta.json.JsonObject;
+import jakarta.json.JsonString;
+import jakarta.json.JsonValue;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import org.nunatak.term.IriSyntax;
+
+/**
+ * The definitions in all contexts of one JSON-LD document, from which the size of its expansion is
+ * bounded beforehand. A name is a term, {@code @vocab} or {@code @base}.
+ */
+final class JsonLdDefinitions {
+  /** The IRI of {@code name} may start with that of {@code prefix}. */
+  private record Extension(String name, String prefix) {}
+
+  /** No context can define this name. */
+  private static final String NO_PREFIX = "";
+
+  /** The most characters that each extension appends. */
+  private final Map<Extension, Integer> suffixLengths = new HashMap<>();
+
+  private final Set<String> scopedNames = new HashSet<>();
+  private final Set<String> wrappingTerms = new HashSet<>();
+  private int maxArrayLength = 1;
+
+  /** Adds the value of one {@code @context} key, without the scoped contexts within it. */
+  void addContext(JsonValue context, boolean isScoped) {
+    Collection<JsonValue> items = listItems(context);
+    maxArrayLength = Math.max(maxArrayLength, items.size());
+    for (JsonValue item : items) {
+      if (item instanceof JsonObject definitions) {
+        definitions.forEach(this::addDefinition);
+        if (isScoped) {
+          scopedNames.addAll(definitions.keySet());
+        }
+      }
+    }
+  }
+
+  private void addDefinition(String name, JsonValue definition) {
+    if (definition instanceof JsonString reference) {
+      addReference(name, reference.getString());
+    } else if (definition instanceof JsonObject object) {
+      JsonValue id = object.getOrDefault(Keywords.REVERSE, object.get(Keywords.ID));
+      addReference(name, id instanceof JsonString reference ? reference.getString() : name);
+      if (object.containsKey(Keywords.INDEX)) {
+        wrappingTerms.add(name);
+      }
+      for (JsonValue container :
+          listItems(object.getOrDefault(Keywords.CONTAINER, JsonValue.NULL))) {
+        if (container instanceof JsonString string && string.getString().equals(Keywords.GRAPH)) {
+          wrappingTerms.add(name);
+        }
+      }
+    }
+  }
+
+  /** Follows the "IRI Expansion" algorithm of JSON-LD 1.1. */
+  private void addReference(String name, String reference) {
+    if (name.equals(Keywords.BASE)) {
+      addExtension(name, IriSyntax.hasScheme(reference) ? NO_PREFIX : name, reference.length());
+      return;
+    }
+    if (Keywords.matchForm(reference)) {
+      return;
+    }
+    if (!reference.equals(name)) {
+      addExtension(name, reference, 0);
+    }
+    int colonIndex = reference.indexOf(':', 1);
+    if (colonIndex > 0) {
+      boolean isAbsolute = reference.startsWith("://", colonIndex);
+      addExtension(
+          name, isAbsolute ? NO_PREFIX : reference.substring(0, colonIndex), reference.length());
+      return;
+    }
+    addExtension(name, Keywords.VOCAB, reference.length());
+    if (name.equals(Keywords.VOCAB)) {
+      addExtension(name, Keywords.BASE, reference.length());
+    }
+  }
+
+  private void addExtension(String name, String prefix, int suffixLength) {
+    suffixLengths.merge(new Extension(name, prefix), suffixLength, Math::max);
+  }
+
+  /**
+   * Returns the terms with a graph container or a property index, which add an object to each
+   * value.
+   */
+  Set<String> getWrappingTerms() {
+    return wrappingTerms;
+  }
+
+  /**
+   * Returns an upper bound of the length of the IRI of any name. A name in a cycle, such as a
+   * relative {@code @vocab}, grows each time that its context is applied.
+   *
+   * @param inlineCount the most {@code @context} keys of nodes that apply to one value
+   * @param scopedCount the same, with the applications of scoped contexts
+   */
+  long computeMaxIriLength(long inlineCount, long scopedCount) {
+    ListMultimap<String, Extension> extensionsByPrefix =
+        Multimaps.index(suffixLengths.keySet(), Extension::prefix);
+    Multiset<String> unresolvedNames = HashMultiset.create();
+    suffixLengths.keySet().forEach(extension -> unresolvedNames.add(extension.name()));
+    long maxLength = resolveAcyclicNames(extensionsByPrefix, unresolvedNames);
+
+    Map<String, Integer> growthByName = new HashMap<>();
+    suffixLengths.forEach((extension, suffixLength) -> {
+      if (unresolvedNames.contains(extension.prefix())) {
+        growthByName.merge(extension.name(), suffixLength, Math::max);
+      }
+    });
+    int maxLastGrowth = 0;
+    for (Map.Entry<String, Integer> growth : growthByName.entrySet()) {
+      if (extensionsByPrefix.containsKey(growth.getKey())) {
+        long applicationCount = scopedNames.contains(growth.getKey()) ? scopedCount : inlineCount;
+        long growthPerApplication = (long) growth.getValue() * maxArrayLength;
+        maxLength =
+            LongMath.saturatedAdd(
+                maxLength, LongMath.saturatedMultiply(growthPerApplication, applicationCount));
+      } else {
+        maxLastGrowth = Math.max(maxLastGrowth, growth.getValue());
+      }
+    }
+    return LongMath.saturatedAdd(maxLength, maxLastGrowth);
+  }
+
+  /**
+   * Follows the extensions in topological order and returns the greatest length. Names that depend
+   * on a cycle remain in {@code unresolvedNames}.
+   */
+  private long resolveAcyclicNames(
+      ListMultimap<String, Extension> extensionsByPrefix, Multiset<String> unresolvedNames) {
+    Queue<String> resolvedNames = new ArrayDeque<>(extensionsByPrefix.keySet());
+    resolvedNames.removeIf(unresolvedNames::contains);
+    Map<String, Long> lengths = new HashMap<>();
+    long maxLength = 0;
+    while (!resolvedNames.isEmpty()) {
+      for (Extension extension : extensionsByPrefix.get(resolvedNames.remove())) {
+        long length =
+            lengths.getOrDefault(extension.prefix(), 0L) + suffixLengths.getOrDefault(extension, 0);
+        lengths.merge(extension.name(), length, Math::max);
+        maxLength = Math.max(maxLength, length);
+        if (unresolvedNames.remove(extension.name(), 1) == 1) {
+          resolvedNames.add(extension.name());
+        }
+      }
+    }
+    return maxLength;
+  }
+}
