@@ -8,7 +8,8 @@
 
 **Fix.** `TransferTimeouts` keeps a timeout per peer: three times the duration of recent calls, failed ones included, from the old constant up to 90 s.
 Each response lowers it by at most a quarter. The scenario now settles after 126 MB.
-The statement and term files of read copies had a fixed timeout of 10 s, and use the class too.
+The staging of segments and the statement and term files of read copies had fixed timeouts of 10 s, and use the class too. A load of two million statements
+over links of 5 Mbit/s succeeded even before, so only the simulation has shown that failure; that of read copies is known from reading alone.
 The prefetch of a load's rows into read copies keeps its fixed timeout.
 
 **Not chosen.** Smaller chunks become more segment files. A long fixed timeout would make every lost message cost that time.
@@ -16,4 +17,4 @@ The prefetch of a load's rows into read copies keeps its fixed timeout.
 **Cost.** Chunks are still wasted until the timeout has grown. After a slow or timed-out call, the next lost one takes up to 90 s to notice.
 Below 1.5 Mbit/s, copies need a lower `max-copy-rate`, which reduces the chunks. Timeouts are still not logged.
 
-**Tests.** `CatchUpTest.aReplicaCatchesUpIfEachChunkTakesSixSeconds` failed without the fix. `TransferTimeoutsTest` checks the growth and the decay.
+**Tests.** `CatchUpTest.aReplicaCatchesUpIfEachChunkTakesSixSeconds` and `aLoadIsStagedOnAllReplicasIfEachSegmentTakesElevenSeconds` failed without the fix. `TransferTimeoutsTest` checks the growth and the decay.

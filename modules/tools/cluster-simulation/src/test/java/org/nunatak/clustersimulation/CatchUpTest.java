@@ -12,6 +12,7 @@ import org.nunatak.protocol.ClusterStatus;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.LogFetch;
 import org.nunatak.protocol.LogStream;
+import org.nunatak.replica.ReplicaMethods;
 import org.nunatak.runtime.EventLoop;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.simulatedruntime.SimulatedDisk;
@@ -147,6 +148,20 @@ final class CatchUpTest {
 
     cluster.startMember(first);
     settled.recovery().checkRecovery();
+  }
+
+  @Test
+  void aLoadIsStagedOnAllReplicasIfEachSegmentTakesElevenSeconds() {
+    startCluster(LARGE_LOG_BYTES);
+    delayResponses(
+        List.of(first, second), ReplicaMethods.STAGE_SEGMENT.name(), Duration.ofSeconds(11));
+    Change change = createChange(List.of());
+    Loaders loaders = settled.workload().getLoaders();
+    Loaders.Load load = simulation.await(loaders.beginLoad(leader.getSession(), change));
+
+    var receipts = loaders.stageChange(load.session(), load.loadId(), change);
+    simulation.runUntil(receipts::isDone, Duration.ofMinutes(10));
+    assertThat(receipts.join()).isNotEmpty().allMatch(receipt -> receipt.nodeIds().size() == 3);
   }
 
   private static void delayResponses(List<Member> members, String methodName, Duration delay) {

@@ -7,6 +7,7 @@ import java.util.concurrent.Executor;
 import org.nunatak.gateway.context.GatewayContext;
 import org.nunatak.protocol.NodeInfo;
 import org.nunatak.protocol.RetryPolicy;
+import org.nunatak.protocol.TransferTimeouts;
 import org.nunatak.replica.ReplicaMethods;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.runtime.StoreException;
@@ -20,16 +21,18 @@ import org.slf4j.LoggerFactory;
  */
 final class StagingClient {
   private static final Logger LOGGER = LoggerFactory.getLogger(StagingClient.class);
-  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration MIN_CALL_TIMEOUT = Duration.ofSeconds(10);
 
   /** A node that misses the seal copies its whole ranges afterwards, so a pause is waited out. */
   private static final RetryPolicy SEAL_RETRY_POLICY =
       RetryPolicy.BULK.withOutageTimeout(Duration.ofSeconds(5));
 
   private final GatewayContext context;
+  private final TransferTimeouts timeouts;
 
   StagingClient(GatewayContext context) {
     this.context = context;
+    timeouts = new TransferTimeouts(context.loop()::getNanoTime, MIN_CALL_TIMEOUT);
   }
 
   Executor getBackgroundExecutor() {
@@ -99,6 +102,8 @@ final class StagingClient {
           new StoreException(
               StoreException.Code.UNAVAILABLE, "node %d is unreachable".formatted(nodeId)));
     }
-    return context.peers().callForStaging(node.peer(), method, request, CALL_TIMEOUT);
+    return timeouts.startCall(
+        node.peer(),
+        timeout -> context.peers().callForStaging(node.peer(), method, request, timeout));
   }
 }
