@@ -14,12 +14,20 @@ import org.nunatak.rpc.Peer;
 final class Replicator {
   private static final int MAX_IN_FLIGHT_APPENDS = 8;
 
+  /** Appends are repeated only if they arrive more slowly than this, which is 320 KiB/s. */
+  private static final int MIN_BYTES_PER_TICK = 16 << 10;
+
+  /**
+   * An append through {@code lastPosition}, which may occupy the link for {@code transferTicks}.
+   */
+  private record SentAppend(long lastPosition, long transferTicks) {}
+
   private final LogStore store;
   private final RaftTransport raftTransport;
   private final Peer peer;
 
-  /** The last positions of the appends that the follower has not synced. */
-  private final Deque<Long> inFlightPositions = new ArrayDeque<>();
+  /** The appends that the follower has not synced. */
+  private final Deque<SentAppend> inFlightAppends = new ArrayDeque<>();
 
   private long epoch;
 
@@ -94,7 +102,7 @@ final class Replicator {
         loadAndSendBatch();
       } else if (!entries.getFirst().isLarge()) {
         raftTransport.send(peer, recordAppend(entries));
-      } else if (inFlightPositions.isEmpty()) {
+      } else if (inFlightAppends.isEmpty()) {
         sendBulkAppend(entries);
       } else {
         // On its own channel, the entry could overtake the appends in flight.
@@ -120,8 +128,8 @@ final class Replicator {
     silentTicks = Math.min(silentTicks + 1, Timing.QUORUM_TICKS);
     boolean isWaiting =
         !isTransferring
-            && !inFlightPositions.isEmpty()
-            && receivedPosition < inFlightPositions.getLast();
+            && !inFlightAppends.isEmpty()
+            && receivedPosition < inFlightAppends.getLast().lastPosition();
     stalledTicks = isWaiting ? Math.min(stalledTicks + 1, Timing.MAX_RETRY_TICKS) : 0;
   }
 
@@ -138,8 +146,9 @@ final class Replicator {
     isReplaying = acknowledgement.isReplaying();
 
     syncedPosition = Math.max(syncedPosition, acknowledgement.syncedPosition());
-    while (!inFlightPositions.isEmpty() && inFlightPositions.getFirst() <= syncedPosition) {
-      inFlightPositions.removeFirst();
+    while (!inFlightAppends.isEmpty()
+        && inFlightAppends.getFirst().lastPosition() <= syncedPosition) {
+      inFlightAppends.removeFirst();
     }
     if (acknowledgement.receivedPosition() > receivedPosition) {
       receivedPosition = acknowledgement.receivedPosition();
@@ -147,7 +156,7 @@ final class Replicator {
       isAttached = true;
       stalledTicks = 0;
       resendTicks = Timing.RESEND_TICKS;
-    } else if (stalledTicks >= resendTicks) {
+    } else if (isResendDue()) {
       resendTicks = Math.min(resendTicks * 2, Timing.MAX_RETRY_TICKS);
       rewindTo(receivedPosition > 0 ? receivedPosition + 1 : getLastPosition());
     }
@@ -173,6 +182,17 @@ final class Replicator {
     isStopped = true;
   }
 
+  /** A repetition of appends that are still in transit would delay all later ones. */
+  private boolean isResendDue() {
+    for (SentAppend append : inFlightAppends) {
+      if (append.lastPosition() > receivedPosition) {
+        return stalledTicks
+            >= Math.min(resendTicks + append.transferTicks(), Timing.MAX_RETRY_TICKS);
+      }
+    }
+    return false;
+  }
+
   private void forgetProgress() {
     rewindTo(getLastPosition());
     firstValidEpoch = epoch;
@@ -185,7 +205,7 @@ final class Replicator {
   private void rewindTo(long position) {
     epoch++;
     nextPosition = position;
-    inFlightPositions.clear();
+    inFlightAppends.clear();
     isAttached = false;
     stalledTicks = 0;
   }
@@ -197,8 +217,8 @@ final class Replicator {
   private boolean canSendAppend() {
     return !isLoading
         && !isTransferring
-        && !(isLastAppendLarge && !inFlightPositions.isEmpty())
-        && inFlightPositions.size() < (isAttached ? MAX_IN_FLIGHT_APPENDS : 1);
+        && !(isLastAppendLarge && !inFlightAppends.isEmpty())
+        && inFlightAppends.size() < (isAttached ? MAX_IN_FLIGHT_APPENDS : 1);
   }
 
   /**
@@ -249,7 +269,10 @@ final class Replicator {
         previousId.position() == outline.getBasePosition() ? store.getState().base() : null;
     nextPosition += entries.size();
     isLastAppendLarge = !entries.isEmpty() && entries.getFirst().isLarge();
-    inFlightPositions.add(nextPosition - 1);
+    // The transfer of a large entry is awaited instead.
+    long byteCount =
+        isLastAppendLarge ? 0 : entries.stream().mapToLong(Entry::getSizeInBytes).sum();
+    inFlightAppends.add(new SentAppend(nextPosition - 1, byteCount / MIN_BYTES_PER_TICK));
     sentCommitPosition = store.getCommitPosition();
     return new Message.Append(epoch, previousId, base, entries, sentCommitPosition);
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.simulatedruntime.Latency;
@@ -46,6 +47,35 @@ final class SlowLinkTest {
     cluster.simulation.runFor(Duration.ofSeconds(15));
 
     assertThat(firstLeader.deliveredPosition).isGreaterThanOrEqualTo(expectedPosition);
+  }
+
+  @Test
+  void doesNotRepeatBatchesThatTakeLongerThanTheResendInterval() {
+    int entryCount = 30;
+    int payloadBytes = 256 << 10;
+    LogNode restarted = followers.getFirst();
+    restarted.machine.kill();
+    for (int index = 0; index < entryCount; index++) {
+      firstLeader.appendIfLeader(new byte[payloadBytes]);
+    }
+    cluster.simulation.runFor(Duration.ofSeconds(2));
+    long initialBytes = countSentBytes();
+
+    setRoundTrip(400);
+    long expectedPosition = cluster.getCommittedPosition();
+    restarted.start(false);
+    cluster.simulation.runUntil(
+        () -> restarted.deliveredPosition >= expectedPosition, LogCluster.TIMEOUT);
+
+    // The leader also sends entries to find the end of the restarted log.
+    assertThat((countSentBytes() - initialBytes) / payloadBytes)
+        .isBetween((long) entryCount, entryCount + 5L);
+  }
+
+  private long countSentBytes() {
+    return cluster.simulation.getNetwork().getByteCounts().values().stream()
+        .mapToLong(Long::longValue)
+        .sum();
   }
 
   private void setRoundTrip(int roundTripMillis) {

@@ -185,9 +185,9 @@ public final class LogSubscription {
       return;
     }
     if (subscriber.isReady() && subscriber.isAt(part.afterPosition(), part.afterHash())) {
+      resetTimeoutIfFast();
       subscriber.handleResponse(part.response(), part.isUnfiltered());
       lastMessageNanos = loop.getNanoTime();
-      timeoutCount = 0;
     } else {
       awaitedAttempt = null;
       startAttempt();
@@ -204,7 +204,10 @@ public final class LogSubscription {
     }
     if (attempt.number() == lastAttemptNumber) {
       awaitedAttempt = null;
-      timeoutCount = 0;
+      // A source without the next entries answers quickly, however slow their transfer is.
+      if (!(part.response() instanceof LogFetch.Unavailable) && !isLagging(attempt, part)) {
+        resetTimeoutIfFast();
+      }
     }
     LogFetch.Response response = part.response();
     // A voter other than the leader may itself be the one that has diverged from the cluster.
@@ -225,6 +228,13 @@ public final class LogSubscription {
       }
     }
     startAttempt();
+  }
+
+  /** Keeps a raised timeout while it is needed, because each abandoned batch occupies the link. */
+  private void resetTimeoutIfFast() {
+    if (loop.getNanoTime() - lastMessageNanos <= RESPONSE_TIMEOUT.toNanos()) {
+      timeoutCount = 0;
+    }
   }
 
   private boolean isLagging(Attempt attempt, LogStream.Part part) {
