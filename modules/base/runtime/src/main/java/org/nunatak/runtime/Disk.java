@@ -68,11 +68,6 @@ public interface Disk {
 
   long getUsableBytes();
 
-  /** Returns a number that changes when the machine restarts, or 0 if that cannot be detected. */
-  default long getBootId() {
-    return 0;
-  }
-
   /** Returns whether an fsync in this directory tree has stalled; see {@link SyncMonitor}. */
   default boolean isStalled() {
     return false;

@@ -16,7 +16,6 @@ import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,7 +23,6 @@ import org.slf4j.LoggerFactory;
 /** A directory of the file system. */
 public final class FileDisk implements Disk {
   private static final Logger LOGGER = LoggerFactory.getLogger(FileDisk.class);
-  private static final Path BOOT_ID_PATH = Path.of("/proc/sys/kernel/random/boot_id");
 
   private final Path directory;
   private final SyncMonitor syncMonitor;
@@ -182,15 +180,6 @@ public final class FileDisk implements Disk {
   @Override
   public DiskSpeed getSpeed() {
     return syncMonitor.getSpeed();
-  }
-
-  @Override
-  public long getBootId() {
-    try {
-      return UUID.fromString(Files.readString(BOOT_ID_PATH).strip()).getLeastSignificantBits();
-    } catch (IOException | IllegalArgumentException _) {
-      return 0;
-    }
   }
 
   @Override

@@ -76,11 +76,6 @@ public abstract class ForwardingDisk implements Disk {
   }
 
   @Override
-  public long getBootId() {
-    return delegate.getBootId();
-  }
-
-  @Override
   public long getUsableBytes() {
     return delegate.getUsableBytes();
   }

@@ -18,9 +18,6 @@ final class DiskDevice {
   /** Increases at each restart, which invalidates open files. */
   int generation;
 
-  /** Increases at each power loss. */
-  long bootId = 1;
-
   DiskDevice(long seed) {
     random = new SplittableRandom(seed);
   }

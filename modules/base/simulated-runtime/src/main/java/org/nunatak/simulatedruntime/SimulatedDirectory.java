@@ -103,13 +103,6 @@ class SimulatedDirectory implements Disk {
   }
 
   @Override
-  public long getBootId() {
-    synchronized (device) {
-      return device.bootId;
-    }
-  }
-
-  @Override
   public long getUsableBytes() {
     synchronized (device) {
       return device.getUsableBytes();

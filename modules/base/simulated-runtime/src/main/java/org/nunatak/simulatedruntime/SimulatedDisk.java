@@ -25,7 +25,6 @@ public final class SimulatedDisk extends SimulatedDirectory {
     synchronized (device) {
       device.root.crash(device.random);
       device.generation++;
-      device.bootId++;
       device.hasPower = true;
       device.operationsUntilPowerLoss = Long.MAX_VALUE;
     }

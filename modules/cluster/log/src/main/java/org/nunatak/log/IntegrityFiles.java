@@ -191,16 +191,11 @@ final class IntegrityFiles implements AutoCloseable {
     runFile.renameFile(mark);
   }
 
-  void syncRunFile() {
-    runFile.syncName();
-  }
-
   /** Makes the last mark durable, unless the files are closed. */
   synchronized void syncMark() {
     DiskFile file = markFile;
     if (file != null) {
       file.sync();
-      runFile.syncName();
     }
   }
 
@@ -228,12 +223,8 @@ final class IntegrityFiles implements AutoCloseable {
     if (markStamp.isLastChangeAWrite()) {
       return !names.isEmpty() || mark.stampHash() == computeAttributeHash();
     }
-    // The run file tells a chmod from a restore, unless a power loss may have undone a rename, or a
-    // restored file may have the stamp of a deleted one.
-    long bootId = directory.getBootId();
-    return markStamp.hasBirthTime()
-        && bootId != 0
-        && names.stream().anyMatch(name -> name.bootId() == bootId);
+    // The run file tells a chmod from a restore, unless a new file can have a deleted one's stamp.
+    return markStamp.hasBirthTime() && !names.isEmpty();
   }
 
   private List<LogRunFile.Name> findRunFileNames(SyncMark mark) {

@@ -160,11 +160,6 @@ final class LogFiles implements AutoCloseable, VerifiableFiles {
     integrity.writeMark(createMark());
   }
 
-  /** Makes the part of the last mark durable that the {@link LogRunFile} states. */
-  void syncRunFile() {
-    integrity.syncRunFile();
-  }
-
   /** Thread-safe. */
   void syncMark() {
     integrity.syncMark();

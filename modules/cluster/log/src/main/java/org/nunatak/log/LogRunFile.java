@@ -21,7 +21,7 @@ import org.nunatak.runtime.FileStamp;
  * <p>It has a directory of its own, so that a program that traverses the files of a running node
  * opens it right after it has read its name.
  *
- * <p>One thread at a time may call the methods, and another one {@link #syncName}.
+ * <p>One thread at a time may call the methods.
  */
 final class LogRunFile {
   static final String DIRECTORY_NAME = "run";
@@ -31,17 +31,16 @@ final class LogRunFile {
    * The last three components are those of a {@link SyncMark}.
    *
    * @param serialNumber distinguishes a file from the one that it replaces
-   * @param bootId the {@link Disk#getBootId} at the creation of the file
    */
-  record Name(long serialNumber, long bootId, long voteRank, long segmentNumber, long segmentSize) {
-    private static final Pattern PATTERN = Pattern.compile("[0-9a-f]{1,16}(-[0-9a-f]{1,16}){4}");
+  record Name(long serialNumber, long voteRank, long segmentNumber, long segmentSize) {
+    private static final Pattern PATTERN = Pattern.compile("[0-9a-f]{1,16}(-[0-9a-f]{1,16}){3}");
 
     private static Name parseName(String text) {
       long[] values =
           Arrays.stream(text.split("-", -1))
               .mapToLong(digits -> Long.parseUnsignedLong(digits, 16))
               .toArray();
-      return new Name(values[0], values[1], values[2], values[3], values[4]);
+      return new Name(values[0], values[1], values[2], values[3]);
     }
 
     private boolean isAheadOf(SyncMark mark) {
@@ -52,7 +51,7 @@ final class LogRunFile {
 
     @Override
     public String toString() {
-      return "%x-%x-%x-%x-%x".formatted(serialNumber, bootId, voteRank, segmentNumber, segmentSize);
+      return "%x-%x-%x-%x".formatted(serialNumber, voteRank, segmentNumber, segmentSize);
     }
   }
 
@@ -89,7 +88,7 @@ final class LogRunFile {
     Disk disk = logDirectory.openDirectory(DIRECTORY_NAME);
     List<String> oldNames = disk.listNames();
     long serialNumber = listNames().stream().mapToLong(Name::serialNumber).max().orElse(0) + 1;
-    Name name = new Name(serialNumber, disk.getBootId(), 0, 0, 0);
+    Name name = new Name(serialNumber, 0, 0, 0);
     FORMAT.writeFile(disk, name.toString(), new byte[0]);
     currentName = name;
     stampSaver.accept(getStamp(name));
@@ -97,36 +96,23 @@ final class LogRunFile {
     disk.syncDirectory();
   }
 
-  /** The new name survives the end of the process, and after {@link #syncName} a power loss. */
+  /** Makes the name state {@code mark}, durably. */
   void renameFile(SyncMark mark) {
-    changeFile(oldName -> {
-      Name name =
-          new Name(
-              oldName.serialNumber(),
-              oldName.bootId(),
-              mark.voteRank(),
-              mark.segmentNumber(),
-              mark.segmentSize());
-      if (!name.equals(oldName)) {
-        directory.get().rename(oldName.toString(), name.toString());
-        currentName = name;
-      }
-    });
-  }
-
-  void syncName() {
-    changeFile(_ -> directory.get().syncDirectory());
-  }
-
-  /** A deleted file needs no change, because the next start finds the log unverified. */
-  private void changeFile(Consumer<Name> change) {
-    Name name = currentName;
-    if (name == null) {
+    Name oldName = currentName;
+    if (oldName == null) {
+      return;
+    }
+    Name name =
+        new Name(oldName.serialNumber(), mark.voteRank(), mark.segmentNumber(), mark.segmentSize());
+    if (name.equals(oldName)) {
       return;
     }
     try {
-      change.accept(name);
+      directory.get().rename(oldName.toString(), name.toString());
+      currentName = name;
+      directory.get().syncDirectory();
     } catch (UncheckedIOException failure) {
+      // A deleted file needs no change, because the next start finds the log unverified.
       if (!(failure.getCause() instanceof NoSuchFileException)) {
         throw failure;
       }

@@ -31,7 +31,6 @@ final class LogWriter {
   private boolean isBusy;
   private boolean isClosed;
   private boolean isMarkSyncScheduled;
-  private long lastWriteNanos;
   private long queuedPosition;
   private long writingPosition;
   private volatile long syncedPosition;
@@ -53,7 +52,6 @@ final class LogWriter {
     this.syncListener = syncListener;
     queuedPosition = lastPosition;
     syncedPosition = lastPosition;
-    lastWriteNanos = loop.getNanoTime();
   }
 
   /** Queues {@code entry} in place of any entries at or after its position. */
@@ -150,17 +148,9 @@ final class LogWriter {
     writingPosition = queuedPosition;
     long commitPosition = Math.min(commitPositionSupplier.getAsLong(), writingPosition);
     long startNanos = loop.getNanoTime();
-    boolean wasIdle = startNanos - lastWriteNanos > Timing.IDLE_INTERVAL.toNanos();
-    if (!writes.isEmpty()) {
-      lastWriteNanos = startNanos;
-    }
     syncExecutor.execute(() -> {
       writes.forEach(Runnable::run);
       files.writeMark(commitPosition);
-      if (wasIdle && !writes.isEmpty()) {
-        // Otherwise a power loss could bring back the name that all copies of the idle log have.
-        files.syncRunFile();
-      }
       timer.recordPhase(CommitTimer.Phase.LOG_SYNC, loop.getNanoTime() - startNanos);
       loop.execute(() -> finishWrites(callbacks));
     });

@@ -16,9 +16,6 @@ final class Timing {
   /** The {@link SyncMark} becomes durable this long after the writes that it describes. */
   static final Duration MARK_SYNC_DELAY = Duration.ofMillis(250);
 
-  /** The first write after this long without one waits until the {@link LogRunFile} is durable. */
-  static final Duration IDLE_INTERVAL = Duration.ofSeconds(1);
-
   /** A follower refuses pre-votes for this long after it has heard from its leader. */
   static final int LEASE_TICKS = 8;
 

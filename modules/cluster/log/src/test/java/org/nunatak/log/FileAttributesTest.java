@@ -157,7 +157,7 @@ final class FileAttributesTest {
     cluster.commitEntries(1, List.of(leader, victim));
     cluster.simulation.runFor(Timing.MARK_SYNC_DELAY);
     SimulatedDisk backup = disk.copy();
-    if (!restoresTimes) {
+    if ((seed & 2) != 0) {
       cluster.simulation.runFor(Duration.ofSeconds(1));
     }
     cluster.commitEntries(1, List.of(leader, victim));

@@ -89,10 +89,7 @@ final class LeaderPollTest {
     followers.getFirst().getMachine().getDisk().changeAttributes();
     restartFollowers();
 
-    KnownIssue.expectFailure(() ->
-        assertThat(followers.getLast().getSession().getNode().isReady())
-            .as("the node is ready")
-            .isTrue());
+    assertThat(followers.getLast().getSession().getNode().isReady()).isTrue();
   }
 
   @Test
