@@ -62,16 +62,15 @@ tell the two apart.
 ## The run file
 
 `rsync -r --inplace` [defeats both checks](bugs/new-restore-in-place-without-times.md). So the mark now records, instead of the stamp of `origin`, the inode number, birth time and modification time of a file
-in the directory `run`. Its name holds the synced term, vote, segment and size, and it is renamed after each fsync and before the acknowledgement.
+in the directory `run`. Its name holds the synced term, vote, segment and size, and it is durably renamed after each fsync and before the acknowledgement.
 
 | Event | The next start finds |
 |---|---|
-| A kill | The inode, with a name that is not ahead of the log |
-| A power loss | The inode, perhaps with an earlier name |
+| A kill or a power loss | The inode, with a name that is not ahead of the log |
 | A restore that keeps other files | A name that is ahead of the log: unverified |
 | A restore that deletes them | No such inode: unverified |
 
-Each start, clean stop and other change of `state` replaces the file. The name also holds the machine's boot ID. While that is unchanged no rename has been lost, so a changed time of the mark is no
+Each start, clean stop and other change of `state` replaces the file. No rename is ever lost, so a changed time of the mark is no
 evidence of a restore.
 
 ## A change of attributes

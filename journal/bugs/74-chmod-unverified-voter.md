@@ -1,4 +1,4 @@
-# Bug 74: One dead node and a `chmod` on another stop the cluster (fixed except after a power loss)
+# Bug 74: One dead node and a `chmod` on another stop the cluster
 
 **Found by** the project's own records, and reproduced by an independent tester of liveness (a model).
 
@@ -21,9 +21,9 @@ whose event loops stop first, so the record is made from the files instead.
 
 After a kill, [the run file](../voter-files.md#the-run-file) tells a `chmod` from a restore.
 
-**What remains.** The attributes change between a power loss and the next start. Compare two runs. In one, the voter loses power at time T,
+**The last case.** The attributes change between a power loss and the next start. Compare two runs. In one, the voter loses power at time T,
 and gets a `chmod`. In the other, its files are copied at T, it acknowledges a commit, loses power and with it the rename, and gets the copy back by `cp -a`. Both runs leave the same
-names, inodes, contents and times. Only a directory fsync per commit could tell them apart, and it [multiplies the time of a write](new-restore-in-place-without-times.md).
+names, inodes, contents and times. Only a directory fsync per commit can tell them apart, and it [was added](new-restore-in-place-without-times.md).
 A file system without birth times gets neither fix.
 
 **Cost.** Three fsyncs at a stop and one at a start. A voter reads two stamps twice a second, off the commit path.
@@ -31,7 +31,7 @@ A file system without birth times gets neither fix.
 **Tests.** Both cases of `FileAttributesTest` with a change of attributes fail without the fix. Of its 64 restores in place, 32 fail if the record omits its inode, and 8
 if it omits the contents. The simulation now changes the attributes after half of its graceful stops, and puts half of its old copies back in place.
 `liveness-j18-unverified-voter` passes. So does a scenario that kills the node, which failed before the rename, as did `twoVotersServeAfterAChangeBetweenAKillAndTheNextStart`.
-The expected failure is `LeaderPollTest.votersServeAfterAPowerLossAndAChangeOfAttributes`.
+`LeaderPollTest.votersServeAfterAPowerLossAndAChangeOfAttributes` was an expected failure until the fsync.
 
 The new background task shifted the schedules of `VoterVersionsTest`, and its seed 18 failed through a flaw of the test. Its last `changeVoters` returned after 0 ns, on the committed voters
 of a leader that was about to step down with an uncommitted change to the dead copy's address. Nobody repeated the request, as the sequencer does. The test now also requires a commit before that step.
