@@ -28,6 +28,6 @@ The bulk connection also raised the count at 100 Mbit/s, from 2 to 7, and was dr
 **Cost.** A lost append of 1 MiB that no later one exposes is repeated after 3.2 s; one below 16 KiB as before. After timeouts, a voter may wait up to 1.9 s for a silent source, as other nodes did already.
 
 **Open.** Heartbeats still wait behind appends of up to 1 MiB, and a leader whose link is saturated hands over every 30 s. Suppressing that handover would also keep a leader whose link alone is narrow.
-`test_saturated_link_election` shows it. With a load average above 100 on 32 cores, the same updates ended leaderships without any limit on the links, before the fix too, so the last column is noisy and the control of that test has not been seen to pass. A pushed part that arrives after the longest timeout, 1.9 s, is still discarded.
+`test_saturated_link_election` shows it. With a load average above 100 on 32 cores, the same updates ended leaderships without any limit on the links, before the fix too, so the last column is noisy. The control of that test failed twice at that load, and passed once below it. A pushed part that arrives after the longest timeout, 1.9 s, is still discarded.
 
 **Tests.** `SlowLogStreamTest` and `SlowLinkTest.doesNotRepeatBatchesThatTakeLongerThanTheResendInterval` failed without the fix.
