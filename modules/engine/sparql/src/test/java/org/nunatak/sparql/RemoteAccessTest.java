@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.jena.vocabulary.RDF;
@@ -30,6 +31,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.nunatak.load.parse.ParserMemory;
 import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.runtime.StoreException;
 
@@ -186,6 +188,26 @@ class RemoteAccessTest {
         .containsExactlyInAnyOrder("1", "2");
     assertThatThrownBy(() -> cluster.runUpdate("LOAD <%s/bad>".formatted(getUrl(allowed))))
         .hasMessageContaining("line 1");
+  }
+
+  @Test
+  void loadsOfOneRequestReserveOneParser() {
+    AtomicLong reservedBytes = new AtomicLong();
+    RequestOptions base = TestCluster.createOptions();
+    cluster.runUpdate(
+        "LOAD <%s/good.ttl> INTO GRAPH :reserved;".formatted(getUrl(allowed)).repeat(5)
+            + "DROP GRAPH :reserved",
+        new RequestOptions(
+            base.deadline(),
+            base.snapshot(),
+            null,
+            List.of(),
+            List.of(),
+            false,
+            base.baseIri(),
+            base.user(),
+            reservedBytes::addAndGet));
+    assertThat(reservedBytes.get() / ParserMemory.FIXED_BYTES).isOne();
   }
 
   @Test

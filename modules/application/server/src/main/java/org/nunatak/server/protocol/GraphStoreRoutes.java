@@ -12,6 +12,7 @@ import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.load.parse.ParserMemory;
 import org.nunatak.load.parse.RdfFormat;
 import org.nunatak.server.http.HttpException;
 import org.nunatak.server.http.HttpExchange;
@@ -41,19 +42,6 @@ public record GraphStoreRoutes(
   private static final String[] READ_PARAMETERS =
       Stream.concat(Stream.of(WRITE_PARAMETERS), ResultResponse.FORMAT_PARAMETERS.stream())
           .toArray(String[]::new);
-
-  /** The buffers of a splitter, a parser and an encoder. */
-  private static final int PARSER_BYTES = 512 << 10;
-
-  /** A parser holds a few pieces of a document, and the terms and quads of each. */
-  private static final int HELD_BYTES_PER_DOCUMENT_BYTE = 4;
-
-  private static final int MAX_HELD_DOCUMENT_BYTES = 8 << 20;
-
-  /** JSON-LD is processed whole. Beyond this much, its parser admits one document at a time. */
-  private static final int MAX_HELD_JSON_LD_BYTES = 20 << 20;
-
-  private static final int HELD_BYTES_PER_JSON_LD_BYTE = 80;
 
   @FunctionalInterface
   private interface GraphHandler {
@@ -217,15 +205,14 @@ public record GraphStoreRoutes(
   }
 
   private List<RdfDocument> openDocuments(HttpExchange exchange) throws IOException {
-    exchange.reserveMemory(PARSER_BYTES);
+    exchange.reserveMemory(ParserMemory.FIXED_BYTES);
     MediaType contentType = exchange.getContentType();
     String mediaType = contentType == null ? "" : MediaTypes.getUtf8Essence(contentType);
     if (contentType == null || !mediaType.equals("multipart/form-data")) {
       RdfFormat format = requireFormat(RdfFormat.findByMediaType(mediaType), mediaType);
+      ParserMemory memory = ParserMemory.forFormat(format);
       InputStream body =
-          format == RdfFormat.JSON_LD
-              ? exchange.openRequestBody(HELD_BYTES_PER_JSON_LD_BYTE, MAX_HELD_JSON_LD_BYTES)
-              : exchange.openRequestBody(HELD_BYTES_PER_DOCUMENT_BYTE, MAX_HELD_DOCUMENT_BYTES);
+          exchange.openRequestBody(memory.bytesPerInputByte(), memory.maxHeldBytes());
       return List.of(new RdfDocument(body, format.getMediaType()));
     }
     return MultipartBody.parseParts(contentType, exchange.readBytes(bodyByteLimit)).stream()

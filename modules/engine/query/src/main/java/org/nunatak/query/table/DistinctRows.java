@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 public final class DistinctRows implements AutoCloseable {
   private static final int FREEZE_INPUT_ROW_COUNT = 2048;
 
+  /** Partitioning holds thousands of rows outside the query's memory, so wider sets omit it. */
+  private static final int MAX_PARTITIONED_WIDTH = 64;
+
   /** {@code holdsAllRows} means that the rows of the initial table were moved to the partitions. */
   private record Partitions(
       RowTable[] tables, ReentrantLock[] locks, PartitionBuffers buffers, boolean holdsAllRows) {}
@@ -131,7 +134,10 @@ public final class DistinctRows implements AutoCloseable {
   private synchronized @Nullable Partitions addToInitialTable(
       long[][] columns, int count, Selector selector) {
     // A set without columns has at most one row.
-    if (partitions == null && width > 0 && inputRowCount >= FREEZE_INPUT_ROW_COUNT) {
+    if (partitions == null
+        && width > 0
+        && width <= MAX_PARTITIONED_WIDTH
+        && inputRowCount >= FREEZE_INPUT_ROW_COUNT) {
       RowTable[] tables = new RowTable[HashPartitioner.PARTITION_COUNT];
       Arrays.setAll(tables, _ -> new RowTable(memory, width));
       // If few rows repeat, a lookup in the initial table would nearly always miss.

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.apache.jena.sparql.modify.request.UpdateLoad;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.load.parse.ParseBudget;
+import org.nunatak.load.parse.ParserMemory;
 import org.nunatak.load.parse.RdfFormat;
 import org.nunatak.load.parse.RdfParser;
 import org.nunatak.load.parse.RdfSource;
@@ -28,7 +29,7 @@ record DocumentLoader(RemoteClient client, DocumentEncoder encoder) {
 
   void loadDocument(UpdateLoad load, UpdateTransaction transaction) {
     try (DownloadFile file = new DownloadFile(client.createDownloadFile())) {
-      RdfSource source = downloadDocument(load, file, transaction.getOptions().createParseBudget());
+      RdfSource source = downloadDocument(load, file, transaction);
       if (source != null) {
         file.readContent(content -> transaction.addDocument(content, source));
       }
@@ -39,7 +40,8 @@ record DocumentLoader(RemoteClient client, DocumentEncoder encoder) {
 
   /** Returns how to parse {@code file}, or null if a SILENT operation failed. */
   private @Nullable RdfSource downloadDocument(
-      UpdateLoad load, DownloadFile file, ParseBudget budget) throws IOException {
+      UpdateLoad load, DownloadFile file, UpdateTransaction transaction) throws IOException {
+    ParseBudget budget = transaction.getOptions().createParseBudget();
     String url = load.getSource();
     try {
       HttpResponse<Void> response =
@@ -55,6 +57,8 @@ record DocumentLoader(RemoteClient client, DocumentEncoder encoder) {
       RdfSource source =
           encoder.addNodeContexts(
               RdfSource.of(url, findFormat(response), response.uri().toString(), graphIri));
+      transaction.reserveParserMemory(
+          ParserMemory.forFormat(source.format()).computeTotalBytes(file.getByteCount()));
       if (load.isSilent()) {
         file.readContent(content ->
             RdfParser.parseDocument(content, source, budget, _ -> budget.deadline().checkActive()));

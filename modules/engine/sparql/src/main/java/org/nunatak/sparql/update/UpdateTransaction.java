@@ -65,6 +65,7 @@ final class UpdateTransaction implements AutoCloseable {
   private @Nullable CompletableFuture<Snapshot> snapshot;
 
   private @Nullable ReplacementCheck replacementCheck;
+  private long reservedParserBytes;
   private CompletableFuture<?> runningCommit = CompletableFuture.completedFuture(null);
 
   UpdateTransaction(
@@ -260,6 +261,14 @@ final class UpdateTransaction implements AutoCloseable {
 
   boolean hasStatements(Node graph) {
     return createEvaluation().hasStatements(graph);
+  }
+
+  /** Documents are parsed one at a time, so only the largest {@code byteCount} stays reserved. */
+  void reserveParserMemory(long byteCount) {
+    if (byteCount > reservedParserBytes) {
+      options.memoryReserver().accept(byteCount - reservedParserBytes);
+      reservedParserBytes = byteCount;
+    }
   }
 
   void addDocument(InputStream content, RdfSource source) {

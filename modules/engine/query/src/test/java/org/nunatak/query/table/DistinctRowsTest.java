@@ -1,0 +1,26 @@
+package org.nunatak.query.table;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.nunatak.runtime.MemoryPool;
+
+class DistinctRowsTest {
+  @Test
+  void keepsWideRowsInOneTableThatSpills(@TempDir Path directory) {
+    MemoryLimits limits = MemoryLimits.forPool(new MemoryPool("queries", 1 << 20), directory);
+    long[][] columns = new long[200][];
+    Arrays.fill(columns, Batch.ROW_NUMBERS);
+    DistinctRows.Selector selector = new DistinctRows.Selector();
+    try (QueryMemory memory = new QueryMemory(limits, new ArrayPool(0));
+        DistinctRows rows = new DistinctRows(memory, columns.length)) {
+      assertThat(rows.addRows(columns, 3000, selector)).isEqualTo(3000);
+      assertThat(rows.addRows(columns, 5000, selector)).isEqualTo(2000);
+      assertThat(rows.isPartitioned()).isFalse();
+      assertThat(memory.getPeakSpillByteCount()).isPositive();
+    }
+  }
+}
