@@ -16,6 +16,6 @@ So the lookup reached the real leader while the load was open. Without spans, it
 The same holds for keep-alives and preparations, so the load now continues. "Nothing was loaded" requires an answer from a leader that has the position of the abort.
 
 Answering `WRONG_NODE` for a load beyond the log was rejected: a mistaken load ID would then never get a final answer.
-The other answers without a commit were read again. A publication that a deposed leader refuses leads to an abort, which is safe. `join` and `decommission` only repeat what its log has committed.
+The other answers without a commit were read again, but [the lookup of keys](new-deposed-leader-denies-key.md) was missed. A publication that a deposed leader refuses leads to an abort, which is safe. `join` and `decommission` only repeat what its log has committed.
 
 **Test.** `ReleasedLoadTest.aDeposedLeaderNeitherEndsNorPublishesALoadOfItsSuccessor` failed with "no client published the load". The tester's scenario failed before the fix and passes.

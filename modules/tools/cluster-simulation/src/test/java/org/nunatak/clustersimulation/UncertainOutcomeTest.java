@@ -62,6 +62,28 @@ final class UncertainOutcomeTest {
   }
 
   @Test
+  void aDeposedLeaderDoesNotDenyAKeyThatItsSuccessorHasCommitted() {
+    startCluster(ClusterSettings.DEFAULTS.logByteLimit());
+    Change change = simulation.await(settled.workload().getWriters().createChange(client, 1, 0));
+    settled.context().history().registerCommit(change);
+    leader.getMember().getMachine().pause(Duration.ofSeconds(5));
+    simulation.getNetwork().partition(List.of(leader.getMember().getMachine()));
+    // A task that is queued first runs before the timer that ends the leadership.
+    CompletableFuture<Long> lookup =
+        leader.call(
+            "lookup",
+            gateway ->
+                gateway
+                    .findOutcome(change.createKey(), Readers.TIMEOUT)
+                    .thenApply(outcome -> outcome.map(Submission.Committed::timestamp).orElse(0L)));
+    simulation.runFor(Duration.ofSeconds(2));
+
+    long timestamp = (Long) commitWithKey(change);
+
+    assertThat(awaitResult(lookup)).isIn(timestamp, StoreException.Code.UNAVAILABLE);
+  }
+
+  @Test
   void aCancellationEndsTheWaitWithAnUnknownOutcome() {
     startCluster(ClusterSettings.DEFAULTS.logByteLimit());
     client.getTransport().setSubmissionDelay(CompletableFuture::new);

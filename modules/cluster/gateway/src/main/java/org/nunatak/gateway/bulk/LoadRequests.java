@@ -132,13 +132,9 @@ final class LoadRequests {
             new LeaderMethods.OutcomeQuery(id, earliestPosition),
             CONTROL_TIMEOUT)
         .thenApply(result -> {
-          if (result instanceof Submission.Absent(long position)) {
-            throw position < closedPosition
-                ? new StoreException(
-                    StoreException.Code.UNAVAILABLE,
-                    "a deposed leader lacks log position " + closedPosition)
-                : new StoreException(
-                    StoreException.Code.CANCELLED, "load %d was aborted".formatted(loadId));
+          if (Committer.requirePosition(result, closedPosition) instanceof Submission.Absent) {
+            throw new StoreException(
+                StoreException.Code.CANCELLED, "load %d was aborted".formatted(loadId));
           }
           return committer.getTimestamp(id, key == null ? null : key.binding(), result);
         });

@@ -13,10 +13,12 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.context.GatewayContext;
 import org.nunatak.gateway.context.SubmissionAttempts;
 import org.nunatak.gateway.dictionary.TermResolver;
+import org.nunatak.gateway.snapshot.SnapshotService;
 import org.nunatak.protocol.ChangeScope;
 import org.nunatak.protocol.IdempotencyKey;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.RequestBinding;
+import org.nunatak.protocol.RetryPolicy;
 import org.nunatak.protocol.Submission;
 import org.nunatak.protocol.TransactionId;
 import org.nunatak.runtime.Cancellable;
@@ -58,10 +60,12 @@ public final class Committer {
 
   private final GatewayContext context;
   private final TermResolver resolver;
+  private final SnapshotService snapshots;
   private final KeyWatches keyWatches;
 
-  public Committer(GatewayContext context, TermResolver resolver) {
+  public Committer(GatewayContext context, TermResolver resolver, SnapshotService snapshots) {
     this.context = context;
+    this.snapshots = snapshots;
     this.resolver = resolver;
     keyWatches = new KeyWatches(context);
   }
@@ -87,9 +91,7 @@ public final class Committer {
   }
 
   public CompletableFuture<Boolean> hasOutcome(String keyValue, Duration timeout) {
-    return keyWatches
-        .getWatch(TransactionId.ofIdempotencyKey(keyValue))
-        .lookUpOutcome(timeout)
+    return lookUpCurrentOutcome(TransactionId.ofIdempotencyKey(keyValue), timeout)
         .thenApply(result -> result instanceof Submission.Outcome);
   }
 
@@ -117,13 +119,50 @@ public final class Committer {
   public CompletableFuture<Optional<Submission.Committed>> findOutcome(
       IdempotencyKey key, Duration timeout) {
     TransactionId id = context.createTransactionId(key);
-    return keyWatches
-        .getWatch(id)
-        .lookUpOutcome(timeout)
+    return lookUpCurrentOutcome(id, timeout)
         .thenApply(result ->
             result instanceof Submission.Absent
                 ? Optional.empty()
                 : Optional.of(getCommit(id, key.binding(), result)));
+  }
+
+  /** A deposed leader answers from its own log, so an absence must extend to a new snapshot. */
+  private CompletableFuture<Submission.Result> lookUpCurrentOutcome(
+      TransactionId id, Duration timeout) {
+    KeyWatches.Watch watch = keyWatches.getWatch(id);
+    Deadline deadline = context.startDeadline(timeout);
+    return watch
+        .lookUpOutcome(timeout)
+        .thenCompose(result ->
+            result instanceof Submission.Absent
+                ? snapshots
+                    .requestTimestamp(snapshots.getTicket(), deadline.getRemaining())
+                    .thenCompose(snapshot -> extendAbsence(watch, snapshot, deadline))
+                : CompletableFuture.completedFuture(result));
+  }
+
+  private CompletableFuture<Submission.Result> extendAbsence(
+      KeyWatches.Watch watch, long snapshot, Deadline deadline) {
+    return context
+        .retrier()
+        .retryAsync(
+            RetryPolicy.INTERACTIVE,
+            deadline,
+            () ->
+                watch
+                    .lookUpOutcome(deadline.getRemaining())
+                    .thenApply(result -> requirePosition(result, snapshot)));
+  }
+
+  /** Returns {@code result}, unless it is an absence that ends before {@code committedPosition}. */
+  public static Submission.Result requirePosition(
+      Submission.Result result, long committedPosition) {
+    if (result instanceof Submission.Absent(long position) && position < committedPosition) {
+      throw new StoreException(
+          StoreException.Code.UNAVAILABLE,
+          "a deposed leader lacks log position " + committedPosition);
+    }
+    return result;
   }
 
   private CompletableFuture<Long> submit(
