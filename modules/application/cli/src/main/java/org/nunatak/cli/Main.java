@@ -29,7 +29,26 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
-    System.exit(createCommandLine(arguments).execute(arguments));
+    System.exit(runCommand(arguments));
+  }
+
+  private static int runCommand(String[] arguments) {
+    Optional<String> encodingError = ArgumentEncoding.findError(arguments);
+    if (encodingError.isPresent()) {
+      System.err.println("nunatak: " + encodingError.get());
+      return CommandLine.ExitCode.USAGE;
+    }
+    int exitStatus = createCommandLine(arguments).execute(arguments);
+    if (exitStatus != CommandLine.ExitCode.OK || !System.out.checkError()) {
+      return exitStatus;
+    }
+    // A failure status would make the caller repeat a change that has been applied.
+    if (Commands.printsOnlyConfirmation(arguments[0])) {
+      System.err.println("nunatak: the command succeeded, but cannot write to standard output");
+      return exitStatus;
+    }
+    System.err.println("nunatak: cannot write to standard output; the output is incomplete");
+    return CommandLine.ExitCode.SOFTWARE;
   }
 
   /** Creates the parser. Only the command that {@code arguments} names is loaded, if it exists. */

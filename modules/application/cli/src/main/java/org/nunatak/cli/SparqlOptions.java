@@ -54,10 +54,6 @@ final class SparqlOptions {
 
   private String readText() throws IOException {
     if (text != null && file == null) {
-      // The JVM replaces the bytes of an argument that are not valid in the locale's charset.
-      if (text.indexOf('\ufffd') >= 0) {
-        throw new CommandException("TEXT is not valid in the charset of the locale; use --file");
-      }
       return text;
     }
     if (text != null || file == null) {

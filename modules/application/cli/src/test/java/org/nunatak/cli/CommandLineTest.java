@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -153,6 +154,41 @@ class CommandLineTest {
     assertThat(program.runFailing("bin/nunatak qeury")).contains("nunatak query");
     assertThat(program.runFailing("bin/nunatak server --data-dir data --host 0.0.0.0"))
         .contains("refusing to listen");
+  }
+
+  @Test
+  void refusesUndecodableArgumentsAndKeepsValidOnes() throws Exception {
+    startSingleNode();
+    Files.writeString(program.getDirectory().resolve("data.nt"), "<urn:s> <urn:p> <urn:o> .\n");
+
+    assertThat(program.runFailing("bin/nunatak load --graph $'urn:\\xe9' data.nt"))
+        .contains("argument 3 is not valid in UTF-8");
+    assertThat(program.runFailing("bin/nunatak update $'CLEAR GRAPH <urn:\\xe9>'"))
+        .contains("argument 2 is not valid in UTF-8");
+    assertThat(
+            program.runSuccessfully(
+                """
+                LC_ALL=C bin/nunatak load --graph $'urn:\\xc3\\xa9\\xef\\xbf\\xbd' data.nt >&2
+                bin/nunatak query 'SELECT ?g { GRAPH ?g { ?s ?p ?o } }'
+                """))
+        .isEqualTo("?g\n<urn:é\ufffd>\n");
+  }
+
+  @Test
+  void failsIfAResultCannotBeWrittenButNotAfterACommit() throws Exception {
+    startSingleNode();
+
+    for (String command : List.of("status --json", "status", "check", "--version")) {
+      assertThat(program.runFailing("bin/nunatak " + command + " > /dev/full"))
+          .contains("cannot write to standard output");
+    }
+    assertThat(program.runSuccessfully("bin/nunatak update 'CLEAR ALL' 2>&1 > /dev/full"))
+        .contains("the command succeeded");
+  }
+
+  private void startSingleNode() throws Exception {
+    program.runSuccessfully(
+        "bin/nunatak cluster start --nodes 1 --data-dir my-cluster --base-port $PORT --memory 512m");
   }
 
   @Test
