@@ -29,6 +29,7 @@ final class ClusterAnnouncer {
   private final List<Peer> seeds;
   private final Map<Peer, Long> nodeIdsBySeed = new HashMap<>();
   private final Set<Peer> pendingPeers = new HashSet<>();
+  private int nextSeedIndex;
 
   ClusterAnnouncer(
       EventLoop loop,
@@ -52,14 +53,26 @@ final class ClusterAnnouncer {
   void tick() {
     loop.schedule(TICK_INTERVAL, this::tick);
     ClusterState state = stateSupplier.get();
-    if (!state.getLogVoters().contains(nodeId)) {
+    Peer leader = leaderTracker.getLeader();
+    boolean isLeader = leader != null && leader.nodeId() == nodeId;
+    // Until the records of a recovery are applied, the state names the earlier voters.
+    if (!isLeader && !state.getLogVoters().contains(nodeId)) {
       return;
     }
-    state.getNodes().stream()
-        .filter(node -> node.state() == NodeInfo.State.ACTIVE && node.getNodeId() != nodeId)
-        .map(NodeInfo::peer)
-        .filter(peer -> leaderTracker.isSuspected(peer.nodeId()))
-        .forEach(this::callPeer);
+    List<Peer> activePeers =
+        state.getNodes().stream()
+            .filter(node -> node.state() == NodeInfo.State.ACTIVE && node.getNodeId() != nodeId)
+            .map(NodeInfo::peer)
+            .toList();
+    List<Peer> missingPeers =
+        activePeers.stream().filter(peer -> leaderTracker.isSuspected(peer.nodeId())).toList();
+    missingPeers.forEach(this::callPeer);
+    // A sole voter, as after a recovery, elects itself without a search. If all nodes have new
+    // addresses, only a call to a seed connects them, and any seed may be one of the lost nodes.
+    if (isLeader && 2 * missingPeers.size() > activePeers.size() && !seeds.isEmpty()) {
+      callPeer(seeds.get(nextSeedIndex));
+      nextSeedIndex = (nextSeedIndex + 1) % seeds.size();
+    }
     // An entry of the join list stands for two seeds if it is unknown which kind of port it names.
     List<Peer> firstSeeds = seeds.stream().limit(2).filter(this::isFirstEntry).toList();
     if (firstSeeds.stream()

@@ -30,6 +30,7 @@ import org.nunatak.term.TermIds;
 /** Finds the longest prefix of a {@link RecoveryHistory} for which every range has a replica. */
 final class RecoveryPlanner {
   private final RecoveryHistory history;
+  private final List<String> exclusionReasons = new ArrayList<>();
   private List<SurvivorReport> members;
   private long lastPosition;
 
@@ -39,6 +40,10 @@ final class RecoveryPlanner {
     lastPosition = findCompletePosition();
     // Without a survivor that cannot go back far enough, the others may have to go back further.
     while (lastPosition > 0 && !members.stream().allMatch(this::canRewind)) {
+      members.stream()
+          .filter(member -> !canRewind(member))
+          .map(this::describeCollection)
+          .forEach(exclusionReasons::add);
       members = members.stream().filter(this::canRewind).toList();
       lastPosition = findCompletePosition();
     }
@@ -81,10 +86,7 @@ final class RecoveryPlanner {
                 .thenComparingLong(
                     planner -> -planner.members.stream().filter(planner::isAhead).count())
                 .thenComparingInt(planner -> planner.members.size()))
-        .orElseThrow(() ->
-            new IllegalArgumentException(
-                "these numbers of ranges have no complete replica on the survivors: %s. Add the other survivors, or restore a backup"
-                    .formatted(planners.getFirst().countMissingRanges())))
+        .orElseThrow(() -> new IllegalArgumentException(planners.getFirst().describeRefusal()))
         .buildPlan(clusterId, reports);
   }
 
@@ -299,6 +301,21 @@ final class RecoveryPlanner {
   private List<LogSummary.Event> listEventsAfter(long position) {
     LogSummary log = history.log();
     return log == null ? List.of() : log.listEvents(position, lastPosition);
+  }
+
+  private String describeCollection(SurvivorReport report) {
+    return "node %d would have to return to timestamp %d, but has collected the versions before %d"
+        .formatted(report.nodeId(), getCommitPosition(), report.replica().oldestTimestamp());
+  }
+
+  private String describeRefusal() {
+    String cause =
+        exclusionReasons.isEmpty()
+            ? "these numbers of ranges have no complete replica on the survivors: "
+                + countMissingRanges()
+            : String.join("; ", exclusionReasons)
+                + ". At later timestamps, some ranges have no complete replica on the survivors";
+    return cause + ". Add the other survivors, or restore a backup";
   }
 
   private Map<Keyspace, Long> countMissingRanges() {

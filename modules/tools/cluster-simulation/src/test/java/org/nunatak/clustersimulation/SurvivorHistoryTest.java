@@ -110,10 +110,7 @@ final class SurvivorHistoryTest {
   void rewindsANodeThatIsAheadOfTheVoterOfItsZone() {
     startCluster(6);
     Member nonVoter = findNonVoter();
-    List<Member> zone =
-        cluster.listMembers().stream()
-            .filter(member -> member.getZone().equals(nonVoter.getZone()))
-            .toList();
+    List<Member> zone = listZoneMembers(nonVoter);
     List<Key> expected = readStatements(nonVoter, commitChanges(nonVoter, 1));
     simulation.runFor(Duration.ofSeconds(1));
     zone.stream().filter(member -> member != nonVoter).forEach(voter -> voter.getMachine().kill());
@@ -124,6 +121,52 @@ final class SurvivorHistoryTest {
     assertThat(recoverCluster(zone).listMembers()).hasSize(2);
 
     checkStatements(expected);
+  }
+
+  @Test
+  void namesASurvivorThatHasCollectedTheNeededTimestamp() {
+    startCluster(6, 1L << 30, Duration.ofSeconds(2), Duration.ofHours(1));
+    Member nonVoter = findNonVoter();
+    List<Member> zone = listZoneMembers(nonVoter);
+    zone.stream().filter(member -> member != nonVoter).forEach(voter -> voter.getMachine().kill());
+    simulation.runFor(Duration.ofSeconds(2));
+    while (new SurvivorDirectory(nonVoter.getMachine().getDisk().copy())
+            .createReport()
+            .replica()
+            .oldestTimestamp()
+        < status.committedPosition() + 100) {
+      commitChanges(nonVoter, 20);
+      simulation.runFor(Duration.ofSeconds(5));
+    }
+    stopCluster(zone);
+
+    assertThatThrownBy(() -> Survivors.openRecovery(zone))
+        .hasMessageContainingAll("node " + nonVoter.getNodeId(), "has collected the versions");
+  }
+
+  @Test
+  void survivorsOnNewAddressesFindALeaderThatIsNoSeed() {
+    startCluster(3);
+    List<Member> survivors = cluster.listMembers();
+    stopCluster(survivors);
+    ForcedRecovery forcedRecovery = Survivors.openRecovery(survivors);
+    forcedRecovery.applyPlan(_ -> {});
+    Member source = requireNonNull(cluster.findMember(forcedRecovery.getPlan().sourceId()));
+    for (Member survivor : Stream.concat(listOthers(source).stream(), Stream.of(source)).toList()) {
+      cluster.retireMember(survivor);
+      SimulatedNode machine = cluster.addMember().getMachine();
+      machine.crash();
+      machine.getDisk().restoreFrom(survivor.getMachine().getDisk().copy());
+    }
+    cluster.setAbsentSeedCount(1);
+    cluster.setSeedCount(2);
+    createWorkload();
+
+    cluster.startMember(cluster.listMembers().getLast());
+    simulation.runFor(Duration.ofSeconds(20));
+    cluster.listSeedMembers().forEach(cluster::startMember);
+
+    assertThat(recovery.awaitSettled().nodes()).hasSize(3);
   }
 
   @Test
@@ -359,15 +402,20 @@ final class SurvivorHistoryTest {
     startCluster(nodeCount, 1L << 30);
   }
 
-  /** Starts a cluster without a model, whose history could not follow a recovery with losses. */
   private void startCluster(int nodeCount, long logByteLimit) {
+    startCluster(nodeCount, logByteLimit, Duration.ofMinutes(10), Duration.ofSeconds(10));
+  }
+
+  /** Starts a cluster without a model, whose history could not follow a recovery with losses. */
+  private void startCluster(
+      int nodeCount, long logByteLimit, Duration retention, Duration repairDelay) {
     ClusterSettings settings =
         new ClusterSettings(
             3,
-            Duration.ofMinutes(10),
+            retention,
             Duration.ofSeconds(10),
             logByteLimit,
-            Duration.ofMinutes(1),
+            repairDelay,
             Duration.ofSeconds(10),
             4 << 10,
             true);
@@ -532,6 +580,12 @@ final class SurvivorHistoryTest {
         .filter(member -> !status.metadata().logVoters().contains(member.getNodeId()))
         .findFirst()
         .orElseThrow();
+  }
+
+  private List<Member> listZoneMembers(Member member) {
+    return cluster.listMembers().stream()
+        .filter(other -> other.getZone().equals(member.getZone()))
+        .toList();
   }
 
   private List<Member> listOthers(Member excluded) {
