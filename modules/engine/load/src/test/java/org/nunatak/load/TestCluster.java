@@ -122,6 +122,17 @@ public final class TestCluster implements AutoCloseable {
    * Makes a node look paused to loaders: their requests time out at once, and are handled when it
    * resumes. Its protocols keep running.
    */
+  /** Waits until the leader knows that a node holds a snapshot, or that it holds none. */
+  public void waitForPinState(int index, boolean expectsPin) throws InterruptedException {
+    long nodeId = cluster.getGateway(index).getNodeId();
+    while (cluster.getNode(index).getClusterStatus().join().nodes().stream()
+        .filter(status -> status.node().getNodeId() == nodeId && status.progress() != null)
+        .noneMatch(
+            status -> (status.progress().oldestPinnedSnapshot() != Long.MAX_VALUE) == expectsPin)) {
+      Thread.sleep(20);
+    }
+  }
+
   public void pauseNode(int index) {
     delayedRequestsByNode.put(index, new ConcurrentLinkedQueue<>());
   }

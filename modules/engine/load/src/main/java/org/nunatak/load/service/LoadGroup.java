@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.bulk.BulkCommit;
 import org.nunatak.gateway.bulk.BulkCommits;
 import org.nunatak.gateway.bulk.BulkCommits.Receipt;
@@ -40,6 +41,7 @@ final class LoadGroup {
   private static final Duration CONTACT_TIMEOUT = POLL_TIMEOUT.multipliedBy(2);
 
   private final BulkCommits commits;
+  private final SnapshotPins baseSnapshots;
   private final Duration memberTimeout;
   private final int memberCount;
   private final String user;
@@ -69,9 +71,10 @@ final class LoadGroup {
   private @Nullable Failure failure;
 
   /** The load is attributed to {@code user}, who runs the first loader to arrive. */
-  LoadGroup(BulkCommits commits, int memberCount, Duration memberTimeout, String user) {
+  LoadGroup(Gateway gateway, int memberCount, Duration memberTimeout, String user) {
     this.user = user;
-    this.commits = commits;
+    commits = gateway.getBulkCommits();
+    baseSnapshots = new SnapshotPins(gateway);
     this.memberCount = memberCount;
     this.memberTimeout = memberTimeout;
   }
@@ -90,6 +93,7 @@ final class LoadGroup {
     }
     addMember(state);
     if (!isEnding) {
+      pinBaseSnapshot(state.stagedData());
       advance(state);
     }
     if (!hadBaseSnapshot && getBaseSnapshot() != 0) {
@@ -108,6 +112,13 @@ final class LoadGroup {
         getOfferedLoad(membership),
         timestamp,
         failure);
+  }
+
+  /** A loader that has staged its input no longer replaces the session that holds the snapshot. */
+  private void pinBaseSnapshot(@Nullable StagedData stagedData) {
+    if (stagedData != null && stagedData.check() != null) {
+      baseSnapshots.pinSnapshot(stagedData.check().baseSnapshot());
+    }
   }
 
   private synchronized void awaitChange() {
@@ -278,6 +289,7 @@ final class LoadGroup {
       return;
     }
     isEnding = true;
+    baseSnapshots.releaseSnapshots();
     if (error == null) {
       timestamp = requireNonNull(commitTimestamp);
       logPublication();
@@ -346,6 +358,7 @@ final class LoadGroup {
   /** Leaves the load to another node, or to the leader's timeout. */
   synchronized void releaseLoad() {
     isReleased = true;
+    baseSnapshots.releaseSnapshots();
     if (commit != null) {
       commit.releaseLoad();
     }

@@ -82,8 +82,7 @@ final class LoadGroups implements AutoCloseable {
             report.state().membership().groupName(),
             _ -> {
               LoadService.checkCount("loads", groupsByName.size(), MAX_GROUP_COUNT);
-              return new LoadGroup(
-                  gateway.getBulkCommits(), memberCount, memberTimeout, report.user());
+              return new LoadGroup(gateway, memberCount, memberTimeout, report.user());
             })
         .synchronize(report.state());
   }

@@ -242,6 +242,40 @@ class LoadFaultTest {
     assertThat(cluster.readGraph(0, GRAPH)).hasSize(2);
   }
 
+  @Test
+  void theLeaderHoldsTheBaseSnapshotOfAStagedReplacement() throws Exception {
+    startLoader(getFollowerIndex(0), null, false, openText("<u:s> <u:p> <u:old> <u:g0> .")).get();
+    CountDownLatch firstStaged = new CountDownLatch(1);
+    CompletableFuture<Void> nodeStop = new CompletableFuture<>();
+    cluster.setResponseListener((nodeIndex, methodName, response) -> {
+      if (matchesState(
+          methodName, response, state -> state.stagedCount() == 1 && state.joinedCount() == 2)) {
+        firstStaged.countDown();
+      } else if (nodeIndex == getFollowerIndex(1)
+          && methodName.equals(LoadMethods.STAGE_SESSION.name())) {
+        CompletableFuture.anyOf(nodeStop, testEnd).join();
+      }
+    });
+    List<Future<BulkLoad.Result>> results = new ArrayList<>();
+    for (int shard = 0; shard < 2; shard++) {
+      results.add(
+          startLoader(
+              getFollowerIndex(shard),
+              new Membership("night", shard, 2),
+              true,
+              openText("<u:s> <u:p> <u:new> <u:g%d> .".formatted(shard))));
+    }
+    firstStaged.await();
+
+    cluster.waitForPinState(leaderIndex, true);
+    cluster.stopNode(getFollowerIndex(0));
+    nodeStop.complete(null);
+
+    assertThat(results.getFirst().get().timestamp()).isEqualTo(results.getLast().get().timestamp());
+    assertThat(cluster.readGraph(leaderIndex, "u:g0")).containsExactly("<u:s> <u:p> <u:new>");
+    cluster.waitForPinState(leaderIndex, false);
+  }
+
   /** Reaches no node but its own. */
   private record IsolatedConnection(LoadConnection endpoint) implements LoadConnection {
     @Override
