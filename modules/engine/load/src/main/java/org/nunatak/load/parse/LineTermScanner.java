@@ -241,7 +241,15 @@ final class LineTermScanner {
       index = next;
     }
     terms.appendByte(TermBytes.BLANK).appendBytes(blankNodePrefix, 0, blankNodePrefix.length);
-    checkSize(terms, terms.appendBytes(data, labelStart, end).finishTerm(), start);
+    if (end - labelStart > LongLabels.MAX_LABEL_LENGTH) {
+      // A label above the limit may continue beyond the window.
+      checkByteCount(end - labelStart, start);
+      byte[] hash = LongLabels.hashLabel(data, labelStart, end).getBytes(StandardCharsets.UTF_8);
+      terms.appendBytes(hash, 0, hash.length);
+    } else {
+      terms.appendBytes(data, labelStart, end);
+    }
+    checkSize(terms, terms.finishTerm(), start);
     return end;
   }
 
@@ -306,7 +314,10 @@ final class LineTermScanner {
 
   private static void checkSize(TermBatchBuilder builder, int termIndex, int offset)
       throws LineSyntaxException {
-    int byteCount = builder.getEnd(termIndex) - builder.getStart(termIndex);
+    checkByteCount(builder.getEnd(termIndex) - builder.getStart(termIndex), offset);
+  }
+
+  private static void checkByteCount(int byteCount, int offset) throws LineSyntaxException {
     if (byteCount > ParseLimits.MAX_TERM_BYTES) {
       throw new LineSyntaxException(
           StoreException.Code.LIMIT_EXCEEDED, offset, ParseLimits.describeLargeTerm(byteCount));

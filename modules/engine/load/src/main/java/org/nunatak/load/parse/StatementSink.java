@@ -87,6 +87,9 @@ final class StatementSink {
 
   /** Derives the label from the document's scope, so that no table of labels is needed. */
   Node createBlankNode(String label) {
+    if (label.length() > LongLabels.MAX_LABEL_LENGTH) {
+      return NodeFactory.createBlankNode(source.blankNodeScope() + LongLabels.hashLabel(label));
+    }
     // The identifiers of XML and JSON-LD may hold characters that no N-Triples label may.
     String validLabel =
         source.format().isTurtleFamily()

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -43,6 +44,26 @@ class RdfParserTest {
     Quad quad = parse(format, "\uFEFF" + createDocument(format, subject, " 007é ")).getFirst();
     assertThat(quad.getSubject().getURI()).isEqualTo(subject);
     assertThat(quad.getObject().getLiteralLexicalForm()).isEqualTo(" 007é ");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NQUADS", "TURTLE"})
+  void blankNodeLabelsStayShortAndDistinctOverRepeatedLoads(RdfFormat format) {
+    String firstLabel = "x".repeat(5000) + "1";
+    String secondLabel = "x".repeat(5000) + "2";
+    for (int loadCount = 0; loadCount < 30; loadCount++) {
+      List<Quad> quads =
+          parse(
+              format,
+              "_:%1$s <u:p> _:%2$s .\n_:%2$s <u:p> <u:o> .".formatted(firstLabel, secondLabel));
+      firstLabel = quads.getFirst().getSubject().getBlankNodeLabel();
+      secondLabel = quads.getFirst().getObject().getBlankNodeLabel();
+
+      assertThat(firstLabel.length()).isLessThan(300);
+      assertThat(secondLabel)
+          .isNotEqualTo(firstLabel)
+          .isEqualTo(quads.getLast().getSubject().getBlankNodeLabel());
+    }
   }
 
   @ParameterizedTest
