@@ -53,8 +53,9 @@ public final class SparqlService {
   public ParsedQuery parseQuery(String text, RequestOptions options) {
     options.reserveSyntaxMemory(text);
     ShapeCache.Match<QueryShape> match =
-        Nesting.guardStack(
-            () -> queryCache.findShape(text, options.baseIri(), options.memoryReserver()));
+        Nesting.guardStack(() ->
+            queryCache.findShape(
+                text, options.baseIri(), options.memoryReserver(), options.deadline()));
     return new ParsedQuery(match.shape(), match.parameters());
   }
 

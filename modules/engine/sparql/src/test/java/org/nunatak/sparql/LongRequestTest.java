@@ -131,15 +131,36 @@ class LongRequestTest {
         .hasMessageContaining("the text of the plan exceeds");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "ASK { %s }; BIND(1 AS ?v%d); 300",
+        "ASK { %s }; SERVICE <urn:s%d> {}; 300",
+        "SELECT %s {}; ?v%d; 8000",
+        "ASK %s {}; FROM NAMED <urn:g%d>; 3000",
+        "SELECT * { VALUES (%s) {} }; ?v%d; 5000",
+        "ASK { SELECT * { VALUES (%s) {} } }; ?v%d; 5000"
+      })
+  void checksTheDeadlineWhileItParses(String frame, String part, int partCount) {
+    String query = frame.formatted(repeatPart(part, partCount, " "));
+
+    assertThatThrownBy(() ->
+            cluster.getService().parseQuery(query, createTickingOptions(Duration.ofSeconds(100))))
+        .hasMessageContaining("exceeded its timeout");
+  }
+
   /** Each check of the deadline advances its clock by a second. */
+  private static RequestOptions createTickingOptions(Duration timeout) {
+    AtomicLong nowNanos = new AtomicLong();
+    Deadline deadline = new Deadline(timeout, () -> nowNanos.addAndGet(1_000_000_000));
+    return new RequestOptions(
+        deadline, OptionalLong.empty(), null, List.of(), List.of(), false, "urn:base");
+  }
+
   @Test
   void checksTheDeadlineWhileItExpandsALongTemplate() {
-    AtomicLong nowNanos = new AtomicLong();
-    Deadline deadline =
-        new Deadline(Duration.ofMinutes(500), () -> nowNanos.addAndGet(1_000_000_000));
-    RequestOptions options =
-        new RequestOptions(
-            deadline, OptionalLong.empty(), null, List.of(), List.of(), false, "urn:base");
+    RequestOptions options = createTickingOptions(Duration.ofMinutes(500));
     String update =
         "INSERT { ?unbound :p %s } WHERE { ?s :p ?v VALUES ?w { %s } }"
             .formatted(repeatPart("%d", 4000, ","), repeatPart("%d", 10, " "));

@@ -15,6 +15,7 @@ import org.apache.jena.query.Query;
 import org.apache.jena.query.QueryParseException;
 import org.apache.jena.query.Syntax;
 import org.apache.jena.shared.JenaException;
+import org.apache.jena.sparql.core.Prologue;
 import org.apache.jena.sparql.expr.E_IRI;
 import org.apache.jena.sparql.expr.Expr;
 import org.apache.jena.sparql.expr.nodevalue.NodeValueNode;
@@ -57,37 +58,49 @@ final class JenaParser extends SPARQLParser11 {
   private final Deque<AggregateScope> enclosingScopes = new ArrayDeque<>();
   private final JenaTokenizer tokenizer;
   private final ParsedSize iriSize;
+  private final ParseDeadline deadline;
 
   /** Jena's prologue would resolve a {@code file:} base against the working directory. */
   private String baseIri = "";
 
-  private JenaParser(JenaTokenizer tokenizer, ParsedSize iriSize) {
+  private JenaParser(JenaTokenizer tokenizer, ParsedSize iriSize, ParseDeadline deadline) {
     super(tokenizer);
     this.iriSize = iriSize;
+    this.deadline = deadline;
     this.tokenizer = tokenizer;
   }
 
   static Query parseQuery(
-      String text, String baseIri, DefaultPrefixes prefixes, ParsedSize iriSize) {
-    return parseText(text, iriSize, parser -> readQuery(parser, baseIri, prefixes));
+      String text,
+      String baseIri,
+      DefaultPrefixes prefixes,
+      ParsedSize iriSize,
+      ParseDeadline deadline) {
+    return parseText(text, iriSize, deadline, parser -> readQuery(parser, baseIri, prefixes));
   }
 
   static UpdateRequest parseUpdate(
-      String text, String baseIri, DefaultPrefixes prefixes, ParsedSize iriSize) {
-    return parseText(text, iriSize, parser -> readUpdate(parser, baseIri, prefixes));
+      String text,
+      String baseIri,
+      DefaultPrefixes prefixes,
+      ParsedSize iriSize,
+      ParseDeadline deadline) {
+    return parseText(text, iriSize, deadline, parser -> readUpdate(parser, baseIri, prefixes));
   }
 
   /** Lenient IRIs are tried second, because {@code ?a<f:g(?b)||?c>0} is valid and contains none. */
-  private static <T> T parseText(String text, ParsedSize iriSize, Function<JenaParser, T> grammar) {
+  private static <T> T parseText(
+      String text, ParsedSize iriSize, ParseDeadline deadline, Function<JenaParser, T> grammar) {
     try {
-      return grammar.apply(new JenaParser(new JenaTokenizer(text, false), iriSize));
+      return grammar.apply(
+          new JenaParser(new JenaTokenizer(text, false, deadline), iriSize, deadline));
     } catch (StoreException strictError) {
       if (strictError.getCode() != StoreException.Code.INVALID_INPUT) {
         throw strictError;
       }
-      JenaTokenizer tokenizer = new JenaTokenizer(text, true);
+      JenaTokenizer tokenizer = new JenaTokenizer(text, true, deadline);
       try {
-        return grammar.apply(new JenaParser(tokenizer, iriSize));
+        return grammar.apply(new JenaParser(tokenizer, iriSize, deadline));
       } catch (StoreException lenientError) {
         throw tokenizer.hasReadLenientIri() ? lenientError : strictError;
       }
@@ -95,16 +108,7 @@ final class JenaParser extends SPARQLParser11 {
   }
 
   private static Query readQuery(JenaParser parser, String baseIri, DefaultPrefixes prefixes) {
-    Query query =
-        new Query() {
-          // SPARQL allows a repeated FROM NAMED, which Jena refuses.
-          @Override
-          public void addNamedGraphURI(String iri) {
-            if (!usesNamedGraphURI(iri)) {
-              super.addNamedGraphURI(iri);
-            }
-          }
-        };
+    Query query = parser.deadline.createQuery();
     parser.applyRule(() -> {
       query.setSyntax(Syntax.syntaxSPARQL_11);
       query.setStrict(true);
@@ -148,6 +152,14 @@ final class JenaParser extends SPARQLParser11 {
                 service, tokenizer.popServiceKeyword(), this::resolveName, baseIri));
       }
     }
+    elements.replaceAll(deadline::monitorElement);
+  }
+
+  @Override
+  protected Query newSubQuery(Prologue prologue) {
+    Query subquery = deadline.createQuery();
+    subquery.setSyntax(getQuery().getSyntax());
+    return subquery;
   }
 
   @Override

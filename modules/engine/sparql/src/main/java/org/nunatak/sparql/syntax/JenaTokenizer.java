@@ -15,13 +15,15 @@ import org.apache.jena.sparql.lang.sparql_11.javacc.Token;
  */
 final class JenaTokenizer extends SPARQLParser11TokenManager {
   private final boolean acceptsLenientIris;
+  private final ParseDeadline deadline;
   private final Deque<Token> serviceKeywords = new ArrayDeque<>();
   private boolean hasReadLenientIri;
 
-  JenaTokenizer(String text, boolean acceptsLenientIris) {
+  JenaTokenizer(String text, boolean acceptsLenientIris, ParseDeadline deadline) {
     // The stream would enlarge its buffer in small steps, which is quadratic for a long token.
     super(new JavaCharStream(new StringReader(text), 1, 1, text.length() + 2));
     this.acceptsLenientIris = acceptsLenientIris;
+    this.deadline = deadline;
   }
 
   static boolean isIriCharacter(int character) {
@@ -39,6 +41,7 @@ final class JenaTokenizer extends SPARQLParser11TokenManager {
 
   @Override
   public Token getNextToken() {
+    deadline.countStep();
     Token token = super.getNextToken();
     if (token.kind == SERVICE) {
       serviceKeywords.push(token);

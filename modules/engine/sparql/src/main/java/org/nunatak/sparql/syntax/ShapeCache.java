@@ -11,6 +11,7 @@ import java.util.function.LongConsumer;
 import org.apache.jena.graph.Node;
 import org.apache.jena.vocabulary.RDF;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.term.TermBatch;
 
@@ -29,7 +30,12 @@ public final class ShapeCache<T extends RequestSyntax, S> {
   public record Match<S>(S shape, TermBatch parameters) {}
 
   private interface Grammar<T> {
-    T parseRequest(String text, String baseIri, ParameterLifter lifter, ParsedSize iriSize);
+    T parseRequest(
+        String text,
+        String baseIri,
+        ParameterLifter lifter,
+        ParsedSize iriSize,
+        ParseDeadline deadline);
   }
 
   private record Skeleton(BitSet liftedConstants, Map<String, byte[]> namespaces) {}
@@ -47,9 +53,9 @@ public final class ShapeCache<T extends RequestSyntax, S> {
 
   private ShapeCache(Grammar<T> grammar, Function<T, S> compiler) {
     this.grammar =
-        (text, baseIri, lifter, iriSize) ->
+        (text, baseIri, lifter, iriSize, deadline) ->
             Nesting.parseOnDeepStack(
-                text, () -> grammar.parseRequest(text, baseIri, lifter, iriSize));
+                text, () -> grammar.parseRequest(text, baseIri, lifter, iriSize, deadline));
     this.compiler =
         syntax -> {
           syntax.getPatterns().forEach(UnsupportedFeatures::checkPattern);
@@ -60,17 +66,18 @@ public final class ShapeCache<T extends RequestSyntax, S> {
   public static <S> ShapeCache<QuerySyntax, S> createForQueries(
       DefaultPrefixes prefixes, Function<QuerySyntax, S> compiler) {
     return new ShapeCache<>(
-        (text, baseIri, lifter, iriSize) ->
-            QuerySyntax.liftQuery(JenaParser.parseQuery(text, baseIri, prefixes, iriSize), lifter),
+        (text, baseIri, lifter, iriSize, deadline) ->
+            QuerySyntax.liftQuery(
+                JenaParser.parseQuery(text, baseIri, prefixes, iriSize, deadline), lifter),
         compiler);
   }
 
   public static <S> ShapeCache<UpdateSyntax, S> createForUpdates(
       DefaultPrefixes prefixes, Function<UpdateSyntax, S> compiler) {
     return new ShapeCache<>(
-        (text, baseIri, lifter, iriSize) ->
+        (text, baseIri, lifter, iriSize, deadline) ->
             UpdateSyntax.liftUpdate(
-                JenaParser.parseUpdate(text, baseIri, prefixes, iriSize), lifter),
+                JenaParser.parseUpdate(text, baseIri, prefixes, iriSize, deadline), lifter),
         compiler);
   }
 
@@ -78,23 +85,34 @@ public final class ShapeCache<T extends RequestSyntax, S> {
    * Returns the shape of a request. A syntax error names its line and column. {@code
    * memoryReserver} receives the bytes by which names expand to IRIs.
    */
-  public Match<S> findShape(String requestText, String baseIri, LongConsumer memoryReserver) {
+  public Match<S> findShape(
+      String requestText, String baseIri, LongConsumer memoryReserver, Deadline deadline) {
     if (requestText.length() > LENGTH_LIMIT) {
       throw new StoreException(
           StoreException.Code.LIMIT_EXCEEDED,
           "the request exceeds the limit of %d characters".formatted(LENGTH_LIMIT));
     }
-    String text = Lexer.stripByteOrderMark(requestText);
+    try (ParseDeadline parseDeadline = new ParseDeadline(deadline)) {
+      return matchText(
+          Lexer.stripByteOrderMark(requestText), baseIri, memoryReserver, parseDeadline);
+    }
+  }
+
+  private Match<S> matchText(
+      String text, String baseIri, LongConsumer memoryReserver, ParseDeadline deadline) {
     TokenizedRequest tokens = new TokenizedRequest(text, baseIri);
     ParsedSize iriSize = ParsedSize.createForIris(text.length(), memoryReserver);
-    Match<S> match = tokens.isLiftable() ? findLiftedShape(tokens, baseIri, iriSize) : null;
+    Match<S> match =
+        tokens.isLiftable() ? findLiftedShape(tokens, baseIri, iriSize, deadline) : null;
     if (match != null) {
       return match;
     }
     ByteKey key = tokens.createKey(_ -> false, false);
     S shape = shapes.getIfPresent(key);
     if (shape == null) {
-      shape = compiler.apply(grammar.parseRequest(text, baseIri, new ParameterLifter(), iriSize));
+      shape =
+          compiler.apply(
+              grammar.parseRequest(text, baseIri, new ParameterLifter(), iriSize, deadline));
       putEntry(shapes, key, shape, iriSize);
     }
     return new Match<>(shape, TermBatch.EMPTY);
@@ -102,11 +120,11 @@ public final class ShapeCache<T extends RequestSyntax, S> {
 
   /** Returns null if the request must be compiled with its constants in place. */
   private @Nullable Match<S> findLiftedShape(
-      TokenizedRequest tokens, String baseIri, ParsedSize iriSize) {
+      TokenizedRequest tokens, String baseIri, ParsedSize iriSize, ParseDeadline deadline) {
     ByteKey skeletonKey = tokens.createKey(_ -> true, true);
     Skeleton skeleton = skeletons.getIfPresent(skeletonKey);
     if (skeleton == null) {
-      skeleton = analyzeSkeleton(tokens, baseIri, iriSize);
+      skeleton = analyzeSkeleton(tokens, baseIri, iriSize, deadline);
       putEntry(skeletons, skeletonKey, skeleton, iriSize);
     }
     BitSet lifted = skeleton.liftedConstants;
@@ -118,7 +136,8 @@ public final class ShapeCache<T extends RequestSyntax, S> {
     S shape = shapes.getIfPresent(key);
     if (shape == null) {
       ParameterLifter lifter = new ParameterLifter();
-      T syntax = liftMarkers(lifter, tokens.createMarkedText(lifted::get), baseIri, iriSize);
+      T syntax =
+          liftMarkers(lifter, tokens.createMarkedText(lifted::get), baseIri, iriSize, deadline);
       if (syntax == null || !lifter.getLiftedMarkers().equals(lifted) || lifter.hasMissedMarker()) {
         return null;
       }
@@ -128,9 +147,10 @@ public final class ShapeCache<T extends RequestSyntax, S> {
     return new Match<>(shape, parameters);
   }
 
-  private Skeleton analyzeSkeleton(TokenizedRequest tokens, String baseIri, ParsedSize iriSize) {
+  private Skeleton analyzeSkeleton(
+      TokenizedRequest tokens, String baseIri, ParsedSize iriSize, ParseDeadline deadline) {
     ParameterLifter lifter = new ParameterLifter();
-    T syntax = liftMarkers(lifter, tokens.createMarkedText(_ -> true), baseIri, iriSize);
+    T syntax = liftMarkers(lifter, tokens.createMarkedText(_ -> true), baseIri, iriSize, deadline);
     Map<String, byte[]> namespaces = new HashMap<>();
     if (syntax == null) {
       return new Skeleton(new BitSet(), namespaces);
@@ -166,14 +186,18 @@ public final class ShapeCache<T extends RequestSyntax, S> {
 
   /** Returns null on an error, which the unmarked text then reports at its true position. */
   private @Nullable T liftMarkers(
-      ParameterLifter lifter, String markedText, String baseIri, ParsedSize iriSize) {
+      ParameterLifter lifter,
+      String markedText,
+      String baseIri,
+      ParsedSize iriSize,
+      ParseDeadline deadline) {
     try {
-      return grammar.parseRequest(markedText, baseIri, lifter, iriSize);
+      return grammar.parseRequest(markedText, baseIri, lifter, iriSize, deadline);
     } catch (StoreException failure) {
-      if (failure.getCode() == StoreException.Code.UNAVAILABLE) {
-        throw failure;
-      }
-      return null;
+      return switch (failure.getCode()) {
+        case UNAVAILABLE, TIMEOUT, CANCELLED -> throw failure;
+        default -> null;
+      };
     }
   }
 

@@ -98,7 +98,8 @@ public final class UpdateRunner {
       }
       options.reserveSyntaxMemory(text);
       ShapeCache.Match<UpdateShape> match =
-          shapeCache.findShape(text, options.baseIri(), options.memoryReserver());
+          shapeCache.findShape(
+              text, options.baseIri(), options.memoryReserver(), options.deadline());
       match.shape().applyOperations(transaction, match.parameters());
       return transaction.commitChanges();
     }
@@ -110,7 +111,10 @@ public final class UpdateRunner {
     options.reserveSyntaxMemory(requireNonNull(data.condition()));
     try {
       return conditionCache.findShape(
-          requireNonNull(data.condition()), options.baseIri(), options.memoryReserver());
+          requireNonNull(data.condition()),
+          options.baseIri(),
+          options.memoryReserver(),
+          options.deadline());
     } catch (StoreException syntaxError) {
       return null;
     }

@@ -14,6 +14,7 @@ import org.apache.jena.sparql.modify.request.UpdateData;
 import org.apache.jena.sparql.util.IsoMatcher;
 import org.apache.jena.update.Update;
 import org.junit.jupiter.api.Test;
+import org.nunatak.runtime.Deadline;
 
 class DataUpdateParserTest {
   @Test
@@ -37,7 +38,8 @@ class DataUpdateParserTest {
                         text,
                         "http://example.org/",
                         DefaultPrefixes.NONE,
-                        ParsedSize.createForIris(0, _ -> {}))
+                        ParsedSize.createForIris(0, _ -> {}),
+                        new ParseDeadline(Deadline.createUnlimited()))
                     .getOperations());
         assertThat(expected).as(text).hasSameSizeAs(data.blocks());
         for (int index = 0; index < expected.size(); index++) {

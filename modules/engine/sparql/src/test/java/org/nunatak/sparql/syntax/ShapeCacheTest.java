@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
 
 class ShapeCacheTest {
@@ -77,10 +78,12 @@ class ShapeCacheTest {
                           text,
                           BASE,
                           DefaultPrefixes.NONE,
-                          ParsedSize.createForIris(text.length(), _ -> {})))));
+                          ParsedSize.createForIris(text.length(), _ -> {}),
+                          new ParseDeadline(Deadline.createUnlimited())))));
       String actual =
-          RandomTokens.parseOrNull(
-              () -> substituteParameters(cache.findShape(text, BASE, _ -> {})));
+          RandomTokens.parseOrNull(() ->
+              substituteParameters(
+                  cache.findShape(text, BASE, _ -> {}, Deadline.createUnlimited())));
       assertThat(actual).as(text).isEqualTo(expected);
       validCount += expected == null ? 0 : 1;
     }
@@ -96,8 +99,12 @@ class ShapeCacheTest {
         "SELECT ?s { ?s ?p ?o } GROUP BY ?p|Non-group key"
       })
   void reportsPositionOfError(String text, String expectedMessage) {
-    assertThatThrownBy(
-            () -> cache.findShape(text.replace("\\n", "\n").replace("\\r", "\r"), BASE, _ -> {}))
+    assertThatThrownBy(() ->
+            cache.findShape(
+                text.replace("\\n", "\n").replace("\\r", "\r"),
+                BASE,
+                _ -> {},
+                Deadline.createUnlimited()))
         .isInstanceOfSatisfying(
             StoreException.class,
             failure -> assertThat(failure.getCode()).isEqualTo(StoreException.Code.INVALID_INPUT))
@@ -111,7 +118,7 @@ class ShapeCacheTest {
   }
 
   private ShapeCache.Match<QuerySyntax> findShape(String text) {
-    return cache.findShape(PREFIX + text, BASE, _ -> {});
+    return cache.findShape(PREFIX + text, BASE, _ -> {}, Deadline.createUnlimited());
   }
 
   private static String substituteParameters(ShapeCache.Match<QuerySyntax> match) {
