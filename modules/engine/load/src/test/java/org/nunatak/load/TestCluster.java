@@ -118,10 +118,6 @@ public final class TestCluster implements AutoCloseable {
         .orElseThrow();
   }
 
-  /**
-   * Makes a node look paused to loaders: their requests time out at once, and are handled when it
-   * resumes. Its protocols keep running.
-   */
   /** Waits until the leader knows that a node holds a snapshot, or that it holds none. */
   public void waitForPinState(int index, boolean expectsPin) throws InterruptedException {
     long nodeId = cluster.getGateway(index).getNodeId();
@@ -133,6 +129,10 @@ public final class TestCluster implements AutoCloseable {
     }
   }
 
+  /**
+   * Makes a node look paused to loaders: their requests time out at once, and are handled when it
+   * resumes. Its protocols keep running.
+   */
   public void pauseNode(int index) {
     delayedRequestsByNode.put(index, new ConcurrentLinkedQueue<>());
   }
