@@ -52,6 +52,12 @@ What was reproduced has a [bug file](bugs/README.md).
 | Large entries delay heartbeats | Reproduced; [fixed](bugs/new-large-entries-delay-heartbeats.md) |
 | A node ran out of memory during its start | A replay revived discarded terms; [fixed](bugs/new-long-literal-writes.md) |
 | Elections without a fault; 4 to 7 s of 503 after the cut of a zone; staged joins that run past 45 s | Not reproduced in [two runs of 48 nodes](checked-48-nodes.md), with one such cut |
+| An undecodable argument is stored as U+FFFD; `status --json > /dev/full` exits 0 | Both reproduced and [fixed](bugs/new-command-line-input-and-output.md). Valid UTF-8 under `LC_ALL=C` was right |
+| Parsing ignores the timeout | Reproduced; [fixed](bugs/new-parser-ignores-timeout.md) |
+| Recovered survivors on new addresses find no leader | Reproduced; [fixed](bugs/new-recover-moved-survivors.md) |
+| A refusal of `recover` hides a collected timestamp | Reproduced; [fixed](bugs/new-recover-refusal-hides-cause.md) |
+| A blank node label outgrows the term limit | Reproduced; [fixed](bugs/new-blank-node-labels-grow.md) |
+| A joined replacement loses its snapshot with its retracting node | Reproduced; [fixed](bugs/new-joined-replacement-loses-snapshot.md) |
 
 ## Not tried
 

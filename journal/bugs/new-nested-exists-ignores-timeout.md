@@ -10,7 +10,6 @@
 
 **Cost.** None known.
 
-**Not fixed.** Parsing and translation still check no deadline, and have quadratic parts: the tester saw 30,000 `BIND`s, 100,000 projected variables and 80,000
-`FROM NAMED` overrun a timeout. For the first, a thread dump shows Jena's `SyntaxVarScope`. No fix was attempted, for lack of time; see `long_query_timeout` in `tests/known-issues`.
+The same tester found that [parsing ignored the timeout](new-parser-ignores-timeout.md).
 
 **Test.** Two cases of `RemoteAccessTest.translatesDeeplyNestedExists` timed out without the fix, and the tester's scenario failed.
