@@ -68,7 +68,12 @@ final class UncertainOutcomeTest {
     settled.context().history().registerCommit(change);
     leader.getMember().getMachine().pause(Duration.ofSeconds(5));
     simulation.getNetwork().partition(List.of(leader.getMember().getMachine()));
-    // A task that is queued first runs before the timer that ends the leadership.
+    long resumeNanos = simulation.getNanoTime() + Duration.ofSeconds(5).toNanos();
+    simulation.runFor(Duration.ofSeconds(2));
+
+    long timestamp = (Long) commitWithKey(change);
+    // By then it has sent itself a heartbeat, and has not yet stepped down.
+    simulation.runFor(Duration.ofNanos(resumeNanos - simulation.getNanoTime()).plusMillis(100));
     CompletableFuture<Long> lookup =
         leader.call(
             "lookup",
@@ -76,9 +81,6 @@ final class UncertainOutcomeTest {
                 gateway
                     .findOutcome(change.createKey(), Readers.TIMEOUT)
                     .thenApply(outcome -> outcome.map(Submission.Committed::timestamp).orElse(0L)));
-    simulation.runFor(Duration.ofSeconds(2));
-
-    long timestamp = (Long) commitWithKey(change);
 
     assertThat(awaitResult(lookup)).isIn(timestamp, StoreException.Code.UNAVAILABLE);
   }
