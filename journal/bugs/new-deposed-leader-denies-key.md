@@ -12,4 +12,4 @@
 
 **Not changed.** A deposed leader can refuse to decommission a node that joined under its successor. That applies nothing, and a repetition succeeds.
 
-**Test.** `UncertainOutcomeTest.aDeposedLeaderDoesNotDenyAKeyThatItsSuccessorHasCommitted` and the tester's scenario failed without the fix, and pass.
+**Test.** `UncertainOutcomeTest.aDeposedLeaderDoesNotDenyAKeyThatItsSuccessorHasCommitted` and the tester's scenario failed without the fix, and pass. A first version of the test asked at the instant of the resumption, when the node still counted as cut off, and so passed without the fix.
