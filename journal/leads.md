@@ -58,6 +58,9 @@ What was reproduced has a [bug file](bugs/README.md).
 | A refusal of `recover` hides a collected timestamp | Reproduced; [fixed](bugs/new-recover-refusal-hides-cause.md) |
 | A blank node label outgrows the term limit | Reproduced; [fixed](bugs/new-blank-node-labels-grow.md) |
 | A joined replacement loses its snapshot with its retracting node | Reproduced; [fixed](bugs/new-joined-replacement-loses-snapshot.md) |
+| `TermFileFetcher.chooseFile` fills the copies for good; `LoadAnnouncer` waits too long | Not reproduced, with 12 limits on copies and one load on a narrow link |
+| Three nodes join three under a slow leader, and are killed | Not reproduced in one run: writes stopped as documented, and resumed |
+| Copies never finish on a slow link; the first layout ignores free space | Both reproduced; fixed |
 
 ## Not tried
 
@@ -67,6 +70,12 @@ Most suspected crashes and hangs of the first tests are untried. The testers of 
 - Three random queries with `*` or `+` paths, on 300,000 statements and five nodes, take 1 to 3 s with `distributed-queries never`, and 16 to over 100 s with `always`. With the default they exceed 25 s, as on 0.2.0.
   This was reproduced, and is no hang: a thread dump shows a stage busy in `FrontierSearch`, and the timeout holds. The plans were not compared.
 - Two overlapping `PUT`s to an absent graph left both documents. Neither retracts anything, so promise 5 requires that both succeed.
-- Copies in chunks of 4 MiB have a timeout of 5 s, and may never finish on a slow link. A member that bypasses a failed relay fetches large entries on the heartbeats' connection.
+- A member that bypasses a failed relay fetches large entries on the heartbeats' connection. Three uploads at 100 Mbit/s showed gaps of 5 s and one handover, without isolating that cause.
+- `LoadRowSource` and `TermMinter` have fixed timeouts of 10 s, which a narrow link may exceed.
+- A blocked read does not count as a stalled disk. Once, a node's queries hung for 14 s while its `/health` was 200. Once, a large `PUT` to a node whose fsyncs all stalled got no answer in 200 s.
+- `ReplicaWriter.checkReplaceable` may halt a founder that has lost its write-ahead log, if `max-log-size` has released the log up to a checkpoint of its time alone. Four attempts through `retention` did not reach it.
+- The translation of a query to algebra checks no deadline. No query that was tried overran by more than about 1 s.
+- The text of a 504 from a large upload can name the remaining time instead of the requested timeout.
+- A request loses its snapshot if its node is paused or cut off for 30 s. A reviewer (a model) noted that this is a trade-off against the growth of old versions, not a necessity.
 - A node's memory accounts add up to more than its heap. With deep regular expressions, a node of 256 MiB once had 382 MiB resident.
 - The check that a node still owns its `lock` file has not run on NFS or FUSE.
