@@ -164,6 +164,21 @@ class RepeatabilityTest {
         .containsExactly(expectedCounts);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "BIND(UUID() AS ?x)",
+        "BIND(UUID() AS ?x) BIND(BNODE() AS ?y)",
+        "BIND(UUID() AS ?x) FILTER(RAND() < 2)"
+      })
+  void nestedGraphPatternRunsOnlyForTheValuesThatItIsJoinedWith(String operators) {
+    String query =
+        "SELECT (COUNT(*) AS ?rowCount) (COUNT(DISTINCT ?x) AS ?valueCount) { GRAPH ?g { ?s :p ?v GRAPH :country0 { ?s :p ?o %s } } }"
+            .formatted(operators);
+    assertThat(cluster.explainQuery(query)).contains("KeyedJoin by ?g");
+    assertThat(cluster.selectLines(query)).containsExactly("8 4");
+  }
+
   @Test
   void groupingStillReceivesSelectiveRows() {
     String query =

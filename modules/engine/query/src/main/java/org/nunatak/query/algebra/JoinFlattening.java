@@ -25,9 +25,11 @@ final class JoinFlattening {
     if (result == null) {
       result = hoistOperator(right, left);
     }
-    if (result != null) {
-      return result;
-    }
+    return result != null ? result : joinItems(left, right);
+  }
+
+  /** Returns the join of the items of both patterns, in their order, and moves no operator. */
+  static Pattern joinItems(Pattern left, Pattern right) {
     List<Pattern> items = new ArrayList<>();
     for (Pattern side : List.of(left, right)) {
       boolean isPlainJoin = side instanceof Join join && join.conditions().isEmpty();

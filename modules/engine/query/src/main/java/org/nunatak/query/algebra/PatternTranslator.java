@@ -131,11 +131,18 @@ final class PatternTranslator {
     Pattern result = Patterns.UNIT;
     for (Op operand : operands) {
       SlotSet slots = tableSlots.union(result.scope().possible());
+      Pattern right = translateAfter(slots, () -> translatePattern(operand));
+      // An operator above the join could not exclude an endpoint before it is called.
       result =
-          JoinFlattening.joinPatterns(
-              result, translateAfter(slots, () -> translatePattern(operand)));
+          hasVariableEndpoint(right) || hasVariableEndpoint(result)
+              ? JoinFlattening.joinItems(result, right)
+              : JoinFlattening.joinPatterns(result, right);
     }
     return result;
+  }
+
+  private boolean hasVariableEndpoint(Pattern pattern) {
+    return names.symbols().hasService() && !Patterns.findEndpointSlots(pattern).isEmpty();
   }
 
   /**

@@ -1,5 +1,7 @@
 package org.nunatak.query.algebra;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -151,6 +153,19 @@ public final class Patterns {
       slots = slots.union(condition.getSlots());
     }
     return slots;
+  }
+
+  /** Returns the variables that are the endpoint of a SERVICE in {@code pattern}. */
+  public static SlotSet findEndpointSlots(Pattern pattern) {
+    IntList endpoints = new IntArrayList();
+    visitPatterns(
+        pattern,
+        inner -> {
+          if (inner instanceof Pattern.Service service) {
+            endpoints.add(service.endpoint());
+          }
+        });
+    return SlotSet.of(endpoints.toIntArray());
   }
 
   /** Passes every triple pattern in {@code pattern} to {@code consumer}. */

@@ -79,6 +79,9 @@ final class JoinEnumerator {
   /** The indexes of the patterns that may bind a slot. */
   private final Map<Integer, SlotSet> bindersBySlot = new HashMap<>();
 
+  /** See {@link EndpointOrder#findPredecessors}. */
+  private Map<Integer, SlotSet> predecessors = Map.of();
+
   private final int itemCount;
 
   /** The indexes of the items, in the order in which they are tried. */
@@ -111,6 +114,7 @@ final class JoinEnumerator {
   }
 
   PartialPlan findPlan(PartialPlan input) {
+    predecessors = planner.findPredecessors(patterns, conditions, input);
     Candidate start = addCheapConditions(new Candidate(input, SlotSet.EMPTY, 0));
     int emptyIndex =
         IntStream.range(0, patterns.size())
@@ -187,14 +191,14 @@ final class JoinEnumerator {
     PartialPlan plan = candidate.plan;
     boolean hasRelatedPattern = false;
     for (int i = 0; i < patterns.size(); i++) {
-      hasRelatedPattern |= !candidate.done.contains(i) && isRelated(plan, patterns.get(i));
+      hasRelatedPattern |= isEligible(candidate, i) && isRelated(plan, patterns.get(i));
     }
     int extensionCount = 0;
     for (int position = 0;
         position < itemCount && extensionCount < MAX_EXTENSION_COUNT;
         position++) {
       int i = itemOrder[position];
-      if (candidate.done.contains(i)) {
+      if (!isEligible(candidate, i)) {
         continue;
       }
       if (i >= patterns.size()) {
@@ -228,6 +232,22 @@ final class JoinEnumerator {
                     candidate.itemCount + 1));
       }
     }
+  }
+
+  /** Returns whether item {@code index} may be the next one of {@code candidate}. */
+  private boolean isEligible(Candidate candidate, int index) {
+    if (candidate.done.contains(index)) {
+      return false;
+    }
+    SlotSet requiredIndexes = predecessors.isEmpty() ? null : predecessors.get(index);
+    // A condition can exclude an endpoint too.
+    return requiredIndexes == null
+        || (candidate.done.containsAll(requiredIndexes)
+            && IntStream.range(patterns.size(), itemCount)
+                .allMatch(i ->
+                    candidate.done.contains(i)
+                        || predecessors.containsKey(i)
+                        || !isReady(candidate, getCondition(i))));
   }
 
   /** Binds a variable of a triple pattern or path that a condition equates with a known term. */
@@ -325,8 +345,15 @@ final class JoinEnumerator {
   private SlotSet findBinders(int slot) {
     return SlotSet.of(
         IntStream.range(0, patterns.size())
-            .filter(i -> patterns.get(i).scope().possible().contains(slot))
+            .filter(i -> canBindSlot(patterns.get(i), slot))
             .toArray());
+  }
+
+  /** The scope of a SERVICE includes its endpoint, which it only reads. */
+  private static boolean canBindSlot(Pattern pattern, int slot) {
+    return (pattern instanceof Pattern.Service service && service.endpoint() == slot)
+        ? service.graphSlots().add(service.slots()).contains(slot)
+        : pattern.scope().possible().contains(slot);
   }
 
   /**

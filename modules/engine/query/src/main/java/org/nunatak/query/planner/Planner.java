@@ -2,8 +2,6 @@ package org.nunatak.query.planner;
 
 import com.google.common.collect.Sets;
 import com.google.common.math.LongMath;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -56,6 +54,12 @@ final class Planner {
   private static final double SERVICE_ROW_NANOS = 4000;
   private static final double ASSUMED_TABLE_ROW_COUNT = 1000;
   private static final long SMALL_LIMIT = 10_000;
+
+  /** The assumed time of a run of a pipeline for one key, if all data is on this node. */
+  private static final double LOCAL_RUN_NANOS = 10_000;
+
+  /** Likewise, with a round trip to another node. */
+  private static final double REMOTE_RUN_NANOS = 1e6;
 
   /** The heap that a remembered plan of a pattern takes for each of its items, apart from slots. */
   private static final int BRANCH_ITEM_BYTES = 512;
@@ -138,6 +142,14 @@ final class Planner {
     return conditions;
   }
 
+  /** See {@link EndpointOrder#findPredecessors}. */
+  Map<Integer, SlotSet> findPredecessors(
+      List<Pattern> patterns, List<Condition> conditions, PartialPlan input) {
+    return symbols.hasService()
+        ? EndpointOrder.findPredecessors(patterns, conditions, input.possible(), deadline)
+        : Map.of();
+  }
+
   /** Returns whether {@code pattern} streams its rows and ends after a few. */
   static boolean stopsEarly(Pattern pattern) {
     return pattern instanceof Pattern.Slice slice
@@ -215,7 +227,7 @@ final class Planner {
         !isRepeatable && (parameterSlots.isEmpty() || !existsPatterns.contains(pattern));
     if (needsSingleResult && !(pattern instanceof Pattern.Group)) {
       return parameterSlots.isEmpty()
-          ? addHashJoin(input, pattern, null)
+          ? addUnrepeatableJoin(input, pattern)
           : addKeyedJoin(input, pattern, parameterSlots);
     }
     if (pattern instanceof Pattern.Values
@@ -262,24 +274,39 @@ final class Planner {
     if (pattern instanceof Pattern.PerGraph perGraph) {
       sensitiveSlots = sensitiveSlots.subtract(perGraph.graphSlots());
     }
-    IntList endpoints = new IntArrayList();
-    Patterns.visitPatterns(
-        pattern,
-        inner -> {
-          if (inner instanceof Pattern.Service service) {
-            endpoints.add(service.endpoint());
-          }
-        });
     SlotSet graphSlots =
         pattern instanceof Pattern.Service service ? service.graphSlots() : SlotSet.EMPTY;
     // For a row without the endpoint, a pattern that binds it has the solutions of all endpoints.
     SlotSet targetSlots =
         graphSlots
-            .add(endpoints.toIntArray())
+            .union(Patterns.findEndpointSlots(pattern))
             .subtract(pattern.scope().certain().subtract(input.certain()));
     return input.substituted().intersects(sensitiveSlots)
         ? targetSlots.union(input.substituted())
         : targetSlots;
+  }
+
+  /**
+   * Joins {@code input} with one result of {@code pattern}. If that is a product with all graph
+   * names, it can be cheaper to evaluate only the parts that the input matches. Variables that both
+   * sides always bind divide it into disjoint parts, so each solution is still produced once.
+   */
+  private PartialPlan addUnrepeatableJoin(PartialPlan input, Pattern pattern) {
+    PartialPlan hashing = addHashJoin(input, pattern, null);
+    SlotSet keySlots =
+        input.certain().intersect(pattern.scope().certain()).subtract(pattern.scope().hidden());
+    if (pattern instanceof Pattern.PerGraph
+        || !Patterns.containsPattern(
+            pattern,
+            inner ->
+                inner instanceof Pattern.GraphName name && keySlots.contains(name.operand()))) {
+      return hashing;
+    }
+    PartialPlan keyed = addKeyedJoin(input, pattern, keySlots);
+    double runNanos =
+        costs.estimateDistinctCount(input, keySlots.toArray())
+            * (costs.getInputs().isLocal() ? LOCAL_RUN_NANOS : REMOTE_RUN_NANOS);
+    return keyed.cost() + runNanos < hashing.cost() ? keyed : hashing;
   }
 
   /** Evaluates {@code pattern} once for each combination of values of {@code keySlots}. */

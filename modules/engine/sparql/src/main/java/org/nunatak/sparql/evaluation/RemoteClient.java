@@ -2,9 +2,11 @@ package org.nunatak.sparql.evaluation;
 
 import com.google.common.base.Suppliers;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.net.http.HttpClient;
+import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpHeaders;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -109,8 +111,16 @@ public final class RemoteClient {
             StoreException.Code.LIMIT_EXCEEDED,
             "the response of <%s> exceeds the limit of %d bytes".formatted(url, byteLimit));
       }
-      throw createFailure(url, String.valueOf(exception.getCause()));
+      StoreException failure = createFailure(url, String.valueOf(exception.getCause()));
+      failure.initCause(exception.getCause());
+      throw failure;
     }
+  }
+
+  /** Returns whether {@link #sendRequest} threw {@code failure} because it could not connect. */
+  static boolean isConnectFailure(StoreException failure) {
+    return failure.getCause() instanceof ConnectException
+        || failure.getCause() instanceof HttpConnectTimeoutException;
   }
 
   /** The other successful statuses, such as 202 and 206, have no document or only a part of it. */

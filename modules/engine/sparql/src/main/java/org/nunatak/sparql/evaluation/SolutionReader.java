@@ -51,13 +51,17 @@ final class SolutionReader {
     this.reservation = reservation;
   }
 
-  void readSolutions(Lang format, Consumer<List<Binding>> consumer) {
+  /**
+   * The JSON parser also accepts comments, single quotes and semicolons. Double quotes therefore
+   * identify the strings only if {@code isStrictJson}.
+   */
+  void readSolutions(Lang format, boolean isStrictJson, Consumer<List<Binding>> consumer) {
     // With the labels as given, the parser keeps no map of them.
     RowSet rows =
         runParser(() ->
             RowSetReaderRegistry.createReader(format)
                 .read(
-                    new ReservingInput(format.equals(ResultSetLang.RS_JSON)),
+                    new ReservingInput(format.equals(ResultSetLang.RS_JSON), isStrictJson),
                     ARQ.getContext().copy().set(ARQ.inputGraphBNodeLabels, true)));
     while (runParser(rows::hasNext)) {
       consumer.accept(runParser(() -> readPart(rows)));
@@ -98,12 +102,14 @@ final class SolutionReader {
 
   private final class ReservingInput extends FilterInputStream {
     private final boolean isJson;
+    private final boolean isStrictJson;
     private boolean isInString;
     private boolean isEscaped;
 
-    ReservingInput(boolean isJson) {
+    ReservingInput(boolean isJson, boolean isStrictJson) {
       super(content);
       this.isJson = isJson;
+      this.isStrictJson = isStrictJson;
     }
 
     @Override
@@ -126,9 +132,10 @@ final class SolutionReader {
 
     /** Returns the heap that the next byte of the response needs. */
     private long measureByte(int value) {
-      isInString ^= value == '"' && !isEscaped;
+      isInString ^= isStrictJson && value == '"' && !isEscaped;
       isEscaped = value == '\\' && !isEscaped;
-      boolean isDelimiter = isJson && !isInString && (value == '{' || value == '[' || value == ',');
+      boolean isDelimiter =
+          isJson && !isInString && (value == '{' || value == '[' || value == ',' || value == ';');
       return isDelimiter ? HEAP_BYTES_PER_JSON_DELIMITER : HEAP_BYTES_PER_BYTE;
     }
 
