@@ -58,7 +58,7 @@ public final class UserFile implements AccessPolicy.Authenticator {
   /** Throws if the file is unreadable or has an invalid line. */
   UserFile(Path file) throws IOException {
     this.file = file;
-    Contents contents = parseUsers(file, TextFiles.readText(file));
+    Contents contents = parseUsers(file, decodeText(Files.readAllBytes(file)));
     if (contents.error != null) {
       throw new IOException(contents.error);
     }

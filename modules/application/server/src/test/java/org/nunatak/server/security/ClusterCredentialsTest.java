@@ -75,6 +75,13 @@ class ClusterCredentialsTest {
   }
 
   @Test
+  void aNodeStartsWithInvalidUtf8InAComment() throws IOException {
+    Files.writeString(userFile, "# José\n", ISO_8859_1, StandardOpenOption.APPEND);
+
+    assertThat(new UserFile(userFile).findPrincipal(readToken)).isNotNull();
+  }
+
+  @Test
   void aCommandDeletesTheTemporaryFilesOfAnInterruptedOne() throws Exception {
     List<Path> temporaryFiles =
         List.of(
