@@ -18,7 +18,6 @@ import org.nunatak.query.table.SlotSet;
  */
 public final class ExchangeStep extends Step {
   private static final int MAX_RUN_ROW_COUNT = 1 << 18;
-  private static final int UNSORTED_RUN_ROW_COUNT = Batch.MAX_ROW_COUNT / 2;
   private static final int SORT_ARRAY_COUNT = 2;
 
   /** A batch of this size ends with its chunk, because the next chunk is on another replica. */
@@ -136,7 +135,7 @@ public final class ExchangeStep extends Step {
         runRowLimit =
             isSorted && driver.getExecution().getMemory().tryReserveBytes(byteCount)
                 ? preferredRowCount
-                : UNSORTED_RUN_ROW_COUNT;
+                : Batch.getRowLimit(slots.length) / 2;
       }
       for (int count = readRun(); count > 0; count = readRun()) {
         if (!(isSorted ? pushSortedRows(count) : pushUnsortedRows(count))) {
@@ -147,20 +146,21 @@ public final class ExchangeStep extends Step {
     }
 
     private int readRun() {
+      int initialCapacity =
+          (int) Math.min(input.getRowCount(), runRowLimit + Batch.getRowLimit(slots.length));
       int count = 0;
       while (count < runRowLimit) {
         StageInput.Block block = input.takeBlock();
         if (block == null) {
           break;
         }
-        for (int column = 0; column < slots.length && count == 0; column++) {
+        int endRow = count + BlockCodec.getRowCount(block.page()[block.start()]);
+        for (int column = 0; column < slots.length; column++) {
           runColumns[column] =
-              Buffers.ensureLength(
-                  runColumns[column],
-                  (int) Math.min(input.getRowCount(), runRowLimit + Batch.MAX_ROW_COUNT));
+              Buffers.ensureLength(runColumns[column], Math.max(initialCapacity, endRow));
         }
         codec.decodeBlock(block.page(), block.start(), runColumns, count);
-        count += BlockCodec.getRowCount(block.page()[block.start()]);
+        count = endRow;
       }
       driver.getWorker().addWork(count);
       return count;

@@ -47,7 +47,7 @@ public final class StageOutput implements AutoCloseable {
     this.blockRowCount =
         Math.clamp(
             BUFFERED_VALUE_COUNT / buffers.size() / Math.max(1, format.slots().length),
-            MIN_BLOCK_ROW_COUNT,
+            Math.min(MIN_BLOCK_ROW_COUNT, Batch.getRowLimit(format.slots().length) / 2),
             Batch.MAX_ROW_COUNT / 2);
     this.missingRowCount = new AtomicLong(rowLimit);
   }

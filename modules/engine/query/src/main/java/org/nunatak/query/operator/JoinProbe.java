@@ -92,7 +92,7 @@ final class JoinProbe implements Operator, BoundMasks.MaskConsumer {
       starts[i] = source.getStart(ranks[i]);
       candidateCount += ends[i] - starts[i];
     }
-    int capacity = Math.clamp(candidateCount, 1, Batch.MAX_ROW_COUNT);
+    int capacity = Math.clamp(candidateCount, 1, Batch.getRowLimit(slots.length));
     LongPredicate isDecided = driver.findDecidedRows();
     boolean hasManyMatches =
         candidateCount > (long) foundCount * ROUND_MATCH_FACTOR * ROUND_MATCH_FACTOR;
