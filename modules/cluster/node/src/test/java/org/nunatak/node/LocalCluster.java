@@ -12,11 +12,13 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.Futures;
 import org.nunatak.rpc.NettyTransport;
 import org.nunatak.rpc.Peer;
+import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.FileDisk;
 import org.nunatak.runtime.SystemEnvironment;
 
@@ -31,13 +33,15 @@ public final class LocalCluster implements AutoCloseable {
 
   private final Path directory;
   private final ClusterSettings settings;
+  private final Function<Path, Disk> diskFactory;
   private final List<Peer> addresses = new ArrayList<>();
   private final CompletableFuture<Throwable> haltFuture = new CompletableFuture<>();
   private final Map<Integer, Member> membersByIndex = new TreeMap<>();
 
-  private LocalCluster(Path directory, ClusterSettings settings) {
+  private LocalCluster(Path directory, ClusterSettings settings, Function<Path, Disk> diskFactory) {
     this.directory = directory;
     this.settings = settings;
+    this.diskFactory = diskFactory;
   }
 
   public static LocalCluster start(Path directory, int nodeCount) {
@@ -46,7 +50,13 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Starts the nodes and returns when the cluster is fully replicated. */
   public static LocalCluster start(Path directory, int nodeCount, ClusterSettings settings) {
-    LocalCluster cluster = new LocalCluster(directory, settings);
+    return start(directory, nodeCount, settings, FileDisk::new);
+  }
+
+  /** Like the other forms. {@code diskFactory} opens each data directory, {@code node-INDEX}. */
+  public static LocalCluster start(
+      Path directory, int nodeCount, ClusterSettings settings, Function<Path, Disk> diskFactory) {
+    LocalCluster cluster = new LocalCluster(directory, settings, diskFactory);
     try {
       for (int index = 0; index < nodeCount; index++) {
         cluster.startNode(index);
@@ -70,7 +80,7 @@ public final class LocalCluster implements AutoCloseable {
     }
     SystemEnvironment environment =
         new SystemEnvironment(
-            new FileDisk(directory.resolve("node-" + index)),
+            diskFactory.apply(directory.resolve("node-" + index)),
             cause -> {
               haltFuture.complete(cause);
               transport.close();

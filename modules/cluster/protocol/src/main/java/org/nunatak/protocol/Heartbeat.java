@@ -15,6 +15,7 @@ import org.nunatak.rpc.Peer;
  *     the retention period
  * @param suspects the nodes that have missed several heartbeats
  * @param slowDiskNodeIds the nodes with a slow disk that no range needs for its majority
+ * @param lowDiskSpaceNodeIds the nodes that last reported less than {@link #RESERVED_DISK_BYTES}
  * @param relayCount the number of relays, which is 0 in a small cluster
  * @param relaysCommits whether commits are so frequent that relays should batch them
  * @param relay the relay of the receiving node; log voters have none
@@ -30,11 +31,15 @@ public record Heartbeat(
     long expiredKeyPosition,
     List<Suspect> suspects,
     List<Long> slowDiskNodeIds,
+    List<Long> lowDiskSpaceNodeIds,
     int relayCount,
     boolean relaysCommits,
     @Nullable Peer relay,
     long relayBootId) {
   public static final long NOT_RELAYED = 0;
+
+  /** The free space that bulk writes leave for commits, flushes and compactions. */
+  public static final long RESERVED_DISK_BYTES = 256 << 20;
 
   /** A node from which no leader has heard for {@code silenceMillis}. */
   public record Suspect(long nodeId, long silenceMillis) {}
@@ -57,6 +62,7 @@ public record Heartbeat(
         expiredKeyPosition,
         suspects,
         slowDiskNodeIds,
+        lowDiskSpaceNodeIds,
         relayCount,
         relaysCommits,
         newRelay,

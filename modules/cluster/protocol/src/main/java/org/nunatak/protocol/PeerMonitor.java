@@ -43,6 +43,7 @@ public final class PeerMonitor {
   private long nextNodeNumber;
   private volatile long voterRoundTripNanos;
   private volatile List<Long> slowDiskNodeIds = List.of();
+  private volatile List<Long> lowDiskSpaceNodeIds = List.of();
 
   public PeerMonitor(
       EventLoop loop,
@@ -57,7 +58,10 @@ public final class PeerMonitor {
     this.stateSupplier = stateSupplier;
     health = leaderTracker.getPeerHealth();
     nextNodeNumber = selfId;
-    leaderTracker.addListener(heartbeat -> slowDiskNodeIds = heartbeat.slowDiskNodeIds());
+    leaderTracker.addListener(heartbeat -> {
+      slowDiskNodeIds = heartbeat.slowDiskNodeIds();
+      lowDiskSpaceNodeIds = heartbeat.lowDiskSpaceNodeIds();
+    });
     long startNanos = loop.getNanoTime();
     transport.register(
         PING,
@@ -97,6 +101,11 @@ public final class PeerMonitor {
   /** Returns whether the node is among the last {@link Heartbeat#slowDiskNodeIds}. */
   public boolean hasSlowDisk(long nodeId) {
     return slowDiskNodeIds.contains(nodeId);
+  }
+
+  /** Returns the last {@link Heartbeat#lowDiskSpaceNodeIds}. */
+  public List<Long> getLowDiskSpaceNodeIds() {
+    return lowDiskSpaceNodeIds;
   }
 
   /** Like {@link Transport#call}, but fails as soon as {@link #isSkippedInStaging} holds. */

@@ -1,5 +1,8 @@
 package org.nunatak.load;
 
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -13,10 +16,12 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.apache.jena.graph.NodeFactory;
 import org.apache.jena.riot.out.NodeFmtLib;
@@ -29,7 +34,9 @@ import org.nunatak.load.service.LoadService;
 import org.nunatak.load.write.BulkWriters;
 import org.nunatak.load.write.GraphScanner;
 import org.nunatak.node.LocalCluster;
+import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.RetryPolicy;
+import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.FileDisk;
 import org.nunatak.runtime.ForwardingDisk;
 import org.nunatak.runtime.MemoryPool;
@@ -53,6 +60,7 @@ public final class TestCluster implements AutoCloseable {
   private final List<LoadService> services = new ArrayList<>();
   private final Set<Integer> stoppedNodes = ConcurrentHashMap.newKeySet();
   private final Set<Integer> nodesWithoutDiskSpace = ConcurrentHashMap.newKeySet();
+  private final Set<Integer> replicasWithoutDiskSpace = ConcurrentHashMap.newKeySet();
   private final Set<Integer> partitionedNodes = ConcurrentHashMap.newKeySet();
   private final Map<Integer, Queue<Runnable>> delayedRequestsByNode = new ConcurrentHashMap<>();
   private volatile ResponseListener responseListener = (_, _, _) -> {};
@@ -64,19 +72,26 @@ public final class TestCluster implements AutoCloseable {
   }
 
   public TestCluster(Path directory, int nodeCount, Duration loadTimeout) {
-    cluster = LocalCluster.start(directory.resolve("nodes"), nodeCount);
+    cluster =
+        LocalCluster.start(
+            directory.resolve("nodes"),
+            nodeCount,
+            ClusterSettings.DEFAULTS,
+            path ->
+                openDisk(
+                    path,
+                    () ->
+                        replicasWithoutDiskSpace.stream()
+                            .anyMatch(index -> path.endsWith("node-" + index))));
     cluster.waitUntilSettled();
     for (int index = 0; index < nodeCount; index++) {
       int nodeIndex = index;
       writers.add(
           new BulkWriters(
               cluster.getGateway(index),
-              new ForwardingDisk(new FileDisk(directory.resolve("scratch-" + index))) {
-                @Override
-                public long getUsableBytes() {
-                  return nodesWithoutDiskSpace.contains(nodeIndex) ? 0 : super.getUsableBytes();
-                }
-              },
+              openDisk(
+                  directory.resolve("scratch-" + index),
+                  () -> nodesWithoutDiskSpace.contains(nodeIndex)),
               new MemoryPool("loads", LOAD_MEMORY_BYTES)));
       scanners.add(new GraphScanner(cluster.getGateway(index)));
       services.add(
@@ -149,6 +164,35 @@ public final class TestCluster implements AutoCloseable {
   /** Makes the scratch directory of a node report no free space. */
   public void exhaustDiskSpace(int index) {
     nodesWithoutDiskSpace.add(index);
+  }
+
+  /** Makes a node's data directory report no free space, and waits until node 0 knows that. */
+  public void exhaustReplicaDiskSpace(int index) {
+    long nodeId = cluster.getGateway(index).getNodeId();
+    // All listeners have received the first such heartbeat when the second arrives.
+    CountDownLatch heartbeats = new CountDownLatch(2);
+    cluster
+        .getGateway(0)
+        .getLeaderTracker()
+        .addListener(heartbeat -> {
+          if (heartbeat.lowDiskSpaceNodeIds().contains(nodeId)) {
+            heartbeats.countDown();
+          }
+        });
+    replicasWithoutDiskSpace.add(index);
+    checkState(
+        Uninterruptibles.awaitUninterruptibly(heartbeats, Duration.ofMinutes(1)),
+        "no heartbeat names node %s",
+        index);
+  }
+
+  private static Disk openDisk(Path path, BooleanSupplier isFull) {
+    return new ForwardingDisk(new FileDisk(path)) {
+      @Override
+      public long getUsableBytes() {
+        return isFull.getAsBoolean() ? 0 : super.getUsableBytes();
+      }
+    };
   }
 
   public void stopNode(int index) {

@@ -92,6 +92,7 @@ final class ResubmissionTest {
                   0,
                   List.of(),
                   List.of(),
+                  List.of(),
                   1,
                   true,
                   peer,

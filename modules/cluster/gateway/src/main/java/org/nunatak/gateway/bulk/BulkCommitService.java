@@ -5,11 +5,14 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 import org.nunatak.gateway.commit.Committer;
 import org.nunatak.gateway.context.GatewayContext;
 import org.nunatak.gateway.read.RangeReader;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.KeySample;
+import org.nunatak.protocol.NodeInfo;
 import org.nunatak.protocol.Range;
 import org.nunatak.protocol.RetryPolicy;
 import org.nunatak.protocol.Span;
@@ -42,6 +45,25 @@ public final class BulkCommitService implements BulkCommits {
     BulkCommit commit = new BulkCommit(context, requests, committer);
     commit.resumeLoad(loadId);
     return commit;
+  }
+
+  @Override
+  public List<NodeInfo> findRequiredNodesWithoutDiskSpace() {
+    Set<Long> lowSpaceIds = Set.copyOf(context.peers().getLowDiskSpaceNodeIds());
+    if (lowSpaceIds.isEmpty()) {
+      return List.of();
+    }
+    LongPredicate isUsable =
+        nodeId -> !lowSpaceIds.contains(nodeId) && !context.leaderTracker().isSuspected(nodeId);
+    Set<Long> requiredIds =
+        context.getState().getRangeMap().getRanges().stream()
+            .filter(range -> !range.hasMajority(isUsable))
+            .flatMap(range -> range.voters().stream())
+            .filter(lowSpaceIds::contains)
+            .collect(Collectors.toSet());
+    return context.getState().getNodes().stream()
+        .filter(node -> requiredIds.contains(node.getNodeId()))
+        .toList();
   }
 
   @Override

@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.nunatak.protocol.ChangeScope;
 import org.nunatak.protocol.KeySample;
+import org.nunatak.protocol.NodeInfo;
 import org.nunatak.protocol.Span;
 
 /**
@@ -53,6 +54,12 @@ public interface BulkCommits {
 
   /** Drives a load whose ID another {@link BulkCommit}, on any node, has returned. */
   BulkCommit resumeLoad(long loadId);
+
+  /**
+   * Returns the nodes that are low on disk space and without which some range has no majority of
+   * unsuspected voters. A bulk write that filled their disks would stop that range.
+   */
+  List<NodeInfo> findRequiredNodesWithoutDiskSpace();
 
   /** Waits until this node knows the ranges of a load that another node has begun. */
   CompletableFuture<Void> awaitRanges(long loadId);

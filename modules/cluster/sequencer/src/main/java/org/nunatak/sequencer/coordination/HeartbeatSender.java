@@ -98,6 +98,7 @@ public final class HeartbeatSender {
                         nodeId, context.nodes().getSilenceDuration(nodeId).toMillis()))
                 .toList(),
             context.nodes().getSlowDiskNodeIds(),
+            context.nodes().findLowDiskSpaceNodeIds(),
             groups.size(),
             relaysCommits,
             null,

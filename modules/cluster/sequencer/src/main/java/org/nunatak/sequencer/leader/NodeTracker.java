@@ -90,6 +90,15 @@ public final class NodeTracker implements ClusterObservation {
     return slowDiskNodeIds;
   }
 
+  /** See {@link Heartbeat#lowDiskSpaceNodeIds}. */
+  public List<Long> findLowDiskSpaceNodeIds() {
+    return statisticsByNode.values().stream()
+        .filter(statistics -> statistics.usableDiskBytes() < Heartbeat.RESERVED_DISK_BYTES)
+        .map(NodeStatistics::nodeId)
+        .sorted()
+        .toList();
+  }
+
   private void updateSlowDiskNodes() {
     List<Long> nodeIds =
         progressByNode.values().stream()

@@ -22,6 +22,7 @@ import org.nunatak.load.write.BulkWriter;
 import org.nunatak.load.write.BulkWriters;
 import org.nunatak.load.write.DocumentEncoder;
 import org.nunatak.load.write.GraphScanner;
+import org.nunatak.load.write.ReplicaDiskSpace;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.RetryPolicy;
 import org.nunatak.runtime.StoreException;
@@ -57,6 +58,8 @@ final class LoadSession implements AutoCloseable {
   }
 
   PartResult addPart(Part part, InputStream input) {
+    // The part's terms reach the replicas before its quads reach the writer.
+    ReplicaDiskSpace.checkReserve(gateway);
     LongAdder partQuadCount = new LongAdder();
     LongSet graphIds = new LongOpenHashSet();
     LongAdder invalidLineCount = new LongAdder();

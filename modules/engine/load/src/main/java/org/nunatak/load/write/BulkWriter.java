@@ -98,6 +98,7 @@ public final class BulkWriter implements AutoCloseable {
 
   private void appendQuads(PendingQuads pending, long[] quads, int quadCount) {
     checkOpen();
+    ReplicaDiskSpace.checkReserve(node.getGateway());
     node.getThrottle().acquire(quadCount);
     for (int start = 0; start < quadCount; ) {
       int end = Math.min(quadCount, start + node.getPendingQuadLimit());

@@ -1,5 +1,7 @@
 package org.nunatak.load.write;
 
+import static org.nunatak.protocol.Heartbeat.RESERVED_DISK_BYTES;
+
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -47,9 +49,6 @@ final class RunFile implements AutoCloseable {
       file.close();
     }
   }
-
-  /** Space that scratch files leave for the node's own data. */
-  private static final long RESERVED_DISK_BYTES = 256 << 20;
 
   private final Disk directory;
   private final String name;

@@ -142,6 +142,7 @@ final class RunMerger {
           if (!pendingReceipts.isEmpty()) {
             receipts.add(Futures.await(pendingReceipts.remove(), deadline));
           }
+          ReplicaDiskSpace.checkReserve(node.getGateway());
           Span span = Span.of(keyspace, firstKey, Span.ofKey(keyspace, lastKey).getEnd());
           pendingReceipts.add(commits.stageSegment(loadId, span, segment));
           progressListener.accept(rowCount);

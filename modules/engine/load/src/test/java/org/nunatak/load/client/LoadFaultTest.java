@@ -35,6 +35,7 @@ import org.nunatak.load.client.LoadProgress.Phase;
 import org.nunatak.load.protocol.LoadMethods;
 import org.nunatak.load.protocol.LoadMethods.GroupState;
 import org.nunatak.load.protocol.LoadMethods.Membership;
+import org.nunatak.load.write.BulkWriter;
 import org.nunatak.runtime.StoreException;
 
 /** Loaders commit together and report the true outcome, whichever node fails, and whenever. */
@@ -224,6 +225,53 @@ class LoadFaultTest {
     assertThatThrownBy(startLoader(0, null, false, openText("<urn:s> <urn:p> <urn:o> ."))::get)
         .hasMessageFindingMatch("node \\d: .* free disk space");
     assertThat(openedIndexes).containsExactlyInAnyOrderElementsOf(nodeIndexes);
+  }
+
+  @Test
+  void aLoadSucceedsIfAMinorityOfReplicasLacksDiskSpace() throws Exception {
+    cluster.exhaustReplicaDiskSpace(1);
+    startLoader(0, null, false, openText("<urn:s> <urn:p> <urn:o> .")).get();
+    assertThat(cluster.readGraph(0, GRAPH)).hasSize(1);
+  }
+
+  @Test
+  void aLoadFailsIfItsMajorityNeedsAReplicaWithoutDiskSpace() throws Exception {
+    int stoppedIndex = leaderIndex == 1 ? 2 : 1;
+    cluster.stopNode(stoppedIndex);
+    cluster.exhaustReplicaDiskSpace(3 - stoppedIndex);
+    while (cluster
+        .getWriters(0)
+        .getGateway()
+        .getBulkCommits()
+        .findRequiredNodesWithoutDiskSpace()
+        .isEmpty()) {
+      Thread.sleep(10);
+    }
+
+    assertThatThrownBy(startLoader(0, null, false, openText("<urn:s> <urn:p> <urn:o> ."))::get)
+        .hasMessageContaining("free disk space on a majority");
+  }
+
+  @Test
+  void aLoadParsesNothingIfAMajorityOfReplicasLacksDiskSpace() throws Exception {
+    List.of(1, 2).forEach(cluster::exhaustReplicaDiskSpace);
+
+    assertThatThrownBy(startLoader(0, null, false, openText("<urn:s> invalid ."))::get)
+        .hasMessageContaining("free disk space on a majority");
+  }
+
+  @Test
+  void aWriterStopsOnceAMajorityOfReplicasLacksDiskSpace() {
+    long[] quad = {1, 2, 3, 4};
+    try (BulkWriter writer = cluster.getWriters(0).createWriter()) {
+      writer.addQuads(quad, 1);
+      List.of(1, 2).forEach(cluster::exhaustReplicaDiskSpace);
+
+      assertThatThrownBy(() -> writer.addQuads(quad, 1))
+          .hasMessageContaining("free disk space on a majority");
+      assertThatThrownBy(() -> writer.commit(0, null, "loader"))
+          .hasMessageContaining("free disk space on a majority");
+    }
   }
 
   @Test
