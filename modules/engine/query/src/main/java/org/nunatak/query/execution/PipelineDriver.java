@@ -29,6 +29,7 @@ public final class PipelineDriver {
   private final @Nullable PipelineRun run;
 
   private final List<Object> entryPoints = new ArrayList<>();
+  private final List<Runnable> seedEndActions = new ArrayList<>();
 
   private @Nullable LongPredicate isRowDecided;
 
@@ -84,8 +85,32 @@ public final class PipelineDriver {
 
   /** Creates the operators of a pipeline that delivers all output before each push returns. */
   public Operator createNestedChain(Pipeline pipeline, Operator terminal) {
-    return (run == null ? this : new PipelineDriver(worker, firstBatchRowCount, batchAccount, null))
-        .createChain(pipeline, terminal);
+    return createNestedChain(pipeline, terminal, isRowDecided);
+  }
+
+  private Operator createNestedChain(
+      Pipeline pipeline, Operator terminal, @Nullable LongPredicate isDecided) {
+    PipelineDriver driver = new PipelineDriver(worker, firstBatchRowCount, batchAccount, null);
+    driver.isRowDecided = isDecided;
+    Operator chain = driver.createChain(pipeline, terminal);
+    if (driver.seedEndActions.isEmpty()) {
+      return chain;
+    }
+    return seed -> {
+      try {
+        return chain.pushBatch(seed);
+      } finally {
+        driver.seedEndActions.forEach(Runnable::run);
+      }
+    };
+  }
+
+  /**
+   * Makes a nested pipeline run {@code action} after each seed batch. Only a new operator may call
+   * it, while its chain is being created.
+   */
+  public void addSeedEndAction(Runnable action) {
+    seedEndActions.add(action);
   }
 
   /**
@@ -93,9 +118,7 @@ public final class PipelineDriver {
    * that {@code isDecided} accepts. No step of the pipeline may renumber or combine rows.
    */
   public Operator createTestChain(Pipeline pipeline, Operator terminal, LongPredicate isDecided) {
-    PipelineDriver driver = new PipelineDriver(worker, firstBatchRowCount, batchAccount, null);
-    driver.isRowDecided = isDecided;
-    return driver.createChain(pipeline, terminal);
+    return createNestedChain(pipeline, terminal, isDecided);
   }
 
   /** Returns the predicate of {@link #createTestChain}, or null in any other driver. */

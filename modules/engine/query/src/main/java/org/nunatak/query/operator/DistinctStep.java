@@ -66,7 +66,10 @@ public final class DistinctStep extends Step {
     DistinctOperator(PipelineDriver driver, BatchWriter writer) {
       this.driver = driver;
       this.writer = writer;
-      this.chain = driver.createChain(pipeline, this::pushNewRows);
+      this.chain =
+          driver.findRunValues() == null
+              ? driver.createNestedChain(pipeline, this::pushNewRows)
+              : driver.createChain(pipeline, this::pushNewRows);
     }
 
     @Override

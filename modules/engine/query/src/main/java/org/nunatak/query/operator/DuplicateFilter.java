@@ -14,7 +14,9 @@ import org.nunatak.query.table.DistinctRows;
  * is optional, and turns itself off if it finds few.
  */
 final class DuplicateFilter implements Operator {
+  /** The first rows pass unfiltered, so that a small query needs no set. */
   private static final int MIN_ROW_COUNT = 64;
+
   private static final int TRIAL_ROW_COUNT = 16_384;
   private static final double MAX_USEFUL_PASS_SHARE = 0.8;
 
@@ -24,6 +26,12 @@ final class DuplicateFilter implements Operator {
   private final Operator next;
   private final DistinctRows.Selector selector = new DistinctRows.Selector();
   private @Nullable BatchWriter writer;
+
+  /** In a nested pipeline, whose row numbers change their meaning with each seed batch. */
+  private @Nullable DistinctRows seedRows;
+
+  private int seedRowCount;
+  private int unfilteredRowCount;
   private long inputRowCount;
   private long outputRowCount;
 
@@ -33,14 +41,22 @@ final class DuplicateFilter implements Operator {
     this.step = step;
     this.slots = slots;
     this.next = next;
+    if (driver.findRunValues() == null) {
+      driver.addSeedEndAction(() -> {
+        releaseSeedRows();
+        unfilteredRowCount = 0;
+      });
+    }
   }
 
   @Override
   public boolean pushBatch(Batch batch) {
     int rowCount = batch.getRowCount();
-    if (rowCount < MIN_ROW_COUNT
-        || (inputRowCount > TRIAL_ROW_COUNT
-            && outputRowCount > inputRowCount * MAX_USEFUL_PASS_SHARE)) {
+    if (unfilteredRowCount + rowCount < MIN_ROW_COUNT) {
+      unfilteredRowCount += rowCount;
+      return next.pushBatch(batch);
+    }
+    if (inputRowCount > TRIAL_ROW_COUNT && outputRowCount > inputRowCount * MAX_USEFUL_PASS_SHARE) {
       return next.pushBatch(batch);
     }
     long[][] columns = batch.getColumns(slots, new long[slots.length][]);
@@ -52,15 +68,26 @@ final class DuplicateFilter implements Operator {
               .getValue(step, DistinctRows.class, this::createRows)
               .addRows(columns, rowCount, selector);
     } else {
-      // The row numbers of a nested pipeline change their meaning with each seed batch.
-      try (DistinctRows rows = createRows()) {
-        count = rows.addRows(columns, rowCount, selector);
+      seedRows = seedRows == null ? createRows() : seedRows;
+      count = seedRows.addRows(columns, rowCount, selector);
+      seedRowCount += count;
+      // Each thread has a set for each step, so it keeps no more rows than a full batch has.
+      if (seedRowCount >= driver.getExecution().getBatchRowLimit()) {
+        releaseSeedRows();
       }
     }
     inputRowCount += rowCount;
     outputRowCount += count;
     writer = writer == null ? new BatchWriter(driver, slots, next) : writer;
     return writer.pushRows(batch, selector.getSelectedRows(), count);
+  }
+
+  private void releaseSeedRows() {
+    if (seedRows != null) {
+      seedRows.close();
+      seedRows = null;
+      seedRowCount = 0;
+    }
   }
 
   private DistinctRows createRows() {
