@@ -80,7 +80,9 @@ record JsonLdConverter(StatementSink sink, int documentIndex, @Nullable String b
     switch (key) {
       case "@id", "@index" -> {}
       case "@type" ->
-          listItems(value)
+          // Titanium nests the array of a second key that expands to @type.
+          listItems(value).stream()
+              .flatMap(item -> listItems(item).stream())
               .forEach(type -> sink.addQuad(subject, RDF.Nodes.type, createResource(type), graph));
       case "@graph" -> addNodes(value, subject);
       case "@included" -> addNodes(value, graph);
@@ -123,6 +125,9 @@ record JsonLdConverter(StatementSink sink, int documentIndex, @Nullable String b
   private Node createLiteral(JsonObject object) {
     if (object.containsKey("@direction")) {
       throw sink.createError(StatementSink.DIRECTION_ERROR);
+    }
+    if (object.get("@type") instanceof JsonArray) {
+      throw sink.createError("the @type of a value is an array, expected one IRI");
     }
     JsonValue value = object.getOrDefault("@value", JsonValue.NULL);
     String type = object.containsKey("@type") ? restoreText(object.getString("@type")) : null;

@@ -8,6 +8,7 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Multiset;
 import com.google.common.math.LongMath;
+import jakarta.json.JsonArray;
 import jakarta.json.JsonObject;
 import jakarta.json.JsonString;
 import jakarta.json.JsonValue;
@@ -35,6 +36,7 @@ final class JsonLdDefinitions {
   private final Map<Extension, Integer> suffixLengths = new HashMap<>();
 
   private final Set<String> scopedNames = new HashSet<>();
+  private final Set<String> termsWithContext = new HashSet<>();
   private final Set<String> wrappingTerms = new HashSet<>();
   private int maxArrayLength = 1;
 
@@ -58,6 +60,9 @@ final class JsonLdDefinitions {
     } else if (definition instanceof JsonObject object) {
       JsonValue id = object.getOrDefault(Keywords.REVERSE, object.get(Keywords.ID));
       addReference(name, id instanceof JsonString reference ? reference.getString() : name);
+      if (object.containsKey(Keywords.CONTEXT)) {
+        termsWithContext.add(name);
+      }
       if (object.containsKey(Keywords.INDEX)) {
         wrappingTerms.add(name);
       }
@@ -105,6 +110,36 @@ final class JsonLdDefinitions {
    */
   Set<String> getWrappingTerms() {
     return wrappingTerms;
+  }
+
+  /**
+   * Returns an upper bound of the type-scoped contexts of any one object in {@code value}. Any key
+   * could be an alias of {@code @type}.
+   */
+  long computeMaxScopedTypeCount(JsonValue value) {
+    if (termsWithContext.isEmpty()) {
+      return 0;
+    }
+    long maxCount = 0;
+    if (value instanceof JsonArray array) {
+      for (JsonValue item : array) {
+        maxCount = Math.max(maxCount, computeMaxScopedTypeCount(item));
+      }
+    } else if (value instanceof JsonObject object) {
+      long typeCount = 0;
+      for (Map.Entry<String, JsonValue> entry : object.entrySet()) {
+        if (!entry.getKey().equals(Keywords.CONTEXT)) {
+          typeCount += listItems(entry.getValue()).stream().filter(this::isTermWithContext).count();
+          maxCount = Math.max(maxCount, computeMaxScopedTypeCount(entry.getValue()));
+        }
+      }
+      maxCount = Math.max(maxCount, typeCount);
+    }
+    return maxCount;
+  }
+
+  private boolean isTermWithContext(JsonValue value) {
+    return value instanceof JsonString string && termsWithContext.contains(string.getString());
   }
 
   /**

@@ -15,7 +15,6 @@ import jakarta.json.JsonArray;
 import jakarta.json.JsonArrayBuilder;
 import jakarta.json.JsonObject;
 import jakarta.json.JsonObjectBuilder;
-import jakarta.json.JsonString;
 import jakarta.json.JsonStructure;
 import jakarta.json.JsonValue;
 import java.io.IOException;
@@ -57,9 +56,6 @@ final class JsonReader {
   private JsonLdDefinitions definitions = new JsonLdDefinitions();
   private int maxContextStringLength;
 
-  /** The most strings in one object and its arrays, each of which could be one of its types. */
-  private int maxTypeCount;
-
   private JsonValue currentDocument = JsonValue.NULL;
 
   /** The distinct keys within contexts, which bound the terms of an active context. */
@@ -93,7 +89,6 @@ final class JsonReader {
       currentDocument = JsonValue.NULL;
       definitions = new JsonLdDefinitions();
       maxContextStringLength = 0;
-      maxTypeCount = 0;
       contextKeys = new HashSet<>();
       totalContextCount = 0;
       maxObjectDepth = 0;
@@ -171,6 +166,7 @@ final class JsonReader {
 
   private void checkExpandedIris() {
     long levelCount = maxObjectDepth + 1L;
+    long maxTypeCount = definitions.computeMaxScopedTypeCount(currentDocument);
     // Each level can apply an inline context, and those of its property, its map key and its types.
     long resolvedLength =
         definitions.computeMaxIriLength(
@@ -219,12 +215,6 @@ final class JsonReader {
     return count;
   }
 
-  private static int countStrings(JsonValue value) {
-    return value instanceof JsonArray array
-        ? (int) array.stream().filter(JsonString.class::isInstance).count()
-        : (value instanceof JsonString ? 1 : 0);
-  }
-
   /** With scoped or nested contexts, expansion may hold a copy of all terms at each level. */
   private void countTermCopies(String key, int depth) {
     if (contextDepth > 0) {
@@ -270,7 +260,6 @@ final class JsonReader {
   private JsonValue readObject(int depth) throws IOException {
     JsonObjectBuilder object = JsonProvider.instance().createObjectBuilder();
     Map<String, JsonValue> values = new HashMap<>();
-    int typeCount = 0;
     for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
       countValue();
       int contextCount = key.equals("@context") ? 1 : 0;
@@ -284,9 +273,6 @@ final class JsonReader {
       contextDepth -= contextCount;
       if (contextCount > 0) {
         definitions.addContext(value, /* isScoped= */ contextDepth > 0);
-      } else if (contextDepth == 0) {
-        typeCount += countStrings(value);
-        maxTypeCount = Math.max(maxTypeCount, typeCount);
       }
       JsonValue previousValue = values.put(key, value);
       if (previousValue != null && !previousValue.equals(value)) {

@@ -77,6 +77,8 @@ class JsonLdParserTest {
           {'@context': {'g': '@graph'}, 'g': [{'@context': [null, {'@vocab': 'u:'}], 'g': 'x'}]} → [] <u:g> 'x' .
           {'@context': {'g': '@graph', 'u:p': {'@container': '@index'}}, 'u:p': {'g': 'x'}} → [] <u:p> 'x' .
           {'@context': {'t': '@type', 'u:p': {'@container': '@index'}}, 'u:p': {'t': '@name'}} → [] <u:p> '@name' .
+          {'@context': {'t': '@type', 'k': '@type'}, '@type': 'u:A', 't': ['u:B', 'u:C'], 'k': []} → [] a <u:A>, <u:B>, <u:C> .
+          {'@context': {'t': '@type', 'u:p': {'@container': '@type'}}, 'u:p': {'u:A': {'t': ['u:B'], '@type': ['u:C']}}} → [] <u:p> [a <u:A>, <u:B>, <u:C>] .
           {'u:p': [0.30000000000000004, -1e21]} → [] <u:p> 3.0000000000000004E-1, -1.0E21 .
           {'u:p': [1e999999999, 1e-999999999]} → [] <u:p> 1.0E999999999, 1.0E-999999999 .
           """)
@@ -98,6 +100,7 @@ class JsonLdParserTest {
           {'u:p': 1, 'u:p': 2} → the key "u:p" has two values
           {'u:p': {'@value': 'x', '@language': 'en_US'}} → 'en_us' is not a language tag
           {'u:p': {'@value': 'x', '@direction': 'rtl'}} → base directions
+          {'u:p': {'@value': 1, '@type': ['@json']}} → the @type of a value is an array
           {'_:p': 1} → the key "_:p" of a node is not an absolute IRI
           {'@id': '@name', 'u:p': 1} → the form of a keyword
           {'@id': 'a b', 'u:p': 1} → U+0020: <http://example.org/a%20b/a b>

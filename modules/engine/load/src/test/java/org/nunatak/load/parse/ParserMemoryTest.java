@@ -118,6 +118,15 @@ class ParserMemoryTest {
     assertThat(parse(RdfFormat.JSON_LD, document.replace('\'', '"'))).hasSize(20_000);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"@base", "@vocab"})
+  void countsOnlyTermsWithAScopedContextAsTypes(String keyword) {
+    String document =
+        "{'@context': {'@base': 'u:/', '@vocab': 'u:/', 'p': {'@context': {'%s': 'directory/'}}}, 'p': [%s]}"
+            .formatted(keyword, joinItems(NAME_COUNT, "'v%d'", ","));
+    assertThat(parse(RdfFormat.JSON_LD, document.replace('\'', '"'))).hasSize(NAME_COUNT);
+  }
+
   @Test
   void refusesADirectionAfterALongLanguageTag() {
     assertThatThrownBy(
