@@ -14,6 +14,9 @@ final class ExpansionAccount {
   /** A buffer that doubles, the encoder's table and the request to the lexicon. */
   private static final int COPY_COUNT = 5;
 
+  /** Leaves room for one more ordinary statement within the first {@link #STEP_BYTES}. */
+  private static final int SMALL_BATCH_BYTES = 56 << 10;
+
   private final CountingInputStream input;
   private final LongConsumer memoryReserver;
   private final Thread requestThread = Thread.currentThread();
@@ -29,15 +32,20 @@ final class ExpansionAccount {
     return input;
   }
 
-  /** Does nothing on a parser thread, whose buffers belong to the memory for loads. */
-  void reserveBatch(long batchBytes) {
-    if (requestThread.equals(Thread.currentThread())) {
-      long missingBytes =
-          batchBytes - COVERED_BYTES_PER_INPUT_BYTE * input.getCount() - excessBytes;
-      if (missingBytes > 0) {
-        memoryReserver.accept(COPY_COUNT * (missingBytes + STEP_BYTES));
-        excessBytes += missingBytes + STEP_BYTES;
-      }
+  /**
+   * Returns whether the batch nearly fills what the request reserved at its start. Does nothing on
+   * a parser thread, whose buffers belong to the memory for loads.
+   */
+  boolean reserveBatch(long batchBytes) {
+    if (!requestThread.equals(Thread.currentThread())) {
+      return false;
     }
+    long uncoveredBytes = batchBytes - COVERED_BYTES_PER_INPUT_BYTE * input.getCount();
+    long missingBytes = uncoveredBytes - excessBytes;
+    if (missingBytes > 0) {
+      memoryReserver.accept(COPY_COUNT * (missingBytes + STEP_BYTES));
+      excessBytes += missingBytes + STEP_BYTES;
+    }
+    return uncoveredBytes >= SMALL_BATCH_BYTES;
   }
 }

@@ -1,7 +1,7 @@
 package org.nunatak.load.parse;
 
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBatchBuilder;
 
@@ -11,10 +11,13 @@ final class QuadBatcher {
 
   private final TermBatchBuilder terms = new TermBatchBuilder(1024, 32 << 10);
   private final Consumer<TermBatch> consumer;
-  private final LongConsumer sizeListener;
+  private final LongPredicate sizeListener;
 
-  /** {@code sizeListener} receives the size of a growing batch, up to the size of a full one. */
-  QuadBatcher(Consumer<TermBatch> consumer, LongConsumer sizeListener) {
+  /**
+   * {@code sizeListener} receives the size of a growing batch, up to the size of a full one, and
+   * returns whether the batch ends early.
+   */
+  QuadBatcher(Consumer<TermBatch> consumer, LongPredicate sizeListener) {
     this.sizeListener = sizeListener;
     this.consumer = consumer;
   }
@@ -24,8 +27,8 @@ final class QuadBatcher {
   }
 
   void flushIfFull() {
-    sizeListener.accept(Math.min(terms.getSizeInBytes(), BATCH_BYTES));
-    if (terms.getSizeInBytes() >= BATCH_BYTES) {
+    boolean endsEarly = sizeListener.test(Math.min(terms.getSizeInBytes(), BATCH_BYTES));
+    if (endsEarly || terms.getSizeInBytes() >= BATCH_BYTES) {
       flush();
     }
   }

@@ -66,7 +66,11 @@ public final class RdfParser {
 
   private RdfParser() {}
 
-  /** Cuts a document into pieces. Text that cannot be cut is parsed on the calling thread. */
+  /**
+   * Cuts a document into pieces. Text that cannot be cut is parsed on the calling thread. That
+   * thread's batches end before they need more memory, because concurrent requests that each hold a
+   * part of what they need can all fail.
+   */
   public static void splitDocument(
       InputStream input, RdfSource source, ParseBudget budget, Consumer<DocumentPiece> consumer)
       throws IOException {
@@ -139,7 +143,14 @@ public final class RdfParser {
       @Nullable InvalidLineHandler invalidLineHandler)
       throws IOException {
     ExpansionAccount account = new ExpansionAccount(input, budget.memoryReserver());
-    QuadBatcher batcher = new QuadBatcher(consumer, account::reserveBatch);
+    // The consumer may cache the terms of many batches, so small batches would not bound them.
+    QuadBatcher batcher =
+        new QuadBatcher(
+            consumer,
+            batchBytes -> {
+              account.reserveBatch(batchBytes);
+              return false;
+            });
     return parseStream(account.getInput(), source, budget.deadline(), batcher, invalidLineHandler);
   }
 

@@ -37,6 +37,9 @@ public final class DocumentEncoder {
   private static final long MIN_CACHE_BYTES = 1 << 20;
   private static final long MAX_CACHE_BYTES = 8 << 20;
 
+  /** The term cache of a request's thread, which the request's fixed reservation covers. */
+  private static final long CALLER_CACHE_BYTES = 32 << 10;
+
   /** Enough batches for a whole part of a loader to need only one lexicon request. */
   private static final int MAX_UNRESOLVED_BATCH_COUNT = 5;
 
@@ -159,7 +162,7 @@ public final class DocumentEncoder {
   }
 
   private void encodeOnCaller(DocumentPiece piece, Consumer<long[]> consumer) {
-    QuadEncoder encoder = new QuadEncoder(dictionary);
+    QuadEncoder encoder = new QuadEncoder(dictionary::internTerms, CALLER_CACHE_BYTES);
     piece.parsePiece(batch -> consumer.accept(encoder.encodeQuads(batch)));
   }
 

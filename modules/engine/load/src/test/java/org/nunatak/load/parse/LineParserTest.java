@@ -180,7 +180,7 @@ class LineParserTest {
     for (int length = 32; length <= line.length; length++) {
       List<Quad> quads = new ArrayList<>();
       QuadBatcher batcher =
-          new QuadBatcher(batch -> quads.addAll(ParsedQuads.toQuads(batch)), _ -> {});
+          new QuadBatcher(batch -> quads.addAll(ParsedQuads.toQuads(batch)), _ -> false);
       new LineParser(SOURCE, batcher, null)
           .parseLongLine(
               Arrays.copyOf(line, length + LineSplitter.PADDING),

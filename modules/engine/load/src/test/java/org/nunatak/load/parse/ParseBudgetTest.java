@@ -6,24 +6,56 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.nunatak.runtime.Deadline;
 
 class ParseBudgetTest {
+  private static final RdfSource TURTLE_SOURCE =
+      RdfSource.of("input", RdfFormat.TURTLE, null, null);
+
   private final AtomicLong reservedBytes = new AtomicLong();
   private final ParseBudget budget =
       new ParseBudget(Deadline.createUnlimited(), reservedBytes::addAndGet);
 
   @Test
   void reservesMemoryOnlyForNamesThatFarExceedTheirText() throws IOException {
-    String frame = "@prefix p: <urn:%s> . p:s p:p p:o" + ", p:o".repeat(500) + " .";
-
-    parseText(RdfFormat.TURTLE, frame.formatted("short"));
+    RdfParser.parseDocument(openDocument(5), TURTLE_SOURCE, budget, _ -> {});
     assertThat(reservedBytes).hasValue(0);
 
-    parseText(RdfFormat.TURTLE, frame.formatted("a".repeat(20_000)));
+    RdfParser.parseDocument(openDocument(20_000), TURTLE_SOURCE, budget, _ -> {});
     assertThat(reservedBytes).hasValueBetween(4L << 20, 6L << 20);
+  }
+
+  @Test
+  void aDenseUploadUsesSmallBatchesInsteadOfMoreMemory() throws IOException {
+    AtomicLong termCount = new AtomicLong();
+    RdfParser.splitDocument(
+        openDocument(500),
+        TURTLE_SOURCE,
+        budget,
+        piece ->
+            piece.parsePiece(batch -> {
+              assertThat(batch.getByteCount()).isLessThan(80 << 10);
+              termCount.addAndGet(batch.getCount());
+            }));
+
+    assertThat(termCount).hasValue(4 * 501);
+    assertThat(reservedBytes).hasValue(0);
+  }
+
+  @Test
+  void anUploadReservesAStatementThatOverflowsItsBatch() throws IOException {
+    RdfParser.splitDocument(
+        openDocument(100_000), TURTLE_SOURCE, budget, piece -> piece.parsePiece(_ -> {}));
+
+    assertThat(reservedBytes).hasPositiveValue();
+  }
+
+  private static InputStream openDocument(int namespaceLength) {
+    String frame = "@prefix p: <urn:%s> . p:s p:p p:o" + ", p:o".repeat(500) + " .";
+    return new ByteArrayInputStream(frame.formatted("a".repeat(namespaceLength)).getBytes(UTF_8));
   }
 
   @Test
