@@ -1,6 +1,7 @@
 package org.nunatak.sparql;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
@@ -19,6 +20,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
@@ -188,6 +191,33 @@ class RemoteAccessTest {
         .containsExactlyInAnyOrder("1", "2");
     assertThatThrownBy(() -> cluster.runUpdate("LOAD <%s/bad>".formatted(getUrl(allowed))))
         .hasMessageContaining("line 1");
+  }
+
+  @Test
+  void repeatsARequestThatAReusedConnectionDrops() {
+    Set<InetSocketAddress> usedConnections = ConcurrentHashMap.newKeySet();
+    allowed.createContext(
+        "/no-reuse",
+        exchange -> {
+          exchange.getRequestBody().readAllBytes();
+          if (usedConnections.add(exchange.getRemoteAddress())) {
+            sendText(
+                exchange,
+                200,
+                ResultFormat.JSON.getMediaType(),
+                "{\"head\":{\"vars\":[]},\"results\":{\"bindings\":[{}]}}");
+          } else {
+            usedConnections.remove(exchange.getRemoteAddress());
+            exchange.close();
+          }
+        });
+    String update =
+        "DELETE { <urn:absent> <urn:p> 1 } WHERE { SERVICE <%s/no-reuse> {} }"
+            .formatted(getUrl(allowed));
+
+    for (int i = 0; i < 20; i++) {
+      assertThatCode(() -> cluster.runUpdate(update)).doesNotThrowAnyException();
+    }
   }
 
   @Test

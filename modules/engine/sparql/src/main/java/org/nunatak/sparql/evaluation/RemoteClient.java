@@ -13,6 +13,7 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandler;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.net.http.HttpResponse.BodySubscribers;
+import java.net.http.HttpTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -22,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
@@ -35,13 +37,7 @@ public final class RemoteClient {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
 
   private final SparqlSettings settings;
-  private final Supplier<HttpClient> client =
-      Suppliers.memoize(() ->
-          HttpClient.newBuilder()
-              .version(HttpClient.Version.HTTP_1_1)
-              .followRedirects(HttpClient.Redirect.NEVER)
-              .connectTimeout(CONNECT_TIMEOUT)
-              .build());
+  private final Supplier<HttpClient> client = Suppliers.memoize(RemoteClient::createClient);
 
   public RemoteClient(SparqlSettings settings) {
     this.settings = settings;
@@ -79,12 +75,9 @@ public final class RemoteClient {
       for (int redirectCount = 0; redirectCount <= REDIRECT_LIMIT; redirectCount++) {
         checkAllowed(target);
         HttpResponse<T> response =
-            awaitOrCancel(
-                client
-                    .get()
-                    .sendAsync(
-                        request.uri(target).build(),
-                        BodyHandlers.limiting(successHandler, byteLimit)),
+            sendWithRetry(
+                request.uri(target).build(),
+                BodyHandlers.limiting(successHandler, byteLimit),
                 deadline);
         if (hasWholeDocument(response.statusCode())) {
           checkComplete(url, response.headers());
@@ -121,6 +114,45 @@ public final class RemoteClient {
   static boolean isConnectFailure(StoreException failure) {
     return failure.getCause() instanceof ConnectException
         || failure.getCause() instanceof HttpConnectTimeoutException;
+  }
+
+  /**
+   * The JDK pools a connection even after an HTTP/1.0 response, which closes it, and its own retry
+   * can take another such connection. A GET or a query may be repeated.
+   */
+  private <T> HttpResponse<T> sendWithRetry(
+      HttpRequest request, BodyHandler<T> handler, Deadline deadline) throws ExecutionException {
+    AtomicBoolean hasResponse = new AtomicBoolean();
+    BodyHandler<T> firstHandler =
+        info -> {
+          hasResponse.set(true);
+          return handler.apply(info);
+        };
+    try {
+      return awaitOrCancel(client.get().sendAsync(request, firstHandler), deadline);
+    } catch (ExecutionException exception) {
+      Throwable cause = exception.getCause();
+      if (hasResponse.get()
+          || cause instanceof ConnectException
+          || cause instanceof HttpTimeoutException) {
+        throw exception;
+      }
+    }
+    // Only a new client is certain to open a new connection.
+    HttpClient newClient = createClient();
+    try {
+      return awaitOrCancel(newClient.sendAsync(request, handler), deadline);
+    } finally {
+      newClient.shutdownNow();
+    }
+  }
+
+  private static HttpClient createClient() {
+    return HttpClient.newBuilder()
+        .version(HttpClient.Version.HTTP_1_1)
+        .followRedirects(HttpClient.Redirect.NEVER)
+        .connectTimeout(CONNECT_TIMEOUT)
+        .build();
   }
 
   /** The other successful statuses, such as 202 and 206, have no document or only a part of it. */
