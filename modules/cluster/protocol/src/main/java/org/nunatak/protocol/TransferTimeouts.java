@@ -32,6 +32,12 @@ public final class TransferTimeouts {
     minTimeoutNanos = minTimeout.toNanos();
   }
 
+  /** Returns the timeout of the next call to {@code peer}. */
+  public long getTimeoutNanos(Peer peer) {
+    AtomicLong timeoutNanos = timeoutNanosByNode.get(peer.nodeId());
+    return timeoutNanos == null ? minTimeoutNanos : timeoutNanos.get();
+  }
+
   /** Starts {@code call} with the timeout of {@code peer}, and records its duration. */
   public <R> CompletableFuture<R> startCall(
       Peer peer, Function<Duration, CompletableFuture<R>> call) {

@@ -5,7 +5,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.ClusterState;
@@ -30,6 +32,9 @@ final class GapFiller {
   /** In the order of their last fetches, so that they take turns at the throttle. */
   private final List<RangeCopy> copies = new ArrayList<>();
 
+  /** The sources whose last copy ended without filling its part. */
+  private final Set<Long> failedSourceIds = new HashSet<>();
+
   /** After a failure no copy starts until the next tick. */
   private boolean hasRecentFailure;
 
@@ -50,7 +55,7 @@ final class GapFiller {
   /** Resumes copying after a failure, backpressure or the throttle's delay. */
   void tick() {
     hasRecentFailure = false;
-    copies.removeIf(RangeCopy::hasEnded);
+    removeEndedCopies();
     advanceCopies();
   }
 
@@ -68,9 +73,20 @@ final class GapFiller {
         .toList();
   }
 
+  private void removeEndedCopies() {
+    for (RangeCopy copy : copies.stream().filter(RangeCopy::hasEnded).toList()) {
+      copies.remove(copy);
+      if (copy.applier.getState().coverage().isOpen(copy.part)) {
+        failedSourceIds.add(copy.source.nodeId());
+      } else {
+        failedSourceIds.remove(copy.source.nodeId());
+      }
+    }
+  }
+
   private void advanceCopies() {
     hasRecentFailure |= copies.stream().anyMatch(RangeCopy::hasFailed);
-    copies.removeIf(RangeCopy::hasEnded);
+    removeEndedCopies();
     if (context.getState().coverage().gaps().isEmpty() || context.writer().isFull()) {
       return;
     }
@@ -146,8 +162,19 @@ final class GapFiller {
     return context.getState().cluster().getRangeMap().findRanges(gap.span());
   }
 
+  /**
+   * Returns a random source that is not slower than any whose last copy succeeded. One that failed
+   * may lack the data, so it excludes no other.
+   */
   private @Nullable Peer chooseSource(Range range) {
     List<Peer> sources = listSources(context.getState().cluster(), range);
+    long minTimeoutNanos =
+        sources.stream()
+            .filter(source -> !failedSourceIds.contains(source.nodeId()))
+            .mapToLong(shared.timeouts()::getTimeoutNanos)
+            .min()
+            .orElse(Long.MAX_VALUE);
+    sources.removeIf(source -> shared.timeouts().getTimeoutNanos(source) > minTimeoutNanos);
     return sources.isEmpty()
         ? null
         : sources.get(context.environment().getRandom().nextInt(sources.size()));

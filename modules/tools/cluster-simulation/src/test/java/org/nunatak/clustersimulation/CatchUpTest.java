@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.ClusterStatus;
@@ -162,6 +163,32 @@ final class CatchUpTest {
     var receipts = loaders.stageChange(load.session(), load.loadId(), change);
     simulation.runUntil(receipts::isDone, Duration.ofMinutes(10));
     assertThat(receipts.join()).isNotEmpty().allMatch(receipt -> receipt.nodeIds().size() == 3);
+  }
+
+  @Test
+  void aReplicaAvoidsASlowSourceAfterItsFirstTimeouts() {
+    startCluster(LARGE_LOG_BYTES);
+    EventLoop loop = second.getMachine().getEnvironment().createEventLoop("responses");
+    AtomicInteger slowCallCount = new AtomicInteger();
+    second
+        .getSession()
+        .getTransport()
+        .setResponseDelay(
+            TappedTransport.COPY_PREFIX + "Versions",
+            () -> {
+              slowCallCount.incrementAndGet();
+              return Futures.delay(loop, Duration.ofSeconds(10));
+            });
+    for (int loadIndex = 0; loadIndex < 6; loadIndex++) {
+      first.getMachine().pause(Duration.ofSeconds(8));
+      simulation.runFor(Duration.ofSeconds(2));
+      publishLoad(List.of());
+      simulation.runFor(Duration.ofSeconds(30));
+    }
+
+    // Only the four concurrent copies can start before a timeout.
+    assertThat(slowCallCount.get()).isBetween(1, 4);
+    settled.recovery().checkRecovery();
   }
 
   private static void delayResponses(List<Member> members, String methodName, Duration delay) {
