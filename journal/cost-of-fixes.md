@@ -50,4 +50,23 @@ tails and the order of probes as well, shows none:
 | Peak commits/s | 16,764 (16,659-18,397) | 17,933 (16,756-18,459) |
 | p99 at 2,000 commits/s, ms | 5.3 (4.9-6.6) | 5.9 (5.1-6.1) |
 
-Not measured: clusters with more nodes than replicas, where terms and statements are read remotely, and read copies near their limit.
+## With remote reads, and the synced run file
+
+The same method with `nunatak-6` and `SERVER_OPTIONS=--max-local-copy-size=0`. This build adds a [directory fsync per group commit](bugs/new-restore-in-place-without-times.md), the shared limit on operators,
+the detection of slow disks, adaptive timeouts of appends, and a position in remote reads.
+
+| | 0.2.0 | 24adc03d |
+|---|---|---|
+| Load, s | 10.2 (9.0-10.2) | 10.3 (9.1-11.0) |
+| Queries/s, 32 clients | 8,779 (6,806-10,802) | 7,610 (5,665-8,249) |
+| Queries/s, 400 clients | 21,576 (19,745-24,294) | 22,684 (16,375-26,316) |
+| p99 at 400 clients, ms | 51.2 (44.0-56.1) | 49.9 (41.7-72.2) |
+| Analytic geometric mean, ms | 25.0 (24.6-26.8) | 21.9 (18.9-26.9) |
+| Peak commits/s | 8,294 (8,288-9,332) | 8,662 (7,772-9,777) |
+| p99 at 2,000 commits/s, ms | 8.9 (8.7-9.4) | 9.3 (8.4-10.5) |
+| Commits/s of one client | 446 (375-481) | 370 (339-373) |
+
+One client commits 17% less often, which is 0.4 ms per commit and fits the fsync. Queries of 32 clients are 13% slower: that is inside the range of 0.2.0, but each of the three pairs was slower,
+so it may be real. Its cause was not sought. The other medians are inside the range or better.
+
+Not measured: read copies near their limit, and the second lookup of a keyed Graph Store write.

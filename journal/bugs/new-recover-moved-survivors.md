@@ -13,3 +13,6 @@ The first attempt did so only on a sole voter. It failed in the simulation with 
 **Cost.** Those calls.
 
 **Test.** `SurvivorHistoryTest.survivorsOnNewAddressesFindALeaderThatIsNoSeed` failed without the fix. The run on real processes passes with it.
+
+**A regression.** An independent tester of this fix (a model) started an empty node without `join` at the address of a decommissioned seed. It took the leader's call for an invitation and joined.
+These calls are now marked as no invitation. `SurvivorHistoryTest.theSearchForSurvivorsDoesNotInviteAnEmptyNodeAtASeed` failed without that.

@@ -66,20 +66,20 @@ final class ClusterAnnouncer {
             .toList();
     List<Peer> missingPeers =
         activePeers.stream().filter(peer -> leaderTracker.isSuspected(peer.nodeId())).toList();
-    missingPeers.forEach(this::callPeer);
-    // A sole voter, as after a recovery, elects itself without a search. If all nodes have new
-    // addresses, only a call to a seed connects them, and any seed may be one of the lost nodes.
-    if (isLeader && 2 * missingPeers.size() > activePeers.size() && !seeds.isEmpty()) {
-      callPeer(seeds.get(nextSeedIndex));
-      nextSeedIndex = (nextSeedIndex + 1) % seeds.size();
-    }
+    missingPeers.forEach(peer -> callPeer(peer, true));
     // An entry of the join list stands for two seeds if it is unknown which kind of port it names.
     List<Peer> firstSeeds = seeds.stream().limit(2).filter(this::isFirstEntry).toList();
     if (firstSeeds.stream()
         .map(nodeIdsBySeed::get)
         .noneMatch(
             id -> id != null && (state.findNode(id) != null || state.isDecommissioned(id)))) {
-      firstSeeds.forEach(this::callPeer);
+      firstSeeds.forEach(seed -> callPeer(seed, true));
+    }
+    // A sole voter, as after a recovery, elects itself without a search. If all nodes have new
+    // addresses, only a call to a seed connects them, and any seed may be one of the lost nodes.
+    if (isLeader && 2 * missingPeers.size() > activePeers.size() && !seeds.isEmpty()) {
+      callPeer(seeds.get(nextSeedIndex), false);
+      nextSeedIndex = (nextSeedIndex + 1) % seeds.size();
     }
   }
 
@@ -90,10 +90,10 @@ final class ClusterAnnouncer {
             && seed.port() == first.port() + NodeSettings.INTERNAL_PORT_OFFSET);
   }
 
-  private void callPeer(Peer peer) {
+  private void callPeer(Peer peer, boolean isInvitation) {
     if (pendingPeers.add(peer)) {
       discovery
-          .askPeers(List.of(peer))
+          .askPeers(List.of(peer), isInvitation)
           .thenAcceptAsync(answers -> handleAnswers(peer, answers), loop);
     }
   }

@@ -52,8 +52,9 @@ final class Discovery {
    * An announcement to an address.
    *
    * @param isToMember whether the sender has the address on record as that of a member
+   * @param isInvitation whether an empty node at the address must join the sender's cluster
    */
-  record Request(Announcement announcement, boolean isToMember) {}
+  record Request(Announcement announcement, boolean isToMember, boolean isInvitation) {}
 
   private static final RpcMethod<Request, Answer> DISCOVER =
       RpcMethod.of("node.discover", Request.class, Answer.class);
@@ -92,9 +93,15 @@ final class Discovery {
    * A peer with a node ID is a member of this node's cluster, and one without is a seed.
    */
   CompletableFuture<List<Announcement>> askPeers(List<Peer> peers) {
+    return askPeers(peers, true);
+  }
+
+  /** Like the other form; see {@link Request#isInvitation}. */
+  CompletableFuture<List<Announcement>> askPeers(List<Peer> peers, boolean isInvitation) {
     List<CompletableFuture<Optional<Announcement>>> answers = new ArrayList<>();
     for (Peer peer : peers) {
-      Request request = new Request(announcementSupplier.get(), peer.nodeId() != Peer.ANY_NODE);
+      Request request =
+          new Request(announcementSupplier.get(), peer.nodeId() != Peer.ANY_NODE, isInvitation);
       answers.add(
           transport
               .call(peer.withoutNodeId(), DISCOVER, request, CALL_TIMEOUT)
@@ -121,7 +128,7 @@ final class Discovery {
    * @param hasPeers whether the caller knows of other members of that node's cluster
    */
   CompletableFuture<Void> checkVacated(long clusterId, Peer formerAddress, boolean hasPeers) {
-    Request request = new Request(announcementSupplier.get(), false);
+    Request request = new Request(announcementSupplier.get(), false, true);
     return transport
         .call(formerAddress.withoutNodeId(), DISCOVER, request, CALL_TIMEOUT)
         .handle((answer, failure) -> {

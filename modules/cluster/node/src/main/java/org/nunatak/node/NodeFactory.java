@@ -69,7 +69,7 @@ public final class NodeFactory {
     startNanos = loop.getNanoTime();
     lastWarningNanos = startNanos;
     discovery.setRequestListener(request -> {
-      if (request.announcement().clusterId() != 0) {
+      if (request.isInvitation() && request.announcement().clusterId() != 0) {
         receivedAnnouncement = request.announcement();
       }
     });

@@ -146,6 +146,26 @@ final class SurvivorHistoryTest {
 
   @Test
   void survivorsOnNewAddressesFindALeaderThatIsNoSeed() {
+    startRecoveredLeaderOnANewAddress();
+    cluster.listSeedMembers().forEach(cluster::startMember);
+
+    assertThat(recovery.awaitSettled().nodes()).hasSize(3);
+  }
+
+  @Test
+  void theSearchForSurvivorsDoesNotInviteAnEmptyNodeAtASeed() {
+    startRecoveredLeaderOnANewAddress();
+    Member seed = cluster.listSeedMembers().getFirst();
+    cluster.setAbsentSeedCount(0);
+    cluster.setSeedCount(1);
+    seed.getMachine().getDisk().wipe();
+    cluster.startMember(seed);
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(seed.getSession().getNode().getGateway().getClusterState().getNodes()).hasSize(1);
+  }
+
+  private void startRecoveredLeaderOnANewAddress() {
     startCluster(3);
     List<Member> survivors = cluster.listMembers();
     stopCluster(survivors);
@@ -164,9 +184,6 @@ final class SurvivorHistoryTest {
 
     cluster.startMember(cluster.listMembers().getLast());
     simulation.runFor(Duration.ofSeconds(20));
-    cluster.listSeedMembers().forEach(cluster::startMember);
-
-    assertThat(recovery.awaitSettled().nodes()).hasSize(3);
   }
 
   @Test
