@@ -97,6 +97,8 @@ final class ReadEndpoint<Q, R> {
         request.snapshot(),
         spans,
         read -> {
+          // The wait for the snapshot may have revealed the end of the sender's leadership.
+          context.leaderTracker().checkSharedHistory(request.senderPoint());
           R response = handler.handle(read, spans, method.requestCodec().decode(request.payload()));
           return new ReadEnvelope(
               request.senderPoint(),

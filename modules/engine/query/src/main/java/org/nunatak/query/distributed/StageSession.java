@@ -196,6 +196,7 @@ final class StageSession implements SessionTable.Session {
 
   private Bindings openBindings(SessionContext context, boolean needsAllStatements) {
     Snapshot opened = getSnapshot(context.snapshot(), needsAllStatements);
+    services.gateway().getLeaderTracker().checkSharedHistory(context.senderPoint());
     QueryTerms terms = services.termsFactory().apply(opened, deadline);
     return new Bindings(
         StageSnapshots.openSource(services, opened, deadline),
