@@ -21,3 +21,6 @@ Loads of long literals into 300 and 700 MiB were refused with 215 and 190 MiB le
 
 **Tests.** In `LoadFaultTest`, `aLoadParsesNothingIfAMajorityOfReplicasLacksDiskSpace`, `aLoadFailsIfItsMajorityNeedsAReplicaWithoutDiskSpace`
 and `aWriterStopsOnceAMajorityOfReplicasLacksDiskSpace` failed without the check.
+
+**A gap.** An independent tester of this fix (a model) showed that `restore` mints all terms before its first check, and so still ended two of three nodes. It now checks before each frame of terms.
+`BackupTest.mintsNoTermsOnReplicasWithoutDiskSpace` and the tester's scenario failed without that.

@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import org.apache.commons.io.input.ProxyInputStream;
 import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.load.write.BulkWriter;
+import org.nunatak.load.write.ReplicaDiskSpace;
 import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.Span;
 import org.nunatak.protocol.TermShards;
@@ -97,6 +98,7 @@ final class BackupRestorer {
   }
 
   private void mintTerms(BackupFrame.Terms frame) {
+    ReplicaDiskSpace.checkReserve(reads.getGateway());
     int shard = frame.shard();
 
     TermBatch terms = frame.terms();

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.jena.graph.Node;
@@ -24,6 +25,7 @@ import org.nunatak.load.write.BulkWriter;
 import org.nunatak.load.write.BulkWriters;
 import org.nunatak.node.LocalCluster;
 import org.nunatak.protocol.Attribution;
+import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.Futures;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.FileDisk;
@@ -42,8 +44,12 @@ final class AdminCluster implements AutoCloseable {
   private final List<BulkWriters> bulkWriters = new ArrayList<>();
 
   AdminCluster(Path directory, int nodeCount) {
+    this(directory, nodeCount, FileDisk::new);
+  }
+
+  AdminCluster(Path directory, int nodeCount, Function<Path, Disk> diskFactory) {
     this.directory = directory;
-    nodes = LocalCluster.start(directory, nodeCount);
+    nodes = LocalCluster.start(directory, nodeCount, ClusterSettings.DEFAULTS, diskFactory);
     IntStream.range(0, nodeCount).forEach(this::startServices);
   }
 

@@ -20,12 +20,15 @@ import java.util.stream.Stream;
 import org.apache.jena.graph.Node;
 import org.apache.jena.graph.NodeFactory;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.nunatak.protocol.Attribution;
 import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.Deadline;
+import org.nunatak.runtime.FileDisk;
+import org.nunatak.runtime.ForwardingDisk;
 import org.nunatak.term.IriTemplates;
 import org.nunatak.term.TermBatch;
 
@@ -109,6 +112,43 @@ class BackupTest {
     Files.write(dataFile, bytes);
     assertThatThrownBy(() -> backups.writeRestoreStream(1, output, _ -> {}))
         .isInstanceOf(CorruptDataException.class);
+  }
+
+  @Test
+  @Timeout(120)
+  void mintsNoTermsOnReplicasWithoutDiskSpace() throws Exception {
+    BackupDirectory backups = new BackupDirectory(directory.resolve("backups"));
+    try (AdminCluster source = new AdminCluster(directory.resolve("source"), 1)) {
+      source.internQuads(AdminCluster.generateQuads(0, 10));
+      source.addBackup(backups);
+    }
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    backups.writeRestoreStream(1, output, _ -> {});
+
+    try (AdminCluster target =
+        new AdminCluster(
+            directory.resolve("target"),
+            1,
+            path ->
+                new ForwardingDisk(new FileDisk(path)) {
+                  @Override
+                  public long getUsableBytes() {
+                    return 40 << 20;
+                  }
+                })) {
+      while (target.getGateway().getBulkCommits().findRequiredNodesWithoutDiskSpace().isEmpty()) {
+        Thread.sleep(10);
+      }
+
+      assertThatThrownBy(() ->
+              target
+                  .getService()
+                  .restoreBackup(
+                      new ByteArrayInputStream(output.toByteArray()),
+                      "admin",
+                      Deadline.createUnlimited()))
+          .hasMessageContaining("free disk space");
+    }
   }
 
   @Test
