@@ -14,7 +14,7 @@ Waiting for all earlier patterns was rejected, because it would delay a selectiv
 **Cost.** Fewer plans for these queries. Of about 1,200 random ones, none had a wrong answer before or after. Those with status 400 rose from 98 to 101.
 The three have a `SERVICE` whose endpoint is out of scope; presumably no row reached it in the old order.
 
-**Open.** In the tester's random queries, one `MINUS { { SERVICE SILENT ?e {...} } UNION {...} FILTER EXISTS { SERVICE SILENT ?e {...} } ... }` with an outer `?e` lost a row instead of
+**Left open, and [fixed later](new-service-endpoint-scope.md).** In the tester's random queries, one `MINUS { { SERVICE SILENT ?e {...} } UNION {...} FILTER EXISTS { SERVICE SILENT ?e {...} } ... }` with an outer `?e` lost a row instead of
 getting 400. From the code: the scope of a `SERVICE` includes its endpoint, so if no row reaches the first call, the second takes `?e` for merely unbound.
 On single nodes, that seed shows no difference with or without this fix.
 

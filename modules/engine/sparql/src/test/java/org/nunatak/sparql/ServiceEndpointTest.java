@@ -101,6 +101,50 @@ class ServiceEndpointTest {
         .containsExactly("\"1999\"");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "BIND(<URL/active> AS ?f) CALL",
+        ":a :endpoint ?f . CALL",
+        ":a :endpoint ?url BIND(IRI(STR(?url)) AS ?f) CALL",
+        "SELECT DISTINCT ?e { :a :endpoint ?f . CALL }"
+      })
+  void callFollowsAGroupThatBindsTheEndpointOfItsOwnService(String pattern) {
+    String group =
+        pattern.replace("CALL", "SERVICE ?f { :drug :year 1999 } BIND(IRI(STR(?f)) AS ?e)");
+    assertThat(
+            selectLines(
+                "SELECT (COUNT(?year) AS ?count) { ?s a :Drug OPTIONAL { ?s :source ?e } { %s } SERVICE SILENT ?e { ?s :year ?year } }"
+                    .formatted(group)))
+        .containsExactly("4");
+  }
+
+  @Test
+  void groupThatBindsItsEndpointInOneBranchFollowsALaterServiceThatBindsIt() {
+    String url = "http://127.0.0.1:%d/active".formatted(server.getAddress().getPort());
+    serveSolution("/registry", "f", "\"f\":{\"type\":\"uri\",\"value\":\"%s\"}".formatted(url));
+    assertThat(
+            selectLines(
+                """
+                SELECT (COUNT(?year) AS ?count) {
+                  VALUES (?s ?e) { (:a <URL/registry>) }
+                  { ?s :endpoint ?f } UNION { SERVICE ?f { :drug :year ?year } }
+                  SERVICE ?e { :registry :endpoint ?f }
+                }
+                """))
+        .containsExactly("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"FILTER EXISTS { CALL }", "OPTIONAL { CALL }", "CALL"})
+  void earlierServiceDoesNotBringItsEndpointIntoScope(String pattern) {
+    String query =
+        "SELECT * { { ?s :absent ?x CALL } UNION { ?s a :Drug } %s }"
+            .formatted(pattern)
+            .replace("CALL", "SERVICE SILENT ?e { ?s :year ?year }");
+    assertThatThrownBy(() -> selectLines(query)).hasMessageContaining("?e is not in scope");
+  }
+
   @Test
   void silentDoesNotCallAnUnreachableEndpointForEachSubstitutedValue() {
     AtomicInteger callCount = new AtomicInteger();
@@ -146,13 +190,17 @@ class ServiceEndpointTest {
   }
 
   private static void serveSolution(String path, String members) {
+    serveSolution(path, "year", members);
+  }
+
+  private static void serveSolution(String path, String variableName, String members) {
     server.createContext(
         path,
         HttpHandlers.of(
             200,
             Headers.of("Content-Type", ResultFormat.JSON.getMediaType()),
-            "{\"head\":{\"vars\":[\"year\"]},\"results\":{\"bindings\":[{%s}]}}"
-                .formatted(members)));
+            "{\"head\":{\"vars\":[\"%s\"]},\"results\":{\"bindings\":[{%s}]}}"
+                .formatted(variableName, members)));
   }
 
   private static List<String> selectLines(String query) {

@@ -131,12 +131,10 @@ final class CorrelatedMinus {
         service.graphSlots(),
         service.inputSlots().subtract(SlotSet.of(slot)),
         sensitiveVariables,
-        new Scope(
-            scope.certain(),
-            service.graphSlots().add(slots).add(service.endpoint()),
-            scope.mentioned().add(newSlot),
-            scope.hidden(),
-            SlotSet.of(Ints.toArray(sensitiveVariables.keySet()))));
+        Scope.ofLeaf(scope.certain(), service.graphSlots().add(slots))
+            .addEndpoint(service.endpoint())
+            .mentionSlots(scope.mentioned().add(newSlot))
+            .addSensitiveSlots(SlotSet.of(Ints.toArray(sensitiveVariables.keySet()))));
   }
 
   private static int[] replaceSlot(int[] slots, int oldSlot, int newSlot) {

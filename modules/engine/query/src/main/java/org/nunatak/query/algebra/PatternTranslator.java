@@ -264,7 +264,15 @@ final class PatternTranslator {
     // Without a random function, the result of one call is valid for every graph.
     SlotSet graphSlots =
         Repeatability.hasRandomFunction(service) ? names.graphSlots() : SlotSet.EMPTY;
-    SlotSet possibleSlots = graphSlots.add(slots).add(endpoint);
+    // A SILENT failure has one solution, which binds nothing.
+    SlotSet certainSlots =
+        service.getSilent()
+            ? graphSlots
+            : graphSlots.add(
+                variables.stream()
+                    .filter(certainVariables::contains)
+                    .mapToInt(names::getSlot)
+                    .toArray());
     return new Pattern.Service(
         service,
         endpoint,
@@ -274,18 +282,9 @@ final class PatternTranslator {
         precedingSlots.intersect(
             Repeatability.isRepeatable(service) ? SlotSet.of(slots) : graphSlots),
         sensitiveVariables,
-        new Scope(
-            // A SILENT failure has one solution, which binds nothing.
-            service.getSilent()
-                ? graphSlots
-                : graphSlots.add(
-                    variables.stream()
-                        .filter(certainVariables::contains)
-                        .mapToInt(names::getSlot)
-                        .toArray()),
-            possibleSlots,
-            possibleSlots.union(sensitiveSlots),
-            SlotSet.EMPTY,
-            sensitiveSlots));
+        Scope.ofLeaf(certainSlots, graphSlots.add(slots))
+            .addEndpoint(endpoint)
+            .mentionSlots(sensitiveSlots)
+            .addSensitiveSlots(sensitiveSlots));
   }
 }

@@ -95,6 +95,7 @@ public final class Patterns {
           new Scope(
               scope.certain().union(target),
               scope.possible(),
+              scope.unboundEndpoints(),
               scope.mentioned(),
               scope.hidden(),
               scope.sensitive());

@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import org.nunatak.query.algebra.Condition;
 import org.nunatak.query.algebra.Pattern;
 import org.nunatak.query.algebra.Patterns;
+import org.nunatak.query.algebra.Scope;
 import org.nunatak.query.table.SlotSet;
 import org.nunatak.runtime.Deadline;
 
@@ -56,13 +57,29 @@ final class EndpointOrder {
             findConnectedPatterns(patterns, earlierIndexes.add(binderIndexes), endpointSlots));
       }
       // A pattern whose endpoint only a later SERVICE binds cannot precede that one.
-      if (availableSlots.containsAll(endpointSlots)) {
+      if (!lacksEndpoint(patterns, index, endpointSlots.subtract(availableSlots))) {
         earlierIndexes = earlierIndexes.add(index);
         availableSlots = availableSlots.union(patterns.get(index).scope().possible());
         certainSlots = certainSlots.union(patterns.get(index).scope().certain());
       }
     }
     return predecessors;
+  }
+
+  /**
+   * Returns whether pattern {@code index} only reads one of {@code unavailableSlots}, or may need
+   * its value from another of {@code patterns}.
+   */
+  private static boolean lacksEndpoint(
+      List<Pattern> patterns, int index, SlotSet unavailableSlots) {
+    Scope scope = patterns.get(index).scope();
+    SlotSet uncertainSlots = unavailableSlots.subtract(scope.certain());
+    return !uncertainSlots.isEmpty()
+        && (uncertainSlots.intersects(scope.unboundEndpoints())
+            || IntStream.range(0, patterns.size())
+                .anyMatch(i ->
+                    i != index
+                        && patterns.get(i).scope().getBindableSlots().intersects(uncertainSlots)));
   }
 
   /** Returns those of {@code indexes} that a chain of shared variables links to {@code slots}. */

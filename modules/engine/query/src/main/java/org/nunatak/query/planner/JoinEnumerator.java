@@ -345,15 +345,8 @@ final class JoinEnumerator {
   private SlotSet findBinders(int slot) {
     return SlotSet.of(
         IntStream.range(0, patterns.size())
-            .filter(i -> canBindSlot(patterns.get(i), slot))
+            .filter(i -> patterns.get(i).scope().getBindableSlots().contains(slot))
             .toArray());
-  }
-
-  /** The scope of a SERVICE includes its endpoint, which it only reads. */
-  private static boolean canBindSlot(Pattern pattern, int slot) {
-    return (pattern instanceof Pattern.Service service && service.endpoint() == slot)
-        ? service.graphSlots().add(service.slots()).contains(slot)
-        : pattern.scope().possible().contains(slot);
   }
 
   /**

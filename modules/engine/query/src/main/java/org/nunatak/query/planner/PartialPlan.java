@@ -157,7 +157,7 @@ record PartialPlan(
   }
 
   PartialPlan bindSlots(Scope scope) {
-    return bindSlots(scope.certain(), scope.possible());
+    return bindSlots(scope.certain(), scope.getBindableSlots());
   }
 
   /** Adopts the origins of {@code other} for the slots that have none or a larger one. */
