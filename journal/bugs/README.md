@@ -191,6 +191,7 @@ One file per bug. Those that are still open, wholly or in part, are in the [know
 - [A remote blank node gets a new label in each call of a `SERVICE`](new-service-blank-node.md)
 - [`NOW()` and nested blank nodes differ between the calls of one `SERVICE`](new-service-differs-between-calls.md)
 - [`SERVICE ?e` runs before the patterns that select its endpoint](new-service-endpoint-order.md)
+- [The planner does not distinguish a `SERVICE` endpoint that is read from one that is bound](new-service-endpoint-scope.md)
 - [The substitution into a `SERVICE` changes `MINUS` and breaks `BIND`](new-service-exists-minus-bind.md)
 - [A filter in `SERVICE` in `EXISTS` does not see the outer row](new-service-in-exists.md)
 - [A `SERVICE` response with lenient JSON ends a node](new-service-lenient-json.md)
