@@ -77,8 +77,6 @@ Most suspected crashes and hangs of the first tests are untried. The testers of 
 - A large `PUT` gets its 413 for lack of space only after 20 to 40 MiB of terms, which it writes like any small update. With 40 MiB free, a node exited as on any full disk in two of three runs.
 - Five of 2,109 random queries get 400 for an endpoint variable that is out of scope by the documented rule, where 0.2.0 happened to answer correctly. The plans were not compared.
 - Beside a follower whose fsyncs take 3 s, the first load takes 50 s instead of 10, and one whose endpoint is that node 67 s.
-- At 55c0d12f, seed 8082 fails `Recovery`, as the only one of about 8,100. The founder loses its identity file 0.2 s after the cluster has replicated, and then refuses to start, "with the only copy of some data".
-  Probably its `UnreplicatedMarker` had not yet been deleted. It keeps its files.
 - The translation of a query to algebra checks no deadline. No query that was tried overran by more than about 1 s.
 - The text of a 504 from a large upload can name the remaining time instead of the requested timeout.
 - A request loses its snapshot if its node is paused or cut off for 30 s. A reviewer (a model) noted that this is a trade-off against the growth of old versions, not a necessity.

@@ -107,69 +107,70 @@ One file per bug. Those that are still open, wholly or in part, are in the [know
 - [A start without one file of a recent load deleted its other files](new-acknowledged-load-deleted-at-start.md)
 - [A subquery inside `EXISTS` made an aggregate a syntax error](new-aggregate-after-subquery.md)
 - [Short requests that expand ended a node or ignored their timeout](new-amplified-requests.md)
-- [`BASE <file:a>` resolves against the working directory of the node](new-base-resolution.md)
+- [New bug: `BASE <file:a>` resolves against the working directory of the node](new-base-resolution.md)
 - [Blank node labels grew until an export could not be loaded](new-blank-node-labels-grow.md)
 - [A bulk read waited for a node that had restarted](new-bulk-read-before-restart.md)
 - [A closed loader went on reporting to its group](new-closed-loader-revived.md)
-- [The combined `SERVICE` call fails, and `SILENT` then drops all remote data](new-combined-service-call.md)
+- [New bug: The combined `SERVICE` call fails, and `SILENT` then drops all remote data](new-combined-service-call.md)
 - [Commands garbled arguments, and ignored a failed output](new-command-line-input-and-output.md)
-- [Concurrent `credentials` commands overwrote each other](new-concurrent-remove-user.md)
+- [Bug: Concurrent `credentials` commands overwrote each other](new-concurrent-remove-user.md)
 - [Three contradictions between the documents](new-contradicting-documents.md)
-- [A copy waited for a slow source although a fast one had the data](new-copy-keeps-slow-source.md)
-- [A replica on a narrow link never caught up](new-copy-times-out-on-narrow-link.md)
-- [`credentials` cannot remove a user beside invalid UTF-8, and keeps temporary files](new-credentials-file-handling.md)
+- [New bug: a copy waited for a slow source although a fast one had the data](new-copy-keeps-slow-source.md)
+- [New bug: a replica on a narrow link never caught up](new-copy-times-out-on-narrow-link.md)
+- [New bug: `credentials` cannot remove a user beside invalid UTF-8, and keeps temporary files](new-credentials-file-handling.md)
 - [Damage at the start, or in the way of the log, deleted data that no peer had](new-damage-dropped-unconfirmed.md)
 - [A load was lost if all replicas started without one of its segments](new-damaged-load-lost.md)
 - [A damaged entry in the leader's log failed requests with 500 for good](new-damaged-log-entry.md)
 - [One damaged segment discarded the whole seal of an unpublished load](new-damaged-seal-discarded.md)
-- [Arithmetic before 4713 BC gives malformed or shifted dates](new-dates-before-4713-bc.md)
+- [New bug: Arithmetic before 4713 BC gives malformed or shifted dates](new-dates-before-4713-bc.md)
 - [Concurrent dense uploads nearly all got 503](new-dense-uploads-starve.md)
 - [A deposed leader called a used idempotency key absent](new-deposed-leader-denies-key.md)
 - [A disk that drops confirmed log writes loses acknowledged commits (open)](new-dropped-log-writes.md)
-- [Six days divided by 3 are a nanosecond less than two days](new-duration-division.md)
-- [One local blank node fails `EXISTS { SERVICE ... }`](new-exists-service-local-blank-node.md)
-- [A group with `EXISTS` of a subquery gets no outer rows, and times out](new-exists-subquery-timeout.md)
-- [`EXISTS` substitutes a variable that the outer row leaves unbound](new-exists-unbound-outer-variable.md)
+- [New bug: Six days divided by 3 are a nanosecond less than two days](new-duration-division.md)
+- [New bug: One local blank node fails `EXISTS { SERVICE ... }`](new-exists-service-local-blank-node.md)
+- [New bug: A group with `EXISTS` of a subquery gets no outer rows, and times out](new-exists-subquery-timeout.md)
+- [New bug: `EXISTS` substitutes a variable that the outer row leaves unbound](new-exists-unbound-outer-variable.md)
 - [After a restart, expired keys filled the index, and keyed writes got 503](new-expired-keys-fill-index.md)
-- [`export --output` replaced a symbolic link, and widened a private file's mode](new-export-replaces-link.md)
-- [With five replicas, a new cluster acknowledged commits on three log voters](new-five-replicas-three-voters.md)
+- [New bug: `export --output` replaced a symbolic link, and widened a private file's mode](new-export-replaces-link.md)
+- [New bug: With five replicas, a new cluster acknowledged commits on three log voters](new-five-replicas-three-voters.md)
+- [A founder that lost its identity file took itself for the only copy](new-founder-marked-unreplicated.md)
 - [A founder that replayed its time alone never caught up](new-founder-replay.md)
-- [`GROUP BY (LCASE(?name) AS ?name)` drops rows](new-group-by-rebinds-variable.md)
+- [New bug: `GROUP BY (LCASE(?name) AS ?name)` drops rows](new-group-by-rebinds-variable.md)
 - [A lagging replica could answer a diverged node](new-history-checked-before-wait.md)
-- [The initial layout gave ranges to a node without free space](new-initial-layout-ignores-disk-space.md)
+- [New bug: the initial layout gave ranges to a node without free space](new-initial-layout-ignores-disk-space.md)
 - [An update that only inserts ignored `snapshot=`](new-insert-ignores-snapshot.md)
 - [A joined replacement failed after the death of its retracting node](new-joined-replacement-loses-snapshot.md)
-- [Numbers in a JSON-LD JSON literal are changed](new-json-literal-numbers.md)
-- [Valid JSON-LD is refused because a value "belongs to no property"](new-jsonld-alias-false-refusal.md)
+- [Bug: Numbers in a JSON-LD JSON literal are changed](new-json-literal-numbers.md)
+- [New bug: Valid JSON-LD is refused because a value "belongs to no property"](new-jsonld-alias-false-refusal.md)
 - [JSON-LD dropped a value under a term with two meanings](new-jsonld-ambiguous-alias.md)
 - [JSON-LD with many scoped contexts ignored its timeout](new-jsonld-scoped-contexts.md)
 - [Valid JSON-LD was refused because of its types](new-jsonld-valid-types-refused.md)
-- [One cast to `xsd:language` ends a node](new-language-cast.md)
+- [New bug: One cast to `xsd:language` ends a node](new-language-cast.md)
 - [A long literal ended the leadership on a slow link](new-large-entries-delay-heartbeats.md)
 - [One slow voter delayed every snapshot of the leader's own queries](new-late-voter-probed-first.md)
 - [Concurrent LOADs and wide DISTINCT sets ended a node](new-load-and-distinct-heap.md)
 - [`load` failed on a directory with a file name that is not UTF-8](new-load-file-name-encoding.md)
-- [A load filled the disks of a majority and stopped the cluster](new-load-fills-low-disks.md)
-- [`LOAD ... INTO GRAPH` fills another graph](new-load-into-negotiates-quads.md)
-- [`LOAD` commits a document that Virtuoso marks as partial, and `SERVICE` replaces invalid UTF-8](new-load-partial-virtuoso-result.md)
-- [One zone of three could hold a majority of the log voters](new-log-majority-in-one-zone.md)
+- [New bug: a load filled the disks of a majority and stopped the cluster](new-load-fills-low-disks.md)
+- [New bug: `LOAD ... INTO GRAPH` fills another graph](new-load-into-negotiates-quads.md)
+- [New bug: `LOAD` commits a document that Virtuoso marks as partial, and `SERVICE` replaces invalid UTF-8](new-load-partial-virtuoso-result.md)
+- [New bug: One zone of three could hold a majority of the log voters](new-log-majority-in-one-zone.md)
 - [Writes of literals near the term limit ended nodes](new-long-literal-writes.md)
-- [A very long regular expression silently matched nothing](new-long-pattern-matches-nothing.md)
+- [Bug: A very long regular expression silently matched nothing](new-long-pattern-matches-nothing.md)
 - [The lookup of a load's outcome published the load](new-lookup-publishes-load.md)
-- [One node with little disk space failed every load](new-low-disk-fails-loads.md)
-- [`EXISTS` does not substitute into the right operand of `MINUS`](new-minus-in-exists.md)
-- [A node started with a key that did not match its certificate](new-mismatched-node-key.md)
-- [Forty nested `EXISTS` keep a query thread busy without end](new-nested-exists-ignores-timeout.md)
-- [A random function in a nested `GRAPH` takes time in graphs times rows](new-nested-graph-random-quadratic.md)
+- [New bug: one node with little disk space failed every load](new-low-disk-fails-loads.md)
+- [New bug: `EXISTS` does not substitute into the right operand of `MINUS`](new-minus-in-exists.md)
+- [Bug: A node started with a key that did not match its certificate](new-mismatched-node-key.md)
+- [New bug: Forty nested `EXISTS` keep a query thread busy without end](new-nested-exists-ignores-timeout.md)
+- [New bug: A random function in a nested `GRAPH` takes time in graphs times rows](new-nested-graph-random-quadratic.md)
 - [`GET /data?graph=` as N-Quads got 400 beside a `DELETE`](new-nquads-get-two-snapshots.md)
-- [A node with the only copy quarantines its store once another node is a member](new-only-copy-quarantined.md)
+- [New bug: A node with the only copy quarantines its store once another node is a member](new-only-copy-quarantined.md)
 - [Concurrent star queries ended a node](new-operator-buffers.md)
 - [XML attributes, JSON-LD contexts and language tags ended a node](new-parser-amplification.md)
 - [Long queries ignored their timeout while they were parsed](new-parser-ignores-timeout.md)
 - [XML literals, XML names and nested IRIs ended a node](new-parser-retention.md)
-- [JSON-LD drops values outside a property, and truncated Turtle is accepted](new-parsers-drop-input.md)
-- [`LOAD` and `SERVICE` take a partial response for the whole](new-partial-remote-response.md)
-- [A random pattern that depends on outer values is evaluated again per joined row](new-pattern-per-outer-value.md)
+- [Bug: JSON-LD drops values outside a property, and truncated Turtle is accepted](new-parsers-drop-input.md)
+- [New bug: `LOAD` and `SERVICE` take a partial response for the whole](new-partial-remote-response.md)
+- [New bug: A random pattern that depends on outer values is evaluated again per joined row](new-pattern-per-outer-value.md)
 - [`recover` accepted a survivor with a damaged block](new-recover-damaged-block.md)
 - [`recover` forgot idempotency keys and replacements although a log had survived](new-recover-forgets-keys.md)
 - [`recover` kept a load whose files the survivor had lost](new-recover-lost-seal.md)
@@ -177,34 +178,34 @@ One file per bug. Those that are still open, wholly or in part, are in the [know
 - [A refusal of `recover` hid its cause](new-recover-refusal-hides-cause.md)
 - [`recover` emptied the ranges of a survivor that was a learner](new-recover-rewinds-learner.md)
 - [Concurrent LOADs from an HTTP/1.0 server sometimes failed](new-remote-closed-connection.md)
-- [Each change of the leader restarted the repair delay](new-repair-delay-restarts.md)
-- [Repeated batches of the log filled a narrow link](new-repeated-log-batches-fill-link.md)
+- [New bug: Each change of the leader restarted the repair delay](new-repair-delay-restarts.md)
+- [New bug: repeated batches of the log filled a narrow link](new-repeated-log-batches-fill-link.md)
 - [After `recover`, an empty node joined the cluster of a removed node](new-replacement-joins-removed-node.md)
-- [A directory that was restored in place, without its times, stayed verified](new-restore-in-place-without-times.md)
-- [A damaged attribution file kept an intact backup from being restored](new-restore-needs-attribution.md)
+- [New bug: A directory that was restored in place, without its times, stayed verified](new-restore-in-place-without-times.md)
+- [New bug: A damaged attribution file kept an intact backup from being restored](new-restore-needs-attribution.md)
 - [`restore` of long terms ended a node, or refused a backup of an earlier release](new-restore-smaller-heap.md)
-- [Wrong values from Saxon at the bounds of numbers and durations](new-saxon-values.md)
+- [New bug: Wrong values from Saxon at the bounds of numbers and durations](new-saxon-values.md)
 - [The scrub overwrote the identity of another node](new-scrub-overwrites-other-identity.md)
 - [The scrub did not see damage on the device under a cached page](new-scrub-page-cache.md)
 - [The scrub did not read the identity or a voter's log](new-scrub-skips-identity.md)
-- [The scrub never verifies the lexicon's manifest](new-scrub-skips-manifest.md)
-- [A remote blank node gets a new label in each call of a `SERVICE`](new-service-blank-node.md)
-- [`NOW()` and nested blank nodes differ between the calls of one `SERVICE`](new-service-differs-between-calls.md)
-- [`SERVICE ?e` runs before the patterns that select its endpoint](new-service-endpoint-order.md)
-- [The planner does not distinguish a `SERVICE` endpoint that is read from one that is bound](new-service-endpoint-scope.md)
-- [The substitution into a `SERVICE` changes `MINUS` and breaks `BIND`](new-service-exists-minus-bind.md)
-- [A filter in `SERVICE` in `EXISTS` does not see the outer row](new-service-in-exists.md)
-- [A `SERVICE` response with lenient JSON ends a node](new-service-lenient-json.md)
-- [`EXISTS { SERVICE ... }` in an aggregate or `ORDER BY` replaces the `WHERE` clause](new-service-replaces-pattern.md)
-- [A query with `SERVICE` in `EXISTS` runs again without bound](new-service-rerun-never-ends.md)
-- [`EXISTS` does not substitute into a subquery inside `SERVICE`](new-service-subquery-in-exists.md)
-- [Rdflib refuses or misreads the text of a `SERVICE`](new-service-text-rdflib.md)
-- [A substituted value or a malformed response of a `SERVICE` ends a node](new-service-unaccounted-heap.md)
-- [A `SERVICE` inside `GRAPH ?g` gives all graphs the same random values](new-service-uuid-per-graph.md)
-- [`/health?settled` is 200 while a whole zone holds no replica](new-settled-without-zone-spread.md)
-- [`SERVICE SILENT` drops the solutions of a healthy endpoint](new-silent-drops-healthy-endpoint.md)
-- [`SERVICE SILENT` in `EXISTS` waits for an unreachable endpoint once per value](new-silent-exists-unreachable.md)
-- [`SERVICE SILENT` times out on an endpoint that drops packets](new-silent-unreachable-endpoint.md)
+- [New bug: The scrub never verifies the lexicon's manifest](new-scrub-skips-manifest.md)
+- [New bug: A remote blank node gets a new label in each call of a `SERVICE`](new-service-blank-node.md)
+- [New bug: `NOW()` and nested blank nodes differ between the calls of one `SERVICE`](new-service-differs-between-calls.md)
+- [New bug: `SERVICE ?e` runs before the patterns that select its endpoint](new-service-endpoint-order.md)
+- [New bug: the planner does not distinguish a `SERVICE` endpoint that is read from one that is bound](new-service-endpoint-scope.md)
+- [New bug: The substitution into a `SERVICE` changes `MINUS` and breaks `BIND`](new-service-exists-minus-bind.md)
+- [New bug: A filter in `SERVICE` in `EXISTS` does not see the outer row](new-service-in-exists.md)
+- [New bug: A `SERVICE` response with lenient JSON ends a node](new-service-lenient-json.md)
+- [New bug: `EXISTS { SERVICE ... }` in an aggregate or `ORDER BY` replaces the `WHERE` clause](new-service-replaces-pattern.md)
+- [New bug: A query with `SERVICE` in `EXISTS` runs again without bound](new-service-rerun-never-ends.md)
+- [New bug: `EXISTS` does not substitute into a subquery inside `SERVICE`](new-service-subquery-in-exists.md)
+- [New bug: rdflib refuses or misreads the text of a `SERVICE`](new-service-text-rdflib.md)
+- [New bug: A substituted value or a malformed response of a `SERVICE` ends a node](new-service-unaccounted-heap.md)
+- [New bug: A `SERVICE` inside `GRAPH ?g` gives all graphs the same random values](new-service-uuid-per-graph.md)
+- [New bug: `/health?settled` is 200 while a whole zone holds no replica](new-settled-without-zone-spread.md)
+- [New bug: `SERVICE SILENT` drops the solutions of a healthy endpoint](new-silent-drops-healthy-endpoint.md)
+- [New bug: `SERVICE SILENT` in `EXISTS` waits for an unreachable endpoint once per value](new-silent-exists-unreachable.md)
+- [New bug: `SERVICE SILENT` times out on an endpoint that drops packets](new-silent-unreachable-endpoint.md)
 - [A slow disk on one replica timed out uploads and delayed loads](new-slow-follower-disk.md)
 - [A slow disk on the leader stopped all writes](new-slow-leader-disk.md)
 - [Small batches made a DISTINCT join exponential](new-small-batches-multiply-duplicates.md)
@@ -212,15 +213,15 @@ One file per bug. Those that are still open, wholly or in part, are in the [know
 - [A node that missed two elections cannot read a known snapshot without a leader](new-snapshot-after-elections.md)
 - [A recently joined replica that restarts without a leader refuses remote reads](new-snapshot-on-restarted-replica.md)
 - [A sole survivor overwrote its identity when one file was missing](new-sole-survivor-identity.md)
-- [A leader with a stalled disk resigns although no successor can be elected](new-stall-handover-stops-queries.md)
+- [New bug: A leader with a stalled disk resigns although no successor can be elected](new-stall-handover-stops-queries.md)
 - [Two wrong answers that the fixes of `EXISTS` caused](new-substitution-regressions.md)
-- [A trailing `VALUES` is ignored for a variable that `SELECT` assigns](new-trailing-values.md)
-- [Turtle output with a brace in an IRI cannot be loaded](new-turtle-escaped-brace.md)
-- [`HAVING` and `ORDER BY` see an ungrouped variable as unbound](new-unaggregated-having-order.md)
+- [New bug: A trailing `VALUES` is ignored for a variable that `SELECT` assigns](new-trailing-values.md)
+- [New bug: Turtle output with a brace in an IRI cannot be loaded](new-turtle-escaped-brace.md)
+- [New bug: `HAVING` and `ORDER BY` see an ungrouped variable as unbound](new-unaggregated-having-order.md)
 - [A load and an upload blocked each other for good](new-upload-waits-for-parsers.md)
-- [A Latin-1 comment in `users` prevents a restart](new-users-comment-blocks-start.md)
-- [After one failed read, a node never read the users file again](new-users-file-not-reread.md)
+- [New bug: A Latin-1 comment in `users` prevents a restart](new-users-comment-blocks-start.md)
+- [Bug: After one failed read, a node never read the users file again](new-users-file-not-reread.md)
 - [The web page sent an update as a query if a comment followed `PREFIX`](new-web-page-comment-after-prefix.md)
-- [An exchange or a hash join of thousands of columns ends a node](new-wide-exchange-and-probe.md)
-- [A `SERVICE` or `GROUP BY` with 9,000 variables ends a node](new-wide-service-and-grouping.md)
+- [New bug: An exchange or a hash join of thousands of columns ends a node](new-wide-exchange-and-probe.md)
+- [New bug: A `SERVICE` or `GROUP BY` with 9,000 variables ends a node](new-wide-service-and-grouping.md)
 - [Wide sorts and long bases ended a node](new-wide-sorts-and-long-bases.md)

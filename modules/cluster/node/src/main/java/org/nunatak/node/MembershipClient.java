@@ -306,12 +306,13 @@ final class MembershipClient {
         : identity.knownPeers();
   }
 
+  /** A new cluster has no data until it has replicated, so its founder has no only copy. */
   private boolean isUnreplicated() {
     boolean isCurrent = isCurrent();
     ClusterState state = gateway.getClusterState();
     List<Long> selfIds = List.of(self.getNodeId());
     return state.getReplicationFactor() == 1
-        || ((isMarkedUnreplicated || isCurrent)
+        || ((isMarkedUnreplicated || (isCurrent && initialReplication.isComplete(state)))
             && state.getRangeMap().getRanges().stream()
                 .anyMatch(range -> range.getFilledReplicas().equals(selfIds)));
   }

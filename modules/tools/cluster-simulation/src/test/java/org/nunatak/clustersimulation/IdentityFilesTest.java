@@ -79,6 +79,32 @@ final class IdentityFilesTest {
     simulation.runUntil(() -> !disk.exists(original.getStorePath()), Duration.ofMinutes(10));
   }
 
+  @Test
+  void aFounderThatLosesItsIdentityAsItsClusterReplicatesJoinsAgain() {
+    RunContext context =
+        RunContext.create(Scenario.createLarge(1, 3, ClusterSettings.DEFAULTS), _ -> {});
+    Checkers checkers = Checkers.start(context);
+    cluster = context.cluster();
+    cluster.start();
+    Member founder = cluster.listMembers().getFirst();
+    context
+        .simulation()
+        .runUntil(
+            () ->
+                cluster.listSessions().stream()
+                        .filter(session -> session.getNode().isReady())
+                        .count()
+                    == 3,
+            Duration.ofMinutes(1));
+
+    founder.getMachine().crash();
+    founder.setDiskLossNanos(context.getNanoTime());
+    founder.getMachine().getDisk().deletePath("identity");
+    cluster.startMember(founder);
+
+    new Recovery(context, checkers, new Workload(context, checkers)).checkRecovery();
+  }
+
   private void startCluster(int nodeCount) {
     settled =
         SettledCluster.startCluster(Scenario.createLarge(1, nodeCount, ClusterSettings.DEFAULTS));
