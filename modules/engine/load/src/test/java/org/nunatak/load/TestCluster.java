@@ -22,6 +22,7 @@ import java.util.concurrent.FutureTask;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.apache.jena.graph.NodeFactory;
 import org.apache.jena.riot.out.NodeFmtLib;
@@ -35,8 +36,10 @@ import org.nunatak.load.write.BulkWriters;
 import org.nunatak.load.write.GraphScanner;
 import org.nunatak.node.LocalCluster;
 import org.nunatak.protocol.ClusterSettings;
+import org.nunatak.protocol.Heartbeat;
 import org.nunatak.protocol.RetryPolicy;
 import org.nunatak.runtime.Disk;
+import org.nunatak.runtime.DiskSpeed;
 import org.nunatak.runtime.FileDisk;
 import org.nunatak.runtime.ForwardingDisk;
 import org.nunatak.runtime.MemoryPool;
@@ -61,6 +64,7 @@ public final class TestCluster implements AutoCloseable {
   private final Set<Integer> stoppedNodes = ConcurrentHashMap.newKeySet();
   private final Set<Integer> nodesWithoutDiskSpace = ConcurrentHashMap.newKeySet();
   private final Set<Integer> replicasWithoutDiskSpace = ConcurrentHashMap.newKeySet();
+  private final Set<Integer> replicasWithSlowDisk = ConcurrentHashMap.newKeySet();
   private final Set<Integer> partitionedNodes = ConcurrentHashMap.newKeySet();
   private final Map<Integer, Queue<Runnable>> delayedRequestsByNode = new ConcurrentHashMap<>();
   private volatile ResponseListener responseListener = (_, _, _) -> {};
@@ -80,9 +84,8 @@ public final class TestCluster implements AutoCloseable {
             path ->
                 openDisk(
                     path,
-                    () ->
-                        replicasWithoutDiskSpace.stream()
-                            .anyMatch(index -> path.endsWith("node-" + index))));
+                    () -> isDataDirectory(path, replicasWithoutDiskSpace),
+                    () -> isDataDirectory(path, replicasWithSlowDisk)));
     cluster.waitUntilSettled();
     for (int index = 0; index < nodeCount; index++) {
       int nodeIndex = index;
@@ -91,7 +94,8 @@ public final class TestCluster implements AutoCloseable {
               cluster.getGateway(index),
               openDisk(
                   directory.resolve("scratch-" + index),
-                  () -> nodesWithoutDiskSpace.contains(nodeIndex)),
+                  () -> nodesWithoutDiskSpace.contains(nodeIndex),
+                  () -> false),
               new MemoryPool("loads", LOAD_MEMORY_BYTES)));
       scanners.add(new GraphScanner(cluster.getGateway(index)));
       services.add(
@@ -168,6 +172,17 @@ public final class TestCluster implements AutoCloseable {
 
   /** Makes a node's data directory report no free space, and waits until node 0 knows that. */
   public void exhaustReplicaDiskSpace(int index) {
+    replicasWithoutDiskSpace.add(index);
+    waitForHeartbeat(index, Heartbeat::lowDiskSpaceNodeIds);
+  }
+
+  /** Makes a node's data directory report a slow disk, and waits until node 0 knows that. */
+  public void reportSlowDisk(int index) {
+    replicasWithSlowDisk.add(index);
+    waitForHeartbeat(index, Heartbeat::slowDiskNodeIds);
+  }
+
+  private void waitForHeartbeat(int index, Function<Heartbeat, List<Long>> listNodeIds) {
     long nodeId = cluster.getGateway(index).getNodeId();
     // All listeners have received the first such heartbeat when the second arrives.
     CountDownLatch heartbeats = new CountDownLatch(2);
@@ -175,19 +190,27 @@ public final class TestCluster implements AutoCloseable {
         .getGateway(0)
         .getLeaderTracker()
         .addListener(heartbeat -> {
-          if (heartbeat.lowDiskSpaceNodeIds().contains(nodeId)) {
+          if (listNodeIds.apply(heartbeat).contains(nodeId)) {
             heartbeats.countDown();
           }
         });
-    replicasWithoutDiskSpace.add(index);
     checkState(
         Uninterruptibles.awaitUninterruptibly(heartbeats, Duration.ofMinutes(1)),
         "no heartbeat names node %s",
         index);
   }
 
-  private static Disk openDisk(Path path, BooleanSupplier isFull) {
+  private static boolean isDataDirectory(Path path, Set<Integer> nodeIndexes) {
+    return nodeIndexes.stream().anyMatch(index -> path.endsWith("node-" + index));
+  }
+
+  private static Disk openDisk(Path path, BooleanSupplier isFull, BooleanSupplier isSlow) {
     return new ForwardingDisk(new FileDisk(path)) {
+      @Override
+      public DiskSpeed getSpeed() {
+        return isSlow.getAsBoolean() ? DiskSpeed.SLOW : super.getSpeed();
+      }
+
       @Override
       public long getUsableBytes() {
         return isFull.getAsBoolean() ? 0 : super.getUsableBytes();
