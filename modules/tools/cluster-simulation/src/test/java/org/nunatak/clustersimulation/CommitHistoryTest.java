@@ -78,6 +78,8 @@ final class CommitHistoryTest {
       } else if (entries.stream()
           .noneMatch(other -> !commits.contains(other) && getTime(other) <= epochMillis)) {
         expected = StoreException.Code.SNAPSHOT_COLLECTED;
+      } else if (hasEarlierSuccessor(commits, expectedSnapshot + 1)) {
+        expected = StoreException.Code.INVALID_INPUT;
       } else {
         expected = expectedSnapshot;
       }
@@ -89,6 +91,13 @@ final class CommitHistoryTest {
                       error == null ? found : StoreException.from(error).getCode()));
       assertThat(actual).as("time %d", epochMillis).isEqualTo(expected);
     }
+  }
+
+  /** Returns whether a commit after the one at {@code position} has an earlier time. */
+  private static boolean hasEarlierSuccessor(List<HistoryEntry> commits, long position) {
+    List<HistoryEntry> suffix =
+        commits.stream().filter(commit -> commit.position() >= position).toList();
+    return suffix.stream().anyMatch(commit -> getTime(commit) < getTime(suffix.getFirst()));
   }
 
   private static long getTime(HistoryEntry entry) {

@@ -20,7 +20,7 @@ public final class CommitHistory {
   /**
    * Returns the newest snapshot that has no commit after {@code epochMillis}. Fails with {@code
    * SNAPSHOT_COLLECTED} for a time before the retained log, and {@code INVALID_INPUT} for a future
-   * one.
+   * or ambiguous one.
    */
   public CompletableFuture<Long> findSnapshot(long epochMillis) {
     return snapshots

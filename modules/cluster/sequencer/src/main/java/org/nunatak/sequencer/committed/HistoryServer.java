@@ -7,14 +7,17 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.log.LogEntry;
 import org.nunatak.log.ReplicatedLog;
+import org.nunatak.protocol.Attribution;
 import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.protocol.LeaderMethods.HistoryEntry;
 import org.nunatak.protocol.LeaderMethods.HistoryPage;
 import org.nunatak.protocol.LogPayload;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.sequencer.committed.TimeIndex.CommitTime;
 
 /**
  * Reports the times and users of commits from the retained log (journal/commit-history.md). Called
@@ -59,23 +62,49 @@ public final class HistoryServer {
       return CompletableFuture.completedFuture(query.currentSnapshot());
     }
     long firstPosition = times.getFirstPosition();
+    List<CommitTime> clockRegressions = times.listClockRegressions();
     return CompletableFuture.supplyAsync(
         () -> {
-          long commitPosition =
-              hasEarlierTime ? findCommitAfter(query.epochMillis(), blockStart.getAsLong()) : 0;
-          if (commitPosition == 0) {
-            throw createCollectedFailure(query.epochMillis(), firstPosition);
+          CommitTime commit =
+              hasEarlierTime ? findCommitAfter(query.epochMillis(), blockStart.getAsLong()) : null;
+          if (commit == null) {
+            throw createCollectedFailure(query.epochMillis(), firstPosition, nowMillis);
           }
-          return Math.min(commitPosition - 1, query.currentSnapshot());
+          checkUnambiguous(query.epochMillis(), commit, clockRegressions, nowMillis);
+          return Math.min(commit.position() - 1, query.currentSnapshot());
         },
         environment.getIoExecutor());
   }
 
   /**
-   * Returns the position of the block's first commit after {@code epochMillis}, or 0 if the block
-   * has been released.
+   * Fails if a leader's clock has since shown an earlier time than that of {@code commit}. The
+   * clock may then have been ahead by any amount, so the commit may precede {@code epochMillis}.
    */
-  private long findCommitAfter(long epochMillis, long blockStart) {
+  private static void checkUnambiguous(
+      long epochMillis, CommitTime commit, List<CommitTime> clockRegressions, long nowMillis) {
+    long minimumSubsequentMillis =
+        clockRegressions.stream()
+            .filter(regression -> regression.position() > commit.position())
+            .mapToLong(CommitTime::epochMillis)
+            .reduce(nowMillis, Math::min);
+    if (minimumSubsequentMillis < commit.epochMillis()) {
+      throw new StoreException(
+          StoreException.Code.INVALID_INPUT,
+          ("the time %s is ambiguous: commit %d has the time %s, and the cluster's clock then went"
+                  + " back to %s. Name the snapshot by its timestamp")
+              .formatted(
+                  Instant.ofEpochMilli(epochMillis),
+                  commit.position(),
+                  Instant.ofEpochMilli(commit.epochMillis()),
+                  Instant.ofEpochMilli(minimumSubsequentMillis)));
+    }
+  }
+
+  /**
+   * Returns the block's first commit after {@code epochMillis}, or null if the block has been
+   * released.
+   */
+  private @Nullable CommitTime findCommitAfter(long epochMillis, long blockStart) {
     long headPosition = committedLog.getHead().position();
     for (long position = blockStart - 1; position < headPosition; ) {
       RecordPage page = readRecords(position, headPosition);
@@ -84,27 +113,32 @@ public final class HistoryServer {
       }
       for (Map.Entry<Long, LogPayload.AttributedRecord> entry :
           page.recordsByPosition().entrySet()) {
-        if (TimeIndex.isCommit(entry.getValue())
-            && entry.getValue().attribution().epochMillis() > epochMillis) {
-          return entry.getKey();
+        long recordMillis = entry.getValue().attribution().epochMillis();
+        if (TimeIndex.isCommit(entry.getValue()) && recordMillis > epochMillis) {
+          return new CommitTime(entry.getKey(), recordMillis);
         }
       }
       position = page.lastPosition();
     }
-    return 0;
+    return null;
   }
 
-  private StoreException createCollectedFailure(long epochMillis, long firstPosition) {
+  private StoreException createCollectedFailure(
+      long epochMillis, long firstPosition, long nowMillis) {
     List<HistoryEntry> entries =
         firstPosition == 0 ? List.of() : readPage(firstPosition - 1, firstPosition).entries();
-    return new StoreException(
-        StoreException.Code.SNAPSHOT_COLLECTED,
-        "the time %s is before the retained history%s"
-            .formatted(
-                Instant.ofEpochMilli(epochMillis),
-                entries.isEmpty()
-                    ? ""
-                    : ", which starts at " + entries.getFirst().attribution().formatTime()));
+    String message =
+        "the time %s is before the retained history".formatted(Instant.ofEpochMilli(epochMillis));
+    if (!entries.isEmpty()) {
+      Attribution start = entries.getFirst().attribution();
+      message += ", which starts at " + start.formatTime();
+      if (start.epochMillis() > nowMillis) {
+        message +=
+            "; the cluster's clock then went back to %s. Name the snapshot by its timestamp"
+                .formatted(Instant.ofEpochMilli(nowMillis));
+      }
+    }
+    return new StoreException(StoreException.Code.SNAPSHOT_COLLECTED, message);
   }
 
   private HistoryPage readPage(long afterPosition, long throughPosition) {

@@ -2,6 +2,7 @@ package org.nunatak.sequencer.committed;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.OptionalLong;
 import org.nunatak.protocol.LogPayload;
 import org.nunatak.protocol.LogRecord;
@@ -26,7 +27,12 @@ public final class TimeIndex {
     }
   }
 
+  /** The position of a commit or publication, and its recorded time. */
+  record CommitTime(long position, long epochMillis) {}
+
   private final Deque<Block> blocks = new ArrayDeque<>();
+  private final Deque<CommitTime> clockRegressions = new ArrayDeque<>();
+  private long previousCommitEpochMillis = Long.MIN_VALUE;
   private long latestCommitEpochMillis = Long.MIN_VALUE;
 
   /** Whether the next checkpoint follows commits whose times this index has not seen. */
@@ -48,6 +54,10 @@ public final class TimeIndex {
     long epochMillis = attributed.attribution().epochMillis();
     if (isCommit(attributed)) {
       block.maximumCommitEpochMillis = Math.max(block.maximumCommitEpochMillis, epochMillis);
+      if (epochMillis < previousCommitEpochMillis) {
+        clockRegressions.add(new CommitTime(position, epochMillis));
+      }
+      previousCommitEpochMillis = epochMillis;
     } else {
       block.checkpointEpochMillis = epochMillis;
     }
@@ -84,6 +94,12 @@ public final class TimeIndex {
     while (!blocks.isEmpty() && blocks.getFirst().firstPosition < position) {
       blocks.removeFirst();
     }
+    clockRegressions.removeIf(commit -> commit.position() < position);
+  }
+
+  /** Returns the retained commits that have an earlier time than the preceding commit. */
+  List<CommitTime> listClockRegressions() {
+    return List.copyOf(clockRegressions);
   }
 
   /** Returns the position of the first attributed record, or 0. */
