@@ -34,7 +34,7 @@ The cost: after a commit under a clock that was ahead, times get 410 until that 
 So a time before the retained log, but after all released commits, now names its snapshot instead of getting 410. The second error remains for a checkpoint that
 0.2.0 wrote, that precedes the first commit, or that follows `recover` or an upgrade from 0.1.0.
 
-**What remains.** Times get 410 after a commit under a clock that was ahead. Compare two runs. In one, the clock is a year ahead for commit B, and is then corrected.
+**What remains.** Times are refused after a commit under a clock that was ahead: [with 400](new-ambiguous-time.md) while the log retains it, and then with 410. Compare two runs. In one, the clock is a year ahead for commit B, and is then corrected.
 In the other, B's time is right, and the clock then falls a year behind. Both leave the same log and the same clock, and in the second a snapshot with B is the third error.
 So no rule that forgets B's time is safe. Taking each time from a majority of the voters' clocks would prevent it for one wrong clock; that was not built.
 The expected failure is `ClockCorrectionTest.aCommitUnderTheWrongClockDoesNotPreventReadsByTime`.

@@ -27,7 +27,23 @@ Rejected without a trial:
 Cost: one more clock reading and short lock per write and fsync. Requests wait until the delay has reached 10 s, and again after the disk has been idle for 40 s.
 A disk just within the allowance still sets the pace of a load.
 
+## Loads that still use the slow node
+
+A later tester (a model) measured 50 s for the first load after the disk had become slow, and 67 s for a load with that node as its endpoint.
+Both give it a share of the input. Before a node stages, `LoadRequests.prepareRanges` waits up to 30 s for its own replica to apply the load's range splits,
+and the slow replica is further behind than that. The endpoint waits once more, when it begins the load. The first load also spends about 10 s until the disk counts as slow.
+
+| Load of 1 million triples, single runs | Healthy | First | Second | Slow endpoint |
+|---|---|---|---|---|
+| Three nodes | 7 s | 46 s | 5 s | 66 s |
+| The same, with that wait cut to 5 s as an experiment | 8 s | 21 s | 5 s | 15 s |
+| Five nodes | 9 s | 47 s | 7 s | 71 s |
+
+The first guess, fsyncs of scratch files, was wrong: a trace of the slow node's fsyncs shows none. Every load committed with the right count, and `check` passed on the five nodes.
+The guarantees allow a slow machine to cost time, so this is documented and not changed. A shorter wait would make any lagging node cut its segments by outdated ranges more often.
+Sending the slow node's share to other nodes would repeat its work, which in a large load takes longer than the wait.
+
 ## Tests
 
 `SlowDiskTest.aLoadSkipsASlowDiskUntilItRecovers` fails without the fix. Other cases there and `DiskDelayTest` check that saturated, equally slow or needed disks are not skipped.
-Only the tester's scenario covers the choice of a load's nodes. Two loaders and three writers that saturated a healthy cluster for 90 s triggered neither this rule nor [the leader's](new-slow-leader-disk.md).
+`LoadServiceTest` covers the choice of a load's nodes, and fails without it. Two loaders and three writers that saturated a healthy cluster for 90 s triggered neither this rule nor [the leader's](new-slow-leader-disk.md).
