@@ -58,6 +58,22 @@ final class InputDocument implements AutoCloseable {
         name, options, null, null, new InputSpool(input, options.spoolDirectory()));
   }
 
+  /**
+   * Returns an absolute path of the same file without "." and "..". It resolves only the symbolic
+   * links before a "..", for which {@link Path#normalize} would name another file.
+   */
+  static Path normalizePath(Path path) throws IOException {
+    Path absolutePath = path.toAbsolutePath();
+    Path normalizedPath = requireNonNull(absolutePath.getRoot());
+    for (Path element : absolutePath) {
+      if (element.toString().equals("..") && Files.isSymbolicLink(normalizedPath)) {
+        normalizedPath = normalizedPath.toRealPath();
+      }
+      normalizedPath = normalizedPath.resolve(element).normalize();
+    }
+    return normalizedPath;
+  }
+
   String getName() {
     return name;
   }
@@ -86,7 +102,7 @@ final class InputDocument implements AutoCloseable {
         String baseIri =
             options.baseIri() != null || path == null
                 ? options.baseIri()
-                : path.toAbsolutePath().normalize().toUri().toString();
+                : normalizePath(path).toUri().toString();
         source =
             RdfSource.of(
                     name,

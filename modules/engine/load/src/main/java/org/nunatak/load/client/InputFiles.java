@@ -49,7 +49,7 @@ final class InputFiles {
       }
       for (Path file :
           Files.isDirectory(path) ? listDirectory(path, warningListener) : List.of(path)) {
-        if (listedPaths.add(file.toAbsolutePath().normalize())) {
+        if (listedPaths.add(InputDocument.normalizePath(file))) {
           documents.add(InputDocument.ofPath(file, options));
         }
       }

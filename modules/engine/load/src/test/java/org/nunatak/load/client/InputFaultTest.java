@@ -56,7 +56,7 @@ class InputFaultTest {
     return IntStream.range(0, count).mapToObj(template::formatted).collect(Collectors.joining());
   }
 
-  private BulkLoad.Result runLoad(RdfFormat format, InputStream standardInput, String argument)
+  private BulkLoad.Result runLoad(RdfFormat format, InputStream standardInput, String... arguments)
       throws IOException, InterruptedException {
     LoadOptions options =
         new LoadOptions(
@@ -64,7 +64,7 @@ class InputFaultTest {
     try (BulkLoad load =
         new BulkLoad(
             cluster.connect(0),
-            List.of(argument),
+            List.of(arguments),
             standardInput,
             options,
             _ -> sessionLoss.countDown())) {
@@ -148,6 +148,24 @@ class InputFaultTest {
     Path link = Files.createSymbolicLink(input.resolve(linkName), directory.resolve("absent"));
     assertThatThrownBy(() -> runLoad(null, InputStream.nullInputStream(), input.toString()))
         .hasMessageContainingAll("cannot read " + link, "target is missing");
+  }
+
+  @Test
+  void resolvesTheParentOfASymbolicLinkAsTheFileSystemDoes() throws Exception {
+    Path target = Files.createDirectories(directory.resolve("releases/r1"));
+    Files.createSymbolicLink(directory.resolve("current"), target);
+    for (String name : List.of("data.ttl", "releases/data.ttl")) {
+      Files.writeString(directory.resolve(name), "[] <urn:p> <> .");
+    }
+    runLoad(
+        null,
+        InputStream.nullInputStream(),
+        directory + "/data.ttl",
+        directory + "/releases/./../data.ttl",
+        directory + "/current/./../data.ttl");
+    assertThat(cluster.readGraph(0, GRAPH))
+        .hasSize(2)
+        .anyMatch(line -> line.endsWith("/releases/data.ttl>"));
   }
 
   @Test
