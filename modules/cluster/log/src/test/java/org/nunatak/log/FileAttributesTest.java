@@ -6,8 +6,10 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.nunatak.simulatedruntime.SimulatedDisk;
@@ -147,17 +149,23 @@ final class FileAttributesTest {
     checkStartsUnverified();
   }
 
+  static Stream<Arguments> listSeedsAndIdleFlags() {
+    return listSeeds()
+        .boxed()
+        .flatMap(seed -> Stream.of(Arguments.of(seed, false), Arguments.of(seed, true)));
+  }
+
   /** The power loss may undo each rename of the run file that is not synced. */
   @ParameterizedTest
-  @MethodSource("listSeeds")
-  void aCopyFromBeforeAPowerLossIsUnverified(long seed) {
+  @MethodSource("listSeedsAndIdleFlags")
+  void aCopyFromBeforeAPowerLossIsUnverified(long seed, boolean isIdleAfterCopy) {
     boolean restoresTimes = (seed & 1) != 0;
     startCluster(seed);
     lagging.machine.crash();
     cluster.commitEntries(1, List.of(leader, victim));
     cluster.simulation.runFor(Timing.MARK_SYNC_DELAY);
     SimulatedDisk backup = disk.copy();
-    if ((seed & 2) != 0) {
+    if (isIdleAfterCopy) {
       cluster.simulation.runFor(Duration.ofSeconds(1));
     }
     cluster.commitEntries(1, List.of(leader, victim));

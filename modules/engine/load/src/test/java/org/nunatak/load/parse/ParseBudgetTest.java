@@ -53,6 +53,17 @@ class ParseBudgetTest {
     assertThat(reservedBytes).hasPositiveValue();
   }
 
+  @Test
+  void anUploadReservesMemoryOnlyForNamesThatFarExceedTheirText() throws IOException {
+    RdfParser.splitDocument(
+        openDocument(5), TURTLE_SOURCE, budget, piece -> piece.parsePiece(_ -> {}));
+    assertThat(reservedBytes).hasValue(0);
+
+    RdfParser.splitDocument(
+        openDocument(20_000), TURTLE_SOURCE, budget, piece -> piece.parsePiece(_ -> {}));
+    assertThat(reservedBytes).hasValueBetween(400L << 10, 500L << 10);
+  }
+
   private static InputStream openDocument(int namespaceLength) {
     String frame = "@prefix p: <urn:%s> . p:s p:p p:o" + ", p:o".repeat(500) + " .";
     return new ByteArrayInputStream(frame.formatted("a".repeat(namespaceLength)).getBytes(UTF_8));
