@@ -6,4 +6,4 @@
 
 **Fix.** Reads and stages check again once they have opened the snapshot. That is one more comparison per remote read.
 
-**Test.** `DivergedReaderTest` failed without the fix. The same line for stages has no test of its own.
+**Test.** `DivergedReaderTest` failed without the check for reads, and `StageSessionTest` without the one for stages.

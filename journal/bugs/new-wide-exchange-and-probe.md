@@ -12,4 +12,4 @@ The scenario of [wide `SERVICE` results](new-wide-service-and-grouping.md) also 
 
 **Cost.** Smaller blocks from 64 columns on; not measured. Four concurrent sorts of the scenario exceeded their timeout of 30 s on a busy machine.
 
-**Test.** Both tests of `WideRowBuffersTest` failed without the fix. The second first counted the hash table too, and now lets it spill.
+**Test.** The cases of `WideRowBuffersTest` for exchanges, hash joins and stage outputs failed without the fix. The second first counted the hash table too, and now lets it spill.

@@ -10,4 +10,6 @@
 
 **Cost.** Smaller batches for rows of 64 or more columns.
 
-**Test.** `RowBufferTest` and `PartitionBuffersTest.flushesWideRowsInSmallChunks` failed without the fix. The other two allocations are covered only by the scenario, which failed and now passes.
+**Test.** `RowBufferTest` and `PartitionBuffersTest.flushesWideRowsInSmallChunks` failed without the fix. So did the scenario.
+The cases of `WideRowBuffersTest` for the other two allocations, and for the result columns in the planner's batch size, each failed with their fix reverted.
+The one for groupings first checked the size of result batches, and passed without the fix; it now measures allocations.

@@ -1,0 +1,125 @@
+package org.nunatak.query.distributed;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.fail;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.nunatak.gateway.Gateway;
+import org.nunatak.gateway.snapshot.Snapshot;
+import org.nunatak.node.LocalCluster;
+import org.nunatak.protocol.AppliedHistory;
+import org.nunatak.protocol.Futures;
+import org.nunatak.protocol.LeaderTracker;
+import org.nunatak.protocol.Lineage;
+import org.nunatak.query.access.LocalSource;
+import org.nunatak.query.distributed.StageMessages.SessionContext;
+import org.nunatak.query.distributed.StageMessages.TaskId;
+import org.nunatak.query.distributed.StageMessages.TaskRequest;
+import org.nunatak.query.exchange.Routing;
+import org.nunatak.query.schedule.QueryScheduler;
+import org.nunatak.query.stage.ClusterShape;
+import org.nunatak.query.table.ArrayPool;
+import org.nunatak.query.table.MemoryLimits;
+import org.nunatak.query.table.QueryMemory;
+import org.nunatak.runtime.MemoryPool;
+import org.nunatak.term.TermBatch;
+
+class StageSessionTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+  private static final long MEMORY_BYTES = 1L << 30;
+  private static final StagedPlan PLAN =
+      new StagedPlan(
+          List.of(), 2, 1, new ClusterShape(1, 0, true, ClusterShape.Basis.FORCED), new byte[0], 0);
+
+  @Test
+  void refusesACoordinatorWhoseLeadershipEndsEarlyWhileTheSnapshotOpens(@TempDir Path directory) {
+    try (LocalCluster cluster = LocalCluster.start(directory.resolve("nodes"), 1)) {
+      cluster.waitUntilSettled();
+      Gateway gateway = cluster.getGateway(0);
+      LeaderTracker tracker = gateway.getLeaderTracker();
+      try (Snapshot snapshot = Futures.await(gateway.openSnapshot(TIMEOUT));
+          QueryScheduler scheduler =
+              new QueryScheduler(1, MEMORY_BYTES, () -> 1, gateway.getOverloadController())) {
+        long position = snapshot.getTimestamp();
+        long leadershipId = tracker.getKnownPoint().leadershipId();
+        // The coordinator knows of commits in this leadership that the cluster lacks.
+        Lineage.Point senderPoint = new Lineage.Point(leadershipId, position + 100, 0);
+        tracker.checkSharedHistory(senderPoint);
+        NodeServices services =
+            createServices(
+                gateway,
+                scheduler,
+                directory.resolve("spill"),
+                (read, _, _) -> {
+                  tracker.setAppliedHistory(() -> createEndedHistory(leadershipId, position));
+                  return new LocalSource(read);
+                });
+        StageSession session = new StageSession(services, Runnable::run, (_, _) -> PLAN, TIMEOUT);
+
+        assertThatThrownBy(() -> session.startTask(createRequest(senderPoint, position)).join())
+            .hasMessageContaining("history lacks position");
+        session.closeSession();
+      }
+    }
+  }
+
+  /** Returns a history in which {@code leadershipId} ends at {@code lastPosition}. */
+  private static AppliedHistory createEndedHistory(long leadershipId, long lastPosition) {
+    Lineage lineage =
+        Lineage.EMPTY
+            .appendMark(new Lineage.Mark(leadershipId, 1, new long[0]))
+            .appendMark(new Lineage.Mark(leadershipId ^ 1, lastPosition + 1, new long[0]));
+    return new AppliedHistory(lineage, lastPosition + 1, 0);
+  }
+
+  private static NodeServices createServices(
+      Gateway gateway,
+      QueryScheduler scheduler,
+      Path spillDirectory,
+      NodeServices.SourceFactory sourceFactory) {
+    ExchangePacer pacer = new ExchangePacer(() -> false, System::nanoTime);
+    MemoryLimits limits =
+        MemoryLimits.forPool(new MemoryPool("queries", MEMORY_BYTES), spillDirectory);
+    return new NodeServices(
+        gateway,
+        scheduler,
+        pacer,
+        new StageCoordinator(gateway, pacer),
+        () -> new QueryMemory(limits, new ArrayPool(0)),
+        sourceFactory,
+        (_, _) -> fail("the task has started to read terms"));
+  }
+
+  private static TaskRequest createRequest(Lineage.Point senderPoint, long snapshot) {
+    SessionContext context =
+        new SessionContext(
+            1,
+            new byte[0],
+            0,
+            senderPoint,
+            snapshot,
+            TermBatch.EMPTY,
+            null,
+            null,
+            Map.of(),
+            false,
+            false);
+    Routing routing = Routing.fromNodes(0);
+    return new TaskRequest(
+        context,
+        new TaskId(0, 0),
+        List.of(),
+        List.of(),
+        routing,
+        routing,
+        0,
+        List.of(),
+        true,
+        TIMEOUT);
+  }
+}
