@@ -9,6 +9,6 @@
 **Fix.** `ParseDeadline` checks the deadline every 64 steps. A step is a token, a variable of `*`, or a visit of a `BIND` or `SERVICE`. The shape cache passes a timeout on, where it would have cached it as a syntax error.
 An early limit on variable names was not chosen: it would miss the graphs, and could refuse long updates that work today.
 
-**Cost.** One reading of the clock per 64 steps, only on a miss of the shape cache. The time is still quadratic, up to the timeout, and the translation to algebra checks no deadline.
+**Cost.** One reading of the clock per 64 steps, only on a miss of the shape cache. The time is still quadratic, up to the timeout. The translation to algebra was [fixed later](new-translation-ignores-timeout.md).
 
 **Test.** The six cases of `LongRequestTest.checksTheDeadlineWhileItParses` failed without the fix. On a real node, 17 kinds of long query now end within 3.1 s with `timeout=2`, and nine within 15.3 s with `timeout=15`.

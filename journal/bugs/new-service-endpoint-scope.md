@@ -21,3 +21,7 @@ In the seeds that both runs completed, none newly got status 400, and one that g
 The first symptom may therefore remain for a `MINUS` inside `EXISTS`. Of 96 such queries on one node, 60 gave the same rows as with a constant endpoint, and the others got 400.
 
 **Test.** In `ServiceEndpointTest`, the 3 cases of `earlierServiceDoesNotBringItsEndpointIntoScope` and the 4 of `callFollowsAGroupThatBindsTheEndpointOfItsOwnService` failed without the fix.
+
+**Compared with 0.2.0.** A tester saw status 400 for five of 2,109 random queries that 0.2.0 answered correctly; those five were not examined. Of 1,008 systematic placements of `SERVICE ?e` on one node,
+none now has a wrong answer, and none without `SILENT` is newly refused. With `SILENT`, 165 are. Release 0.2.0 answered 153 of them wrongly. It refused the other 12 without `SILENT`,
+and their results do not depend on the call. The refusal therefore stays, and the changelog has its upgrade step.

@@ -150,6 +150,35 @@ class LongRequestTest {
         .hasMessageContaining("exceeded its timeout");
   }
 
+  /** Parsing each query takes under 200 checks of the deadline, and its translation more. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "%s {} %s; { ?s :p ?v%d } UNION; FILTER(?v%d)",
+        "%s %s; BIND(?x AS ?v%d); FILTER(?x)",
+        "%s %s; OPTIONAL { ?s :p ?v%d }; { ?x :p ?y }"
+      })
+  void checksTheDeadlineWhileItTranslates(String frame, String firstPart, String secondPart) {
+    String pattern =
+        frame.formatted(repeatPart(firstPart, 60, " "), repeatPart(secondPart, 300, " "));
+    String query = "PREFIX : <urn:> ASK { %s }".formatted(pattern);
+
+    assertThatThrownBy(() ->
+            cluster.getService().parseQuery(query, createTickingOptions(Duration.ofSeconds(200))))
+        .hasMessageContaining("exceeded its timeout");
+  }
+
+  @Test
+  void refusesAWideValuesRowBeforeItParsesTheRest() {
+    String query =
+        "ASK { VALUES (%s) { (%s) } invalid }"
+            .formatted(repeatPart("?v%d", 10_001, " "), "1 ".repeat(10_001));
+
+    assertThatThrownBy(() -> cluster.selectLines(query))
+        .hasMessageContaining("limit of 10000 variables");
+  }
+
   /** Each check of the deadline advances its clock by a second. */
   private static RequestOptions createTickingOptions(Duration timeout) {
     AtomicLong nowNanos = new AtomicLong();

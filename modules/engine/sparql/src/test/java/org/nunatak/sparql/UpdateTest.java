@@ -18,6 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.load.parse.ParseLimits;
 import org.nunatak.runtime.StoreException;
@@ -38,6 +39,26 @@ class UpdateTest {
   @BeforeEach
   void clearData() {
     cluster.runUpdate("DROP ALL");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          DELETE WHERE { ?s :source ?g GRAPH :absent {} } | :a :b
+          DELETE WHERE { GRAPH :absent {} :a :source :g } | :a :b
+          DELETE WHERE { ?s :source ?g GRAPH ?g {} } | :b
+          DELETE WHERE { GRAPH :g {} :a :source ?g GRAPH ?any {} } | :b
+          DELETE WHERE { GRAPH :g {} GRAPH :g { ?s ?p ?o } ?s :source ?g } | :b
+          DELETE WHERE { GRAPH :absent {} }; DELETE WHERE { :a :source ?g } | :b
+          INSERT DATA { GRAPH :absent {} }; DELETE WHERE { :a :source ?g } | :b
+          """)
+  void emptyGraphBlockOfDeleteWhereRequiresItsGraph(String update, String expectedSubjects) {
+    cluster.runUpdate("INSERT DATA { :a :source :g . :b :source :absent GRAPH :g { :a :p 1 } }");
+    cluster.runUpdate(update);
+    assertThat(cluster.selectLines("SELECT ?s { ?s :source ?g }"))
+        .containsExactlyInAnyOrder(expectedSubjects.split(" ", -1));
   }
 
   @Test

@@ -121,7 +121,7 @@ final class ExpressionTranslator {
     }
     return new Formula(
         source,
-        Expression.compile(source, variables::indexOf),
+        Expression.compile(source, CompilationDeadline.createIndexLookup(variables)),
         operands,
         List.copyOf(tests.values()),
         slots,

@@ -63,6 +63,7 @@ final class FilterPushdown {
   }
 
   private static Pattern pushCondition(Pattern pattern, Condition condition) {
+    CompilationDeadline.countStep();
     SlotSet slots = condition.getSlots();
     return switch (pattern) {
       case Pattern _ when !condition.isDeterministic() ->

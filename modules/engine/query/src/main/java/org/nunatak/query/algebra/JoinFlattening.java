@@ -21,6 +21,7 @@ final class JoinFlattening {
   private JoinFlattening() {}
 
   static Pattern joinPatterns(Pattern left, Pattern right) {
+    CompilationDeadline.countStep();
     Pattern result = hoistOperator(left, right);
     if (result == null) {
       result = hoistOperator(right, left);

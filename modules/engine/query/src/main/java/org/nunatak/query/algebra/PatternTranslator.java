@@ -50,6 +50,7 @@ final class PatternTranslator {
   }
 
   Pattern translatePattern(Op op) {
+    CompilationDeadline.countStep();
     return switch (op) {
       case OpBGP bgp ->
           Patterns.createJoin(

@@ -101,11 +101,14 @@ public final class Symbols {
     }
   }
 
-  int createSlot(String name) {
+  /** Refuses a query with at least {@code slotCount} variables if those are too many. */
+  public static void checkSlotCount(int slotCount) {
     checkLimit(
-        slotNames.size() + 1,
-        MAX_SLOT_COUNT,
-        "variables, including those of paths, EXISTS and aggregates");
+        slotCount, MAX_SLOT_COUNT, "variables, including those of paths, EXISTS and aggregates");
+  }
+
+  int createSlot(String name) {
+    checkSlotCount(slotNames.size() + 1);
     slotNames.add(name);
     useCounts.add(0);
     return slotNames.size() - 1;

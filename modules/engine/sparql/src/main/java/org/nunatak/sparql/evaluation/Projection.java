@@ -19,6 +19,7 @@ import org.apache.jena.sparql.expr.Expr;
 import org.apache.jena.sparql.expr.ExprFunctionOp;
 import org.nunatak.expression.Expression;
 import org.nunatak.expression.QueryTerms;
+import org.nunatak.query.algebra.CompilationDeadline;
 import org.nunatak.runtime.HeapReservation;
 import org.nunatak.sparql.results.TermRows;
 import org.nunatak.term.TermBatch;
@@ -72,7 +73,8 @@ final class Projection {
     assignments.forEach((variable, expr) -> {
       if (resultVariables.contains(variable)) {
         expressionsByColumn.put(
-            columns.indexOf(variable), Expression.compile(expr, columns::indexOf));
+            columns.indexOf(variable),
+            Expression.compile(expr, CompilationDeadline.createIndexLookup(columns)));
       }
     });
     Op projected = new OpProject(op, variables);

@@ -13,6 +13,7 @@ import org.apache.jena.sparql.expr.ExprList;
 import org.apache.jena.sparql.expr.ExprTransformSubstitute;
 import org.apache.jena.sparql.expr.ExprTransformer;
 import org.nunatak.expression.Expression;
+import org.nunatak.query.algebra.CompilationDeadline;
 
 /**
  * Moves a filter on a BIND below that BIND. The query then keeps computed terms only for the rows
@@ -54,6 +55,7 @@ final class AssignmentInliner extends TransformCopy {
     ExprList lowered = new ExprList();
     ExprList kept = new ExprList();
     for (Expr condition : conditions) {
+      CompilationDeadline.countStep();
       if (isInlinable
           && countNodes(condition) + countNodes(value) <= NODE_LIMIT
           && Expression.isDeterministic(condition)) {

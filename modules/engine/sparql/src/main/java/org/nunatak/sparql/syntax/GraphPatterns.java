@@ -39,14 +39,16 @@ public final class GraphPatterns {
   }
 
   public static Op createScan(Node graph) {
-    return createPattern(List.of(createWildcard(graph)));
+    return createPattern(List.of(createWildcard(graph)), List.of());
   }
 
-  public static Op createPattern(List<Quad> quads) {
+  /** Returns the pattern that matches {@code quads} where all of {@code namedGraphs} exist. */
+  public static Op createPattern(List<Quad> quads, List<Node> namedGraphs) {
     Map<Node, BasicPattern> triplesByGraph = new LinkedHashMap<>();
     for (Quad quad : quads) {
       triplesByGraph.computeIfAbsent(quad.getGraph(), _ -> new BasicPattern()).add(quad.asTriple());
     }
+    namedGraphs.forEach(graph -> triplesByGraph.putIfAbsent(graph, new BasicPattern()));
     return triplesByGraph.entrySet().stream()
         .map(entry -> {
           Op triples = new OpBGP(entry.getValue());

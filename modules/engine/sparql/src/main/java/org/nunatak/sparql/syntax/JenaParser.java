@@ -2,6 +2,7 @@ package org.nunatak.sparql.syntax;
 
 import com.google.common.base.Ascii;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HexFormat;
 import java.util.List;
@@ -25,6 +26,8 @@ import org.apache.jena.sparql.lang.sparql_11.javacc.SPARQLParser11;
 import org.apache.jena.sparql.lang.sparql_11.javacc.Token;
 import org.apache.jena.sparql.lang.sparql_11.javacc.TokenMgrError;
 import org.apache.jena.sparql.modify.UpdateRequestSink;
+import org.apache.jena.sparql.modify.request.QuadAccSink;
+import org.apache.jena.sparql.modify.request.UpdateDeleteWhere;
 import org.apache.jena.sparql.modify.request.UpdateModify;
 import org.apache.jena.sparql.syntax.Element;
 import org.apache.jena.sparql.syntax.ElementGroup;
@@ -33,6 +36,7 @@ import org.apache.jena.sys.JenaSystem;
 import org.apache.jena.update.Update;
 import org.apache.jena.update.UpdateRequest;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.query.algebra.Symbols;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.term.IriSyntax;
 import org.nunatak.term.TermNodes;
@@ -58,49 +62,42 @@ final class JenaParser extends SPARQLParser11 {
   private final Deque<AggregateScope> enclosingScopes = new ArrayDeque<>();
   private final JenaTokenizer tokenizer;
   private final ParsedSize iriSize;
-  private final ParseDeadline deadline;
 
   /** Jena's prologue would resolve a {@code file:} base against the working directory. */
   private String baseIri = "";
 
-  private JenaParser(JenaTokenizer tokenizer, ParsedSize iriSize, ParseDeadline deadline) {
+  /** The names of the GRAPH blocks in the quads of the current update operation. */
+  private final List<Node> blockGraphs = new ArrayList<>();
+
+  private int rowValueCount;
+
+  private JenaParser(JenaTokenizer tokenizer, ParsedSize iriSize) {
     super(tokenizer);
     this.iriSize = iriSize;
-    this.deadline = deadline;
     this.tokenizer = tokenizer;
   }
 
   static Query parseQuery(
-      String text,
-      String baseIri,
-      DefaultPrefixes prefixes,
-      ParsedSize iriSize,
-      ParseDeadline deadline) {
-    return parseText(text, iriSize, deadline, parser -> readQuery(parser, baseIri, prefixes));
+      String text, String baseIri, DefaultPrefixes prefixes, ParsedSize iriSize) {
+    return parseText(text, iriSize, parser -> readQuery(parser, baseIri, prefixes));
   }
 
   static UpdateRequest parseUpdate(
-      String text,
-      String baseIri,
-      DefaultPrefixes prefixes,
-      ParsedSize iriSize,
-      ParseDeadline deadline) {
-    return parseText(text, iriSize, deadline, parser -> readUpdate(parser, baseIri, prefixes));
+      String text, String baseIri, DefaultPrefixes prefixes, ParsedSize iriSize) {
+    return parseText(text, iriSize, parser -> readUpdate(parser, baseIri, prefixes));
   }
 
   /** Lenient IRIs are tried second, because {@code ?a<f:g(?b)||?c>0} is valid and contains none. */
-  private static <T> T parseText(
-      String text, ParsedSize iriSize, ParseDeadline deadline, Function<JenaParser, T> grammar) {
+  private static <T> T parseText(String text, ParsedSize iriSize, Function<JenaParser, T> grammar) {
     try {
-      return grammar.apply(
-          new JenaParser(new JenaTokenizer(text, false, deadline), iriSize, deadline));
+      return grammar.apply(new JenaParser(new JenaTokenizer(text, false), iriSize));
     } catch (StoreException strictError) {
       if (strictError.getCode() != StoreException.Code.INVALID_INPUT) {
         throw strictError;
       }
-      JenaTokenizer tokenizer = new JenaTokenizer(text, true, deadline);
+      JenaTokenizer tokenizer = new JenaTokenizer(text, true);
       try {
-        return grammar.apply(new JenaParser(tokenizer, iriSize, deadline));
+        return grammar.apply(new JenaParser(tokenizer, iriSize));
       } catch (StoreException lenientError) {
         throw tokenizer.hasReadLenientIri() ? lenientError : strictError;
       }
@@ -108,7 +105,7 @@ final class JenaParser extends SPARQLParser11 {
   }
 
   private static Query readQuery(JenaParser parser, String baseIri, DefaultPrefixes prefixes) {
-    Query query = parser.deadline.createQuery();
+    Query query = ParseDeadline.createQuery();
     parser.applyRule(() -> {
       query.setSyntax(Syntax.syntaxSPARQL_11);
       query.setStrict(true);
@@ -152,12 +149,48 @@ final class JenaParser extends SPARQLParser11 {
                 service, tokenizer.popServiceKeyword(), this::resolveName, baseIri));
       }
     }
-    elements.replaceAll(deadline::monitorElement);
+    elements.replaceAll(ParseDeadline::monitorElement);
+  }
+
+  /** Jena calls this after the name of a GRAPH block, and again after its closing brace. */
+  @Override
+  protected void setAccGraph(QuadAccSink quads, Node graph) {
+    if (token.kind != RBRACE) {
+      blockGraphs.add(graph);
+    }
+    super.setAccGraph(quads, graph);
+  }
+
+  @Override
+  protected void startUpdateOperation() {
+    blockGraphs.clear();
+    super.startUpdateOperation();
+  }
+
+  @Override
+  protected void emitUpdate(Update update) {
+    super.emitUpdate(
+        update instanceof UpdateDeleteWhere delete
+            ? new DeleteWhere(delete.getQuads(), blockGraphs)
+            : update);
+  }
+
+  @Override
+  protected void startDataBlockValueRow(int line, int column) {
+    rowValueCount = 0;
+    super.startDataBlockValueRow(line, column);
+  }
+
+  /** Jena would copy a row in time quadratic in its width, before the translation refuses it. */
+  @Override
+  protected void emitDataBlockValue(@Nullable Node value, int line, int column) {
+    Symbols.checkSlotCount(++rowValueCount);
+    super.emitDataBlockValue(value, line, column);
   }
 
   @Override
   protected Query newSubQuery(Prologue prologue) {
-    Query subquery = deadline.createQuery();
+    Query subquery = ParseDeadline.createQuery();
     subquery.setSyntax(getQuery().getSyntax());
     return subquery;
   }

@@ -8,6 +8,7 @@ import java.util.Deque;
 import org.apache.jena.sparql.lang.sparql_11.javacc.JavaCharStream;
 import org.apache.jena.sparql.lang.sparql_11.javacc.SPARQLParser11TokenManager;
 import org.apache.jena.sparql.lang.sparql_11.javacc.Token;
+import org.nunatak.query.algebra.CompilationDeadline;
 
 /**
  * Jena's tokenizer, which can also read lenient IRIs: absolute ones with a character that loads
@@ -15,15 +16,13 @@ import org.apache.jena.sparql.lang.sparql_11.javacc.Token;
  */
 final class JenaTokenizer extends SPARQLParser11TokenManager {
   private final boolean acceptsLenientIris;
-  private final ParseDeadline deadline;
   private final Deque<Token> serviceKeywords = new ArrayDeque<>();
   private boolean hasReadLenientIri;
 
-  JenaTokenizer(String text, boolean acceptsLenientIris, ParseDeadline deadline) {
+  JenaTokenizer(String text, boolean acceptsLenientIris) {
     // The stream would enlarge its buffer in small steps, which is quadratic for a long token.
     super(new JavaCharStream(new StringReader(text), 1, 1, text.length() + 2));
     this.acceptsLenientIris = acceptsLenientIris;
-    this.deadline = deadline;
   }
 
   static boolean isIriCharacter(int character) {
@@ -41,7 +40,7 @@ final class JenaTokenizer extends SPARQLParser11TokenManager {
 
   @Override
   public Token getNextToken() {
-    deadline.countStep();
+    CompilationDeadline.countStep();
     Token token = super.getNextToken();
     if (token.kind == SERVICE) {
       serviceKeywords.push(token);

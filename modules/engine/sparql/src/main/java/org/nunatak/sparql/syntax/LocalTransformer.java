@@ -11,6 +11,7 @@ import org.apache.jena.sparql.core.VarExprList;
 import org.apache.jena.sparql.expr.Expr;
 import org.apache.jena.sparql.expr.ExprTransform;
 import org.apache.jena.sparql.expr.ExprTransformCopy;
+import org.nunatak.query.algebra.CompilationDeadline;
 
 /**
  * Transforms the operators and expressions that are outside every SERVICE.
@@ -30,6 +31,7 @@ final class LocalTransformer extends ApplyTransformVisitor {
   }
 
   static Op transformPattern(Transform operators, ExprTransform expressions, Op pattern) {
+    CompilationDeadline.checkActive();
     return new LocalTransformer(operators, expressions).walkPattern(pattern);
   }
 

@@ -31,6 +31,7 @@ import org.apache.jena.sparql.expr.ExprVar;
 import org.apache.jena.sparql.expr.NodeValue;
 import org.apache.jena.sparql.expr.aggregate.Aggregator;
 import org.apache.jena.sparql.serializer.SerializationContext;
+import org.nunatak.query.algebra.CompilationDeadline;
 
 /**
  * Replaces marker IRIs, which stand in for constants in a query's text, with parameter variables.
@@ -122,7 +123,10 @@ final class ParameterLifter extends TransformCopy {
         .rows()
         .forEachRemaining(row -> {
           BindingBuilder builder = BindingBuilder.create();
-          row.forEach((variable, node) -> builder.add(variable, liftNode(node)));
+          row.forEach((variable, node) -> {
+            CompilationDeadline.countStep();
+            builder.add(variable, liftNode(node));
+          });
           lifted.addBinding(builder.build());
         });
     return OpTable.create(lifted);

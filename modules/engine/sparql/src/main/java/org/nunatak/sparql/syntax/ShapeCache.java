@@ -11,6 +11,7 @@ import java.util.function.LongConsumer;
 import org.apache.jena.graph.Node;
 import org.apache.jena.vocabulary.RDF;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.query.algebra.CompilationDeadline;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.term.TermBatch;
@@ -30,12 +31,7 @@ public final class ShapeCache<T extends RequestSyntax, S> {
   public record Match<S>(S shape, TermBatch parameters) {}
 
   private interface Grammar<T> {
-    T parseRequest(
-        String text,
-        String baseIri,
-        ParameterLifter lifter,
-        ParsedSize iriSize,
-        ParseDeadline deadline);
+    T parseRequest(String text, String baseIri, ParameterLifter lifter, ParsedSize iriSize);
   }
 
   private record Skeleton(BitSet liftedConstants, Map<String, byte[]> namespaces) {}
@@ -52,32 +48,24 @@ public final class ShapeCache<T extends RequestSyntax, S> {
   private final Cache<ByteKey, S> shapes = createCache();
 
   private ShapeCache(Grammar<T> grammar, Function<T, S> compiler) {
-    this.grammar =
-        (text, baseIri, lifter, iriSize, deadline) ->
-            Nesting.parseOnDeepStack(
-                text, () -> grammar.parseRequest(text, baseIri, lifter, iriSize, deadline));
-    this.compiler =
-        syntax -> {
-          syntax.getPatterns().forEach(UnsupportedFeatures::checkPattern);
-          return compiler.apply(syntax);
-        };
+    this.grammar = grammar;
+    this.compiler = compiler;
   }
 
   public static <S> ShapeCache<QuerySyntax, S> createForQueries(
       DefaultPrefixes prefixes, Function<QuerySyntax, S> compiler) {
     return new ShapeCache<>(
-        (text, baseIri, lifter, iriSize, deadline) ->
-            QuerySyntax.liftQuery(
-                JenaParser.parseQuery(text, baseIri, prefixes, iriSize, deadline), lifter),
+        (text, baseIri, lifter, iriSize) ->
+            QuerySyntax.liftQuery(JenaParser.parseQuery(text, baseIri, prefixes, iriSize), lifter),
         compiler);
   }
 
   public static <S> ShapeCache<UpdateSyntax, S> createForUpdates(
       DefaultPrefixes prefixes, Function<UpdateSyntax, S> compiler) {
     return new ShapeCache<>(
-        (text, baseIri, lifter, iriSize, deadline) ->
+        (text, baseIri, lifter, iriSize) ->
             UpdateSyntax.liftUpdate(
-                JenaParser.parseUpdate(text, baseIri, prefixes, iriSize, deadline), lifter),
+                JenaParser.parseUpdate(text, baseIri, prefixes, iriSize), lifter),
         compiler);
   }
 
@@ -92,14 +80,11 @@ public final class ShapeCache<T extends RequestSyntax, S> {
           StoreException.Code.LIMIT_EXCEEDED,
           "the request exceeds the limit of %d characters".formatted(LENGTH_LIMIT));
     }
-    try (ParseDeadline parseDeadline = new ParseDeadline(deadline)) {
-      return matchText(
-          Lexer.stripByteOrderMark(requestText), baseIri, memoryReserver, parseDeadline);
-    }
+    return matchText(Lexer.stripByteOrderMark(requestText), baseIri, memoryReserver, deadline);
   }
 
   private Match<S> matchText(
-      String text, String baseIri, LongConsumer memoryReserver, ParseDeadline deadline) {
+      String text, String baseIri, LongConsumer memoryReserver, Deadline deadline) {
     TokenizedRequest tokens = new TokenizedRequest(text, baseIri);
     ParsedSize iriSize = ParsedSize.createForIris(text.length(), memoryReserver);
     Match<S> match =
@@ -111,8 +96,8 @@ public final class ShapeCache<T extends RequestSyntax, S> {
     S shape = shapes.getIfPresent(key);
     if (shape == null) {
       shape =
-          compiler.apply(
-              grammar.parseRequest(text, baseIri, new ParameterLifter(), iriSize, deadline));
+          compileShape(
+              parseRequest(text, baseIri, new ParameterLifter(), iriSize, deadline), deadline);
       putEntry(shapes, key, shape, iriSize);
     }
     return new Match<>(shape, TermBatch.EMPTY);
@@ -120,7 +105,7 @@ public final class ShapeCache<T extends RequestSyntax, S> {
 
   /** Returns null if the request must be compiled with its constants in place. */
   private @Nullable Match<S> findLiftedShape(
-      TokenizedRequest tokens, String baseIri, ParsedSize iriSize, ParseDeadline deadline) {
+      TokenizedRequest tokens, String baseIri, ParsedSize iriSize, Deadline deadline) {
     ByteKey skeletonKey = tokens.createKey(_ -> true, true);
     Skeleton skeleton = skeletons.getIfPresent(skeletonKey);
     if (skeleton == null) {
@@ -141,14 +126,14 @@ public final class ShapeCache<T extends RequestSyntax, S> {
       if (syntax == null || !lifter.getLiftedMarkers().equals(lifted) || lifter.hasMissedMarker()) {
         return null;
       }
-      shape = compiler.apply(syntax);
+      shape = compileShape(syntax, deadline);
       putEntry(shapes, key, shape, iriSize);
     }
     return new Match<>(shape, parameters);
   }
 
   private Skeleton analyzeSkeleton(
-      TokenizedRequest tokens, String baseIri, ParsedSize iriSize, ParseDeadline deadline) {
+      TokenizedRequest tokens, String baseIri, ParsedSize iriSize, Deadline deadline) {
     ParameterLifter lifter = new ParameterLifter();
     T syntax = liftMarkers(lifter, tokens.createMarkedText(_ -> true), baseIri, iriSize, deadline);
     Map<String, byte[]> namespaces = new HashMap<>();
@@ -190,15 +175,33 @@ public final class ShapeCache<T extends RequestSyntax, S> {
       String markedText,
       String baseIri,
       ParsedSize iriSize,
-      ParseDeadline deadline) {
+      Deadline deadline) {
     try {
-      return grammar.parseRequest(markedText, baseIri, lifter, iriSize, deadline);
+      return parseRequest(markedText, baseIri, lifter, iriSize, deadline);
     } catch (StoreException failure) {
       return switch (failure.getCode()) {
         case UNAVAILABLE, TIMEOUT, CANCELLED -> throw failure;
         default -> null;
       };
     }
+  }
+
+  private T parseRequest(
+      String text, String baseIri, ParameterLifter lifter, ParsedSize iriSize, Deadline deadline) {
+    return Nesting.parseOnDeepStack(
+        text,
+        () ->
+            CompilationDeadline.runTask(
+                deadline, () -> grammar.parseRequest(text, baseIri, lifter, iriSize)));
+  }
+
+  private S compileShape(T syntax, Deadline deadline) {
+    return CompilationDeadline.runTask(
+        deadline,
+        () -> {
+          syntax.getPatterns().forEach(UnsupportedFeatures::checkPattern);
+          return compiler.apply(syntax);
+        });
   }
 
   /** An entry weighs as much as its text, so one with far longer IRIs is not cached. */

@@ -11,7 +11,6 @@ import org.apache.jena.sparql.core.Quad;
 import org.apache.jena.sparql.core.Var;
 import org.apache.jena.sparql.modify.request.UpdateDataDelete;
 import org.apache.jena.sparql.modify.request.UpdateDataInsert;
-import org.apache.jena.sparql.modify.request.UpdateDeleteWhere;
 import org.apache.jena.sparql.modify.request.UpdateModify;
 import org.apache.jena.update.Update;
 import org.apache.jena.update.UpdateRequest;
@@ -55,10 +54,10 @@ public record UpdateSyntax(Prologue prologue, List<Operation> operations, List<V
           new Operation(update, OpTable.unit(), List.of(), insert.getQuads());
       case UpdateDataDelete delete ->
           new Operation(update, OpTable.unit(), delete.getQuads(), List.of());
-      case UpdateDeleteWhere delete ->
+      case DeleteWhere delete ->
           new Operation(
               update,
-              GraphPatterns.createPattern(markDefaultGraph(delete.getQuads())),
+              GraphPatterns.createPattern(markDefaultGraph(delete.getQuads()), delete.getGraphs()),
               delete.getQuads(),
               List.of());
       case UpdateModify modify ->

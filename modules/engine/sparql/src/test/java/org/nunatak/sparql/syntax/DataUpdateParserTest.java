@@ -14,7 +14,6 @@ import org.apache.jena.sparql.modify.request.UpdateData;
 import org.apache.jena.sparql.util.IsoMatcher;
 import org.apache.jena.update.Update;
 import org.junit.jupiter.api.Test;
-import org.nunatak.runtime.Deadline;
 
 class DataUpdateParserTest {
   @Test
@@ -38,8 +37,7 @@ class DataUpdateParserTest {
                         text,
                         "http://example.org/",
                         DefaultPrefixes.NONE,
-                        ParsedSize.createForIris(0, _ -> {}),
-                        new ParseDeadline(Deadline.createUnlimited()))
+                        ParsedSize.createForIris(0, _ -> {}))
                     .getOperations());
         assertThat(expected).as(text).hasSameSizeAs(data.blocks());
         for (int index = 0; index < expected.size(); index++) {

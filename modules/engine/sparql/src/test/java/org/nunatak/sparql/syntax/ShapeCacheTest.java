@@ -78,8 +78,7 @@ class ShapeCacheTest {
                           text,
                           BASE,
                           DefaultPrefixes.NONE,
-                          ParsedSize.createForIris(text.length(), _ -> {}),
-                          new ParseDeadline(Deadline.createUnlimited())))));
+                          ParsedSize.createForIris(text.length(), _ -> {})))));
       String actual =
           RandomTokens.parseOrNull(() ->
               substituteParameters(
