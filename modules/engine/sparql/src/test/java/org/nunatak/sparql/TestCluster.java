@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -34,6 +35,7 @@ import org.nunatak.query.distributed.StageCoordinator;
 import org.nunatak.query.table.MemoryLimits;
 import org.nunatak.query.text.TextSearch;
 import org.nunatak.runtime.Deadline;
+import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.FileDisk;
 import org.nunatak.runtime.MemoryPool;
 import org.nunatak.sparql.syntax.DefaultPrefixes;
@@ -62,7 +64,17 @@ final class TestCluster implements AutoCloseable {
       ClusterSettings settings,
       Predicate<URI> hostPolicy,
       long queryBytes) {
-    cluster = LocalCluster.start(directory.resolve("nodes"), nodeCount, settings);
+    this(directory, nodeCount, settings, hostPolicy, queryBytes, FileDisk::new);
+  }
+
+  TestCluster(
+      Path directory,
+      int nodeCount,
+      ClusterSettings settings,
+      Predicate<URI> hostPolicy,
+      long queryBytes,
+      Function<Path, Disk> diskFactory) {
+    cluster = LocalCluster.start(directory.resolve("nodes"), nodeCount, settings, diskFactory);
     for (int index = 0; index < nodeCount; index++) {
       Gateway gateway = cluster.getGateway(index);
       Path scratch = directory.resolve("scratch-" + index);

@@ -54,6 +54,19 @@ public final class DocumentEncoder {
     void readBatches(Consumer<TermBatch> consumer) throws IOException;
   }
 
+  private record ValidatedPiece(DocumentPiece piece, Consumer<TermBatch> batchValidator)
+      implements DocumentPiece {
+    @Override
+    public boolean isOversized() {
+      return piece.isOversized();
+    }
+
+    @Override
+    public void parsePiece(Consumer<TermBatch> consumer) {
+      piece.parsePiece(batchValidator.andThen(consumer));
+    }
+  }
+
   private final TermDictionary dictionary;
   private final InternBatcher internBatcher;
   private final int workerCount;
@@ -130,6 +143,20 @@ public final class DocumentEncoder {
   public void encodeDocument(
       InputStream input, RdfSource source, ParseBudget budget, Consumer<long[]> consumer)
       throws IOException {
+    encodeDocument(input, source, budget, _ -> {}, consumer);
+  }
+
+  /**
+   * Also passes each parsed batch to {@code batchValidator}, on any thread. If that throws, the
+   * terms of the batch are not interned.
+   */
+  public void encodeDocument(
+      InputStream input,
+      RdfSource source,
+      ParseBudget budget,
+      Consumer<TermBatch> batchValidator,
+      Consumer<long[]> consumer)
+      throws IOException {
     Queue<QueuedPiece> queue = new ArrayDeque<>();
     IntConsumer drainQueue =
         remainingCount -> {
@@ -142,7 +169,8 @@ public final class DocumentEncoder {
         input,
         addNodeContexts(source),
         budget,
-        piece -> {
+        unvalidatedPiece -> {
+          DocumentPiece piece = new ValidatedPiece(unvalidatedPiece, batchValidator);
           boolean usesWorker = !isFirstPiece.getAndSet(false) && !piece.isOversized();
           while (usesWorker && !piecePermits.tryAcquire()) {
             usesWorker = !queue.isEmpty();

@@ -7,6 +7,7 @@ import org.nunatak.gateway.Gateway;
 import org.nunatak.protocol.Heartbeat;
 import org.nunatak.protocol.NodeInfo;
 import org.nunatak.protocol.RetryPolicy;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.StoreException;
 
@@ -24,6 +25,11 @@ public final class ReplicaDiskSpace {
    * @throws StoreException {@code LIMIT_EXCEEDED} if that persists
    */
   public static void checkReserve(Gateway gateway) {
+    checkReserve(gateway, Deadline.createUnlimited());
+  }
+
+  /** Like the other form, but stops waiting for space once {@code deadline} has passed. */
+  public static void checkReserve(Gateway gateway, Deadline deadline) {
     try {
       gateway
           .getRetrier()
@@ -32,7 +38,11 @@ public final class ReplicaDiskSpace {
               () -> {
                 List<NodeInfo> nodes = gateway.getBulkCommits().findRequiredNodesWithoutDiskSpace();
                 if (!nodes.isEmpty()) {
-                  throw new StoreException(StoreException.Code.UNAVAILABLE, formatRefusal(nodes));
+                  throw new StoreException(
+                      deadline.hasPassed()
+                          ? StoreException.Code.LIMIT_EXCEEDED
+                          : StoreException.Code.UNAVAILABLE,
+                      formatRefusal(nodes));
                 }
                 return Empty.INSTANCE;
               });
@@ -43,7 +53,7 @@ public final class ReplicaDiskSpace {
   }
 
   private static String formatRefusal(List<NodeInfo> nodes) {
-    return "a load needs %d bytes of free disk space on a majority of each range's replicas; these nodes have less: %s"
+    return "a load or large update needs %d bytes of free disk space on a majority of each range's replicas; these nodes have less: %s"
         .formatted(
             Heartbeat.RESERVED_DISK_BYTES,
             nodes.stream().map(NodeInfo::httpUrl).collect(Collectors.joining(", ")));

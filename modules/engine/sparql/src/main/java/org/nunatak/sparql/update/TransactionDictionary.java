@@ -21,6 +21,7 @@ final class TransactionDictionary implements TermDictionary {
   private static final long BYTES_PER_TERM = 64;
 
   private final TermDictionary dictionary;
+  private final TermAdmission admission;
   private final BooleanSupplier retainsTerms;
   private final RequestOptions options;
 
@@ -32,8 +33,12 @@ final class TransactionDictionary implements TermDictionary {
 
   /** {@code retainsTerms} tells whether a later operation may look up what is interned now. */
   TransactionDictionary(
-      TermDictionary dictionary, BooleanSupplier retainsTerms, RequestOptions options) {
+      TermDictionary dictionary,
+      TermAdmission admission,
+      BooleanSupplier retainsTerms,
+      RequestOptions options) {
     this.dictionary = dictionary;
+    this.admission = admission;
     this.retainsTerms = retainsTerms;
     this.options = options;
   }
@@ -70,6 +75,7 @@ final class TransactionDictionary implements TermDictionary {
 
   @Override
   public long[] internTerms(TermBatch terms) {
+    admission.admitTerms(terms);
     long[] ids = dictionary.internTerms(terms);
     if (retainsTerms.getAsBoolean()) {
       options.memoryReserver().accept(BYTES_PER_TERM * recordIds(terms, ids));

@@ -58,6 +58,7 @@ final class UpdateTransaction implements AutoCloseable {
   private final RequestDigest digest;
   private final ChangeSet changes;
   private final DocumentEncoder documentEncoder;
+  private final TermAdmission termAdmission;
   private final TermDictionary dictionary;
   private final List<Node> clearedGraphs = new ArrayList<>();
 
@@ -75,9 +76,10 @@ final class UpdateTransaction implements AutoCloseable {
     this.options = options;
     changes = new ChangeSet(bulkWriters, options.memoryReserver());
     documentEncoder = bulkWriters.getDocumentEncoder();
+    termAdmission = new TermAdmission(runner.getGateway(), options.deadline());
     dictionary =
         new TransactionDictionary(
-            runner.getGateway().getDictionary(), changes::retainsAdds, options);
+            runner.getGateway().getDictionary(), termAdmission, changes::retainsAdds, options);
     if (options.snapshot().isPresent()) {
       // It must not be collected while documents arrive.
       requestSnapshot();
@@ -102,6 +104,7 @@ final class UpdateTransaction implements AutoCloseable {
       applyData(data);
       return commitChanges();
     }
+    termAdmission.admitTerms(data.terms());
     options.deadline().checkActive();
     return keepSnapshotDuring(runner.getGateway().commit(transaction, options.deadline()));
   }
@@ -289,7 +292,8 @@ final class UpdateTransaction implements AutoCloseable {
         RdfParser.parseDocument(
             content, source, budget, batch -> addQuads.accept(encoder.encodeQuads(batch)));
       } else {
-        documentEncoder.encodeDocument(content, source, budget, addQuads);
+        documentEncoder.encodeDocument(
+            content, source, budget, termAdmission::admitStatements, addQuads);
       }
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
