@@ -48,6 +48,13 @@ public final class Deadline {
     return new Deadline(nanoClock, startNanos, timeoutNanos, this);
   }
 
+  /**
+   * Returns a deadline with the same start and timeout that ignores the cancellation of this one.
+   */
+  public Deadline createDetached() {
+    return new Deadline(nanoClock, startNanos, timeoutNanos, null);
+  }
+
   /** Makes every later {@link #checkActive} fail. */
   public void cancel() {
     isCancelled = true;

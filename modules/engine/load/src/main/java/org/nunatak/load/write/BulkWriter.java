@@ -135,7 +135,7 @@ public final class BulkWriter implements AutoCloseable {
     // A cancellation would claim that nothing was applied, so only the time limit still counts.
     return Futures.await(
         commit.publishLoad(receipts, getRetractionCheck(baseSnapshot), idempotencyKey, user),
-        new Deadline(deadline.getRemaining()));
+        deadline.createDetached());
   }
 
   /** Sorts all quads so far to disk and returns their key samples. A step of {@link #commit}. */

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -74,6 +77,34 @@ class BulkWriterTest {
           .hasMessageContaining("exceeded its timeout");
     }
     assertThat(countQuads()).isZero();
+  }
+
+  @Test
+  void aTimeoutDuringThePublicationNamesTheRequestedTimeout(@TempDir Path directory) {
+    try (TestCluster replicated = new TestCluster(directory, 3);
+        BulkWriter writer = replicated.getWriters(0).createWriter()) {
+      // The clock starts with beginCommit, which also stops a majority. Each read advances it by 1
+      // s.
+      AtomicLong elapsedSeconds = new AtomicLong();
+      LongSupplier nanoClock =
+          () -> {
+            if (elapsedSeconds.get() > 0 || isInBeginCommit()) {
+              List.of(1, 2).forEach(replicated::stopNode);
+              elapsedSeconds.incrementAndGet();
+            }
+            return Duration.ofSeconds(elapsedSeconds.get()).toNanos();
+          };
+      Deadline deadline = new Deadline(Duration.ofSeconds(3), nanoClock);
+      writer.addQuads(createQuads(0, 1000), 1000);
+
+      assertThatThrownBy(() -> writer.commit(0, null, "loader", deadline))
+          .hasMessage("the request exceeded its timeout of 3000 ms");
+    }
+  }
+
+  private static boolean isInBeginCommit() {
+    return StackWalker.getInstance()
+        .walk(frames -> frames.anyMatch(frame -> frame.getMethodName().equals("beginCommit")));
   }
 
   @Test
