@@ -21,3 +21,4 @@ missed Turtle, which created its literals through Jena's factory.
 type. The IRIs of remote contexts, which the operator supplies, still do not count toward it.
 
 **Test.** Nine new cases of `ParserMemoryTest` failed without the fixes. The five scenarios and their controls pass.
+`countsTheBaseOfAJsonLdDocumentTowardItsExpansion` was added later, and fails if the base is not counted.

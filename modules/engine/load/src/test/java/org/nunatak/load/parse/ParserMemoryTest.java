@@ -109,6 +109,18 @@ class ParserMemoryTest {
   }
 
   @Test
+  void countsTheBaseOfAJsonLdDocumentTowardItsExpansion() throws IOException {
+    String document = "[%s]".formatted(joinItems(NAME_COUNT, "{'@id': 's%d'}", ","));
+    String longBase =
+        "u:/" + "x".repeat(ParseLimits.MAX_JSON_LD_EXPANSION_BYTES / NAME_COUNT) + "/";
+
+    readJson(document, "u:/short/");
+    assertThatThrownBy(() -> readJson(document, longBase))
+        .hasMessageContaining("expanded bytes")
+        .hasFieldOrPropertyWithValue("code", StoreException.Code.LIMIT_EXCEEDED);
+  }
+
+  @Test
   void doesNotAddUpTheContextsOfSiblings() {
     String node =
         "{'@context': {'@base': 'directory/', '@vocab': 'terms/', 'b': 'a:part/'}, '@id': 's%d', 'b:p': 1, 'q': 2}";
@@ -147,9 +159,14 @@ class ParserMemoryTest {
   }
 
   private static void readJson(String document) throws IOException {
+    readJson(document, null);
+  }
+
+  private static void readJson(String document, String baseIri) throws IOException {
     byte[] bytes = document.replace('\'', '"').getBytes(StandardCharsets.UTF_8);
     new JsonReader(
-            new ByteArrayInputStream(bytes), RdfSource.of("input", RdfFormat.JSON_LD, null, null))
+            new ByteArrayInputStream(bytes),
+            RdfSource.of("input", RdfFormat.JSON_LD, baseIri, null))
         .readDocument();
   }
 
