@@ -18,6 +18,7 @@ A `LOAD SILENT`, and a `LOAD` that later operations depend on, reserve as before
 Giving a waiting request priority over new ones was rejected without a trial: large requests that can never fit would then block small uploads.
 
 **Not fixed.** The 5,001 statements of the collection pass 1 MiB by their 128 bytes each, as in 0.2.0. Clients that paused 1 to 2 s after a 503 stored 38 of them in 8 s.
+A [later fix](new-uploads-deadlock-on-memory.md) addresses that.
 
 **Cost.** An upload under 256 KiB whose terms exceed four times its text plus 56 KiB makes more lexicon requests. The first piece of a larger one sends repeated terms once per batch.
 

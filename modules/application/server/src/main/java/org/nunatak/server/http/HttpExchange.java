@@ -197,16 +197,24 @@ public final class HttpExchange {
    * reads, up to {@code maxHeldBytes}.
    */
   public InputStream openRequestBody(int bytesPerInputByte, long maxHeldBytes) throws IOException {
+    return openRequestBody(0, bytesPerInputByte, maxHeldBytes);
+  }
+
+  /** Also reserves {@code fixedBytes}, in the same step if the length of the body is known. */
+  public InputStream openRequestBody(long fixedBytes, int bytesPerInputByte, long maxHeldBytes)
+      throws IOException {
     InputStream body = openRequestBody();
     long decodedLength = getDecodedLength();
     if (decodedLength < 0) {
+      reservation.grow(fixedBytes);
       return new AccountedInput(body, reservation, bytesPerInputByte, maxHeldBytes);
     }
     // Requests that each held a part of what they need could all fail.
     reservation.grow(
-        decodedLength < maxHeldBytes / bytesPerInputByte
-            ? decodedLength * bytesPerInputByte
-            : maxHeldBytes);
+        fixedBytes
+            + (decodedLength < maxHeldBytes / bytesPerInputByte
+                ? decodedLength * bytesPerInputByte
+                : maxHeldBytes));
     return body;
   }
 

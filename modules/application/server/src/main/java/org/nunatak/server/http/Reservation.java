@@ -25,7 +25,7 @@ final class Reservation {
     if (byteCount > 0 && !pool.tryReserve(byteCount, tier)) {
       return false;
     }
-    reservedBytes += byteCount;
+    setReservedBytes(reservedBytes + byteCount);
     return true;
   }
 
@@ -41,15 +41,15 @@ final class Reservation {
       return;
     }
     Tier tier = Tier.forSize(reservedBytes + addedBytes);
-    if (!pool.tryAdd(addedBytes, tier) && !waitForMemory(addedBytes, tier)) {
+    if (!pool.tryExtend(addedBytes, tier, reservedBytes) && !waitForMemory(addedBytes, tier)) {
       throw new StoreException(StoreException.Code.UNAVAILABLE, REFUSAL_MESSAGE);
     }
-    reservedBytes += addedBytes;
+    setReservedBytes(reservedBytes + addedBytes);
   }
 
   private boolean waitForMemory(long byteCount, Tier tier) {
     long endNanos = System.nanoTime() + remainingWaitNanos;
-    boolean isReserved = pool.awaitReservation(byteCount, tier, endNanos);
+    boolean isReserved = pool.awaitReservation(byteCount, tier, reservedBytes, endNanos);
     remainingWaitNanos = endNanos - System.nanoTime();
     return isReserved;
   }
@@ -58,7 +58,12 @@ final class Reservation {
   synchronized void shrinkTo(long byteCount) {
     if (reservedBytes > byteCount) {
       pool.release(reservedBytes - byteCount);
-      reservedBytes = byteCount;
+      setReservedBytes(byteCount);
     }
+  }
+
+  private void setReservedBytes(long byteCount) {
+    pool.recordResize(reservedBytes, byteCount);
+    reservedBytes = byteCount;
   }
 }

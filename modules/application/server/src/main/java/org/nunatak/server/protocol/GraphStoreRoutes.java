@@ -205,16 +205,17 @@ public record GraphStoreRoutes(
   }
 
   private List<RdfDocument> openDocuments(HttpExchange exchange) throws IOException {
-    exchange.reserveMemory(ParserMemory.FIXED_BYTES);
     MediaType contentType = exchange.getContentType();
     String mediaType = contentType == null ? "" : MediaTypes.getUtf8Essence(contentType);
     if (contentType == null || !mediaType.equals("multipart/form-data")) {
       RdfFormat format = requireFormat(RdfFormat.findByMediaType(mediaType), mediaType);
       ParserMemory memory = ParserMemory.forFormat(format);
       InputStream body =
-          exchange.openRequestBody(memory.bytesPerInputByte(), memory.maxHeldBytes());
+          exchange.openRequestBody(
+              ParserMemory.FIXED_BYTES, memory.bytesPerInputByte(), memory.maxHeldBytes());
       return List.of(new RdfDocument(body, format.getMediaType()));
     }
+    exchange.reserveMemory(ParserMemory.FIXED_BYTES);
     return MultipartBody.parseParts(contentType, exchange.readBytes(bodyByteLimit)).stream()
         .map(GraphStoreRoutes::openPart)
         .toList();
