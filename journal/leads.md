@@ -74,8 +74,7 @@ Most suspected crashes and hangs of the first tests are untried. The testers of 
 - `LoadRowSource` and `TermMinter` have fixed timeouts of 10 s, which a narrow link may exceed.
 - A blocked read does not count as a stalled disk. Once, a node's queries hung for 14 s while its `/health` was 200. Once, a large `PUT` to a node whose fsyncs all stalled got no answer in 200 s.
 - `ReplicaWriter.checkReplaceable` may halt a founder that has lost its write-ahead log, if `max-log-size` has released the log up to a checkpoint of its time alone. Four attempts through `retention` did not reach it.
-- A large `PUT` gets its 413 for lack of space only after 20 to 40 MiB of terms, which it writes like any small update. With 40 MiB free, a node exited as on any full disk in two of three runs.
-- The text of a 504 from a large upload can name the remaining time instead of the requested timeout.
+- Once, a `PUT` with `timeout=1.5` had no answer after 4 s while both followers were paused. Probably the wait for its terms ignores the deadline.
 - A request loses its snapshot if its node is paused or cut off for 30 s. A reviewer (a model) noted that this is a trade-off against the growth of old versions, not a necessity.
 - A node's memory accounts add up to more than its heap. With deep regular expressions, a node of 256 MiB once had 382 MiB resident.
 - The check that a node still owns its `lock` file has not run on NFS or FUSE.
