@@ -361,10 +361,17 @@ final class RecordApplier {
     }
   }
 
+  /**
+   * Returns whether peers may have this node's data although a range map names it as the only
+   * replica, because that map is from the time before they copied the ranges.
+   */
+  boolean mayHavePeerCopies() {
+    return isReplicated && state.cluster().getReplicationFactor() > 1;
+  }
+
   /** A gap that no node can fill would never close, and a checkpoint would make that final. */
   private void checkReplaceable(List<Span> missingSpans, String missingData, long position) {
-    // With peers, this may be a replay of the time before they copied the ranges.
-    if (isReplicated && state.cluster().getReplicationFactor() > 1) {
+    if (mayHavePeerCopies()) {
       return;
     }
     if (missingSpans.stream()

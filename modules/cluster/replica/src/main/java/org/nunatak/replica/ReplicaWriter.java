@@ -191,6 +191,9 @@ final class ReplicaWriter {
    * No peer could fill the gap of a sole replica, for which the log is kept unless it lost files.
    */
   private void checkReplaceable(LogFetch.Reset reset) {
+    if (applier.mayHavePeerCopies()) {
+      return;
+    }
     AppliedState state = applier.getState();
     for (Range range : reset.metadata().ranges()) {
       if (range.getReplicas().equals(List.of(storage.nodeId))
