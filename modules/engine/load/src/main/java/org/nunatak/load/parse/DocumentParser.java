@@ -26,7 +26,8 @@ record DocumentParser(RdfSource source, QuadBatcher batcher) {
       switch (source.format()) {
         case TURTLE, TRIG -> TurtleParser.parseDocument(input, source, sink, growthListener);
         case RDF_XML -> RdfXmlParser.parseDocument(input, source, sink, growthListener);
-        case JSON_LD -> warning = new JsonLdParser(source, sink).parseDocuments(input);
+        case JSON_LD ->
+            warning = new JsonLdParser(source, sink, growthListener).parseDocuments(input);
         case NTRIPLES, NQUADS ->
             throw new IllegalArgumentException("line-based format " + source.format());
       }

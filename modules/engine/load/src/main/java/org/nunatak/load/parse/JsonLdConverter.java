@@ -105,7 +105,7 @@ record JsonLdConverter(StatementSink sink, int documentIndex, @Nullable String b
   }
 
   private Node createPredicate(String key) {
-    String iri = restoreText(key);
+    String iri = restoreIri(key);
     if (!IriSyntax.hasScheme(iri)) {
       throw sink.createError("the key \"%s\" of a node is not an absolute IRI".formatted(iri));
     }
@@ -116,10 +116,19 @@ record JsonLdConverter(StatementSink sink, int documentIndex, @Nullable String b
     if (!(identifier instanceof JsonString string)) {
       throw sink.createError("an @id or @type is mapped to null or has the form of a keyword");
     }
-    String text = restoreText(string.getString());
+    String text = restoreIri(string.getString());
     return text.startsWith("_:")
         ? sink.createBlankNode(documentIndex + text)
         : sink.createIri(baseIri, text);
+  }
+
+  private String restoreIri(String escapedIri) {
+    if (JsonLdEscapes.hasHiddenDotSegment(escapedIri)) {
+      throw sink.createLimitError(
+          "an IRI with dot segments exceeds the limit of %d slashes"
+              .formatted(JsonLdEscapes.MAX_VISIBLE_SLASH_COUNT));
+    }
+    return restoreText(escapedIri);
   }
 
   private Node createLiteral(JsonObject object) {
@@ -130,7 +139,7 @@ record JsonLdConverter(StatementSink sink, int documentIndex, @Nullable String b
       throw sink.createError("the @type of a value is an array, expected one IRI");
     }
     JsonValue value = object.getOrDefault("@value", JsonValue.NULL);
-    String type = object.containsKey("@type") ? restoreText(object.getString("@type")) : null;
+    String type = object.containsKey("@type") ? restoreIri(object.getString("@type")) : null;
     if ("@json".equals(type)) {
       return TermNodes.createTypedLiteral(
           CanonicalJson.formatValue(JsonLdEscapes.restoreValue(value)), RDF.uri + "JSON");

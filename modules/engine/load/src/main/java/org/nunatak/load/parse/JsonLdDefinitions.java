@@ -3,6 +3,7 @@ package org.nunatak.load.parse;
 import static org.nunatak.load.parse.JsonLdConverter.listItems;
 
 import com.apicatalog.jsonld.lang.Keywords;
+import com.google.common.base.CharMatcher;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
@@ -23,7 +24,8 @@ import org.nunatak.term.IriSyntax;
 
 /**
  * The definitions in all contexts of one JSON-LD document, from which the size of its expansion is
- * bounded beforehand. A name is a term, {@code @vocab} or {@code @base}.
+ * bounded beforehand. A name is a term, {@code @vocab}, {@code @base}, or {@code @index} for all
+ * index properties.
  */
 final class JsonLdDefinitions {
   /** The IRI of {@code name} may start with that of {@code prefix}. */
@@ -38,15 +40,24 @@ final class JsonLdDefinitions {
   private final Set<String> scopedNames = new HashSet<>();
   private final Set<String> termsWithContext = new HashSet<>();
   private final Set<String> wrappingTerms = new HashSet<>();
+  private final Set<String> keyCopyingTerms = new HashSet<>();
   private int maxArrayLength = 1;
+  private int maxBaseSlashCount;
 
   /** Adds the value of one {@code @context} key, without the scoped contexts within it. */
   void addContext(JsonValue context, boolean isScoped) {
     Collection<JsonValue> items = listItems(context);
     maxArrayLength = Math.max(maxArrayLength, items.size());
+    int baseSlashCount = 0;
     for (JsonValue item : items) {
       if (item instanceof JsonObject definitions) {
         definitions.forEach(this::addDefinition);
+        if (definitions.get(Keywords.BASE) instanceof JsonString escapedBase) {
+          String base = JsonLdEscapes.restoreText(escapedBase.getString());
+          baseSlashCount =
+              (IriSyntax.hasScheme(base) ? 0 : baseSlashCount) + CharMatcher.is('/').countIn(base);
+          maxBaseSlashCount = Math.max(maxBaseSlashCount, baseSlashCount);
+        }
         if (isScoped) {
           scopedNames.addAll(definitions.keySet());
         }
@@ -63,13 +74,17 @@ final class JsonLdDefinitions {
       if (object.containsKey(Keywords.CONTEXT)) {
         termsWithContext.add(name);
       }
-      if (object.containsKey(Keywords.INDEX)) {
+      if (object.get(Keywords.INDEX) instanceof JsonString indexProperty) {
+        addReference(Keywords.INDEX, indexProperty.getString());
         wrappingTerms.add(name);
+        keyCopyingTerms.add(name);
       }
       for (JsonValue container :
           listItems(object.getOrDefault(Keywords.CONTAINER, JsonValue.NULL))) {
-        if (container instanceof JsonString string && string.getString().equals(Keywords.GRAPH)) {
-          wrappingTerms.add(name);
+        switch (container instanceof JsonString string ? string.getString() : "") {
+          case Keywords.GRAPH -> wrappingTerms.add(name);
+          case Keywords.ID, Keywords.LANGUAGE -> keyCopyingTerms.add(name);
+          default -> {}
         }
       }
     }
@@ -113,8 +128,21 @@ final class JsonLdDefinitions {
   }
 
   /**
+   * Returns the terms with an ID, language or property index map, whose values each get a copy of
+   * their key.
+   */
+  Set<String> getKeyCopyingTerms() {
+    return keyCopyingTerms;
+  }
+
+  /** Returns the most slashes that one {@code @context} key gives the base. */
+  int getMaxBaseSlashCount() {
+    return maxBaseSlashCount;
+  }
+
+  /**
    * Returns an upper bound of the type-scoped contexts of any one object in {@code value}. Any key
-   * could be an alias of {@code @type}.
+   * could be an alias of {@code @type}, and {@code @context} could be the key of an index map.
    */
   long computeMaxScopedTypeCount(JsonValue value) {
     if (termsWithContext.isEmpty()) {
@@ -127,11 +155,9 @@ final class JsonLdDefinitions {
       }
     } else if (value instanceof JsonObject object) {
       long typeCount = 0;
-      for (Map.Entry<String, JsonValue> entry : object.entrySet()) {
-        if (!entry.getKey().equals(Keywords.CONTEXT)) {
-          typeCount += listItems(entry.getValue()).stream().filter(this::isTermWithContext).count();
-          maxCount = Math.max(maxCount, computeMaxScopedTypeCount(entry.getValue()));
-        }
+      for (JsonValue member : object.values()) {
+        typeCount += listItems(member).stream().filter(this::isTermWithContext).count();
+        maxCount = Math.max(maxCount, computeMaxScopedTypeCount(member));
       }
       maxCount = Math.max(maxCount, typeCount);
     }

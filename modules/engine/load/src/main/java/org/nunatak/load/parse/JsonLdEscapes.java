@@ -18,6 +18,12 @@ import java.util.regex.Pattern;
  * mapping is reversible, also after the processor has concatenated strings.
  */
 final class JsonLdEscapes {
+  /**
+   * Further slashes of a string are hidden, because the processor copies the rest of a path for
+   * each of its segments.
+   */
+  static final int MAX_VISIBLE_SLASH_COUNT = 256;
+
   /** An ASCII character is replaced by its sum with this. */
   private static final char ASCII_OFFSET = '\uF700';
 
@@ -25,6 +31,8 @@ final class JsonLdEscapes {
   private static final char HEX_PREFIX = ASCII_OFFSET + 128;
 
   private static final String REJECTED_ASCII = "%\"<>\\^`{|}[]";
+
+  private static final char HIDDEN_SLASH = ASCII_OFFSET + '/';
 
   // Letters are never hidden, so these markers stand for no character.
   private static final char NO_AUTHORITY = ASCII_OFFSET + 'A';
@@ -48,6 +56,9 @@ final class JsonLdEscapes {
   private static final Pattern AUTHORITY_WITHOUT_PATH =
       Pattern.compile("^(?:[^:/?]++:)?+//[^/?]*+(?!/)");
   private static final Pattern SCHEME_WITHOUT_AUTHORITY = Pattern.compile("^[^:/?]++:(?!//)");
+
+  private static final Pattern HIDDEN_DOT_SEGMENT =
+      Pattern.compile("/\\.\\.?%1$c|%1$c\\.\\.?(?![^%1$c/?#])".formatted(HIDDEN_SLASH));
 
   private JsonLdEscapes() {}
 
@@ -75,9 +86,12 @@ final class JsonLdEscapes {
     int fragmentIndex = text.indexOf('#');
     // The processor takes any text with a colon for absolute, also the reference a/b:c.
     boolean hidesColons = startsWithPathSegment(text);
+    int slashCount = 0;
     for (int index = 0; index < text.length(); index++) {
       char character = text.charAt(index);
+      slashCount += character == '/' ? 1 : 0;
       if (isHidden(character)
+          || (character == '/' && slashCount > MAX_VISIBLE_SLASH_COUNT)
           || (character == '#' && index > fragmentIndex)
           || (character == ':' && hidesColons)) {
         escaped = escaped != null ? escaped : new StringBuilder().append(text, 0, index);
@@ -95,7 +109,7 @@ final class JsonLdEscapes {
     }
     // A term is a prefix only if its IRI ends with a delimiter, so a hidden one needs a substitute.
     char lastCharacter = escaped.charAt(escaped.length() - 1);
-    if (lastCharacter >= ASCII_OFFSET && "[]#:".indexOf(lastCharacter - ASCII_OFFSET) >= 0) {
+    if (lastCharacter >= ASCII_OFFSET && "[]#:/".indexOf(lastCharacter - ASCII_OFFSET) >= 0) {
       escaped.append(PREFIX_END).append('@');
     }
     return escaped.toString();
@@ -111,6 +125,11 @@ final class JsonLdEscapes {
         || Character.isSpaceChar(character)
         || REJECTED_ASCII.indexOf(character) >= 0
         || (character >= ASCII_OFFSET && character <= HEX_PREFIX);
+  }
+
+  /** Returns whether {@code escapedIri} has a dot segment that the processor could not remove. */
+  static boolean hasHiddenDotSegment(String escapedIri) {
+    return escapedIri.indexOf(HIDDEN_SLASH) >= 0 && HIDDEN_DOT_SEGMENT.matcher(escapedIri).find();
   }
 
   static String restoreText(String text) {

@@ -18,6 +18,7 @@ import java.io.UncheckedIOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Parses a sequence of JSON-LD documents: Titanium expands each, and a converter lists it. */
@@ -26,15 +27,17 @@ final class JsonLdParser {
 
   private final RdfSource source;
   private final StatementSink sink;
+  private final LongConsumer growthListener;
   private final JsonLdDropCheck dropCheck;
   private final JsonLdOptions options = new JsonLdOptions((url, _) -> loadContext(url));
 
   private @Nullable JsonReader documentReader;
   private boolean mayChangeBase;
 
-  JsonLdParser(RdfSource source, StatementSink sink) {
+  JsonLdParser(RdfSource source, StatementSink sink, LongConsumer growthListener) {
     this.source = source;
     this.sink = sink;
+    this.growthListener = growthListener;
     dropCheck = new JsonLdDropCheck(sink);
     // By default, statements with a sloppy or relative IRI are dropped without an error.
     options.setUriValidation(UriValidationPolicy.None);
@@ -51,6 +54,7 @@ final class JsonLdParser {
         document = reader.readDocument()) {
       // Expansion discards positions, so errors can name only the start of a later document.
       sink.setPosition(documentCount == 0 ? 0 : reader.getDocumentLineNumber(), 0);
+      growthListener.accept(reader.getUnreservedBytes());
       JsonValue expanded = expandDocument(document);
       mayChangeBase |= reader.hasBaseKey();
       new JsonLdConverter(sink, documentCount++, mayChangeBase ? null : source.baseIri())
@@ -99,6 +103,7 @@ final class JsonLdParser {
       JsonReader reader = new JsonReader(new ByteArrayInputStream(context.document()), source);
       JsonStructure contents = reader.readContextDocument();
       Objects.requireNonNull(documentReader).addRemoteContext(reader);
+      growthListener.accept(documentReader.getUnreservedBytes());
       Document document = JsonDocument.of(contents);
       document.setDocumentUrl(escapedUrl);
       mayChangeBase |= reader.hasBaseKey();

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
 import com.google.common.collect.Sets;
 import com.google.common.math.LongMath;
@@ -44,6 +45,11 @@ final class JsonReader {
   /** The heap that one value may take has room for a base IRI of this length. */
   private static final int SHORT_BASE_LENGTH = 256;
 
+  /**
+   * {@link ParserMemory} has room for expanded strings of this many times the document's length.
+   */
+  private static final int RESERVED_EXPANSION_FACTOR = 16;
+
   private final JsonParser parser;
   private final RdfSource source;
   private long documentLineNumber;
@@ -55,6 +61,8 @@ final class JsonReader {
 
   private JsonLdDefinitions definitions = new JsonLdDefinitions();
   private int maxContextStringLength;
+  private long expandedIriLength;
+  private long copiedKeyLength;
 
   private JsonValue currentDocument = JsonValue.NULL;
 
@@ -65,6 +73,7 @@ final class JsonReader {
   private final Set<String> remoteContextKeys = new HashSet<>();
 
   private final Set<String> remoteWrappingTerms = new HashSet<>();
+  private final Set<String> remoteKeyCopyingTerms = new HashSet<>();
   private boolean hasRemoteScopedContext;
   private int totalContextCount;
   private int maxObjectDepth;
@@ -94,6 +103,8 @@ final class JsonReader {
       maxObjectDepth = 0;
       currentDocument = readValue(0);
       checkExpandedIris();
+      checkCopiedKeys();
+      checkBaseSlashes();
       checkWrappedValues();
       return (JsonStructure) currentDocument;
     } catch (StreamConstraintsException error) {
@@ -160,7 +171,8 @@ final class JsonReader {
               .formatted(ParseLimits.MAX_JSON_LD_VALUES));
     }
     if (contextDepth > 0 && parser.currentToken() == JsonToken.VALUE_STRING) {
-      maxContextStringLength = Math.max(maxContextStringLength, parser.getTextLength());
+      maxContextStringLength =
+          Math.max(maxContextStringLength, JsonLdEscapes.escapeText(parser.getText()).length());
     }
   }
 
@@ -181,6 +193,69 @@ final class JsonReader {
           "%d keys and values with context IRIs of %d characters exceed the limit of %d expanded bytes"
               .formatted(valueCount, iriLength, ParseLimits.MAX_JSON_LD_EXPANSION_BYTES));
     }
+    expandedIriLength = iriLength * valueCount;
+  }
+
+  private void checkCopiedKeys() {
+    Set<String> mapTerms = Sets.union(definitions.getKeyCopyingTerms(), remoteKeyCopyingTerms);
+    copiedKeyLength =
+        mapTerms.isEmpty()
+            ? 0
+            : sumCopiedKeyLengths(currentDocument, mapTerms, /* isMap= */ false, 0);
+    if (copiedKeyLength > ParseLimits.MAX_JSON_LD_EXPANSION_BYTES - expandedIriLength) {
+      throw createLimitError(
+          "context IRIs of %d characters and copies of map keys of %d characters exceed the limit of %d expanded bytes"
+              .formatted(
+                  expandedIriLength, copiedKeyLength, ParseLimits.MAX_JSON_LD_EXPANSION_BYTES));
+    }
+  }
+
+  /** Counts the longest map key around each value, since sets can nest the values of a map. */
+  private static long sumCopiedKeyLengths(
+      JsonValue value, Set<String> mapTerms, boolean isMap, int keyLength) {
+    long sum = keyLength;
+    if (value instanceof JsonArray array) {
+      for (JsonValue item : array) {
+        sum += sumCopiedKeyLengths(item, mapTerms, /* isMap= */ false, keyLength);
+      }
+    } else if (value instanceof JsonObject object) {
+      for (Map.Entry<String, JsonValue> entry : object.entrySet()) {
+        String key = entry.getKey();
+        sum +=
+            sumCopiedKeyLengths(
+                entry.getValue(),
+                mapTerms,
+                mapTerms.contains(key),
+                isMap ? Math.max(keyLength, key.length()) : keyLength);
+      }
+    }
+    return sum;
+  }
+
+  /**
+   * The processor must see the last slash of a base, and cannot be cancelled while it extends one.
+   */
+  private void checkBaseSlashes() {
+    int slashCount =
+        Math.max(
+            definitions.getMaxBaseSlashCount(),
+            CharMatcher.is('/').countIn(Strings.nullToEmpty(source.baseIri())));
+    if (slashCount > JsonLdEscapes.MAX_VISIBLE_SLASH_COUNT) {
+      throw createLimitError(
+          "a base with %d slashes exceeds the limit of %d"
+              .formatted(slashCount, JsonLdEscapes.MAX_VISIBLE_SLASH_COUNT));
+    }
+  }
+
+  /**
+   * Returns the bytes that the expansion of the last document may need beyond the reservation for
+   * its text.
+   */
+  long getUnreservedBytes() {
+    JsonLocation location = parser.currentLocation();
+    long textLength = Math.max(location.getByteOffset(), location.getCharOffset());
+    return Character.BYTES
+        * Math.max(0, expandedIriLength + copiedKeyLength - RESERVED_EXPANSION_FACTOR * textLength);
   }
 
   /** Expansion creates a second object for each value of a graph container or a property index. */
@@ -231,6 +306,9 @@ final class JsonReader {
     checkTermCopies();
     if (remoteWrappingTerms.addAll(contextReader.definitions.getWrappingTerms())) {
       checkWrappedValues();
+    }
+    if (remoteKeyCopyingTerms.addAll(contextReader.definitions.getKeyCopyingTerms())) {
+      checkCopiedKeys();
     }
   }
 

@@ -278,6 +278,42 @@ class JsonLdParserTest {
         .isBetween(1L, 20_000L * valueCount);
   }
 
+  /** A copy of the remaining path for each segment would allocate 10 GB. */
+  @Test
+  void resolvesAPathOfManySegmentsWithLinearAllocation() {
+    String path = "a/".repeat(100_000);
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+    assertThat(parseSubject("u://h/b/c/d", "[]", "../" + path)).isEqualTo("u://h/b/" + path);
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isBetween(1L, 1L << 30);
+  }
+
+  @Test
+  void keepsLiteralsAndPrefixesWithManySlashes() {
+    String text = "a/../".repeat(300);
+    String prefix = "u:" + "a/".repeat(300);
+    ParsedQuads.assertParsesAs(
+        RdfFormat.JSON_LD,
+        BASE,
+        toJson("{'@context': {'p': '%s'}, '@id': 'p:s', 'u:p': '%s'}".formatted(prefix, text)),
+        "<%ss> <u:p> '%s' .".formatted(prefix, text));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'@id': '%1$s%1$s../s'",
+        "'@context': {'@base': 'u:/%1$s%1$s'}, '@id': 's'",
+        "'@context': [{'@base': '%1$s'}, {'@base': '%1$s'}], '@id': 's'"
+      })
+  void limitsTheSlashesOfBasesAndBeforeDotSegments(String template) {
+    String document = toJson("{" + template.formatted("a/".repeat(200)) + ", 'u:p': 1}");
+    assertThatThrownBy(() -> ParsedQuads.parse(RdfFormat.JSON_LD, BASE, document))
+        .hasMessageContainingAll("slashes", "limit of 256");
+  }
+
   @Test
   void refusesNestedContextsWhoseCopiesExceedTheHeap() {
     String document =

@@ -70,6 +70,17 @@ class ParseBudgetTest {
   }
 
   @Test
+  void aSmallJsonLdDocumentNeedsTheBufferPermitOnlyForALargeExpansion() throws IOException {
+    String template =
+        "{\"@context\": {\"@vocab\": \"u:%s\"}, \"@type\": [" + "\"a\",".repeat(200) + "\"a\"]}";
+    budget.deadline().cancel();
+
+    parseText(RdfFormat.JSON_LD, template.formatted("short"));
+    assertThatThrownBy(() -> parseText(RdfFormat.JSON_LD, template.formatted("x".repeat(5000))))
+        .hasMessage("the request was cancelled");
+  }
+
+  @Test
   void aCancelledRequestDoesNotWaitForTheBufferPermit() {
     budget.deadline().cancel();
 

@@ -120,6 +120,27 @@ class ParserMemoryTest {
         .hasFieldOrPropertyWithValue("code", StoreException.Code.LIMIT_EXCEEDED);
   }
 
+  static List<String> listExpandingMaps() {
+    int length = ParseLimits.MAX_JSON_LD_EXPANSION_BYTES / NAME_COUNT;
+    String key = "A".repeat(length + 1);
+    String template = "{'@context': {'p': {'@id': 'u:p', '@container': %s}}, 'p': {'%s': [%s]}}";
+    String nodes = joinItems(NAME_COUNT, "{}", ",");
+    return List.of(
+        template.formatted("'@id'", key, nodes),
+        template.formatted("['@id', '@set']", key, "{'@set': [" + nodes + "]}"),
+        template.formatted("'@index', '@index': 'u:q'", key, nodes),
+        template.formatted("'@language'", key, joinItems(NAME_COUNT, "'a'", ",")),
+        template.formatted("'@index', '@index': '" + "\u00a0".repeat(length / 2) + "'", "k", nodes),
+        "{'@context': {'u:p': {'@container': '@index'}, 'u:T': {'@context': {'@vocab': '%s'}}}, 'u:p': {'@context': {'@type': [%s]}}}"
+            .formatted("x".repeat(240), joinItems(5000, "'u:T'", ",")));
+  }
+
+  @ParameterizedTest(name = "{index}")
+  @MethodSource("listExpandingMaps")
+  void limitsWhatAMapAddsToEachValue(String document) {
+    assertThatThrownBy(() -> readJson(document)).hasMessageContaining("expanded bytes");
+  }
+
   @Test
   void doesNotAddUpTheContextsOfSiblings() {
     String node =
