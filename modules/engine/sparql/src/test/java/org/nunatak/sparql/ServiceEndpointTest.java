@@ -183,6 +183,34 @@ class ServiceEndpointTest {
   }
 
   @Test
+  void longEndpointReservesMemoryForItsCopies(@TempDir Path directory) {
+    try (TestCluster smallCluster =
+        new TestCluster(directory, 1, ClusterSettings.DEFAULTS, _ -> false, 16 << 20)) {
+      smallCluster.runUpdate(
+          "INSERT DATA { :long :endpoint <urn:%s> . :short :endpoint <urn:a> }"
+              .formatted("a".repeat(1 << 20)));
+      String query =
+          "SELECT (COUNT(*) AS ?n) { %s :endpoint ?e SERVICE SILENT ?e { :drug :year ?year } }";
+
+      assertThat(smallCluster.selectLines(query.formatted(":short"))).hasSize(1);
+      assertThatThrownBy(() -> smallCluster.selectLines(query.formatted(":long")))
+          .hasMessageContaining("exceeds its memory limit");
+    }
+  }
+
+  /** A query keeps the failure of each endpoint of a SERVICE SILENT. */
+  @ParameterizedTest
+  @ValueSource(strings = {"urn:", "URL/|"})
+  void failureAbbreviatesALongEndpoint(String prefix) {
+    assertThatThrownBy(() ->
+            selectLines(
+                "SELECT * { SERVICE <%s%s> { ?s ?p ?o } }".formatted(prefix, "a".repeat(100_000))))
+        .message()
+        .startsWith("the request to")
+        .hasSizeLessThan(3000);
+  }
+
+  @Test
   void acceptsLenientJson() {
     serveSolution("/lenient", "year: {'type': 'literal'; 'value': '1999'} /* comment */");
     assertThat(selectLines("SELECT ?year { SERVICE <URL/lenient> { :drug :year ?year } }"))

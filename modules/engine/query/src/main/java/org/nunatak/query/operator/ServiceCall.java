@@ -259,12 +259,14 @@ final class ServiceCall {
           StoreException.Code.INVALID_INPUT,
           "the SERVICE endpoint " + op.getService() + " is not bound to an IRI");
     }
+    TermBatch endpoint = execution.getTerms().getTerms(new long[] {target.endpoint}, 1);
+    byteReserver.accept(SENT_VALUE_COPY_COUNT * endpoint.getByteCount());
     // A blank node equals no remote term, so only solutions without its variable can match.
     List<Var> unboundVariables = getVariables(target.blankIndexes);
     execution
         .getServiceCaller()
         .callService(
-            execution.getTerms().getNode(target.endpoint),
+            endpoint.getNode(0),
             op,
             new ServiceInputs(
                 inputs,

@@ -1,5 +1,6 @@
 package org.nunatak.sparql.evaluation;
 
+import com.google.common.base.Ascii;
 import com.google.common.base.Suppliers;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -33,6 +34,7 @@ import org.nunatak.term.IriSyntax;
 /** Sends the HTTP requests of LOAD and SERVICE, to allowed hosts only, also after a redirect. */
 public final class RemoteClient {
   private static final int REDIRECT_LIMIT = 5;
+  private static final int MESSAGE_PART_LENGTH_LIMIT = 1000;
   private static final long POLL_MILLIS = 100;
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
 
@@ -176,7 +178,13 @@ public final class RemoteClient {
 
   public static StoreException createFailure(String url, String reason) {
     return new StoreException(
-        StoreException.Code.INVALID_INPUT, "the request to <%s> failed: %s".formatted(url, reason));
+        StoreException.Code.INVALID_INPUT,
+        "the request to <%s> failed: %s".formatted(abbreviateText(url), abbreviateText(reason)));
+  }
+
+  /** A query keeps the failure of each endpoint of a SERVICE SILENT. */
+  private static String abbreviateText(String text) {
+    return Ascii.truncate(text, MESSAGE_PART_LENGTH_LIMIT, "...");
   }
 
   /** Waits for {@code future}, and cancels it if the request is cancelled or times out first. */
