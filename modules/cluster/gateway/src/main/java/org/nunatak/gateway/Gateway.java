@@ -50,6 +50,12 @@ public interface Gateway {
   CompletableFuture<Snapshot> openSnapshotAt(long timestamp, Duration timeout);
 
   /**
+   * Opens a snapshot that another node has open, without asking the leader. It does not raise
+   * {@link #getKnownTimestamp}, because that node may have commits that the cluster has lost.
+   */
+  CompletableFuture<Snapshot> openPeerSnapshot(long timestamp);
+
+  /**
    * Commits a transaction and returns its timestamp once it is durable. After {@code TIMEOUT} the
    * outcome is unknown; after any other failure nothing was applied.
    */

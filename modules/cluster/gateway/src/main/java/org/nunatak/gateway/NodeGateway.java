@@ -135,6 +135,11 @@ public final class NodeGateway implements Gateway {
   }
 
   @Override
+  public CompletableFuture<Snapshot> openPeerSnapshot(long timestamp) {
+    return snapshots.pinSnapshot(timestamp);
+  }
+
+  @Override
   public CompletableFuture<Long> commit(Transaction transaction, Duration timeout) {
     return commit(transaction, context.startDeadline(timeout));
   }

@@ -76,7 +76,14 @@ public final class LeaderTracker {
 
   /** Returns the end of the history that this node knows, which its requests for data name. */
   public Lineage.Point getKnownPoint() {
-    return appliedHistory.get().getKnownPoint(getFollowedLineage(), getKnownSnapshot());
+    return getKnownPoint(0);
+  }
+
+  /** Like {@link #getKnownPoint()}, for a read at {@code snapshot}, which may be another node's. */
+  public Lineage.Point getKnownPoint(long snapshot) {
+    return appliedHistory
+        .get()
+        .getKnownPoint(getFollowedLineage(), Math.max(getKnownSnapshot(), snapshot));
   }
 
   /**

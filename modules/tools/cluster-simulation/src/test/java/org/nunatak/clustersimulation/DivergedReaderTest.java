@@ -5,7 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.Span;
@@ -14,8 +15,10 @@ import org.nunatak.runtime.Empty;
 import org.nunatak.simulatedruntime.Simulation;
 
 final class DivergedReaderTest {
-  @Test
-  void aReplicaRefusesAReaderWhoseLeadershipEndsEarlyWhileTheReadWaits() {
+  /** A stage reads at the snapshot of its coordinator, which its own node may not know. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aReplicaRefusesAReaderWhoseLeadershipEndsEarlyWhileTheReadWaits(boolean knowsLostCommits) {
     SettledCluster settled =
         SettledCluster.startCluster(Scenario.createLarge(1, 3, ClusterSettings.DEFAULTS));
     Simulation simulation = settled.context().simulation();
@@ -33,7 +36,9 @@ final class DivergedReaderTest {
             "read",
             gateway -> {
               // The reader knows of commits in this leadership that the cluster lacks.
-              gateway.getLeaderTracker().observeSnapshot(snapshot + 100);
+              if (knowsLostCommits) {
+                gateway.getLeaderTracker().observeSnapshot(snapshot + 100);
+              }
               return reader
                   .getScan()
                   .readFrom(

@@ -73,7 +73,7 @@ final class ReadEndpoint<Q, R> {
     }
     ReadEnvelope envelope =
         new ReadEnvelope(
-            context.leaderTracker().getKnownPoint(),
+            context.leaderTracker().getKnownPoint(snapshot),
             snapshot,
             ReadEnvelope.packSpans(spans),
             method.requestCodec().encode(request));

@@ -77,7 +77,8 @@ public final class SnapshotService {
         });
   }
 
-  private CompletableFuture<Snapshot> pinSnapshot(long timestamp) {
+  /** Opens {@code timestamp} without checking that a leader has issued it. */
+  public CompletableFuture<Snapshot> pinSnapshot(long timestamp) {
     return context
         .waitForLocalData(timestamp)
         .thenApply(_ -> {

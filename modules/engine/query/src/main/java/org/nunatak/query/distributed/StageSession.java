@@ -187,7 +187,7 @@ final class StageSession implements SessionTable.Session {
         opened =
             needsAllStatements
                 ? StageSnapshots.openCompleteSnapshot(services, timestamp, deadline)
-                : StageSnapshots.openSnapshot(services, timestamp, deadline);
+                : StageSnapshots.openSnapshot(services, timestamp);
         snapshot = opened;
       }
       return opened;
@@ -270,6 +270,8 @@ final class StageSession implements SessionTable.Session {
       long[] stepTotals,
       long elapsedNanos,
       long processedRowCount) {
+    // The task may have read commits of a leadership that began while it ran.
+    services.gateway().getLeaderTracker().checkSharedHistory(request.context().senderPoint());
     int wordLimit = request.inlineWordLimit();
     long[] wordCounts = buffers.stream().mapToLong(BlockBuffer::getWordCount).toArray();
     TaskResult result =

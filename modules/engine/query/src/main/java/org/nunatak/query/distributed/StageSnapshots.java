@@ -19,9 +19,8 @@ final class StageSnapshots {
   private StageSnapshots() {}
 
   /** The coordinator has opened {@code timestamp}, so the leader need not confirm it again. */
-  static Snapshot openSnapshot(NodeServices services, long timestamp, Deadline deadline) {
-    services.gateway().getLeaderTracker().observeSnapshot(timestamp);
-    return Futures.await(services.gateway().openSnapshotAt(timestamp, deadline.getRemaining()));
+  static Snapshot openSnapshot(NodeServices services, long timestamp) {
+    return Futures.await(services.gateway().openPeerSnapshot(timestamp));
   }
 
   /** Opens a snapshot at which this node has all statements, or throws. */
@@ -30,7 +29,7 @@ final class StageSnapshots {
     Deadline catchUp = new Deadline(CATCH_UP_TIMEOUT);
     while (true) {
       boolean isApplied = copies.waitForApplied(timestamp).isDone();
-      Snapshot snapshot = openSnapshot(services, timestamp, deadline);
+      Snapshot snapshot = openSnapshot(services, timestamp);
       if (openSource(services, snapshot, deadline).isLocal()) {
         return snapshot;
       }

@@ -12,7 +12,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.node.LocalCluster;
-import org.nunatak.protocol.AppliedHistory;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.LeaderTracker;
 import org.nunatak.protocol.Lineage;
@@ -56,7 +55,7 @@ class StageSessionTest {
                 scheduler,
                 directory.resolve("spill"),
                 (read, _, _) -> {
-                  tracker.setAppliedHistory(() -> createEndedHistory(leadershipId, position));
+                  Histories.endLeadership(tracker, position);
                   return new LocalSource(read);
                 });
         StageSession session = new StageSession(services, Runnable::run, (_, _) -> PLAN, TIMEOUT);
@@ -68,13 +67,27 @@ class StageSessionTest {
     }
   }
 
-  /** Returns a history in which {@code leadershipId} ends at {@code lastPosition}. */
-  private static AppliedHistory createEndedHistory(long leadershipId, long lastPosition) {
-    Lineage lineage =
-        Lineage.EMPTY
-            .appendMark(new Lineage.Mark(leadershipId, 1, new long[0]))
-            .appendMark(new Lineage.Mark(leadershipId ^ 1, lastPosition + 1, new long[0]));
-    return new AppliedHistory(lineage, lastPosition + 1, 0);
+  @Test
+  void theSnapshotOfAStageDoesNotBecomeTheKnownSnapshot(@TempDir Path directory) {
+    try (LocalCluster cluster = LocalCluster.start(directory.resolve("nodes"), 1)) {
+      cluster.waitUntilSettled();
+      Gateway gateway = cluster.getGateway(0);
+      long lostTimestamp = gateway.getKnownTimestamp() + 1_000_000;
+      try (QueryScheduler scheduler =
+          new QueryScheduler(1, MEMORY_BYTES, () -> 1, gateway.getOverloadController())) {
+        NodeServices services =
+            createServices(
+                gateway,
+                scheduler,
+                directory.resolve("spill"),
+                (read, _, _) -> new LocalSource(read));
+        StageSnapshots.openSnapshot(services, lostTimestamp).close();
+      }
+
+      assertThatThrownBy(
+              () -> Futures.await(gateway.openSnapshotAt(lostTimestamp, TIMEOUT)).close())
+          .hasMessageContaining("is newer than the current snapshot");
+    }
   }
 
   private static NodeServices createServices(
