@@ -198,9 +198,12 @@ final class NodeClient {
         int status = connection.getResponseCode();
         if (status / 100 != 2) {
           // A proxy sends a 5xx also after it has forwarded the request; a node's 503 has
-          // Retry-After.
+          // Retry-After. With a key, that 503 may answer a proxy's repetition of a committed write.
           boolean isRefusal =
-              status < 500 || (status == 503 && connection.getHeaderField("Retry-After") != null);
+              status < 500
+                  || (status == 503
+                      && connection.getHeaderField("Retry-After") != null
+                      && !headers.containsKey("Idempotency-Key"));
           throw new CommandException(readErrorMessage(connection, status), status, !isRefusal);
         }
         return new Response(connection, detector.guardInput(openBody(connection)));

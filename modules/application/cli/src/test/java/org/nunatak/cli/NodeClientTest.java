@@ -106,7 +106,7 @@ class NodeClientTest {
     "503,Other,true",
     "504,Other,true",
     "204,Other,true",
-    "503,Retry-After,false",
+    "503,Retry-After,true",
     "409,Other,false"
   })
   void updateNamesItsKeyUnlessTheNodeRefusedIt(int status, String headerName, boolean isUnknown) {
