@@ -65,6 +65,10 @@ final class StatementSink {
     if (baseIri == null) {
       throw createError("cannot resolve the relative IRI <%s>".formatted(reference));
     }
+    // The IRI expansion of JSON-LD resolves every value that is not an absolute IRI.
+    if (source.format() != RdfFormat.JSON_LD && !IriSyntax.isRelativeReference(reference)) {
+      throw createError("cannot resolve the IRI <%s>: its scheme is invalid".formatted(reference));
+    }
     checkNamespaceLength(baseIri);
     return IriSyntax.resolveReference(baseIri, reference);
   }

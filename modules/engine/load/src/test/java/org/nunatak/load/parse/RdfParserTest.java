@@ -9,6 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.runtime.StoreException;
 
 class RdfParserTest {
@@ -217,5 +219,17 @@ class RdfParserTest {
                 "<!DOCTYPE r [<!ENTITY e SYSTEM '%s'>]>".formatted(file.toUri())
                     + createDocument(RdfFormat.RDF_XML, "u:s", "&e;")))
         .hasMessageContaining("is not read");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"GO_REF:2", "_:b"})
+  void refusesAnIriWithAnInvalidScheme(String iri) {
+    String xml = "<r:Seq xmlns:r='http://www.w3.org/1999/02/22-rdf-syntax-ns#' r:about='%s'/>";
+    Map.of(RdfFormat.TURTLE, "<%s> <u:p> 1 .", RdfFormat.RDF_XML, xml)
+        .forEach((format, template) -> {
+          assertThat(parse(format, "u:/a/", template.formatted("./" + iri))).hasSize(1);
+          assertThatThrownBy(() -> parse(format, "u:/a/", template.formatted(iri)))
+              .hasMessageContainingAll("line 1", "its scheme is invalid");
+        });
   }
 }
