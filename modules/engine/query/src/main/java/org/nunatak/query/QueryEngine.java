@@ -73,8 +73,15 @@ public final class QueryEngine implements AutoCloseable {
    */
   public QueryEngine(
       Gateway gateway, MemoryLimits memoryLimits, LongUnaryOperator rowCountAdjuster) {
+    this(gateway, memoryLimits, rowCountAdjuster, Runtime.getRuntime().availableProcessors());
+  }
+
+  QueryEngine(
+      Gateway gateway,
+      MemoryLimits memoryLimits,
+      LongUnaryOperator rowCountAdjuster,
+      int coreCount) {
     this.rowCountAdjuster = rowCountAdjuster;
-    int coreCount = Runtime.getRuntime().availableProcessors();
     this.gateway = gateway;
     this.memoryLimits = memoryLimits;
     this.arrayPool = new ArrayPool(memoryLimits.pool().getLimitBytes() / 4);

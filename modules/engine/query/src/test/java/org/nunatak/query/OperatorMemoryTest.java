@@ -10,9 +10,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.apache.jena.graph.Node;
 import org.apache.jena.sparql.core.Quad;
 import org.junit.jupiter.api.AfterAll;
@@ -22,6 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.query.execution.BatchWriter;
+import org.nunatak.query.table.QueryMemory;
 import org.nunatak.runtime.StoreException;
 
 /** Checks that concurrent queries share one limit for their operators and batches. */
@@ -125,5 +128,36 @@ class OperatorMemoryTest {
         .hasMessageContaining("operators of the running queries")
         .hasFieldOrPropertyWithValue("code", StoreException.Code.UNAVAILABLE);
     assertThat(runNestedQueries(4)).hasSize(4);
+  }
+
+  @Test
+  void thePartitionsOfAggregatesShareOneLimit() {
+    PreparedQuery query =
+        cluster.prepareQuery(
+            "SELECT ?s (COUNT(?city) AS ?count) (MIN(?city) AS ?first) { ?s :livesIn ?city } GROUP BY ?s");
+    AtomicInteger rowCount = new AtomicInteger();
+    Runnable execution =
+        () ->
+            cluster.runRequest(
+                List.of(),
+                request -> {
+                  cluster
+                      .getEngine()
+                      .executeQuery(query, request, (_, count) -> rowCount.addAndGet(count) > 0);
+                  return true;
+                });
+    try (QueryMemory otherMemory = cluster.getEngine().createMemory()) {
+      assertThatThrownBy(() ->
+              LongStream.generate(() -> 1024)
+                  .forEach(otherMemory.getPartitionMemory()::reserveBytes))
+          .hasMessageContaining("the aggregates of the query exceed");
+
+      assertThatThrownBy(execution::run)
+          .hasMessageContaining("the aggregates of the running queries fill");
+    }
+
+    execution.run();
+
+    assertThat(rowCount).hasValue(SocialGraph.PERSON_COUNT);
   }
 }

@@ -8,13 +8,18 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A set of rows that several threads add to. It starts as one table under one lock. After a number
- * of rows that table is frozen and read without a lock, and further rows go to hash partitions.
+ * of rows that table is frozen and read without a lock, and further rows go to hash partitions, if
+ * there is memory for those.
  */
 public final class DistinctRows implements AutoCloseable {
   private static final int FREEZE_INPUT_ROW_COUNT = 2048;
 
   /** Partitioning holds thousands of rows outside the query's memory, so wider sets omit it. */
   private static final int MAX_PARTITIONED_WIDTH = 64;
+
+  /** Each table has one store for its rows and one for its buckets. */
+  private static final long PARTITION_BYTES =
+      HashPartitioner.PARTITION_COUNT * 2 * PartitionMemory.STORE_BYTES;
 
   /** {@code holdsAllRows} means that the rows of the initial table were moved to the partitions. */
   private record Partitions(
@@ -24,12 +29,16 @@ public final class DistinctRows implements AutoCloseable {
   private final int width;
   private final RowTable initialTable;
   private int inputRowCount;
+  private boolean isPartitionable;
+  private boolean isClosed;
   private volatile @Nullable Partitions partitions;
 
   public DistinctRows(QueryMemory memory, int width) {
     this.memory = memory;
     this.width = width;
     this.initialTable = new RowTable(memory, width);
+    // A set without columns has at most one row.
+    this.isPartitionable = width > 0 && width <= MAX_PARTITIONED_WIDTH;
   }
 
   /** The scratch space of one thread. */
@@ -133,24 +142,12 @@ public final class DistinctRows implements AutoCloseable {
   /** Adds the rows and returns null, or returns the partitions if the table is frozen. */
   private synchronized @Nullable Partitions addToInitialTable(
       long[][] columns, int count, Selector selector) {
-    // A set without columns has at most one row.
-    if (partitions == null
-        && width > 0
-        && width <= MAX_PARTITIONED_WIDTH
-        && inputRowCount >= FREEZE_INPUT_ROW_COUNT) {
-      RowTable[] tables = new RowTable[HashPartitioner.PARTITION_COUNT];
-      Arrays.setAll(tables, _ -> new RowTable(memory, width));
-      // If few rows repeat, a lookup in the initial table would nearly always miss.
-      boolean movesRows = initialTable.getRowCount() > inputRowCount / 2;
-      if (movesRows) {
-        moveInitialRows(tables);
+    if (isPartitionable && inputRowCount >= FREEZE_INPUT_ROW_COUNT) {
+      // A later attempt would have to move too many rows.
+      isPartitionable = false;
+      if (memory.getPartitionMemory().tryReserveBytes(PARTITION_BYTES)) {
+        createPartitions();
       }
-      partitions =
-          new Partitions(
-              tables,
-              HashPartitioner.createLocks(),
-              new PartitionBuffers(memory, width),
-              movesRows);
     }
     if (partitions != null) {
       return partitions;
@@ -163,6 +160,19 @@ public final class DistinctRows implements AutoCloseable {
       }
     }
     return null;
+  }
+
+  private void createPartitions() {
+    RowTable[] tables = new RowTable[HashPartitioner.PARTITION_COUNT];
+    Arrays.setAll(tables, _ -> new RowTable(memory, width));
+    // If few rows repeat, a lookup in the initial table would nearly always miss.
+    boolean movesRows = initialTable.getRowCount() > inputRowCount / 2;
+    if (movesRows) {
+      moveInitialRows(tables);
+    }
+    partitions =
+        new Partitions(
+            tables, HashPartitioner.createLocks(), new PartitionBuffers(memory, width), movesRows);
   }
 
   private void moveInitialRows(RowTable[] tables) {
@@ -228,7 +238,9 @@ public final class DistinctRows implements AutoCloseable {
   public void close() {
     initialTable.close();
     Partitions current = partitions;
-    if (current != null) {
+    if (current != null && !isClosed) {
+      isClosed = true;
+      memory.getPartitionMemory().releaseBytes(PARTITION_BYTES);
       current.buffers().close();
       for (RowTable table : current.tables()) {
         table.close();

@@ -8,8 +8,11 @@ import org.jspecify.annotations.Nullable;
  * allows, and in a memory-mapped spill file after that, so that every structure on it can spill.
  */
 public final class LongStore implements AutoCloseable {
-  /** Shorter arrays are not accounted, so that small queries touch no shared counter. */
-  private static final int MAX_UNACCOUNTED_LENGTH = 1024;
+  /**
+   * Shorter arrays are not accounted, so that small queries touch no shared counter. See {@link
+   * PartitionMemory}.
+   */
+  static final int MAX_UNACCOUNTED_LENGTH = 1024;
 
   private static final int MAX_HEAP_LENGTH = 1 << 30;
   private static final int WRITES_PER_DEADLINE_CHECK = 16;

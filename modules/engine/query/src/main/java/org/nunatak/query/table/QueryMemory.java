@@ -17,7 +17,10 @@ public final class QueryMemory implements AutoCloseable, TermMemory {
   /** Unmapping and deleting gigabytes takes seconds, for which no client should wait. */
   private static final long MIN_DEFERRED_DELETION_BYTES = 32 << 20;
 
+  private static final long MIN_OPTIONAL_PARTITION_BYTES = 2 << 20;
+
   private final MemoryLimits limits;
+  private final PartitionMemory partitionMemory;
   private final MemoryPool pool;
   private final List<SpillFile> spillFiles = new ArrayList<>();
   private final ArrayPool arrayPool;
@@ -32,6 +35,12 @@ public final class QueryMemory implements AutoCloseable, TermMemory {
     this.arrayPool = arrayPool;
     this.limits = limits;
     this.pool = limits.pool();
+    this.partitionMemory =
+        new PartitionMemory(Math.max(MIN_OPTIONAL_PARTITION_BYTES, limits.heapByteLimit() / 8));
+  }
+
+  public PartitionMemory getPartitionMemory() {
+    return partitionMemory;
   }
 
   /** Makes writes to spill files, which can each wait for the disk, end at {@code newDeadline}. */
@@ -159,6 +168,7 @@ public final class QueryMemory implements AutoCloseable, TermMemory {
     if (heapByteCount != 0) {
       releaseBytes(heapByteCount);
     }
+    partitionMemory.close();
     isClosed = true;
   }
 }

@@ -10,6 +10,30 @@ import org.nunatak.runtime.MemoryPool;
 
 class DistinctRowsTest {
   @Test
+  void partitionsOnlyAsManySetsAsItsMemoryAllows(@TempDir Path directory) {
+    MemoryLimits limits = MemoryLimits.forPool(new MemoryPool("queries", 16 << 20), directory);
+    try (QueryMemory memory = new QueryMemory(limits, new ArrayPool(0))) {
+      DistinctRows first = createFilledSet(memory);
+      assertThat(first.isPartitioned()).isTrue();
+      assertThat(createFilledSet(memory).isPartitioned()).isTrue();
+      assertThat(createFilledSet(memory).isPartitioned()).isFalse();
+
+      first.close();
+
+      assertThat(createFilledSet(memory).isPartitioned()).isTrue();
+    }
+  }
+
+  private static DistinctRows createFilledSet(QueryMemory memory) {
+    long[][] columns = {Batch.ROW_NUMBERS};
+    DistinctRows.Selector selector = new DistinctRows.Selector();
+    DistinctRows rows = new DistinctRows(memory, 1);
+    assertThat(rows.addRows(columns, 3000, selector)).isEqualTo(3000);
+    assertThat(rows.addRows(columns, 5000, selector)).isEqualTo(2000);
+    return rows;
+  }
+
+  @Test
   void keepsWideRowsInOneTableThatSpills(@TempDir Path directory) {
     MemoryLimits limits = MemoryLimits.forPool(new MemoryPool("queries", 1 << 20), directory);
     long[][] columns = new long[200][];

@@ -247,6 +247,10 @@ final class Aggregation implements AutoCloseable {
   public void close() {
     commonGroups.close();
     aggregators.forEach(ThreadAggregator::close);
+    Partitions current = partitions;
+    if (current != null) {
+      Arrays.stream(current.states()).forEach(GroupStates::close);
+    }
     for (DistinctRows rows : seenArguments) {
       if (rows != null) {
         rows.close();

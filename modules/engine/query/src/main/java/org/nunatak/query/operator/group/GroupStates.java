@@ -12,6 +12,7 @@ import org.nunatak.query.algebra.Pattern;
 import org.nunatak.query.execution.Execution;
 import org.nunatak.query.table.Batch;
 import org.nunatak.query.table.LongStore;
+import org.nunatak.query.table.PartitionMemory;
 import org.nunatak.query.table.RowStore;
 import org.nunatak.term.InlineIntegers;
 
@@ -31,6 +32,7 @@ final class GroupStates implements AutoCloseable {
   private final @Nullable RowStore[] deferredValues;
 
   private long reservedByteCount;
+  private long shortArrayByteCount;
   private boolean isDeferring;
 
   GroupStates(Execution execution, List<Pattern.AggregateCall> calls, boolean canDefer) {
@@ -54,6 +56,7 @@ final class GroupStates implements AutoCloseable {
    * count are increments.
    */
   void addValues(int call, int[] groups, long[] values, int count, int groupLimit) {
+    reserveShortArrays(groupLimit);
     LongStore callCounts = counts[call];
     if (callCounts != null) {
       callCounts.ensureCapacity(groupLimit);
@@ -146,6 +149,19 @@ final class GroupStates implements AutoCloseable {
     deferred.appendRows(columns, Batch.ALL_ROWS, count);
   }
 
+  /** Reserves an array for each call, and two for the table of keys. Each may be half empty. */
+  private void reserveShortArrays(int groupLimit) {
+    long arrayBytes =
+        isDeferring
+            ? PartitionMemory.STORE_BYTES
+            : Math.min(PartitionMemory.STORE_BYTES, 2L * Long.BYTES * groupLimit);
+    long byteCount = (counts.length + 2) * arrayBytes;
+    if (byteCount > shortArrayByteCount && (canDefer || byteCount > RESERVATION_BYTES)) {
+      execution.getMemory().getPartitionMemory().reserveBytes(byteCount - shortArrayByteCount);
+      shortArrayByteCount = byteCount;
+    }
+  }
+
   private void reserveAccumulatorBytes() {
     long byteCount = -reservedByteCount;
     for (Accumulator accumulator : accumulators) {
@@ -176,6 +192,8 @@ final class GroupStates implements AutoCloseable {
       }
       accumulators[call] = null;
     }
+    execution.getMemory().getPartitionMemory().releaseBytes(shortArrayByteCount);
+    shortArrayByteCount = 0;
     if (reservedByteCount > 0) {
       execution.getMemory().releaseBytes(reservedByteCount);
       reservedByteCount = 0;
