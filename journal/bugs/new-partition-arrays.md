@@ -12,7 +12,8 @@ In the long chain, those sets outgrew the query's memory during their trial of 1
 A filter's trial ends at its share of the query's memory, and no sooner than 1,024 rows. The chain of 200 takes 4 to 5 s on a busy machine.
 
 **Rejected.** Spilling the short arrays saves nothing, since a spill file has about 5 KiB of locks on the heap. Reserving them in the pool of intermediate results would refuse queries that can spill today.
-Dividing the trial by the thread count would shorten it for ordinary plans on small nodes with many cores. The first test demanded that the long chain spill nothing, which it does not achieve.
+Dividing the trial by the thread count would shorten it for ordinary plans on small nodes with many cores. The first versions of the test demanded that a chain of 100 spill little or nothing, and failed; one was committed that way.
+The rows of these sets also have a column for each variable that only later patterns bind, so long chains still spill. Omitting those columns would change every plan, and was not tried.
 
 **Cost.** With `--memory 256m`, a grouping with 40 counts and 50,000 groups gets 413, and of 24 concurrent ones with 14 counts, 23 got 503.
 

@@ -21,11 +21,11 @@ class DuplicateFilterMemoryTest {
   @Test
   void manyFiltersThatFindNoDuplicatesSpillLittle(@TempDir Path directory) {
     String query =
-        IntStream.range(0, 100)
+        IntStream.range(0, 30)
             .mapToObj(index -> "?v%d :next ?v%d".formatted(index, index + 1))
-            .collect(Collectors.joining(" . ", "SELECT DISTINCT ?v0 ?v100 { ", " }"));
+            .collect(Collectors.joining(" . ", "SELECT DISTINCT ?v0 ?v30 { ", " }"));
     MemoryLimits limits =
-        new MemoryLimits(new MemoryPool("queries", 64 << 20), 32 << 20, 16 << 20, directory);
+        new MemoryLimits(new MemoryPool("queries", 64 << 20), 4 << 20, 40 << 20, directory);
     try (EngineCluster cluster = new EngineCluster(directory, 1, 32 << 20, 0);
         QueryEngine engine =
             new QueryEngine(

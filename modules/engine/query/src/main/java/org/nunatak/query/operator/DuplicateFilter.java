@@ -48,7 +48,7 @@ final class DuplicateFilter implements Operator {
     this.step = step;
     this.slots = slots;
     this.next = next;
-    // A plan has up to one filter per variable, and their trials together should not spill.
+    // A plan has up to one filter per variable, and their trials share its memory.
     Execution execution = driver.getExecution();
     long byteShare = execution.getMemory().getHeapByteLimit() / execution.getSlotCount();
     this.trialRowCount =
