@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.nunatak.gateway.commit.Committer;
 import org.nunatak.gateway.context.GatewayContext;
 import org.nunatak.gateway.read.RangeReader;
@@ -56,9 +57,11 @@ public final class BulkCommitService implements BulkCommits {
     LongPredicate isUsable =
         nodeId -> !lowSpaceIds.contains(nodeId) && !context.leaderTracker().isSuspected(nodeId);
     Set<Long> requiredIds =
-        context.getState().getRangeMap().getRanges().stream()
-            .filter(range -> !range.hasMajority(isUsable))
-            .flatMap(range -> range.voters().stream())
+        Stream.concat(
+                Stream.of(context.getState().getLogVoters()),
+                context.getState().getRangeMap().getRanges().stream().map(Range::voters))
+            .filter(voters -> 2 * voters.stream().filter(isUsable::test).count() <= voters.size())
+            .flatMap(List::stream)
             .filter(lowSpaceIds::contains)
             .collect(Collectors.toSet());
     return context.getState().getNodes().stream()

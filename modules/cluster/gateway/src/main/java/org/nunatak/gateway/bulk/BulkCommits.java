@@ -56,8 +56,9 @@ public interface BulkCommits {
   BulkCommit resumeLoad(long loadId);
 
   /**
-   * Returns the nodes that are low on disk space and without which some range has no majority of
-   * unsuspected voters. A bulk write that filled their disks would stop that range.
+   * Returns the nodes that are low on disk space and without which the log or some range has no
+   * majority of unsuspected voters. A bulk write that filled their disks would stop the log or that
+   * range.
    */
   List<NodeInfo> findRequiredNodesWithoutDiskSpace();
 

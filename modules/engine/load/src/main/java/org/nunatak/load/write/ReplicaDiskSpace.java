@@ -11,7 +11,10 @@ import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.StoreException;
 
-/** Keeps bulk writes from filling the disks of the replicas that a range needs for its majority. */
+/**
+ * Keeps bulk writes from filling the disks of the nodes that the log or a range needs for its
+ * majority.
+ */
 public final class ReplicaDiskSpace {
   /** Outlasts a brief suspicion, and a report that precedes the deletion of scratch files. */
   private static final RetryPolicy RETRY_POLICY =
@@ -53,7 +56,7 @@ public final class ReplicaDiskSpace {
   }
 
   private static String formatRefusal(List<NodeInfo> nodes) {
-    return "a load or large update needs %d bytes of free disk space on a majority of each range's replicas; these nodes have less: %s"
+    return "a load or large update needs %d bytes of free disk space on a majority of the log voters and of each range's replicas; these nodes have less: %s"
         .formatted(
             Heartbeat.RESERVED_DISK_BYTES,
             nodes.stream().map(NodeInfo::httpUrl).collect(Collectors.joining(", ")));
