@@ -73,7 +73,6 @@ Most suspected crashes and hangs of the first tests are untried. The testers of 
 - A member that bypasses a failed relay fetches large entries on the heartbeats' connection. Three uploads at 100 Mbit/s showed gaps of 5 s and one handover, without isolating that cause.
 - `LoadRowSource` and `TermMinter` have fixed timeouts of 10 s, which a narrow link may exceed.
 - A blocked read does not count as a stalled disk. Once, a node's queries hung for 14 s while its `/health` was 200. Once, a large `PUT` to a node whose fsyncs all stalled got no answer in 200 s.
-- A `PUT` with `timeout=1.5` got 503 only after 4.5 s when both followers were paused during its body. Probably the wait for its terms ignores the deadline.
 - A request loses its snapshot if its node is paused or cut off for 30 s. A reviewer (a model) noted that this is a trade-off against the growth of old versions, not a necessity.
 - A node's memory accounts add up to more than its heap. With deep regular expressions, a node of 256 MiB once had 382 MiB resident.
 - The check that a node still owns its `lock` file has not run on NFS or FUSE.
