@@ -73,6 +73,7 @@ Most suspected crashes and hangs of the first tests are untried. The testers of 
 - A member that bypasses a failed relay fetches large entries on the heartbeats' connection. Three uploads at 100 Mbit/s showed gaps of 5 s and one handover, without isolating that cause.
 - `LoadRowSource` and `TermMinter` have fixed timeouts of 10 s, which a narrow link may exceed.
 - A blocked read does not count as a stalled disk. Once, a node's queries hung for 14 s while its `/health` was 200. Once, a large `PUT` to a node whose fsyncs all stalled got no answer in 200 s.
+- A keyed attempt that a resumed node reads after its key has expired [may still commit again](bugs/new-paused-node-commits-key-twice.md#what-remains), if it is read over 10 s late, or in two cases with a restart of the leader.
 - A request loses its snapshot if its node is paused or cut off for 30 s. A reviewer (a model) noted that this is a trade-off against the growth of old versions, not a necessity.
 - A node's memory accounts add up to more than its heap. With deep regular expressions, a node of 256 MiB once had 382 MiB resident.
 - The check that a node still owns its `lock` file has not run on NFS or FUSE.

@@ -13,6 +13,7 @@ import org.nunatak.rpc.Peer;
  * @param snapshot a timestamp that the leader could issue as a snapshot
  * @param expiredKeyPosition a position after which the log has a record of every idempotency key of
  *     the retention period
+ * @param keyHorizon a position after which the leader remembers every key, also expired ones
  * @param suspects the nodes that have missed several heartbeats
  * @param slowDiskNodeIds the nodes with a slow disk that no range needs for its majority
  * @param lowDiskSpaceNodeIds the nodes that last reported less than {@link #RESERVED_DISK_BYTES}
@@ -29,6 +30,7 @@ public record Heartbeat(
     long committedPosition,
     long snapshot,
     long expiredKeyPosition,
+    long keyHorizon,
     List<Suspect> suspects,
     List<Long> slowDiskNodeIds,
     List<Long> lowDiskSpaceNodeIds,
@@ -60,6 +62,7 @@ public record Heartbeat(
         committedPosition,
         snapshot,
         expiredKeyPosition,
+        keyHorizon,
         suspects,
         slowDiskNodeIds,
         lowDiskSpaceNodeIds,

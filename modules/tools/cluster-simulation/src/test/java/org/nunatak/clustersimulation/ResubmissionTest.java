@@ -90,6 +90,7 @@ final class ResubmissionTest {
                   1,
                   1,
                   0,
+                  0,
                   List.of(),
                   List.of(),
                   List.of(),

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.jena.graph.NodeFactory;
@@ -15,6 +16,7 @@ import org.nunatak.gateway.bulk.BulkCommit;
 import org.nunatak.gateway.commit.Transaction;
 import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.IdempotencyKey;
+import org.nunatak.protocol.LeaderTracker;
 import org.nunatak.protocol.Placeholders;
 import org.nunatak.protocol.Submission;
 import org.nunatak.runtime.Cancellable;
@@ -168,6 +170,97 @@ final class UncertainOutcomeTest {
     assertThat(
             client.getNode().getGateway().getLeaderTracker().getExpiredKeyPosition().orElseThrow())
         .isGreaterThanOrEqualTo(timestamp);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anAttemptThatAPausedNodeReadsAfterTheRetentionDoesNotCommitAgain(
+      boolean isBeforeFirstHeartbeat) {
+    startCluster(LOG_BYTE_LIMIT);
+    Member member = client.getMember();
+    if (isBeforeFirstHeartbeat) {
+      simulation.getNetwork().partition(List.of(member.getMachine()));
+      settled.context().cluster().startMember(member);
+      simulation.runFor(Duration.ofSeconds(2));
+    }
+    Session paused = member.getSession();
+    Duration pauseDuration = ClusterSettings.DEFAULTS.retention().plusMinutes(2);
+    member.getMachine().pause(pauseDuration);
+    client = leader;
+    Writers writers = settled.workload().getWriters();
+    Change change = simulation.await(writers.createChange(client, 1, 0));
+    Change other = simulation.await(writers.createChange(client, 1, 0));
+    settled.context().history().registerCommit(change);
+    long timestamp = (Long) commitWithKey(change);
+    exceedLogByteLimit();
+    client = paused;
+    simulation.runFor(pauseDuration.minusSeconds(30));
+    simulation.getNetwork().heal();
+
+    // The resumed node reads a current heartbeat before the request.
+    waitForExpiredPosition(timestamp);
+
+    assertThat(commitWithKey(change)).isEqualTo(StoreException.Code.TIMEOUT);
+    settled.context().history().registerCommit(other);
+    assertThat(commitWithKey(other)).isInstanceOf(Long.class);
+    simulation.runFor(Duration.ofSeconds(10));
+    Optional<Submission.Committed> expiredOutcome =
+        simulation.await(
+            client.call(
+                "lookup", gateway -> gateway.findOutcome(change.createKey(), Readers.TIMEOUT)));
+    assertThat(expiredOutcome).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aResumedNodeRefusesNewKeysOnlyAfterALongPauseWithARestartOfTheLeader(boolean isLongPause) {
+    startCluster(LOG_BYTE_LIMIT);
+    Session paused = client;
+    Writers writers = settled.workload().getWriters();
+    Change change = simulation.await(writers.createChange(client, 1, 0));
+    Change other = simulation.await(writers.createChange(client, 1, 0));
+    Duration restartDelay =
+        isLongPause ? ClusterSettings.DEFAULTS.retention().plusMinutes(2) : Duration.ZERO;
+    paused.getMember().getMachine().pause(restartDelay.plusSeconds(25));
+    client = leader;
+    settled.context().history().registerCommit(change);
+    long timestamp = (Long) commitWithKey(change);
+    simulation.runFor(restartDelay);
+    exceedLogByteLimit();
+    simulation.runFor(Duration.ofSeconds(10));
+    settled.context().cluster().listSessions().stream()
+        .filter(session -> !session.equals(paused))
+        .map(Session::getMember)
+        .forEach(settled.context().cluster()::startMember);
+    client = paused;
+
+    waitForExpiredPosition(timestamp);
+
+    assertThat(client.getNode().getGateway().getLeaderTracker().getKeyHorizon())
+        .isGreaterThan(timestamp);
+    assertThat(commitWithKey(change)).isEqualTo(StoreException.Code.TIMEOUT);
+    settled.context().history().registerCommit(other);
+    if (isLongPause) {
+      assertThat(commitWithKey(other)).isEqualTo(StoreException.Code.TIMEOUT);
+      simulation.runFor(Duration.ofSeconds(10));
+    }
+    assertThat(commitWithKey(other)).isInstanceOf(Long.class);
+  }
+
+  private void exceedLogByteLimit() {
+    for (int count = 0; count < 300; count++) {
+      simulation.await(settled.workload().getWriters().runPlainTransaction(client));
+      simulation.runFor(Duration.ofMillis(10));
+    }
+  }
+
+  /** Returns 2 s after the client has heard that the keys through {@code position} have expired. */
+  private void waitForExpiredPosition(long position) {
+    LeaderTracker tracker = client.getNode().getGateway().getLeaderTracker();
+    while (tracker.getExpiredKeyPosition().orElse(0) < position) {
+      simulation.runFor(Duration.ofMillis(100));
+    }
+    simulation.runFor(Duration.ofSeconds(2));
   }
 
   private void restartCluster() {

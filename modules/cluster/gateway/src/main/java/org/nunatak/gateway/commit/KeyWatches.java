@@ -23,14 +23,36 @@ final class KeyWatches {
   private static final Duration FIRST_LOOKUP_DELAY = Duration.ofSeconds(2);
   private static final Duration MAX_LOOKUP_INTERVAL = Duration.ofSeconds(30);
 
+  /** A longer gap between heartbeats is not an election, and may be a pause of this process. */
+  private static final Duration MAX_HEARTBEAT_GAP = Duration.ofSeconds(3);
+
+  /** After a longer gap, all keys are refused if the leader has forgotten any since it began. */
+  private static final Duration LONG_HEARTBEAT_GAP = Duration.ofSeconds(30);
+
+  /** The time in which a resumed process reads the requests that its sockets have buffered. */
+  private static final Duration SOCKET_DRAIN_DURATION = Duration.ofSeconds(10);
+
   private final GatewayContext context;
 
   // Guarded by this, like the fields of each watch.
   private final Map<TransactionId, Watch> watchesById = new LinkedHashMap<>();
+  private long lastHeartbeatNanos;
+  private long drainEndNanos;
+  private boolean isLongGap;
+
+  /** The first {@link Watch#getAbsentPosition} of a new watch. Empty before the first heartbeat. */
+  private OptionalLong startPosition = OptionalLong.empty();
 
   KeyWatches(GatewayContext context) {
     this.context = context;
-    context.leaderTracker().addListener(_ -> startDueLookups());
+    lastHeartbeatNanos = context.loop().getNanoTime();
+    drainEndNanos = lastHeartbeatNanos;
+    context
+        .leaderTracker()
+        .addListener(_ -> {
+          updateStartPosition();
+          startDueLookups();
+        });
   }
 
   /** Starts to follow {@code id}, or shares the watch of an earlier request. */
@@ -59,6 +81,27 @@ final class KeyWatches {
     return watch != null ? watch : new Watch(id);
   }
 
+  /**
+   * After a pause, a current heartbeat may be read before a request that is as old as the pause.
+   */
+  private synchronized void updateStartPosition() {
+    long nowNanos = context.loop().getNanoTime();
+    long gapNanos = nowNanos - lastHeartbeatNanos;
+    lastHeartbeatNanos = nowNanos;
+    if (gapNanos > MAX_HEARTBEAT_GAP.toNanos()) {
+      drainEndNanos = nowNanos + SOCKET_DRAIN_DURATION.toNanos();
+      isLongGap |= startPosition.isPresent() && gapNanos > LONG_HEARTBEAT_GAP.toNanos();
+    }
+    if (nowNanos - drainEndNanos >= 0) {
+      isLongGap = false;
+      startPosition = context.leaderTracker().getExpiredKeyPosition();
+    } else if (!isLongGap) {
+      startPosition =
+          OptionalLong.of(
+              Math.max(startPosition.orElse(0), context.leaderTracker().getKeyHorizon()));
+    }
+  }
+
   private void startDueLookups() {
     List<Watch> dueWatches;
     synchronized (this) {
@@ -78,7 +121,7 @@ final class KeyWatches {
     private Submission.@Nullable Outcome outcome;
 
     /** Empty until this node has heard from a leader. */
-    private OptionalLong absentPosition = context.leaderTracker().getExpiredKeyPosition();
+    private OptionalLong absentPosition = startPosition;
 
     private Watch(TransactionId id) {
       this.id = id;
@@ -88,9 +131,10 @@ final class KeyWatches {
     long getAbsentPosition() {
       synchronized (KeyWatches.this) {
         if (absentPosition.isEmpty()) {
-          absentPosition = context.leaderTracker().getExpiredKeyPosition();
+          absentPosition = startPosition;
         }
-        return absentPosition.orElse(0);
+        // The first heartbeat can start a call before it reaches the listener of this class.
+        return absentPosition.orElseGet(context.leaderTracker()::getKeyHorizon);
       }
     }
 

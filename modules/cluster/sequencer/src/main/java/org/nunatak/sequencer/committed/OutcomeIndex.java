@@ -84,6 +84,11 @@ public final class OutcomeIndex {
     return Longs.max(expiredPosition, releasedPosition, clientKeys.getHorizon());
   }
 
+  /** Returns a position after which this index has every client key, also the expired ones. */
+  public long getKeyHorizon() {
+    return clientKeys.getHorizon();
+  }
+
   /** Raises {@link #getExpiredPosition} to {@code position}. */
   public void expireThrough(long position) {
     expiredPosition = Math.max(expiredPosition, position);

@@ -92,6 +92,7 @@ public final class HeartbeatSender {
             position,
             snapshot,
             context.committedLog().getOutcomes().getExpiredPosition(),
+            context.committedLog().getOutcomes().getKeyHorizon(),
             suspectedIds.stream()
                 .map(nodeId ->
                     new Heartbeat.Suspect(
