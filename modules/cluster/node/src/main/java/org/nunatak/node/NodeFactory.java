@@ -150,6 +150,10 @@ public final class NodeFactory {
   }
 
   private void reopenNode(NodeIdentity identity) {
+    if (NodeIdentity.hasFirstVersion(disk)) {
+      // Its release did not mark every only copy. The marker goes once the cluster shows others.
+      UnreplicatedMarker.writeMarker(disk);
+    }
     NodeIdentity updated = identity.withLastAddress(createPeer(identity.nodeId()));
     if (!updated.equals(identity)) {
       // Version 1 has no address, so this also keeps earlier releases from the converted files.

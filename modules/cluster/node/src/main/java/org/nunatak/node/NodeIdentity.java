@@ -65,16 +65,20 @@ record NodeIdentity(
     return disk.exists(FILE_NAME);
   }
 
-  static @Nullable NodeIdentity read(Disk disk) {
-    byte[] bytes;
+  static boolean hasFirstVersion(Disk disk) {
     try {
-      bytes = FIRST_FORMAT.readFile(disk, FILE_NAME);
+      return FIRST_FORMAT.readFile(disk, FILE_NAME) != null;
     } catch (UnsupportedFormatException _) {
-      return CODEC.decode(requireNonNull(FORMAT.readFile(disk, FILE_NAME)));
+      return false;
     }
-    if (bytes == null) {
-      return null;
+  }
+
+  static @Nullable NodeIdentity read(Disk disk) {
+    if (!hasFirstVersion(disk)) {
+      byte[] bytes = FORMAT.readFile(disk, FILE_NAME);
+      return bytes == null ? null : CODEC.decode(bytes);
     }
+    byte[] bytes = requireNonNull(FIRST_FORMAT.readFile(disk, FILE_NAME));
     FirstVersion first = Codecs.of(FirstVersion.class).decode(bytes);
     return new NodeIdentity(
         first.clusterId(), first.nodeId(), first.isFounding(), first.knownPeers());

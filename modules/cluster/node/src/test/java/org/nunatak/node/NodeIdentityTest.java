@@ -3,6 +3,8 @@ package org.nunatak.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -28,13 +30,7 @@ class NodeIdentityTest {
   void earlierReleasesRefuseADirectoryThatThisOneHasOpened() {
     LocalCluster.start(directory, 1).close();
     Disk disk = new FileDisk(directory.resolve("node-0"));
-    NodeIdentity identity = NodeIdentity.read(disk);
-    RELEASED_FORMAT.writeFile(
-        disk,
-        "identity",
-        Codecs.of(ReleasedIdentity.class)
-            .encode(
-                new ReleasedIdentity(identity.clusterId(), identity.nodeId(), false, List.of())));
+    NodeIdentity identity = writeReleasedIdentity(disk, List.of());
 
     try (LocalCluster cluster = LocalCluster.start(directory, 1)) {
       assertThat(cluster.getGateway(0).getNodeId()).isEqualTo(identity.nodeId());
@@ -42,6 +38,36 @@ class NodeIdentityTest {
 
     assertThatThrownBy(() -> RELEASED_FORMAT.readFile(disk, "identity"))
         .isInstanceOf(UnsupportedFormatException.class);
+  }
+
+  @Test
+  void aDirectoryOfAnEarlierReleaseMayHaveTheOnlyCopyDespiteAKnownPeer() throws IOException {
+    LocalCluster.start(directory, 1).close();
+    Disk disk = new FileDisk(directory.resolve("node-0"));
+    UnreplicatedMarker.deleteMarker(disk);
+    Peer address = NodeIdentity.read(disk).lastAddress();
+    NodeIdentity identity =
+        writeReleasedIdentity(disk, List.of(new Peer(1, address.host(), address.port())));
+    Disk store = disk.openDirectory(identity.getStoreDirectoryName());
+    Files.writeString(
+        directory.resolve("node-0", identity.getStoreDirectoryName(), "statements", "manifest"),
+        "damaged");
+
+    assertThatThrownBy(() -> LocalCluster.start(directory, 1).close())
+        .hasStackTraceContaining("no other node can replace them");
+
+    assertThat(store.listNames()).noneMatch(name -> name.contains(".damaged"));
+  }
+
+  private static NodeIdentity writeReleasedIdentity(Disk disk, List<Peer> knownPeers) {
+    NodeIdentity identity = NodeIdentity.read(disk);
+    RELEASED_FORMAT.writeFile(
+        disk,
+        "identity",
+        Codecs.of(ReleasedIdentity.class)
+            .encode(
+                new ReleasedIdentity(identity.clusterId(), identity.nodeId(), false, knownPeers)));
+    return identity;
   }
 
   @Test
