@@ -135,6 +135,10 @@ final class JsonLdDefinitions {
     return keyCopyingTerms;
   }
 
+  boolean hasScopedContext() {
+    return !termsWithContext.isEmpty();
+  }
+
   /** Returns the most slashes that one {@code @context} key gives the base. */
   int getMaxBaseSlashCount() {
     return maxBaseSlashCount;

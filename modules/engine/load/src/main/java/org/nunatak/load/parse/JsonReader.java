@@ -56,12 +56,15 @@ final class JsonReader {
   private boolean hasBaseKey;
   private long valueCount;
 
+  /** The numbers, booleans and nulls in {@link #valueCount}. */
+  private long nonStringScalarCount;
+
   /** The number of {@code @context} keys around the current value. */
   private int contextDepth;
 
   private JsonLdDefinitions definitions = new JsonLdDefinitions();
   private int maxContextStringLength;
-  private long expandedIriLength;
+  private long maxIriLength;
   private long copiedKeyLength;
 
   private JsonValue currentDocument = JsonValue.NULL;
@@ -95,6 +98,7 @@ final class JsonReader {
       }
       documentLineNumber = parser.currentTokenLocation().getLineNr();
       valueCount = 0;
+      nonStringScalarCount = 0;
       currentDocument = JsonValue.NULL;
       definitions = new JsonLdDefinitions();
       maxContextStringLength = 0;
@@ -151,7 +155,11 @@ final class JsonReader {
       throw createLimitError(ParseLimits.describeDeepNesting());
     }
     countValue();
-    return switch (parser.currentToken()) {
+    JsonToken token = parser.currentToken();
+    if (token.isScalarValue() && token != JsonToken.VALUE_STRING) {
+      nonStringScalarCount++;
+    }
+    return switch (token) {
       case START_OBJECT -> readObject(depth);
       case START_ARRAY -> readArray(depth);
       case VALUE_STRING ->
@@ -193,7 +201,7 @@ final class JsonReader {
           "%d keys and values with context IRIs of %d characters exceed the limit of %d expanded bytes"
               .formatted(valueCount, iriLength, ParseLimits.MAX_JSON_LD_EXPANSION_BYTES));
     }
-    expandedIriLength = iriLength * valueCount;
+    maxIriLength = iriLength;
   }
 
   private void checkCopiedKeys() {
@@ -202,6 +210,7 @@ final class JsonReader {
         mapTerms.isEmpty()
             ? 0
             : sumCopiedKeyLengths(currentDocument, mapTerms, /* isMap= */ false, 0);
+    long expandedIriLength = maxIriLength * valueCount;
     if (copiedKeyLength > ParseLimits.MAX_JSON_LD_EXPANSION_BYTES - expandedIriLength) {
       throw createLimitError(
           "context IRIs of %d characters and copies of map keys of %d characters exceed the limit of %d expanded bytes"
@@ -254,8 +263,20 @@ final class JsonReader {
   long getUnreservedBytes() {
     JsonLocation location = parser.currentLocation();
     long textLength = Math.max(location.getByteOffset(), location.getCharOffset());
-    return Character.BYTES
-        * Math.max(0, expandedIriLength + copiedKeyLength - RESERVED_EXPANSION_FACTOR * textLength);
+    long iriCount = canCreateIriPerScalar() ? valueCount : valueCount - nonStringScalarCount;
+    long expandedLength = maxIriLength * iriCount + copiedKeyLength;
+    return Character.BYTES * Math.max(0, expandedLength - RESERVED_EXPANSION_FACTOR * textLength);
+  }
+
+  /**
+   * Numbers and booleans share the datatype IRI of their term. But a scoped context, an ID map key
+   * and an index property are expanded again for each value.
+   */
+  private boolean canCreateIriPerScalar() {
+    return definitions.hasScopedContext()
+        || hasRemoteScopedContext
+        || !definitions.getKeyCopyingTerms().isEmpty()
+        || !remoteKeyCopyingTerms.isEmpty();
   }
 
   /** Expansion creates a second object for each value of a graph container or a property index. */

@@ -2,13 +2,18 @@ package org.nunatak.load.parse;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Collections;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.runtime.Deadline;
 
 class ParseBudgetTest {
@@ -78,6 +83,40 @@ class ParseBudgetTest {
     parseText(RdfFormat.JSON_LD, template.formatted("short"));
     assertThatThrownBy(() -> parseText(RdfFormat.JSON_LD, template.formatted("x".repeat(5000))))
         .hasMessage("the request was cancelled");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1", "0.5", "true", "null"})
+  void jsonLdValuesThatShareTheirDatatypeNeedNoBufferPermit(String value) {
+    String document = createJsonLdArray("'@type': 'long:T', '@container': '@list'", "%s", value);
+    budget.deadline().cancel();
+
+    assertThatCode(() -> parseText(RdfFormat.JSON_LD, document)).doesNotThrowAnyException();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "'@context': {'u:p': {'@type': 'long:T'}} | %s",
+        "'@container': '@id' | {'long:k': %s}",
+        "'@container': '@index', '@index': 'long:q' | {'k': %s}"
+      })
+  void jsonLdNumbersThatEachMayGetAnIriNeedTheBufferPermit(
+      String definition, String valueTemplate) {
+    String document = createJsonLdArray(definition, valueTemplate, "1");
+    budget.deadline().cancel();
+
+    assertThatThrownBy(() -> parseText(RdfFormat.JSON_LD, document))
+        .hasMessage("the request was cancelled");
+  }
+
+  private static String createJsonLdArray(String definition, String valueTemplate, String item) {
+    return "{'@context': {'long': 'u:%s/', 'u:p': {%s}}, 'u:p': %s}"
+        .formatted(
+            "x".repeat(5000), definition, valueTemplate.formatted(Collections.nCopies(200, item)))
+        .replace('\'', '"');
   }
 
   @Test
