@@ -83,7 +83,9 @@ public record AccessPolicy(
         .putHeader(HttpHeaders.ACCESS_CONTROL_ALLOW_ORIGIN, origin)
         .putHeader(
             HttpHeaders.ACCESS_CONTROL_EXPOSE_HEADERS,
-            HttpExchange.SNAPSHOT_HEADER + ", Retry-After, Location");
+            HttpExchange.SNAPSHOT_HEADER
+                + ", Retry-After, Location, "
+                + HttpExchange.END_MARKER_HEADER);
   }
 
   /** Refuses images, scripts and frames on other sites, which are fetched without an origin. */

@@ -38,6 +38,18 @@ public final class HttpDispatcher {
   private static final CharSequence VARYING_HEADERS =
       HttpHeaders.createOptimized("Accept, Accept-Encoding, Origin");
 
+  /** CORS safelists {@code Accept} only up to 128 bytes and without a quoted parameter. */
+  private static final String CORS_REQUEST_HEADERS =
+      String.join(
+          ", ",
+          "Accept",
+          "Authorization",
+          "Content-Type",
+          "Content-Encoding",
+          "Idempotency-Key",
+          HttpExchange.END_MARKER_HEADER,
+          HttpExchange.REQUEST_ID_HEADER);
+
   /** The thread of a handler, the objects of its request, and a short response. */
   private static final int REQUEST_BYTES = 32 << 10;
 
@@ -147,9 +159,7 @@ public final class HttpDispatcher {
         .response()
         .setStatusCode(204)
         .putHeader(HttpHeaders.ACCESS_CONTROL_ALLOW_METHODS, allowedMethods)
-        .putHeader(
-            HttpHeaders.ACCESS_CONTROL_ALLOW_HEADERS,
-            "Authorization, Content-Type, Content-Encoding, Idempotency-Key")
+        .putHeader(HttpHeaders.ACCESS_CONTROL_ALLOW_HEADERS, CORS_REQUEST_HEADERS)
         .end();
     return null;
   }

@@ -290,6 +290,39 @@ class HttpDispatcherTest {
   }
 
   @Test
+  void allowsAnAllowedOriginToSendTheDocumentedHeaders() throws Exception {
+    TestClient page = client.withHeaders("Origin", "https://app.example");
+
+    assertThat(
+            page.sendRequest("OPTIONS", "/echo")
+                .headers()
+                .firstValue("Access-Control-Allow-Headers")
+                .orElseThrow()
+                .split(", "))
+        .contains(
+            "Accept",
+            "Authorization",
+            "Content-Type",
+            "Content-Encoding",
+            "Idempotency-Key",
+            "Nunatak-End-Marker",
+            "Nunatak-Request-Id");
+  }
+
+  @Test
+  void exposesTheDocumentedHeadersToAnAllowedOrigin() throws Exception {
+    TestClient page = client.withHeaders("Origin", "https://app.example");
+
+    assertThat(
+            page.sendRequest("POST", "/echo")
+                .headers()
+                .firstValue("Access-Control-Expose-Headers")
+                .orElseThrow()
+                .split(", "))
+        .contains("Nunatak-Snapshot", "Nunatak-End-Marker", "Retry-After", "Location");
+  }
+
+  @Test
   void refusesPagesOfOtherOrigins() throws Exception {
     for (String origin : List.of("https://other.example", "null", "http://127.0.0.1:1")) {
       TestClient page = client.withHeaders("Origin", origin);
