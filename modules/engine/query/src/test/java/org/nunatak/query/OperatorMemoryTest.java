@@ -107,8 +107,11 @@ class OperatorMemoryTest {
             "SELECT DISTINCT ?e { :node0 :knows ?a . " + template.formatted(chain) + " }");
 
     int pathCount = IntMath.pow(CLIQUE_SIZE, 3);
-    runNestedQueries(
-        8, () -> assertThat(countIntermediateRows(query)).isBetween(1L, pathCount / 2L));
+    // Batches may fill 60% of the limit in the first query, and each further plan takes 5.8%.
+    List<IntSummaryStatistics> results =
+        runNestedQueries(
+            7, () -> assertThat(countIntermediateRows(query)).isBetween(1L, pathCount / 2L));
+    assertThat(results.getFirst().getMax()).isEqualTo(BatchWriter.SMALL_BATCH_ROW_COUNT);
   }
 
   /** Returns the number of rows that the lookup of {@code ?b} produces. */
