@@ -101,6 +101,8 @@ public final class SurvivorDirectory {
 
   /** Makes the node a member of the cluster of its stored {@code plan}. Can be repeated. */
   void applyPlan(RecoveryPlan plan) {
+    // Other survivors may lack this node's ranges. The marker goes once the cluster shows copies.
+    UnreplicatedMarker.writeMarker(disk);
     // Raises the version of the identity, which keeps earlier releases from the changed files.
     identity.write(disk);
     long nodeId = identity.nodeId();

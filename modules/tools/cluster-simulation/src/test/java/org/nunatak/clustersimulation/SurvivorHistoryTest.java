@@ -79,6 +79,27 @@ final class SurvivorHistoryTest {
   }
 
   @Test
+  void aSurvivorThatLacksAFileAtItsFirstStartKeepsTheOthers() {
+    startCluster(4);
+    List<Member> survivors = List.of(findLeader(), findNonVoter());
+    Member member = survivors.getFirst();
+    commitChanges(member, 5);
+    simulation.runFor(Duration.ofSeconds(1));
+    stopCluster(survivors);
+    Survivors.openRecovery(survivors).applyPlan(_ -> {});
+    SimulatedDisk disk = member.getMachine().getDisk();
+    disk.deletePath(member.getStorePath() + "/statements/manifest");
+    List<Throwable> haltCauses = new ArrayList<>();
+    cluster.setHaltListener((_, cause) -> haltCauses.add(cause));
+
+    cluster.startMember(member);
+    simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(disk.getFileSizes().keySet()).noneMatch(path -> path.contains(".damaged"));
+    assertThat(haltCauses).singleElement().asString().contains("put them back");
+  }
+
+  @Test
   void leavesOutASurvivorWhoseCommitsTheOthersHaveLost() {
     startCluster(3);
     Member diverged = findLeader();
