@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
@@ -142,12 +143,14 @@ public record GraphStoreRoutes(
   private void replaceGraph(
       HttpExchange exchange, @Nullable String graphIri, RequestOptions options) throws IOException {
     reportChange(
-        exchange, graphIri, store.replaceGraph(graphIri, openDocuments(exchange), options));
+        exchange,
+        graphIri,
+        store.replaceGraph(graphIri, openDocuments(exchange, bodyByteLimit), options));
   }
 
   private void appendGraph(HttpExchange exchange, @Nullable String graphIri, RequestOptions options)
       throws IOException {
-    List<RdfDocument> documents = openDocuments(exchange);
+    List<RdfDocument> documents = openDocuments(exchange, bodyByteLimit);
     boolean isChosenHere = exchange.getParameters().get("graph") == null && !isDirect(exchange);
     reportChange(
         exchange,
@@ -204,7 +207,9 @@ public record GraphStoreRoutes(
     return graphIri;
   }
 
-  private List<RdfDocument> openDocuments(HttpExchange exchange) throws IOException {
+  /** Also reserves the memory for parsing the documents one after another. */
+  static List<RdfDocument> openDocuments(HttpExchange exchange, int bodyByteLimit)
+      throws IOException {
     MediaType contentType = exchange.getContentType();
     String mediaType = contentType == null ? "" : MediaTypes.getUtf8Essence(contentType);
     if (contentType == null || !mediaType.equals("multipart/form-data")) {
@@ -216,18 +221,30 @@ public record GraphStoreRoutes(
       return List.of(new RdfDocument(body, format.getMediaType()));
     }
     exchange.reserveMemory(ParserMemory.FIXED_BYTES);
-    return MultipartBody.parseParts(contentType, exchange.readBytes(bodyByteLimit)).stream()
-        .map(GraphStoreRoutes::openPart)
-        .toList();
+    List<RdfDocument> documents = new ArrayList<>();
+    long maxParserBytes = 0;
+    for (MultipartBody.Part part :
+        MultipartBody.parseParts(contentType, exchange.readBytes(bodyByteLimit))) {
+      RdfFormat format = requirePartFormat(part);
+      // The reservation of readBytes covers only the streaming parsers.
+      if (format == RdfFormat.JSON_LD) {
+        maxParserBytes =
+            Math.max(
+                maxParserBytes, ParserMemory.forFormat(format).computeHeldBytes(part.byteCount()));
+      }
+      documents.add(new RdfDocument(part.content(), format.getMediaType()));
+    }
+    exchange.reserveMemory(maxParserBytes);
+    return List.copyOf(documents);
   }
 
   /** Browsers and curl label most RDF files as plain text or bytes, so the name goes first. */
-  private static RdfDocument openPart(MultipartBody.Part part) {
+  private static RdfFormat requirePartFormat(MultipartBody.Part part) {
     RdfFormat format = RdfFormat.findByFileName(part.fileName());
     if (format == null) {
       format = RdfFormat.findByMediaType(part.mediaType());
     }
-    return new RdfDocument(part.content(), requireFormat(format, part.mediaType()).getMediaType());
+    return requireFormat(format, part.mediaType());
   }
 
   private static RdfFormat requireFormat(@Nullable RdfFormat format, String mediaType) {

@@ -32,7 +32,7 @@ final class MultipartBody {
       Pattern.compile("(?i);\\s*filename\\*?\\s*=\\s*(?:\"([^\"]*)\"|([^;\\s]*))");
 
   /** One file. {@code mediaType} has no parameters, and is empty if the part names none. */
-  record Part(String fileName, String mediaType, InputStream content) {}
+  record Part(String fileName, String mediaType, InputStream content, int byteCount) {}
 
   private final byte[] body;
   private final byte[] delimiter;
@@ -101,7 +101,8 @@ final class MultipartBody {
         new Part(
             fileName.group(fileName.group(1) != null ? 1 : 2),
             contentType == null ? "" : MediaTypes.getUtf8Essence(MediaTypes.parse(contentType)),
-            new ByteArrayInputStream(body, offset, contentEnd - offset));
+            new ByteArrayInputStream(body, offset, contentEnd - offset),
+            contentEnd - offset);
     offset = end;
     return part;
   }

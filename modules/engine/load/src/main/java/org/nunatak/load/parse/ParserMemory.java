@@ -17,6 +17,13 @@ public record ParserMemory(int bytesPerInputByte, int maxHeldBytes) {
 
   /** Returns the whole reservation for a document of {@code documentBytes}. */
   public long computeTotalBytes(long documentBytes) {
-    return FIXED_BYTES + Math.min(documentBytes * bytesPerInputByte, maxHeldBytes);
+    return FIXED_BYTES + computeHeldBytes(documentBytes);
+  }
+
+  /**
+   * Returns the reservation for a document of {@code documentBytes} without {@link #FIXED_BYTES}.
+   */
+  public long computeHeldBytes(long documentBytes) {
+    return Math.min(documentBytes * bytesPerInputByte, maxHeldBytes);
   }
 }
