@@ -12,3 +12,5 @@ The command printed that node's 503 without its random key, so a second run woul
 **Cost.** Without a proxy, `update` also calls the outcome of a 503 unknown.
 
 **Test.** `NodeClientTest.updateNamesItsKeyUnlessTheNodeRefusedIt` had expected the old message. With the new expectation it failed without the fix, as did the tester's scenario.
+
+**Review.** An independent tester (a model) showed that after this fix no case depended on `Retry-After`, because `update` always has a key. `NodeClientTest.revertReportsAnUnknownOutcomeUnlessTheNodeRefusedIt` fails if the check of that header is replaced by either constant.

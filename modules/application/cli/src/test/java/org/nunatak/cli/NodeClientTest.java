@@ -122,6 +122,19 @@ class NodeClientTest {
         .isEqualTo(isUnknown);
   }
 
+  @ParameterizedTest
+  @CsvSource({"503,Other,true", "503,Retry-After,false", "504,Retry-After,true"})
+  void revertReportsAnUnknownOutcomeUnlessTheNodeRefusedIt(
+      int status, String headerName, boolean isUnknown) {
+    server.createContext("/revert", respondWithHeader(status, headerName));
+    RevertCommand command =
+        CommandLine.populateCommand(
+            new RevertCommand(), "--endpoint=" + client.getEndpoint(), "--to=1", "--all");
+
+    assertThat(catchThrowable(command::call).getMessage().contains("The outcome is unknown"))
+        .isEqualTo(isUnknown);
+  }
+
   @Test
   void failsWhenTheNodeStopsReadingTheBody() {
     server.createContext("/running", respondWith(404));
