@@ -165,7 +165,7 @@ class WideRowBuffersTest {
     assertThat(bufferedRowCount).isPositive();
   }
 
-  private static Execution createExecution(
+  static Execution createExecution(
       QueryRequest request, int slotCount, RunningQuery query, QueryMemory memory) {
     Bindings bindings =
         new Bindings(

@@ -131,16 +131,22 @@ public final class BatchWriter {
 
   /** Raises {@code rowLimit} to {@code requiredRowCount} or more, as far as the memory allows. */
   private void growRowLimit(int requiredRowCount) {
-    long rowBytes = SCRATCH_BYTES_PER_ROW + (long) slots.length * Long.BYTES;
+    long rowBytes = (long) slots.length * Long.BYTES;
     while (rowLimit < requiredRowCount) {
       int newLimit = Math.min(planRowLimit, 4 * rowLimit);
-      int fixedBytes = rowLimit == SMALL_BATCH_ROW_COUNT ? MERGE_BUFFER_BYTES : 0;
-      if (!account.tryGrowBatch(newLimit, fixedBytes + (newLimit - rowLimit) * rowBytes)) {
+      if (!account.tryGrowBatch(
+          newLimit, getReceiverBytes(rowLimit, newLimit) + (newLimit - rowLimit) * rowBytes)) {
         flushRowCount = Math.min(flushRowCount, rowLimit);
         return;
       }
       rowLimit = newLimit;
     }
+  }
+
+  /** Returns the heap by which an operator grows if its batches grow to {@code newRowLimit}. */
+  static long getReceiverBytes(int rowLimit, int newRowLimit) {
+    return (rowLimit == SMALL_BATCH_ROW_COUNT ? MERGE_BUFFER_BYTES : 0)
+        + (long) (newRowLimit - rowLimit) * SCRATCH_BYTES_PER_ROW;
   }
 
   private boolean writeSlices(

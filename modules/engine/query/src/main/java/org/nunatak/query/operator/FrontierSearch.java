@@ -5,6 +5,7 @@ import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.query.algebra.Operands;
 import org.nunatak.query.algebra.Pattern;
+import org.nunatak.query.execution.BatchSlicer;
 import org.nunatak.query.execution.Operator;
 import org.nunatak.query.execution.Pipeline;
 import org.nunatak.query.execution.PipelineDriver;
@@ -49,7 +50,8 @@ final class FrontierSearch {
     this.toSlot = isForward ? closure.toSlot() : closure.fromSlot();
     this.frontier = driver.getExecution().createBatch();
     this.visited = new RowTable(driver.getExecution().getMemory(), 2);
-    this.edges = driver.createNestedChain(edgePipeline, this::visitTargets);
+    this.edges =
+        new BatchSlicer(driver, 1, driver.createNestedChain(edgePipeline, this::visitTargets));
   }
 
   /** Returns the input rows, with one group per source. */

@@ -3,6 +3,7 @@ package org.nunatak.query.operator;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
+import org.nunatak.query.execution.BatchSlicer;
 import org.nunatak.query.execution.BatchWriter;
 import org.nunatak.query.execution.Demand;
 import org.nunatak.query.execution.Operator;
@@ -47,14 +48,16 @@ public final class UnionStep extends Step {
                 : writer.pushRows(batch, Batch.ALL_ROWS, batch.getRowCount());
     Operator[] chains = new Operator[branches.size()];
     Arrays.setAll(chains, i -> driver.createChain(branches.get(i), collector));
-    return batch -> {
-      isCombining[0] = true;
-      boolean needsMoreRows = true;
-      for (int i = 0; i < chains.length && needsMoreRows; i++) {
-        needsMoreRows = chains[i].pushBatch(batch);
-      }
-      isCombining[0] = false;
-      return needsMoreRows && writer.flushRows();
-    };
+    Operator union =
+        batch -> {
+          isCombining[0] = true;
+          boolean needsMoreRows = true;
+          for (int i = 0; i < chains.length && needsMoreRows; i++) {
+            needsMoreRows = chains[i].pushBatch(batch);
+          }
+          isCombining[0] = false;
+          return needsMoreRows && writer.flushRows();
+        };
+    return chains.length > 1 ? new BatchSlicer(driver, chains.length - 1, union) : union;
   }
 }
