@@ -17,7 +17,8 @@ public final class PartitionBuffers implements AutoCloseable {
   /** Full buffers take at most this part of the query's memory limit. */
   private static final int MEMORY_LIMIT_DIVISOR = 32;
 
-  private static final int UNRESERVED_FLUSH_ROW_COUNT = 256;
+  /** The header of a block's array, and its reference in a list. */
+  private static final long BLOCK_OVERHEAD_BYTES = 24;
 
   /** A writer waits for a running flush once the partition has rows for this many more. */
   private static final int BACKLOG_FACTOR = 4;
@@ -74,9 +75,10 @@ public final class PartitionBuffers implements AutoCloseable {
       this.consumer = consumer;
     }
 
-    /** Buffers {@code rows[0..count)}, though only briefly if memory is scarce. */
+    /** Buffers {@code rows[0..count)}, or flushes them if memory is scarce. */
     public void addRows(long[][] columns, long[] hashes, int[] rows, int count) {
-      long rowBytes = (long) width * Long.BYTES;
+      long overheadBytes = Math.min(count, buffers.length) * BLOCK_OVERHEAD_BYTES;
+      long rowBytes = (long) width * Long.BYTES + Math.ceilDiv(overheadBytes, Math.max(count, 1));
       boolean isReserved = memory.tryReserveBytes(count * rowBytes);
       Arrays.fill(rowCounts, 0);
       partitioner.visitPartitions(
@@ -91,8 +93,7 @@ public final class PartitionBuffers implements AutoCloseable {
             buffer.reservedByteCount += isReserved ? (end - start) * rowBytes : 0;
             rowCounts[partition] = buffer.rowCount;
           });
-      int flushRowCount =
-          isReserved ? fullRowCount : Math.min(fullRowCount, UNRESERVED_FLUSH_ROW_COUNT);
+      int flushRowCount = isReserved ? fullRowCount : 1;
       for (int partition = 0; partition < rowCounts.length; partition++) {
         if (rowCounts[partition] >= flushRowCount && flushLocks[partition].tryLock()) {
           rowCounts[partition] = 0;

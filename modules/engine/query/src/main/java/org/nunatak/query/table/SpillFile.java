@@ -56,7 +56,7 @@ final class SpillFile implements TermMemory.Block {
   private final Arena arena;
   private final MemorySegment memory;
   private final char[] versionsBySector;
-  private final Object[] sectorLocks = Stream.generate(Object::new).limit(LOCK_COUNT).toArray();
+  private final Object[] sectorLocks;
   private final Consumer<SpillFile> releaser;
   private final LongSupplier usableDiskBytes;
   private final AtomicInteger initializedSectorCount = new AtomicInteger();
@@ -78,6 +78,8 @@ final class SpillFile implements TermMemory.Block {
               .formatted(VERSION_MEMORY.getLimitBytes() / Character.BYTES * SECTOR_BYTES));
     }
     versionsBySector = new char[Math.toIntExact(memory.byteSize() / SECTOR_BYTES)];
+    sectorLocks =
+        Stream.generate(Object::new).limit(Math.min(LOCK_COUNT, versionsBySector.length)).toArray();
   }
 
   static long getFileSize(long wordCount) {

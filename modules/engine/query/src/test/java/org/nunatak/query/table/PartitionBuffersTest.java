@@ -55,6 +55,27 @@ class PartitionBuffersTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsNoBlockWithoutAReservation(boolean isPoolFull) {
+    MemoryPool pool = new MemoryPool("queries", 1L << 30);
+    long otherBytes = isPoolFull ? pool.getLimitBytes() : 0;
+    assertThat(pool.tryReserve(otherBytes)).isTrue();
+    int[] bufferedRowCount = {HashPartitioner.PARTITION_COUNT};
+    long[] hashes = LongStream.range(0, bufferedRowCount[0]).toArray();
+    try (QueryMemory memory =
+            new QueryMemory(MemoryLimits.forPool(pool, directory), new ArrayPool(0));
+        PartitionBuffers buffers = new PartitionBuffers(memory, 1)) {
+      buffers
+          .createWriter((_, _, count) -> bufferedRowCount[0] -= count)
+          .addRows(new long[][] {hashes}, hashes, Batch.ALL_ROWS, hashes.length);
+
+      // Each row is an array of one long, which takes 24 bytes.
+      assertThat(pool.getUsedBytes() - otherBytes)
+          .isGreaterThanOrEqualTo(24L * bufferedRowCount[0]);
+    }
+  }
+
   private static void writeRows(PartitionBuffers.Writer target, int writer) {
     long[] writers = new long[Batch.MAX_ROW_COUNT];
     Arrays.fill(writers, writer);

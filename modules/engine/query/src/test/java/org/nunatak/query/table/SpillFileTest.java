@@ -3,8 +3,10 @@ package org.nunatak.query.table;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Random;
@@ -30,6 +32,25 @@ class SpillFileTest {
   @AfterEach
   void deleteFile() {
     file.releaseMemory();
+  }
+
+  @Test
+  void aFileOfOneSectorTakesLessHeapThanOneOfMany(@TempDir Path directory) {
+    assertThat(measureAllocatedBytes(directory, 1))
+        .isLessThan(measureAllocatedBytes(directory, 12_000) - 2048);
+  }
+
+  /** Returns the minimum of several runs, which excludes class loading. */
+  private static long measureAllocatedBytes(Path directory, int wordCount) {
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long minByteCount = Long.MAX_VALUE;
+    for (int run = 0; run < 10; run++) {
+      long startByteCount = threads.getCurrentThreadAllocatedBytes();
+      SpillFile.createFile(directory, wordCount, SpillFile::deleteFile).releaseMemory();
+      minByteCount =
+          Math.min(minByteCount, threads.getCurrentThreadAllocatedBytes() - startByteCount);
+    }
+    return minByteCount;
   }
 
   @Test
