@@ -18,3 +18,7 @@ The rows of these sets also have a column for each variable that only later patt
 **Cost.** With `--memory 256m`, a grouping with 40 counts and 50,000 groups gets 413, and of 24 concurrent ones with 14 counts, 23 got 503.
 
 **Test.** `DistinctRowsTest.partitionsOnlyAsManySetsAsItsMemoryAllows`, `OperatorMemoryTest.thePartitionsOfAggregatesShareOneLimit` and `DuplicateFilterMemoryTest` each failed without their part of the fix.
+
+**Open: a slower case.** An independent tester (a model) found that a `DISTINCT` path of eight edges beside 100 `OPTIONAL` patterns takes 5.7 s with `--memory 256m`, where 0.2.0 takes 0.4 s. No wrong answer was seen.
+The trial's share is divided by all variables, also those without a filter, so it can end before duplicates appear. A path of 12 edges with 250 such patterns exceeded a spill limit of 40 MiB in a unit test.
+Dividing by the filters that an execution has created brought the tester's query to 0.37 s. But that unit test still exceeded its spill limit now and then (one of six consecutive runs), and the cause was not found, so neither was kept.
