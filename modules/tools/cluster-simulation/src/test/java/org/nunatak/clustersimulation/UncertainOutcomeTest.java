@@ -247,6 +247,84 @@ final class UncertainOutcomeTest {
     assertThat(commitWithKey(other)).isInstanceOf(Long.class);
   }
 
+  @Test
+  void aResumedNodeCommitsANewKeyThroughAChangeToALeaderThatHasRestarted() {
+    startCluster(LOG_BYTE_LIMIT);
+    Member member = client.getMember();
+    Member oldLeader = leader.getMember();
+    Change change = simulation.await(settled.workload().getWriters().createChange(client, 1, 0));
+    member.getMachine().pause(Duration.ofSeconds(25));
+    client = leader;
+    exceedLogByteLimit();
+    simulation.runFor(Duration.ofSeconds(10));
+    restartOtherMembers(member, oldLeader);
+    client = member.getSession();
+    waitForExpiredPosition(
+        leader.getNode().getGateway().getLeaderTracker().getExpiredKeyPosition().orElseThrow());
+    settled.context().history().registerCommit(change);
+
+    oldLeader.getMachine().kill();
+
+    assertThat(commitWithKey(change)).isInstanceOf(Long.class);
+  }
+
+  @Test
+  void aNodeThatWasPausedBeforeItsFirstHeartbeatDoesNotDenyAForgottenKey() {
+    startCluster(LOG_BYTE_LIMIT);
+    Member member = client.getMember();
+    simulation.getNetwork().partition(List.of(member.getMachine()));
+    settled.context().cluster().startMember(member);
+    simulation.runFor(Duration.ofSeconds(2));
+    Duration pauseDuration = ClusterSettings.DEFAULTS.retention().plusMinutes(2);
+    member.getMachine().pause(pauseDuration);
+    client = leader;
+    Change change = simulation.await(settled.workload().getWriters().createChange(client, 1, 0));
+    settled.context().history().registerCommit(change);
+    long timestamp = (Long) commitWithKey(change);
+    exceedLogByteLimit();
+    simulation.runFor(pauseDuration.minusSeconds(40));
+    exceedLogByteLimit();
+    simulation.runFor(Duration.ofSeconds(10));
+    restartOtherMembers(member);
+    simulation.getNetwork().heal();
+    client = member.getSession();
+    waitForExpiredPosition(timestamp);
+
+    CompletableFuture<Optional<Submission.Committed>> outcome =
+        client.call("lookup", gateway -> gateway.findOutcome(change.createKey(), Readers.TIMEOUT));
+    simulation.runUntil(outcome::isDone, Duration.ofMinutes(1));
+
+    KnownIssue.expectFailure(() ->
+        assertThat(outcome.handle((found, _) -> Optional.empty().equals(found)).join())
+            .withFailMessage("the key counts as unused")
+            .isFalse());
+  }
+
+  @Test
+  void aNodeCommitsANewKeyAfterALongPartitionWithARestartOfTheLeader() {
+    startCluster(LOG_BYTE_LIMIT);
+    Member member = client.getMember();
+    Change change = simulation.await(settled.workload().getWriters().createChange(client, 1, 0));
+    long position = client.getNode().getGateway().getLeaderTracker().getCommittedPosition();
+    simulation.getNetwork().partition(List.of(member.getMachine()));
+    client = leader;
+    exceedLogByteLimit();
+    simulation.runFor(Duration.ofSeconds(40));
+    restartOtherMembers(member);
+    simulation.getNetwork().heal();
+    client = member.getSession();
+    waitForExpiredPosition(position + 1);
+    settled.context().history().registerCommit(change);
+
+    assertThat(commitWithKey(change)).isInstanceOf(Long.class);
+  }
+
+  private void restartOtherMembers(Member... keptMembers) {
+    settled.context().cluster().listMembers().stream()
+        .filter(member -> !List.of(keptMembers).contains(member))
+        .forEach(settled.context().cluster()::startMember);
+  }
+
   private void exceedLogByteLimit() {
     for (int count = 0; count < 300; count++) {
       simulation.await(settled.workload().getWriters().runPlainTransaction(client));

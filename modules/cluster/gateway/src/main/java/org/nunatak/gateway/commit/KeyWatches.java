@@ -26,8 +26,10 @@ final class KeyWatches {
   /** A longer gap between heartbeats is not an election, and may be a pause of this process. */
   private static final Duration MAX_HEARTBEAT_GAP = Duration.ofSeconds(3);
 
-  /** After a longer gap, all keys are refused if the leader has forgotten any since it began. */
-  private static final Duration LONG_HEARTBEAT_GAP = Duration.ofSeconds(30);
+  /** After a longer pause, all keys are refused if the leader has forgotten any since it began. */
+  private static final Duration LONG_PAUSE = Duration.ofSeconds(30);
+
+  private static final Duration PAUSE_CHECK_INTERVAL = Duration.ofSeconds(1);
 
   /** The time in which a resumed process reads the requests that its sockets have buffered. */
   private static final Duration SOCKET_DRAIN_DURATION = Duration.ofSeconds(10);
@@ -38,15 +40,22 @@ final class KeyWatches {
   private final Map<TransactionId, Watch> watchesById = new LinkedHashMap<>();
   private long lastHeartbeatNanos;
   private long drainEndNanos;
-  private boolean isLongGap;
+  private long lastPauseCheckNanos;
+  private boolean hasPausedSinceHeartbeat;
+  private boolean followsLongPause;
 
   /** The first {@link Watch#getAbsentPosition} of a new watch. Empty before the first heartbeat. */
   private OptionalLong startPosition = OptionalLong.empty();
+
+  /** How far the key horizon of a later leader may raise {@link #startPosition}. */
+  private long startPositionLimit;
 
   KeyWatches(GatewayContext context) {
     this.context = context;
     lastHeartbeatNanos = context.loop().getNanoTime();
     drainEndNanos = lastHeartbeatNanos;
+    lastPauseCheckNanos = lastHeartbeatNanos;
+    context.loop().execute(this::schedulePauseChecks);
     context
         .leaderTracker()
         .addListener(_ -> {
@@ -85,21 +94,37 @@ final class KeyWatches {
    * After a pause, a current heartbeat may be read before a request that is as old as the pause.
    */
   private synchronized void updateStartPosition() {
+    detectPause();
     long nowNanos = context.loop().getNanoTime();
     long gapNanos = nowNanos - lastHeartbeatNanos;
     lastHeartbeatNanos = nowNanos;
     if (gapNanos > MAX_HEARTBEAT_GAP.toNanos()) {
       drainEndNanos = nowNanos + SOCKET_DRAIN_DURATION.toNanos();
-      isLongGap |= startPosition.isPresent() && gapNanos > LONG_HEARTBEAT_GAP.toNanos();
+      followsLongPause |= startPosition.isPresent() && hasPausedSinceHeartbeat;
     }
+    hasPausedSinceHeartbeat = false;
     if (nowNanos - drainEndNanos >= 0) {
-      isLongGap = false;
+      followsLongPause = false;
       startPosition = context.leaderTracker().getExpiredKeyPosition();
-    } else if (!isLongGap) {
+    } else if (!followsLongPause) {
       startPosition =
           OptionalLong.of(
               Math.max(startPosition.orElse(0), context.leaderTracker().getKeyHorizon()));
     }
+    startPositionLimit =
+        followsLongPause ? 0 : context.leaderTracker().getExpiredKeyPosition().orElse(0);
+  }
+
+  private void schedulePauseChecks() {
+    detectPause();
+    context.loop().schedule(PAUSE_CHECK_INTERVAL, this::schedulePauseChecks);
+  }
+
+  /** A process that only lacks a leader reads its sockets, so no request ages in them. */
+  private synchronized void detectPause() {
+    long nowNanos = context.loop().getNanoTime();
+    hasPausedSinceHeartbeat |= nowNanos - lastPauseCheckNanos > LONG_PAUSE.toNanos();
+    lastPauseCheckNanos = nowNanos;
   }
 
   private void startDueLookups() {
@@ -123,6 +148,8 @@ final class KeyWatches {
     /** Empty until this node has heard from a leader. */
     private OptionalLong absentPosition = startPosition;
 
+    private long horizonLimit = startPositionLimit;
+
     private Watch(TransactionId id) {
       this.id = id;
     }
@@ -132,9 +159,11 @@ final class KeyWatches {
       synchronized (KeyWatches.this) {
         if (absentPosition.isEmpty()) {
           absentPosition = startPosition;
+          horizonLimit = startPositionLimit;
         }
+        long horizon = context.leaderTracker().getKeyHorizon();
         // The first heartbeat can start a call before it reaches the listener of this class.
-        return absentPosition.orElseGet(context.leaderTracker()::getKeyHorizon);
+        return Math.max(absentPosition.orElse(horizon), Math.min(horizon, horizonLimit));
       }
     }
 
