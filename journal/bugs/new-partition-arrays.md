@@ -9,16 +9,21 @@ One `DISTINCT` chain of 200 patterns also exceeded 25 s with `--memory 800m`, wh
 In the long chain, those sets outgrew the query's memory during their trial of 16,384 rows, and thread dumps showed the time going into spill files.
 
 **Fix.** `PartitionMemory` accounts for these arrays, in a pool of a sixth of the heap. A set that gets no reservation stays one table under one lock. A grouping that gets none fails with 503, or with 413 if it alone is too large.
-A filter's trial ends at its share of the query's memory, and no sooner than 1,024 rows. The chain of 200 takes 4 to 5 s on a busy machine.
 
 **Rejected.** Spilling the short arrays saves nothing, since a spill file has about 5 KiB of locks on the heap. Reserving them in the pool of intermediate results would refuse queries that can spill today.
-Dividing the trial by the thread count would shorten it for ordinary plans on small nodes with many cores. The first versions of the test demanded that a chain of 100 spill little or nothing, and failed; one was committed that way.
-The rows of these sets also have a column for each variable that only later patterns bind, so long chains still spill. Omitting those columns would change every plan, and was not tried.
 
 **Cost.** With `--memory 256m`, a grouping with 40 counts and 50,000 groups gets 413, and of 24 concurrent ones with 14 counts, 23 got 503.
 
-**Test.** `DistinctRowsTest.partitionsOnlyAsManySetsAsItsMemoryAllows`, `OperatorMemoryTest.thePartitionsOfAggregatesShareOneLimit` and `DuplicateFilterMemoryTest` each failed without their part of the fix.
+**Test.** `DistinctRowsTest.partitionsOnlyAsManySetsAsItsMemoryAllows` and `OperatorMemoryTest.thePartitionsOfAggregatesShareOneLimit` each failed without their part of the fix.
 
-**Open: a slower case.** An independent tester (a model) found that a `DISTINCT` path of eight edges beside 100 `OPTIONAL` patterns takes 5.7 s with `--memory 256m`, where 0.2.0 takes 0.4 s. No wrong answer was seen.
-The trial's share is divided by all variables, also those without a filter, so it can end before duplicates appear. A path of 12 edges with 250 such patterns exceeded a spill limit of 40 MiB in a unit test.
-Dividing by the filters that an execution has created brought the tester's query to 0.37 s. But that unit test still exceeded its spill limit now and then (one of six consecutive runs), and the cause was not found, so neither was kept.
+## Open: the long chain is still slow
+
+Probably it is a cost of [filtering small batches](new-small-batches-multiply-duplicates.md). `DuplicateFilterMemoryTest` is its expected failure.
+
+| Attempt | Result |
+|---|---|
+| End each trial at the query's memory divided by its variables (c2dac0be) | The chain of 200 took 4 to 5 s. But an independent tester (a model) found a path of eight edges beside 100 `OPTIONAL` patterns that took 5.7 s instead of 0.4 s: the trials ended before duplicates appeared. That shape is likelier, so this was undone |
+| Divide by the filters instead | That query took 0.37 s, but its unit test exceeded its spill limit in one of six runs, for a cause that was not found. Not kept |
+| Omit from each set the columns that only later patterns bind, which are most of its size | It would change every plan, and was not tried |
+
+The first versions of the test demanded that a chain of 100 spill little or nothing, and failed because of those columns; one was committed that way.

@@ -93,10 +93,6 @@ public final class Execution {
     return new Batch(slotCount);
   }
 
-  public int getSlotCount() {
-    return slotCount;
-  }
-
   public Batch createUnitBatch() {
     return Batch.createUnit(slotCount);
   }

@@ -2,7 +2,6 @@ package org.nunatak.query.operator;
 
 import org.jspecify.annotations.Nullable;
 import org.nunatak.query.execution.BatchWriter;
-import org.nunatak.query.execution.Execution;
 import org.nunatak.query.execution.Operator;
 import org.nunatak.query.execution.PipelineDriver;
 import org.nunatak.query.execution.SharedValues;
@@ -18,19 +17,13 @@ final class DuplicateFilter implements Operator {
   /** The first rows pass unfiltered, so that a small query needs no set. */
   private static final int MIN_ROW_COUNT = 64;
 
-  private static final int MIN_TRIAL_ROW_COUNT = 1024;
   private static final int TRIAL_ROW_COUNT = 16_384;
-
-  /** The heap for a narrow row in a table that has just grown, on each of two threads. */
-  private static final int TRIAL_BYTES_PER_ROW = 128;
-
   private static final double MAX_USEFUL_PASS_SHARE = 0.8;
 
   private final PipelineDriver driver;
   private final Step step;
   private final int[] slots;
   private final Operator next;
-  private final long trialRowCount;
   private final DistinctRows.Selector selector = new DistinctRows.Selector();
   private @Nullable BatchWriter writer;
 
@@ -48,11 +41,6 @@ final class DuplicateFilter implements Operator {
     this.step = step;
     this.slots = slots;
     this.next = next;
-    // A plan has up to one filter per variable, and their trials share its memory.
-    Execution execution = driver.getExecution();
-    long byteShare = execution.getMemory().getHeapByteLimit() / execution.getSlotCount();
-    this.trialRowCount =
-        Math.clamp(byteShare / TRIAL_BYTES_PER_ROW, MIN_TRIAL_ROW_COUNT, TRIAL_ROW_COUNT);
     if (driver.findRunValues() == null) {
       driver.addSeedEndAction(() -> {
         releaseSeedRows();
@@ -68,7 +56,7 @@ final class DuplicateFilter implements Operator {
       unfilteredRowCount += rowCount;
       return next.pushBatch(batch);
     }
-    if (inputRowCount > trialRowCount && outputRowCount > inputRowCount * MAX_USEFUL_PASS_SHARE) {
+    if (inputRowCount > TRIAL_ROW_COUNT && outputRowCount > inputRowCount * MAX_USEFUL_PASS_SHARE) {
       return next.pushBatch(batch);
     }
     long[][] columns = batch.getColumns(slots, new long[slots.length][]);
