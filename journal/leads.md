@@ -64,16 +64,23 @@ What was reproduced has a [bug file](bugs/README.md).
 
 ## Not tried
 
-Most suspected crashes and hangs of the first tests are untried. The testers of this release's fixes added these, all from reading the code:
+Most suspected crashes and hangs of the first tests are untried. The testers of this release's fixes added these, from reading the code or from single runs:
 
 - `LocalCluster.startNode` once timed out in about 230 starts.
 - Three random queries with `*` or `+` paths, on 300,000 statements and five nodes, take 1 to 3 s with `distributed-queries never`, and 16 to over 100 s with `always`. With the default they exceed 25 s, as on 0.2.0.
   This was reproduced, and is no hang: a thread dump shows a stage busy in `FrontierSearch`, and the timeout holds. The plans were not compared.
 - Two overlapping `PUT`s to an absent graph left both documents. Neither retracts anything, so promise 5 requires that both succeed.
 - A member that bypasses a failed relay fetches large entries on the heartbeats' connection. Three uploads at 100 Mbit/s showed gaps of 5 s and one handover, without isolating that cause.
-- `LoadRowSource` and `TermMinter` have fixed timeouts of 10 s, which a narrow link may exceed.
+- `LoadRowSource` and `TermMinter` have fixed timeouts of 10 s. Minting succeeded at 1 Mbit/s. At 2 Mbit/s, one load sent 37 MB instead of 22, and another was unfinished after 130 s; the cause was not isolated.
+- `/changes`, `/export` and `/backup` pass no deadline to their scans. Once, 64 concurrent sorts with `timeout=12` took 19 s to end.
+- With five replicas, after two emptied disks and a kill, one range was still moving after 60 s. An abandoned load may explain it, as it may one upgrade that had not settled after 43 s.
+- `SERVICE` accepted error text after a mock's complete result, and an `<error>` element inside `<results>`.
+- Paths in settings resolve `..` before symbolic links. Changing that would move the paths of upgraded nodes.
+- Concurrent queries that together fill the node's spill limit get 413 instead of 503. `ValuesStep` and `LookupStep.pushKeys` build batches of the largest size without a reservation.
+- Of 40 concurrent uploads of a collection with 10,000 items, nearly all get a timely 503.
+- After an upgrade from 0.1.0, a keyed retry got 204 where the original had 201, without a second commit.
+- `--request-timeout 36500d` is refused as "not a positive duration". `cluster start` cannot clear `allowed-remote-hosts` with an empty value, and by the code `cluster stop` kills after 60 s whatever `shutdown-timeout` is.
 - A blocked read does not count as a stalled disk. Once, a node's queries hung for 14 s while its `/health` was 200. Once, a large `PUT` to a node whose fsyncs all stalled got no answer in 200 s.
-- A keyed attempt that a resumed node reads after its key has expired [may still commit again](bugs/new-paused-node-commits-key-twice.md#what-remains), if it is read over 10 s late, or in two cases with a restart of the leader.
 - A request loses its snapshot if its node is paused or cut off for 30 s. A reviewer (a model) noted that this is a trade-off against the growth of old versions, not a necessity.
 - A node's memory accounts add up to more than its heap. With deep regular expressions, a node of 256 MiB once had 382 MiB resident.
 - The check that a node still owns its `lock` file has not run on NFS or FUSE.

@@ -106,10 +106,12 @@ One file per bug. Those that are still open, wholly or in part, are in the [know
 
 - [A start without one file of a recent load deleted its other files](new-acknowledged-load-deleted-at-start.md)
 - [A subquery inside `EXISTS` made an aggregate a syntax error](new-aggregate-after-subquery.md)
+- [New bug: after a commit under a clock that was ahead, a time named an older snapshot](new-ambiguous-time.md)
 - [Short requests that expand ended a node or ignored their timeout](new-amplified-requests.md)
 - [New bug: `BASE <file:a>` resolves against the working directory of the node](new-base-resolution.md)
 - [Blank node labels grew until an export could not be loaded](new-blank-node-labels-grow.md)
 - [A bulk read waited for a node that had restarted](new-bulk-read-before-restart.md)
+- [A restore filled the disks of log voters that held no range](new-bulk-write-fills-log-voters.md)
 - [A closed loader went on reporting to its group](new-closed-loader-revived.md)
 - [New bug: The combined `SERVICE` call fails, and `SILENT` then drops all remote data](new-combined-service-call.md)
 - [Commands garbled arguments, and ignored a failed output](new-command-line-input-and-output.md)
@@ -117,12 +119,14 @@ One file per bug. Those that are still open, wholly or in part, are in the [know
 - [Three contradictions between the documents](new-contradicting-documents.md)
 - [New bug: a copy waited for a slow source although a fast one had the data](new-copy-keeps-slow-source.md)
 - [New bug: a replica on a narrow link never caught up](new-copy-times-out-on-narrow-link.md)
+- [Browsers blocked documented headers from an allowed origin](new-cors-headers.md)
 - [New bug: `credentials` cannot remove a user beside invalid UTF-8, and keeps temporary files](new-credentials-file-handling.md)
 - [Damage at the start, or in the way of the log, deleted data that no peer had](new-damage-dropped-unconfirmed.md)
 - [A load was lost if all replicas started without one of its segments](new-damaged-load-lost.md)
 - [A damaged entry in the leader's log failed requests with 500 for good](new-damaged-log-entry.md)
 - [One damaged segment discarded the whole seal of an unpublished load](new-damaged-seal-discarded.md)
 - [New bug: Arithmetic before 4713 BC gives malformed or shifted dates](new-dates-before-4713-bc.md)
+- [`DELETE WHERE` ignored an empty `GRAPH` block](new-delete-where-empty-graph.md)
 - [Concurrent dense uploads nearly all got 503](new-dense-uploads-starve.md)
 - [A deposed leader called a used idempotency key absent](new-deposed-leader-denies-key.md)
 - [A disk that drops confirmed log writes loses acknowledged commits (open)](new-dropped-log-writes.md)
@@ -133,16 +137,21 @@ One file per bug. Those that are still open, wholly or in part, are in the [know
 - [After a restart, expired keys filled the index, and keyed writes got 503](new-expired-keys-fill-index.md)
 - [New bug: `export --output` replaced a symbolic link, and widened a private file's mode](new-export-replaces-link.md)
 - [New bug: With five replicas, a new cluster acknowledged commits on three log voters](new-five-replicas-three-voters.md)
+- [New bug: a founder that lost its write-ahead log refused to start, although its peers had the data](new-founder-lost-wal.md)
 - [A founder that lost its identity file took itself for the only copy](new-founder-marked-unreplicated.md)
 - [A founder that replayed its time alone never caught up](new-founder-replay.md)
 - [New bug: `GROUP BY (LCASE(?name) AS ?name)` drops rows](new-group-by-rebinds-variable.md)
+- [Concurrent groupings with `GROUP_CONCAT` ended a node](new-group-concat-heap.md)
 - [A lagging replica could answer a diverged node](new-history-checked-before-wait.md)
 - [New bug: the initial layout gave ranges to a node without free space](new-initial-layout-ignores-disk-space.md)
 - [An update that only inserts ignored `snapshot=`](new-insert-ignores-snapshot.md)
+- [An IRI with an invalid scheme was resolved as a relative one](new-invalid-scheme-resolved.md)
 - [A joined replacement failed after the death of its retracting node](new-joined-replacement-loses-snapshot.md)
 - [Bug: Numbers in a JSON-LD JSON literal are changed](new-json-literal-numbers.md)
 - [New bug: Valid JSON-LD is refused because a value "belongs to no property"](new-jsonld-alias-false-refusal.md)
 - [JSON-LD dropped a value under a term with two meanings](new-jsonld-ambiguous-alias.md)
+- [Small JSON-LD uploads ended or blocked a node](new-jsonld-expansion-gaps.md)
+- [A small JSON-LD upload of numbers waited for a large one](new-jsonld-numbers-wait-for-permit.md)
 - [JSON-LD with many scoped contexts ignored its timeout](new-jsonld-scoped-contexts.md)
 - [Valid JSON-LD was refused because of its types](new-jsonld-valid-types-refused.md)
 - [New bug: One cast to `xsd:language` ends a node](new-language-cast.md)
@@ -153,13 +162,16 @@ One file per bug. Those that are still open, wholly or in part, are in the [know
 - [New bug: a load filled the disks of a majority and stopped the cluster](new-load-fills-low-disks.md)
 - [New bug: `LOAD ... INTO GRAPH` fills another graph](new-load-into-negotiates-quads.md)
 - [New bug: `LOAD` commits a document that Virtuoso marks as partial, and `SERVICE` replaces invalid UTF-8](new-load-partial-virtuoso-result.md)
+- [New bug: `load` skipped a file whose path had `..` after a symbolic link](new-load-skips-linked-path.md)
 - [New bug: One zone of three could hold a majority of the log voters](new-log-majority-in-one-zone.md)
 - [Writes of literals near the term limit ended nodes](new-long-literal-writes.md)
 - [Bug: A very long regular expression silently matched nothing](new-long-pattern-matches-nothing.md)
 - [The lookup of a load's outcome published the load](new-lookup-publishes-load.md)
 - [New bug: one node with little disk space failed every load](new-low-disk-fails-loads.md)
+- [A write that waits for new terms ignores its timeout](new-minting-ignores-timeout.md)
 - [New bug: `EXISTS` does not substitute into the right operand of `MINUS`](new-minus-in-exists.md)
 - [Bug: A node started with a key that did not match its certificate](new-mismatched-node-key.md)
+- [Concurrent multipart uploads of JSON-LD ended a node](new-multipart-jsonld-heap.md)
 - [New bug: Forty nested `EXISTS` keep a query thread busy without end](new-nested-exists-ignores-timeout.md)
 - [New bug: A random function in a nested `GRAPH` takes time in graphs times rows](new-nested-graph-random-quadratic.md)
 - [`GET /data?graph=` as N-Quads got 400 beside a `DELETE`](new-nquads-get-two-snapshots.md)
@@ -170,13 +182,17 @@ One file per bug. Those that are still open, wholly or in part, are in the [know
 - [XML literals, XML names and nested IRIs ended a node](new-parser-retention.md)
 - [Bug: JSON-LD drops values outside a property, and truncated Turtle is accepted](new-parsers-drop-input.md)
 - [New bug: `LOAD` and `SERVICE` take a partial response for the whole](new-partial-remote-response.md)
+- [Concurrent `DISTINCT` joins or groupings ended a node](new-partition-arrays.md)
+- [Concurrent paths with many alternatives ended a node](new-path-and-union-buffers.md)
 - [New bug: A random pattern that depends on outer values is evaluated again per joined row](new-pattern-per-outer-value.md)
+- [A key committed twice after an attempt had waited in the socket of a paused node](new-paused-node-commits-key-twice.md)
 - [`recover` accepted a survivor with a damaged block](new-recover-damaged-block.md)
 - [`recover` forgot idempotency keys and replacements although a log had survived](new-recover-forgets-keys.md)
 - [`recover` kept a load whose files the survivor had lost](new-recover-lost-seal.md)
 - [After `recover`, survivors on new addresses found no leader](new-recover-moved-survivors.md)
 - [A refusal of `recover` hid its cause](new-recover-refusal-hides-cause.md)
 - [`recover` emptied the ranges of a survivor that was a learner](new-recover-rewinds-learner.md)
+- [A survivor that lacked a file at its first start quarantined its only copy](new-recover-writes-no-marker.md)
 - [Concurrent LOADs from an HTTP/1.0 server sometimes failed](new-remote-closed-connection.md)
 - [New bug: Each change of the leader restarted the repair delay](new-repair-delay-restarts.md)
 - [New bug: repeated batches of the log filled a narrow link](new-repeated-log-batches-fill-link.md)
@@ -196,6 +212,7 @@ One file per bug. Those that are still open, wholly or in part, are in the [know
 - [New bug: The substitution into a `SERVICE` changes `MINUS` and breaks `BIND`](new-service-exists-minus-bind.md)
 - [New bug: A filter in `SERVICE` in `EXISTS` does not see the outer row](new-service-in-exists.md)
 - [New bug: A `SERVICE` response with lenient JSON ends a node](new-service-lenient-json.md)
+- [Concurrent calls of a very long `SERVICE` endpoint ended a node](new-service-long-endpoint.md)
 - [New bug: `EXISTS { SERVICE ... }` in an aggregate or `ORDER BY` replaces the `WHERE` clause](new-service-replaces-pattern.md)
 - [New bug: A query with `SERVICE` in `EXISTS` runs again without bound](new-service-rerun-never-ends.md)
 - [New bug: `EXISTS` does not substitute into a subquery inside `SERVICE`](new-service-subquery-in-exists.md)
@@ -213,12 +230,19 @@ One file per bug. Those that are still open, wholly or in part, are in the [know
 - [A node that missed two elections cannot read a known snapshot without a leader](new-snapshot-after-elections.md)
 - [A recently joined replica that restarts without a leader refuses remote reads](new-snapshot-on-restarted-replica.md)
 - [A sole survivor overwrote its identity when one file was missing](new-sole-survivor-identity.md)
+- [A stage of a diverged node made intact nodes fail their queries](new-stage-raises-known-snapshot.md)
 - [New bug: A leader with a stalled disk resigns although no successor can be elected](new-stall-handover-stops-queries.md)
 - [Two wrong answers that the fixes of `EXISTS` caused](new-substitution-regressions.md)
 - [New bug: A trailing `VALUES` is ignored for a variable that `SELECT` assigns](new-trailing-values.md)
+- [Long queries ignored their timeout while they were translated](new-translation-ignores-timeout.md)
 - [New bug: Turtle output with a brace in an IRI cannot be loaded](new-turtle-escaped-brace.md)
 - [New bug: `HAVING` and `ORDER BY` see an ungrouped variable as unbound](new-unaggregated-having-order.md)
+- [`update` reported a committed write as refused](new-update-503-after-proxy-retry.md)
+- [The terms of one update filled the disks of a majority](new-update-terms-fill-low-disks.md)
+- [An upgraded node with the only copy accepted missing files](new-upgraded-only-copy.md)
+- [A 504 named the remaining time as the timeout](new-upload-timeout-message.md)
 - [A load and an upload blocked each other for good](new-upload-waits-for-parsers.md)
+- [Concurrent uploads deadlocked on their memory](new-uploads-deadlock-on-memory.md)
 - [New bug: A Latin-1 comment in `users` prevents a restart](new-users-comment-blocks-start.md)
 - [Bug: After one failed read, a node never read the users file again](new-users-file-not-reread.md)
 - [The web page sent an update as a query if a comment followed `PREFIX`](new-web-page-comment-after-prefix.md)

@@ -14,20 +14,22 @@ A watch began at the expiry position of the last heartbeat, when the process rea
 | The leader refuses every expired key whose hash it still has | That lasts until its restart or 3.1 million further keys, so it is no guarantee, and keys would expire at no predictable time |
 | Ask the kernel when the request arrived | Java's sockets do not tell |
 | After a gap of over 3 s between heartbeats, new watches keep the earlier position for 10 s | The first version. The scenario passed, but seed 30 of 40 failed `BoundedStall`: a leader that cannot vouch for that position refuses new keys too. A node that was paused before its first heartbeat had no position, and still committed twice |
-| That, but no earlier than the leader's index begins, unless the gap exceeded 30 s | Chosen |
+| That, but no earlier than the leader's index begins, unless the gap exceeded 30 s (1e612017) | 160 seeds passed, but 10 of 2,000 failed `BoundedStall`. In six, the gap had exceeded 30 s. The other four passed once a running watch followed the index of a new leader |
+| That, with watches that follow a new leader, and with the 30 s measured by the node's own timer | Chosen. A node that only lacks a leader reads its sockets at once |
 
 ## Fix
 
 `KeyWatches` holds the start position as above. Only a heartbeat ends the 10 s, so a second pause extends them. Heartbeats carry the start of the leader's index, `keyHorizon`,
 which also serves a node whose first heartbeat is late.
 
-Cost: a node that has had no heartbeat for 30 s answers all keyed writes with 504 for 10 s, if the leader has meanwhile lost part of its index, by a restart after a release of the log or by 3.1 million keys.
+Cost: a node that was paused for 30 s answers all keyed writes with 504 for 10 s, if the leader has meanwhile lost part of its index, by a restart after a release of the log or by 3.1 million keys.
 
 ## What remains
 
-From the design; none was run.
+From the design. The last case is an expected failure in `UncertainOutcomeTest`; the others were not run.
 
 - A request that is read more than 10 s after the resumption looks new. That includes one that TCP retransmits late to a suspended machine.
+- So does one that a partition delays past `retention`, if the leader has lost the expired key by then.
 - If the leader loses the expired key during the same gap, two attempts can still commit again: one sent in the last 30 s of `retention`, and one sent to a node that has had no heartbeat since its start.
 
 Closing these needs the time of the first attempt from the client, or keys that never expire.
@@ -35,4 +37,5 @@ Closing these needs the time of the first attempt from the client, or keys that 
 ## Tests
 
 `UncertainOutcomeTest.anAttemptThatAPausedNodeReadsAfterTheRetentionDoesNotCommitAgain`: its first case failed without the fix, its second with the first version.
-`aResumedNodeRefusesNewKeysOnlyAfterALongPauseWithARestartOfTheLeader` covers both sides of the 30 s. Scenario `t4-core-paused-node-commits-key-twice` passes in both variants, and so do 160 seeds.
+`aResumedNodeRefusesNewKeysOnlyAfterALongPauseWithARestartOfTheLeader` covers both sides of the 30 s. Scenario `t4-core-paused-node-commits-key-twice` passes in both variants.
+`aResumedNodeCommitsANewKeyThroughAChangeToALeaderThatHasRestarted` and `aNodeCommitsANewKeyAfterALongPartitionWithARestartOfTheLeader` each failed without their part of the last option.
