@@ -15,7 +15,8 @@ A watch began at the expiry position of the last heartbeat, when the process rea
 | Ask the kernel when the request arrived | Java's sockets do not tell |
 | After a gap of over 3 s between heartbeats, new watches keep the earlier position for 10 s | The first version. The scenario passed, but seed 30 of 40 failed `BoundedStall`: a leader that cannot vouch for that position refuses new keys too. A node that was paused before its first heartbeat had no position, and still committed twice |
 | That, but no earlier than the leader's index begins, unless the gap exceeded 30 s (1e612017) | 160 seeds passed, but 10 of 2,000 failed `BoundedStall`. In six, the gap had exceeded 30 s. The other four passed once a running watch followed the index of a new leader |
-| That, with watches that follow a new leader, and with the 30 s measured by the node's own timer | Chosen. A node that only lacks a leader reads its sockets at once |
+| That, with watches that follow a new leader, and with the 30 s measured by the node's own timer | A node that only lacks a leader reads its sockets at once. 4 of 3,000 seeds still failed: after a clock jump, which is a pause, the node refused new keys while it reported itself ready |
+| That, and the node is not ready while it may refuse new keys | Chosen |
 
 ## Fix
 
@@ -37,5 +38,5 @@ Closing these needs the time of the first attempt from the client, or keys that 
 ## Tests
 
 `UncertainOutcomeTest.anAttemptThatAPausedNodeReadsAfterTheRetentionDoesNotCommitAgain`: its first case failed without the fix, its second with the first version.
-`aResumedNodeRefusesNewKeysOnlyAfterALongPauseWithARestartOfTheLeader` covers both sides of the 30 s. Scenario `t4-core-paused-node-commits-key-twice` passes in both variants.
+`aResumedNodeRefusesNewKeysOnlyAfterALongPauseWithARestartOfTheLeader` covers both sides of the 30 s, and the readiness. Scenario `t4-core-paused-node-commits-key-twice` passes in both variants.
 `aResumedNodeCommitsANewKeyThroughAChangeToALeaderThatHasRestarted` and `aNodeCommitsANewKeyAfterALongPartitionWithARestartOfTheLeader` each failed without their part of the last option.

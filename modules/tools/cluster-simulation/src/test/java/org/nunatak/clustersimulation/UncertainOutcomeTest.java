@@ -242,8 +242,10 @@ final class UncertainOutcomeTest {
     settled.context().history().registerCommit(other);
     if (isLongPause) {
       assertThat(commitWithKey(other)).isEqualTo(StoreException.Code.TIMEOUT);
+      assertThat(client.getNode().isReady()).isFalse();
       simulation.runFor(Duration.ofSeconds(10));
     }
+    assertThat(client.getNode().isReady()).isTrue();
     assertThat(commitWithKey(other)).isInstanceOf(Long.class);
   }
 

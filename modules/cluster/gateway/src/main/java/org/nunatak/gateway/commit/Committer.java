@@ -95,6 +95,11 @@ public final class Committer {
         .thenApply(result -> result instanceof Submission.Outcome);
   }
 
+  /** Returns whether a recent long pause of this node may give unused keys an unknown outcome. */
+  public boolean mayRefuseNewKeys() {
+    return keyWatches.mayRefuseNewKeys();
+  }
+
   public Cancellable watchKey(String keyValue) {
     return keyWatches.openWatch(TransactionId.ofIdempotencyKey(keyValue));
   }

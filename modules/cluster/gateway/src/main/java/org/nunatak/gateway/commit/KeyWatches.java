@@ -115,6 +115,12 @@ final class KeyWatches {
         followsLongPause ? 0 : context.leaderTracker().getExpiredKeyPosition().orElse(0);
   }
 
+  /** Returns whether this or a later leader may be unable to vouch for a key that is new. */
+  synchronized boolean mayRefuseNewKeys() {
+    return followsLongPause
+        && startPosition.orElse(0) < context.leaderTracker().getExpiredKeyPosition().orElse(0);
+  }
+
   private void schedulePauseChecks() {
     detectPause();
     context.loop().schedule(PAUSE_CHECK_INTERVAL, this::schedulePauseChecks);
