@@ -57,3 +57,6 @@ next poll fetched the hashes of the overload's terms at once, which occupies a n
 
 The original bound is back, beside the maximum and the p99 of a further 500 ms; seed 1 gives 19.7 ms. The stall is smaller, not gone: with seed 14, several pages
 coincide. The simulation charges all traffic of a node to one queue, whereas real nodes have a separate thread for bulk traffic.
+
+The test still depends on its seed. A timer per node, to [detect pauses](bugs/new-paused-node-commits-key-twice.md), gave 25.8 ms, probably by changing the random numbers.
+That detection now uses the existing tick of `MembershipClient`, and the unchanged test passes. The remaining stall was not reduced.

@@ -30,7 +30,7 @@ Cost: a node that was paused for 30 s answers all keyed writes with 504 for 10 s
 From the design. The last case is an expected failure in `UncertainOutcomeTest`; the others were not run.
 
 - A request that is read more than 10 s after the resumption looks new. That includes one that TCP retransmits late to a suspended machine.
-- So does one that a partition delays past `retention`, if the leader has lost the expired key by then.
+- So does one that a partition, or a series of shorter pauses, delays past `retention`, if the leader has lost the expired key by then.
 - If the leader loses the expired key during the same gap, two attempts can still commit again: one sent in the last 30 s of `retention`, and one sent to a node that has had no heartbeat since its start.
 
 Closing these needs the time of the first attempt from the client, or keys that never expire.

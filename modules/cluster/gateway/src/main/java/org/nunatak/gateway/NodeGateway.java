@@ -94,6 +94,11 @@ public final class NodeGateway implements Gateway {
     return context.leader();
   }
 
+  /** See {@link Committer#detectPause}. */
+  public void detectPause() {
+    committer.detectPause();
+  }
+
   /** See {@link Committer#mayRefuseNewKeys}. */
   public boolean mayRefuseNewKeys() {
     return committer.mayRefuseNewKeys();

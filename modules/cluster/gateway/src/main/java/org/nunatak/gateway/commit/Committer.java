@@ -95,6 +95,11 @@ public final class Committer {
         .thenApply(result -> result instanceof Submission.Outcome);
   }
 
+  /** Must be called every few seconds, since a long interval counts as a pause of the process. */
+  public void detectPause() {
+    keyWatches.detectPause();
+  }
+
   /** Returns whether a recent long pause of this node may give unused keys an unknown outcome. */
   public boolean mayRefuseNewKeys() {
     return keyWatches.mayRefuseNewKeys();

@@ -29,8 +29,6 @@ final class KeyWatches {
   /** After a longer pause, all keys are refused if the leader has forgotten any since it began. */
   private static final Duration LONG_PAUSE = Duration.ofSeconds(30);
 
-  private static final Duration PAUSE_CHECK_INTERVAL = Duration.ofSeconds(1);
-
   /** The time in which a resumed process reads the requests that its sockets have buffered. */
   private static final Duration SOCKET_DRAIN_DURATION = Duration.ofSeconds(10);
 
@@ -55,7 +53,6 @@ final class KeyWatches {
     lastHeartbeatNanos = context.loop().getNanoTime();
     drainEndNanos = lastHeartbeatNanos;
     lastPauseCheckNanos = lastHeartbeatNanos;
-    context.loop().execute(this::schedulePauseChecks);
     context
         .leaderTracker()
         .addListener(_ -> {
@@ -121,13 +118,8 @@ final class KeyWatches {
         && startPosition.orElse(0) < context.leaderTracker().getExpiredKeyPosition().orElse(0);
   }
 
-  private void schedulePauseChecks() {
-    detectPause();
-    context.loop().schedule(PAUSE_CHECK_INTERVAL, this::schedulePauseChecks);
-  }
-
   /** A process that only lacks a leader reads its sockets, so no request ages in them. */
-  private synchronized void detectPause() {
+  synchronized void detectPause() {
     long nowNanos = context.loop().getNanoTime();
     hasPausedSinceHeartbeat |= nowNanos - lastPauseCheckNanos > LONG_PAUSE.toNanos();
     lastPauseCheckNanos = nowNanos;
