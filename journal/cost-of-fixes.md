@@ -69,4 +69,22 @@ the detection of slow disks, adaptive timeouts of appends, and a position in rem
 One client commits 17% less often, which is 0.4 ms per commit and fits the fsync. Queries of 32 clients are 13% slower: that is inside the range of 0.2.0, but each of the three pairs was slower,
 so it may be real. Its cause was not sought. The other medians are inside the range or better.
 
+## The final build
+
+The first method again, on three nodes.
+
+| | 0.2.0 | f54cb976 |
+|---|---|---|
+| Load, s | 8.2 (8.1-9.8) | 8.5 (8.2-8.6) |
+| Queries/s, 32 clients | 36,617 (28,852-36,964) | 33,596 (31,428-36,177) |
+| Queries/s, 400 clients | 68,624 (61,316-70,064) | 66,074 (59,861-69,274) |
+| p99 at 400 clients, ms | 22.9 (22.7-25.0) | 24.1 (22.4-26.5) |
+| Analytic geometric mean, ms | 7.9 (7.5-8.9) | 8.2 (7.3-8.5) |
+| Peak commits/s | 17,375 (15,144-17,974) | 15,610 (15,545-16,610) |
+| p99 at 2,000 commits/s, ms | 5.8 (5.5-6.0) | 6.1 (6.0-6.3) |
+| Commits/s of one client | 703 (637-760) | 511 (477-560) |
+
+One client commits 27% less often, which is 0.5 ms per commit, and the p99 at 2,000 commits/s is 0.3 ms longer. Both lie outside the range of 0.2.0.
+The other medians are 3 to 10% worse, but inside it.
+
 Not measured: read copies near their limit, and the second lookup of a keyed Graph Store write.

@@ -15,4 +15,4 @@ The other objects of a spill file are still not counted.
 **Test.** `PartitionBuffersTest.keepsNoBlockWithoutAReservation` and `SpillFileTest.aFileOfOneSectorTakesLessHeapThanOneOfMany` failed without the fix.
 
 **Scenario.** With 64 clients, the node ended in one of three rounds before the fix, and in both of the tester's; now in none of ten. As before, all those queries exceed their timeout of 8 s.
-Four rounds of `b4-third-group-concat-heap` pass.
+Four rounds of the tester's scenario pass.

@@ -38,5 +38,5 @@ Closing these needs the time of the first attempt from the client, or keys that 
 ## Tests
 
 `UncertainOutcomeTest.anAttemptThatAPausedNodeReadsAfterTheRetentionDoesNotCommitAgain`: its first case failed without the fix, its second with the first version.
-`aResumedNodeRefusesNewKeysOnlyAfterALongPauseWithARestartOfTheLeader` covers both sides of the 30 s, and the readiness. Scenario `t4-core-paused-node-commits-key-twice` passes in both variants.
+`aResumedNodeRefusesNewKeysOnlyAfterALongPauseWithARestartOfTheLeader` covers both sides of the 30 s, and the readiness. The tester's scenario passed in both variants.
 `aResumedNodeCommitsANewKeyThroughAChangeToALeaderThatHasRestarted` and `aNodeCommitsANewKeyAfterALongPartitionWithARestartOfTheLeader` each failed without their part of the last option.
