@@ -12,6 +12,9 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.nunatak.runtime.Codecs;
+import org.nunatak.runtime.Since;
+import org.nunatak.runtime.Tag;
 
 /**
  * Detects changes to the types whose codecs are derived and whose values are stored in files,
@@ -31,6 +34,7 @@ class StoredLayoutTest {
           "node.NodeIdentity$FirstVersion",
           "node.PeerFile$Contents",
           "node.RecoveryPlan",
+          "node.SurvivorReport",
           "replica.SavedCheckpoint",
           "replica.SavedCheckpoint$FirstVersion",
           "replica.WalRecord",
@@ -49,10 +53,13 @@ class StoredLayoutTest {
             .map(entry -> entry.getKey() + ": " + entry.getValue())
             .map(line -> line.replace(PACKAGE_PREFIX, "").replaceAll("java\\.\\w+\\.", ""))
             .toList();
-    Path actualFile = Files.write(Path.of("target/stored-layouts.txt"), lines);
-    assertThat(actualFile)
+    Path recordedFile = Path.of("src/test/resources/stored-layouts.txt");
+    if (System.getenv("UPDATE_LAYOUTS") != null) {
+      Files.write(recordedFile, lines);
+    }
+    assertThat(recordedFile)
         .as("a stored type changed; see docs/file-formats.md")
-        .hasSameTextualContentAs(Path.of("src/test/resources/stored-layouts.txt"));
+        .hasContent(String.join("\n", lines));
   }
 
   private void addLayouts(Type type) {
@@ -63,7 +70,9 @@ class StoredLayoutTest {
       if (rawType.isArray()) {
         addLayouts(rawType.getComponentType());
       } else if (rawType.getName().startsWith(PACKAGE_PREFIX)
-          && layoutsByTypeName.putIfAbsent(rawType.getName(), describeLayout(rawType)) == null) {
+          && layoutsByTypeName.putIfAbsent(
+                  rawType.getName(), describeTag(rawType) + describeLayout(rawType))
+              == null) {
         listNestedTypes(rawType).forEach(this::addLayouts);
       }
     }
@@ -78,6 +87,15 @@ class StoredLayoutTest {
         : Stream.empty();
   }
 
+  private static String describeTag(Class<?> type) {
+    return type.isAnnotationPresent(Tag.class) ? "@Tag(%04x) ".formatted(Codecs.getTag(type)) : "";
+  }
+
+  private static String describeSince(RecordComponent component) {
+    Since since = component.getAnnotation(Since.class);
+    return since == null ? "" : "@Since(%d) ".formatted(since.value());
+  }
+
   private static String describeLayout(Class<?> type) {
     if (type.isEnum()) {
       return "enum "
@@ -85,12 +103,17 @@ class StoredLayoutTest {
     } else if (type.isRecord()) {
       return "record "
           + Stream.of(type.getRecordComponents())
-              .map(
-                  component -> component.getGenericType().getTypeName() + " " + component.getName())
+              .map(component ->
+                  describeSince(component)
+                      + component.getGenericType().getTypeName()
+                      + " "
+                      + component.getName())
               .toList();
     } else if (type.isSealed()) {
-      return "sealed "
-          + Stream.of(type.getPermittedSubclasses()).map(Class::getSimpleName).sorted().toList();
+      assertThat(type.getPermittedSubclasses())
+          .as("the stored subtypes of %s need a @Tag", type.getName())
+          .allMatch(subtype -> subtype.isInterface() || subtype.isAnnotationPresent(Tag.class));
+      return "sealed";
     }
     return "declared codec";
   }

@@ -13,7 +13,7 @@ import java.nio.ByteBuffer;
  */
 final class Preamble {
   /** Raise it with each release that changes a message between nodes. */
-  static final int PROTOCOL_VERSION = 3;
+  static final int PROTOCOL_VERSION = 4;
 
   private static final int MAGIC = 0x4E75;
   private static final int TIMEOUT_MILLIS = 5000;

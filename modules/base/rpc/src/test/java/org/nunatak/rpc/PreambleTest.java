@@ -35,8 +35,8 @@ final class PreambleTest {
     remoteSocket.getOutputStream().write(new byte[] {0x4E, 0x75, 1, 0});
 
     assertThatThrownBy(() -> Preamble.receive(localSocket))
-        .hasMessageContaining("it has protocol version 1 and this node has version 3");
-    assertThat(remoteSocket.getInputStream().readNBytes(4)).containsExactly(0x4E, 0x75, 3, 0);
+        .hasMessageContaining("it has protocol version 1 and this node has version 4");
+    assertThat(remoteSocket.getInputStream().readNBytes(4)).containsExactly(0x4E, 0x75, 4, 0);
   }
 
   @Test

@@ -19,11 +19,22 @@ public final class ByteWriter {
   /** What precedes {@link #bytes}. */
   private final List<byte[]> finishedChunks = new ArrayList<>(0);
 
+  private final int version;
   private byte[] bytes;
   private int size;
 
   public ByteWriter(int initialCapacity) {
+    this(initialCapacity, Integer.MAX_VALUE);
+  }
+
+  /** Creates a writer whose output a node of the cluster version {@code version} must decode. */
+  public ByteWriter(int initialCapacity, int version) {
+    this.version = version;
     bytes = new byte[initialCapacity];
+  }
+
+  public int getVersion() {
+    return version;
   }
 
   public void writeByte(int value) {

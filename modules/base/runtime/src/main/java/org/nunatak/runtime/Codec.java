@@ -9,5 +9,15 @@ public interface Codec<T> {
     return ByteChunks.of(encode(value));
   }
 
+  /**
+   * Like {@link #encodeChunks(Object)}, for a reader of the cluster version {@code version}. A
+   * hand-written codec overrides this once its encoding differs between supported versions.
+   *
+   * @throws VersionMismatchException if {@code value} needs a later version
+   */
+  default ByteChunks encodeChunks(T value, int version) {
+    return encodeChunks(value);
+  }
+
   T decode(byte[] bytes);
 }

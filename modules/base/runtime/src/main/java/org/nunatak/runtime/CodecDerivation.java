@@ -2,10 +2,12 @@ package org.nunatak.runtime;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Enums;
 import com.google.common.primitives.Primitives;
 import com.google.common.reflect.TypeToken;
 import java.lang.reflect.RecordComponent;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
@@ -100,6 +102,7 @@ final class CodecDerivation {
     for (int index = 0; index < components.length; index++) {
       componentCodecs[index] = deriveCodec(type.resolveType(components[index].getGenericType()));
     }
+    codec.deriveAddedComponents();
     return codec;
   }
 
@@ -113,11 +116,22 @@ final class CodecDerivation {
     }
   }
 
+  private static int getSinceVersion(Enum<?> constant) {
+    Since since = Enums.getField(constant).getAnnotation(Since.class);
+    return since == null ? 0 : since.value();
+  }
+
   private static <T> ValueCodec createEnumCodec(Class<T> type) {
     T[] constants = type.getEnumConstants();
+    int[] sinceVersions =
+        Arrays.stream(constants).mapToInt(value -> getSinceVersion((Enum<?>) value)).toArray();
     return ValueCodec.ofLeaf(
         type,
-        (output, value) -> output.writeVarLong(((Enum<?>) value).ordinal()),
+        (output, value) -> {
+          int ordinal = ((Enum<?>) value).ordinal();
+          VersionMismatchException.checkVersion(value, sinceVersions[ordinal], output.getVersion());
+          output.writeVarLong(ordinal);
+        },
         input -> {
           long ordinal = input.readVarLong();
           if (ordinal < 0 || ordinal >= constants.length) {

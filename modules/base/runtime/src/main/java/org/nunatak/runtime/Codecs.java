@@ -1,5 +1,8 @@
 package org.nunatak.runtime;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
 import com.google.common.reflect.TypeToken;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -13,8 +16,8 @@ import java.util.concurrent.ConcurrentHashMap;
  * Decoding malformed bytes throws {@link CorruptDataException}, and never trusts a length that
  * exceeds the input.
  *
- * <p>The encoding depends on the order of record components and enum constants, and on the simple
- * names of the subtypes of a sealed type. Changing these in a stored type changes its file format.
+ * <p>The encoding depends on the order of record components and enum constants, and on the {@link
+ * Tag} of each subtype of a sealed type. {@link Since} extends a type compatibly.
  */
 public final class Codecs {
   private static final int INITIAL_CAPACITY = 128;
@@ -33,6 +36,14 @@ public final class Codecs {
     return new DerivedCodec<>(type, codec);
   }
 
+  /** Returns the number that stands for {@code subtype} in the encoding of a sealed type. */
+  public static int getTag(Class<?> subtype) {
+    Tag tag = subtype.getAnnotation(Tag.class);
+    return tag != null
+        ? tag.value()
+        : Hashing.crc32c().hashString(subtype.getSimpleName(), UTF_8).asInt() & 0xFFFF;
+  }
+
   private record DerivedCodec<T>(Class<T> type, ValueCodec codec) implements Codec<T> {
     @Override
     public byte[] encode(T value) {
@@ -41,7 +52,12 @@ public final class Codecs {
 
     @Override
     public ByteChunks encodeChunks(T value) {
-      ByteWriter output = new ByteWriter(INITIAL_CAPACITY);
+      return encodeChunks(value, Integer.MAX_VALUE);
+    }
+
+    @Override
+    public ByteChunks encodeChunks(T value, int version) {
+      ByteWriter output = new ByteWriter(INITIAL_CAPACITY, version);
       codec.write(output, value);
       return output.toChunks();
     }

@@ -7,6 +7,7 @@ import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.Range;
 import org.nunatak.protocol.Span;
 import org.nunatak.protocol.TransactionId;
+import org.nunatak.runtime.Tag;
 
 /**
  * The retained log of a stopped voter.
@@ -33,23 +34,29 @@ public record LogSummary(
   }
 
   /** A {@link LogRecord.ReplaceRanges}. */
+  @Tag(0x4A61)
   public record RangeChange(long position, List<Range> ranges) implements Event {}
 
   /** A {@link LogRecord.Publish}. */
+  @Tag(0xAF30)
   public record Publication(long position, long loadId, List<LogRecord.StagedSpan> spans)
       implements Event {}
 
   /** A {@link LogRecord.InternStaged}. */
+  @Tag(0x6497)
   public record StagedInterning(long position, TransactionId id, List<Span> spans)
       implements Event {}
 
   /** A {@link LogRecord.Intern} that may be uncommitted. */
+  @Tag(0xC1E2)
   public record Interning(long position, long[] predictedIds) implements Event {}
 
   /** A {@link LogRecord.Checkpoint} that may be uncommitted. */
+  @Tag(0x5895)
   public record MetadataCheckpoint(long position) implements Event {}
 
   /** A {@link LogRecord.SkipStagedTerms}. */
+  @Tag(0xC82B)
   public record SkippedTerms(long position, TransactionId batchId, long[] fingerprints)
       implements Event {}
 

@@ -3,6 +3,7 @@ package org.nunatak.protocol;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.rpc.RpcMethod;
+import org.nunatak.runtime.Tag;
 
 /**
  * A request for the log after a position, filtered to one node. The server holds it briefly if
@@ -59,15 +60,18 @@ public record LogFetch(
    * @param changesRanges whether the last entry may change the node's spans; a batch ends there
    *     because the filter changes with them
    */
+  @Tag(0xC678)
   public record Batch(List<Entry> entries, long position, long hash, boolean changesRanges)
       implements Advance {}
 
   /**
    * The node is new or behind the retained log, and must copy what it lacks at {@code position}.
    */
+  @Tag(0xABBC)
   public record Reset(ClusterMetadata metadata, long position, long hash) implements Advance {}
 
   /** A reset to the end of the log, which no {@link LogRecord.SetLineage} follows soon. */
+  @Tag(0x6848)
   public record LineageReset(Reset reset, Lineage lineage) implements Advance {
     @Override
     public long position() {

@@ -2,6 +2,7 @@ package org.nunatak.protocol;
 
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.Codec;
+import org.nunatak.runtime.Tag;
 
 /** The stored form of a log entry: a record, alone or with details that only log voters read. */
 public sealed interface LogPayload extends StoredPayload
@@ -9,9 +10,11 @@ public sealed interface LogPayload extends StoredPayload
   Codec<LogPayload> CODEC = new LogPayloadCodec();
 
   /** An abort, or a commit of release 0.1.0, of a request with an idempotency key. */
+  @Tag(0xC268)
   record BoundOutcome(LogRecord.Outcome outcome, RequestBinding binding) implements LogPayload {}
 
   /** A commit, a publication or a checkpoint, with the leader's wall-clock time. */
+  @Tag(0x779F)
   record AttributedRecord(
       LogRecord record, @Nullable RequestBinding binding, Attribution attribution)
       implements LogPayload {}

@@ -2,6 +2,7 @@ package org.nunatak.protocol;
 
 import java.util.Arrays;
 import java.util.List;
+import org.nunatak.runtime.Tag;
 import org.nunatak.storage.read.GraphReplacement;
 import org.nunatak.term.TermBatch;
 
@@ -18,6 +19,7 @@ public sealed interface LogRecord extends LogPayload {
   }
 
   /** Changes statements, given as quads. A quad in both arrays is added. */
+  @Tag(0x4BE1)
   record Commit(TransactionId id, long[] adds, long[] retractions) implements Outcome {
     /** Returns this commit with {@code ids} in place of its {@link Placeholders}. */
     public Commit resolvePlaceholders(long[] ids) {
@@ -28,6 +30,7 @@ public sealed interface LogRecord extends LogPayload {
   }
 
   /** Records that a transaction was aborted, so that a retry gets the same answer. */
+  @Tag(0x1DC0)
   record Abort(TransactionId id, String message) implements Outcome {}
 
   /**
@@ -36,6 +39,7 @@ public sealed interface LogRecord extends LogPayload {
    * @param predictedIds the ID of each term, all of which are new, or empty if an earlier release
    *     did not predict them
    */
+  @Tag(0xAFC0)
   record Intern(TermBatch terms, long[] predictedIds) implements LogRecord {
     public Intern(TermBatch terms) {
       this(terms, new long[0]);
@@ -56,12 +60,15 @@ public sealed interface LogRecord extends LogPayload {
    * Removes terms from the batch that is staged under {@code batchId}, before its {@link
    * InternStaged}. Each has the fingerprint of a term that was minted after the batch's lookup.
    */
+  @Tag(0xA94D)
   record SkipStagedTerms(TransactionId batchId, long[] fingerprints) implements LogRecord {}
 
   /** Mints the terms that are staged under {@code id} on every voter of {@code spans}. */
+  @Tag(0x19B7)
   record InternStaged(TransactionId id, List<Span> spans) implements Outcome {}
 
   /** Makes the staged segments of a load visible. */
+  @Tag(0xCF9A)
   record Publish(TransactionId id, long loadId, List<StagedSpan> spans) implements Outcome {}
 
   /** A record that only log voters read. */
@@ -71,9 +78,11 @@ public sealed interface LogRecord extends LogPayload {
    * Says that a load replaces graphs. It counts only if its {@link Publish}, or more records of
    * this kind and then that, are the next entries.
    */
+  @Tag(0xB040)
   record ReplaceGraphs(long baseSnapshot, long[] graphIds) implements VoterRecord {}
 
   /** Repeats a replacement after the watermark, before the log releases its previous record. */
+  @Tag(0x9F26)
   record RetainReplacement(GraphReplacement replacement) implements VoterRecord {}
 
   /**
@@ -83,36 +92,45 @@ public sealed interface LogRecord extends LogPayload {
    * @param keyHashes the {@link TransactionId#low} of each key
    * @param lastOutcomePosition a position at or after the outcome of each key
    */
+  @Tag(0xCEAB)
   record RetainKeys(long[] keyHashes, long lastOutcomePosition) implements VoterRecord {}
 
   /** Says that the keys through {@code position} have expired, while the watermark is held back. */
+  @Tag(0xC5BD)
   record ExpireKeys(long position) implements VoterRecord {}
 
   /** A span, and the nodes that have made all of its staged data durable. */
   record StagedSpan(Span span, List<Long> nodeIds) {}
 
   /** Begins a load, whose ID is the position of this record. */
+  @Tag(0xF09F)
   record BeginLoad() implements LogRecord {}
 
   /** Marks a load as staging. */
+  @Tag(0x5F86)
   record BeginStaging(long loadId) implements LogRecord {}
 
   /** Ends a load without publishing it. */
+  @Tag(0x5200)
   record AbortLoad(long loadId) implements LogRecord {}
 
   /** Adds a member or changes it. */
+  @Tag(0x7AAB)
   record PutNode(NodeInfo node) implements LogRecord {}
 
   /** Removes a member that stores no range. */
+  @Tag(0xAC8F)
   record RemoveNode(long nodeId) implements LogRecord {}
 
   /** Tells all nodes which members hold the log. */
+  @Tag(0xF0F6)
   record SetLogVoters(List<Long> nodeIds) implements LogRecord {}
 
   /**
    * Splits, merges or reconfigures ranges: these displace the ranges that they overlap, with the
    * position of this record as their epoch.
    */
+  @Tag(0xF5EB)
   record ReplaceRanges(List<Range> ranges) implements LogRecord {}
 
   /**
@@ -121,6 +139,7 @@ public sealed interface LogRecord extends LogPayload {
    *
    * @param predictedMark the mark of the leadership in its first heartbeats
    */
+  @Tag(0xA070)
   record SetLineage(Lineage.Mark predictedMark, Lineage lineage) implements LogRecord {
     /** Returns the lineage after this record for a replica, which sees no entry without payload. */
     public Lineage predictLineage() {
@@ -131,6 +150,7 @@ public sealed interface LogRecord extends LogPayload {
   }
 
   /** Advances the oldest readable snapshot. */
+  @Tag(0x7B7E)
   record SetWatermark(long timestamp) implements LogRecord {}
 
   /**
@@ -138,5 +158,6 @@ public sealed interface LogRecord extends LogPayload {
    *
    * @param firstRetainedPosition the checkpoint before which voters release the log
    */
+  @Tag(0xE01C)
   record Checkpoint(ClusterMetadata metadata, long firstRetainedPosition) implements LogRecord {}
 }

@@ -4,16 +4,20 @@ import org.nunatak.protocol.LogFetch;
 import org.nunatak.protocol.TransactionId;
 import org.nunatak.runtime.Codec;
 import org.nunatak.runtime.Codecs;
+import org.nunatak.runtime.Tag;
 
 /** An entry of the write-ahead log. */
 sealed interface WalRecord {
   Codec<WalRecord> CODEC = Codecs.of(WalRecord.class);
 
   /** A part of the log, which follows {@code afterPosition}. */
+  @Tag(0x81E3)
   record Delivery(long afterPosition, LogFetch.Advance advance) implements WalRecord {}
 
+  @Tag(0x7C46)
   record Staging(ReplicaMethods.StagedTerms terms) implements WalRecord {}
 
   /** Frees a staged batch, so that a replay holds no more batches at once than the node did. */
+  @Tag(0x538A)
   record Discard(TransactionId batchId) implements WalRecord {}
 }
