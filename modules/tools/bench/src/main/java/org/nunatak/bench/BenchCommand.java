@@ -167,6 +167,13 @@ public final class BenchCommand implements Callable<Integer> {
   private int timeoutSeconds = 60;
 
   @Option(
+      names = "--check-time",
+      paramLabel = "SECONDS",
+      description =
+          "How long the analytic answers are checked after the run. Default: until all are checked.")
+  private long checkSeconds = Long.MAX_VALUE;
+
+  @Option(
       names = "--allow-errors",
       description = "Exits with 0 despite failed requests, as during fault injection.")
   private boolean allowsErrors;
@@ -224,6 +231,7 @@ public final class BenchCommand implements Callable<Integer> {
         connectionOptions.createSettings(Duration.ofSeconds(timeoutSeconds)),
         Duration.ofSeconds(warmupSeconds),
         Duration.ofSeconds(durationSeconds),
+        Duration.ofSeconds(checkSeconds),
         seed,
         zipfExponent,
         Shard.parse(shard),

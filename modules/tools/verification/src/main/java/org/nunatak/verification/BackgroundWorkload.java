@@ -3,6 +3,7 @@ package org.nunatak.verification;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -62,6 +63,7 @@ final class BackgroundWorkload {
                 settings,
                 Duration.ZERO,
                 Duration.ofDays(30),
+                ChronoUnit.FOREVER.getDuration(),
                 seed,
                 0.9,
                 Shard.WHOLE,

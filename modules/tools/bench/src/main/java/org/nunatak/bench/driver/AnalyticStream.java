@@ -1,5 +1,7 @@
 package org.nunatak.bench.driver;
 
+import com.google.common.base.Stopwatch;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;
@@ -46,8 +48,10 @@ final class AnalyticStream extends RequestStream {
   }
 
   @Override
-  void runDeferredChecks() {
-    for (Observation observation : observations) {
+  long runDeferredChecks(Duration timeLimit) {
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    while (!observations.isEmpty() && stopwatch.elapsed().compareTo(timeLimit) < 0) {
+      Observation observation = observations.remove();
       Query query = observation.query();
       if (IntStream.rangeClosed(observation.minimumState(), observation.maximumState())
           .noneMatch(state ->
@@ -59,6 +63,7 @@ final class AnalyticStream extends RequestStream {
                 .describeDifference(observation.rows()));
       }
     }
+    return observations.size();
   }
 
   private AnswerRows getExpectedAnswer(Query query, int state) {

@@ -21,6 +21,7 @@ public record Report(
     @Nullable LoadSummary load,
     @Nullable Traffic traffic,
     long wrongAnswerCount,
+    long uncheckedAnswerCount,
     long errorCount,
     List<String> problems) {
 
@@ -122,6 +123,9 @@ public record Report(
     }
     output.printf(Locale.ROOT, "driver: %.1f cores%n", driverCoreCount);
     problems.forEach(output::println);
+    if (uncheckedAnswerCount > 0) {
+      output.printf("%d analytic answers unchecked after --check-time%n", uncheckedAnswerCount);
+    }
     output.printf("%d wrong answers, %d errors%n", wrongAnswerCount, errorCount);
     output.flush();
   }

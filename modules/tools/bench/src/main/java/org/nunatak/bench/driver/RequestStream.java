@@ -1,6 +1,7 @@
 package org.nunatak.bench.driver;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -39,8 +40,13 @@ abstract class RequestStream {
   /** Sends requests until the pacer finishes. */
   abstract void runClient(int clientIndex, HttpConnection connection, RandomGenerator random);
 
-  /** Completes the checks that were too expensive to run beside the measurement. */
-  void runDeferredChecks() {}
+  /**
+   * Runs the checks that were too expensive to run beside the measurement, and begins none after
+   * {@code timeLimit}. Returns the number of answers that remain unchecked.
+   */
+  long runDeferredChecks(Duration timeLimit) {
+    return 0;
+  }
 
   final List<Callable<Boolean>> createClients(SplittableRandom seeds) {
     List<Callable<Boolean>> clients = new ArrayList<>();

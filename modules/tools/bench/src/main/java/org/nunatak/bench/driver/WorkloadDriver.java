@@ -61,10 +61,11 @@ public final class WorkloadDriver {
             / (System.nanoTime() - context.schedule().startNanos());
 
     Map<String, Report.StreamSummary> summaries = new LinkedHashMap<>();
-    streams.forEach((name, stream) -> {
-      summaries.put(name, stream.summarize());
-      stream.runDeferredChecks();
-    });
+    streams.forEach((name, stream) -> summaries.put(name, stream.summarize()));
+    long uncheckedAnswerCount =
+        streams.values().stream()
+            .mapToLong(stream -> stream.runDeferredChecks(workload.checkTimeLimit()))
+            .sum();
     ProblemLog problems = context.problems();
     if (workload.commits() != null) {
       checkDurability(workload, context);
@@ -77,6 +78,7 @@ public final class WorkloadDriver {
         loadSummary,
         traffic.join(),
         problems.getWrongAnswerCount(),
+        uncheckedAnswerCount,
         problems.getErrorCount(),
         problems.getExamples());
   }

@@ -11,6 +11,7 @@ import org.nunatak.bench.http.ConnectionSettings;
  * The settings of one run. A null stream does not run.
  *
  * @param queryUrls where the driver reads the description of the graph and the final state
+ * @param checkTimeLimit how long the analytic answers are checked after the run
  * @param shard the proteins that this driver commits to, if several drivers run at once
  * @param deltaTripleCount the size of each delta, or 0 for the generator's default
  * @param hasExternalLoads whether another process loads the following deltas during the run
@@ -21,6 +22,7 @@ public record WorkloadSettings(
     ConnectionSettings connectionSettings,
     Duration warmup,
     Duration duration,
+    Duration checkTimeLimit,
     long seed,
     double zipfExponent,
     Shard shard,

@@ -1,0 +1,112 @@
+"""The command line, which is the same on every host apart from --self."""
+
+import argparse
+import shlex
+from dataclasses import dataclass
+from pathlib import Path
+
+LOOPBACK = "127.0.0.1"
+ZONE_COUNT = 3
+
+
+@dataclass(frozen=True)
+class NodeAddress:
+    index: int
+    host: str
+    port: int
+
+    @property
+    def zone(self) -> str:
+        return f"zone-{self.index % ZONE_COUNT}"
+
+    def __str__(self) -> str:
+        return f"{self.host}:{self.port}"
+
+
+@dataclass(frozen=True)
+class Options:
+    steps: list[str]
+    directory: Path
+    program: Path
+    server_program: Path | None
+    hosts: list[str]
+    drivers: list[str]
+    own_host: str
+    nodes_per_host: int
+    port: int
+    credentials: Path | None
+    server_options: list[str]
+    generate_options: list[str]
+    bench_options: list[str]
+    triples: int
+    warmup: int
+    duration: int
+    query_rate: int
+    commit_rate: int
+    load_rate: int
+    analytic_clients: int
+    peak_clients: int
+    timeout: int
+    step_timeout: int
+
+    def list_nodes(self) -> list[NodeAddress]:
+        host_count = len(self.hosts)
+        return [
+            NodeAddress(index, self.hosts[index % host_count], self.port + index // host_count)
+            for index in range(host_count * self.nodes_per_host)
+        ]
+
+    def list_participants(self) -> list[str]:
+        """Returns every host once. The first one collects the results."""
+        return list(dict.fromkeys(self.drivers + self.hosts))
+
+    def get_server_program(self) -> Path:
+        return self.server_program or self.program
+
+    def get_url(self, node: NodeAddress) -> str:
+        return f"{'https' if self.credentials else 'http'}://{node}"
+
+
+def split_names(text: str) -> list[str]:
+    return text.split(",")
+
+
+def resolve_path(text: str) -> Path:
+    return Path(text).resolve()
+
+
+def parse_options(description: str, step_names: list[str], default_steps: list[str]) -> Options:
+    parser = argparse.ArgumentParser(
+        description=description, formatter_class=argparse.ArgumentDefaultsHelpFormatter
+    )
+    add = parser.add_argument
+    program = Path(__file__).resolve().parents[2] / "dist/bin/nunatak"
+    add("steps", nargs="*", default=default_steps, help="any of " + ", ".join(step_names))
+    add("--directory", type=resolve_path, required=True, help="for data, logs and results")
+    add("--program", type=resolve_path, default=program, help="the launcher of a build")
+    add("--server-program", type=resolve_path, help="another build for the nodes and loaders")
+    add("--hosts", type=split_names, default=LOOPBACK, help="the hosts of the nodes, with commas")
+    add("--drivers", type=split_names, default=LOOPBACK, help="the hosts of the clients")
+    add("--self", dest="own_host", default=LOOPBACK, help="this host's name in those lists")
+    add("--nodes-per-host", type=int, default=1, help="nodes on each of --hosts")
+    add("--port", type=int, default=7070, help="the first node's; this script uses the two below")
+    add("--credentials", type=resolve_path, help="output of 'nunatak credentials create'")
+    add("--server-options", type=shlex.split, default="", help="passed to 'nunatak server'")
+    add("--generate-options", type=shlex.split, default="", help="passed to 'nunatak generate'")
+    add("--bench-options", type=shlex.split, default="", help="passed to 'nunatak bench'")
+    add("--triples", type=int, default=2_000_000_000, help="size of the graph")
+    add("--warmup", type=int, default=20, help="unmeasured seconds of each workload")
+    add("--duration", type=int, default=60, help="measured seconds of each workload")
+    add("--query-rate", type=int, default=4000, help="queries/s of all drivers")
+    add("--commit-rate", type=int, default=2000, help="commits/s of all drivers")
+    add("--load-rate", type=int, default=465_000, help="triples/s of the working day's load")
+    add("--analytic-clients", type=int, default=4, help="in the working day")
+    add("--peak-clients", type=int, default=2400, help="closed-loop clients of the peaks")
+    add("--timeout", type=int, default=15, help="seconds after which a request has failed")
+    add("--step-timeout", type=int, default=300, help="seconds of a step, beyond its workload")
+    options = Options(**vars(parser.parse_args()))
+    if unknown_steps := set(options.steps) - set(step_names):
+        parser.error(f"unknown steps: {', '.join(sorted(unknown_steps))}")
+    if options.own_host not in options.list_participants():
+        parser.error(f"--self={options.own_host} is in neither --hosts nor --drivers")
+    return options

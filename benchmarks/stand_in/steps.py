@@ -1,0 +1,157 @@
+"""One host's part of each step."""
+
+import functools
+import json
+import signal
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+import workloads
+from counters import CounterInterval
+from network_floor import measure_floor, start_reply_server
+from nodes import Client, LocalNode, wait_until
+from options import Options
+from workloads import WORKLOADS
+
+# The time that a driver needs before its warm-up begins.
+DRIVER_START_SECONDS = 2
+
+Result = dict[str, Any]
+
+
+class Host:
+    """The steps add their figures to `result`, so a failed step keeps those that it has."""
+
+    def __init__(self, options: Options) -> None:
+        self._options = options
+        self._client = Client(options)
+        self._first_node = options.list_nodes()[0]
+        self._is_collector = options.own_host == options.list_participants()[0]
+        self._nodes = [
+            LocalNode(options, address)
+            for address in options.list_nodes()
+            if address.host == options.own_host
+        ]
+        self._floor_port = options.port - 2
+        start_reply_server(options.own_host, self._floor_port)
+
+    def select_victims(self, step: str) -> list[str]:
+        select_victims = WORKLOADS[step].select_victims if step in WORKLOADS else None
+        if not select_victims or not self._is_collector:
+            return []
+        return select_victims(json.loads(self._client.fetch_text(self._first_node, "/status")))
+
+    def run_step(self, step: str, victims: list[str], deadline: float) -> Result:
+        result: Result = {"problems": []}
+        tasks: list[Callable[[], None]]
+        if step == "start":
+            tasks = [lambda: self._start_nodes(deadline)]
+        elif step == "stop":
+            tasks = [lambda: self._stop_nodes(deadline)]
+        elif step == "load":
+            tasks = [lambda: self._load_graph(result, deadline)] if self._nodes else []
+        else:
+            tasks = self._create_driver_tasks(step, victims, result, deadline)
+            if self._nodes:
+                tasks += self._create_node_tasks(step, victims, result)
+        with ThreadPoolExecutor(len(tasks) + 1) as executor:
+            for future in [executor.submit(task) for task in tasks]:
+                if error := future.exception():
+                    result["problems"].append(f"{type(error).__name__}: {error}")
+        result["problems"] += [
+            f"{node.address} has exited; see {node.log_file}"
+            for node in self._nodes
+            if step != "stop" and str(node.address) not in victims and not node.find_process_id()
+        ]
+        return result
+
+    def _start_nodes(self, deadline: float) -> None:
+        for node in self._nodes:
+            node.start_process()
+        for node in self._nodes:
+            is_ready = functools.partial(self._client.is_successful, node.address, "/health")
+            wait_until(is_ready, deadline, f"{node.address} is ready")
+        if self._is_collector:
+            wait_until(self._is_complete, deadline, "all nodes have joined and settled")
+
+    def _is_complete(self) -> bool:
+        if not self._client.is_successful(self._first_node, "/health?settled"):
+            return False
+        status = json.loads(self._client.fetch_text(self._first_node, "/status"))
+        return len(status["nodes"]) >= len(self._options.list_nodes())
+
+    def _stop_nodes(self, deadline: float) -> None:
+        for node in self._nodes:
+            node.send_signal(signal.SIGTERM)
+        try:
+            wait_until(
+                lambda: not any(node.find_process_id() for node in self._nodes),
+                deadline,
+                "the nodes have stopped",
+            )
+        finally:
+            for node in self._nodes:
+                node.send_signal(signal.SIGKILL)
+
+    def _load_graph(self, result: Result, deadline: float) -> None:
+        interval = CounterInterval(self._client, self._nodes)
+        command = workloads.create_base_load_command(self._options, self._nodes[0].address)
+        try:
+            self._client.run_command(command, "load", deadline)
+        finally:
+            result.update(interval.compute_rates())
+
+    def _create_driver_tasks(
+        self, step: str, victims: list[str], result: Result, deadline: float
+    ) -> list[Callable[[], None]]:
+        options = self._options
+        survivors = [node for node in options.list_nodes() if str(node) not in victims]
+
+        def run_driver(name: str, command: str, json_file: Path) -> None:
+            json_file.unlink(missing_ok=True)
+            try:
+                self._client.run_command(command, f"{step}-{name}", deadline)
+            finally:
+                if json_file.exists():
+                    result[name] = json.loads(json_file.read_text())
+
+        tasks: list[Callable[[], None]] = []
+        if options.own_host in options.drivers:
+            file = options.directory / "driver.json"
+            command = workloads.create_driver_command(options, WORKLOADS[step], survivors, file)
+            if command:
+                tasks.append(functools.partial(run_driver, "driver", command, file))
+        if options.own_host == options.drivers[-1] and WORKLOADS[step].has_load:
+            file = options.directory / "loader.json"
+            command = workloads.create_nightly_load_command(options, survivors[-1], file)
+            tasks.append(functools.partial(run_driver, "loader", command, file))
+        return tasks
+
+    def _create_node_tasks(
+        self, step: str, victims: list[str], result: Result
+    ) -> list[Callable[[], None]]:
+        options = self._options
+        delay = options.warmup + DRIVER_START_SECONDS if WORKLOADS[step].streams else 0
+        seconds = max(1, options.duration - DRIVER_START_SECONDS)
+
+        def measure_counters() -> None:
+            time.sleep(delay)
+            interval = CounterInterval(self._client, self._nodes)
+            time.sleep(seconds)
+            result.update(interval.compute_rates())
+
+        def measure_network() -> None:
+            time.sleep(delay)
+            peers = [host for host in options.hosts if host != options.own_host]
+            result["floor"] = measure_floor(peers, self._floor_port, seconds)
+
+        def kill_victims() -> None:
+            time.sleep(delay + seconds / 3)
+            for node in self._nodes:
+                if str(node.address) in victims:
+                    node.send_signal(signal.SIGKILL)
+
+        return [measure_counters, measure_network, kill_victims]
