@@ -14,6 +14,9 @@ final class Election {
 
     void onElected();
 
+    /** Returns whether the member may support a candidate whose log ends at {@code lastId}. */
+    boolean allowsCandidate(EntryId lastId);
+
     /** Returns the ticks since the leader's last message, or the maximum if none is expected. */
     long getLeaderSilentTicks();
   }
@@ -29,7 +32,6 @@ final class Election {
   private final LogStore store;
   private final RaftTransport raftTransport;
   private final RandomGenerator random;
-  private final RollbackGuard guard;
   private final Listener listener;
   private final long selfNodeId;
   private final Set<Long> grantingNodeIds = new HashSet<>();
@@ -37,16 +39,10 @@ final class Election {
   private int remainingTicks;
   private int retryTicks = Timing.ELECTION_RETRY_TICKS;
 
-  Election(
-      LogStore store,
-      RaftTransport raftTransport,
-      RandomGenerator random,
-      RollbackGuard guard,
-      Listener listener) {
+  Election(LogStore store, RaftTransport raftTransport, RandomGenerator random, Listener listener) {
     this.store = store;
     this.raftTransport = raftTransport;
     this.random = random;
-    this.guard = guard;
     this.listener = listener;
     selfNodeId = raftTransport.getSelf().nodeId();
   }
@@ -93,7 +89,7 @@ final class Election {
   /** Handles a request from the current term. */
   void handleVoteRequest(Peer candidate, Message.VoteRequest request) {
     if (request.lastId().isBefore(store.getOutline().getLastId())
-        || !guard.allowsCandidate(request.lastId())) {
+        || !listener.allowsCandidate(request.lastId())) {
       return;
     }
     long term = store.getTerm();
@@ -139,7 +135,7 @@ final class Election {
   private boolean isEligible() {
     LogOutline outline = store.getOutline();
     return outline.getVoters().containsNode(selfNodeId)
-        && guard.allowsCandidate(outline.getLastId());
+        && listener.allowsCandidate(outline.getLastId());
   }
 
   private void setTimer(int tickCount) {

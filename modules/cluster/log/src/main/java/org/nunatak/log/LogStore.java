@@ -198,11 +198,18 @@ final class LogStore {
     commitPosition = outline.getLastPosition();
   }
 
+  /** Returns the hash at {@code position}, which lies between the base and the last entry. */
+  long readHash(long position) {
+    return position == outline.getBasePosition()
+        ? state.base().lastHash()
+        : readEntries(position, position, 0).getFirst().hash();
+  }
+
   /** Releases the entries through {@code position}, if they are retained and committed. */
   void releaseThrough(long position) {
     if (position > outline.getBasePosition() && position <= commitPosition) {
-      long hash = readEntries(position, position, 0).getFirst().hash();
-      LogBase base = new LogBase(outline.getId(position), hash, outline.getVotersAt(position));
+      LogBase base =
+          new LogBase(outline.getId(position), readHash(position), outline.getVotersAt(position));
       outline.advanceBase(base);
       saveState(state.withBase(base));
     }

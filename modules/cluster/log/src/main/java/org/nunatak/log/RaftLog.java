@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.rpc.Peer;
@@ -31,6 +32,7 @@ public final class RaftLog implements ReplicatedLog {
   private final LogStore store;
   private final VersionTable versions;
   private final RaftTransport raftTransport;
+  private final Witness witness;
   private final RaftMember member;
   private final Delivery delivery;
   private @Nullable Transfer transfer;
@@ -53,15 +55,27 @@ public final class RaftLog implements ReplicatedLog {
     this.listener = listener;
     random = environment.getRandom();
     store = new LogStore(environment, loop, directory, options, initialVoters, this::handleSync);
+    Executor eventExecutor = event -> loop.execute(() -> runEvent(event));
     versions =
         new VersionTable(
             new VersionFiles(directory),
             store.getOutline(),
             environment.getIoExecutor(),
-            event -> loop.execute(() -> runEvent(event)),
+            eventExecutor,
             self.nodeId());
     raftTransport = new RaftTransport(transport, loop, self, store, versions);
-    member = new RaftMember(store, versions, raftTransport, loop, random, this::handleStepDown);
+    AppliedLog appliedLog = listener.getAppliedLog();
+    witness = new Witness(store, appliedLog, self.nodeId());
+    member =
+        new RaftMember(
+            store,
+            versions,
+            raftTransport,
+            loop,
+            random,
+            hasVoterReports ->
+                new WitnessPoll(store, raftTransport, appliedLog, eventExecutor, hasVoterReports),
+            this::handleStepDown);
     delivery = new Delivery(store, loop, this::deliverEntries);
   }
 
@@ -101,6 +115,7 @@ public final class RaftLog implements ReplicatedLog {
             environment, loop, directory, transport, self, initialVoters, listener, options);
     loop.execute(() -> log.runEvent(log.member::start));
     log.raftTransport.registerHandler(log::handleEnvelope, environment::halt);
+    log.raftTransport.registerWitness(log.witness);
     return log;
   }
 

@@ -3,6 +3,8 @@ package org.nunatak.log;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.rpc.Peer;
@@ -23,6 +25,7 @@ final class RaftMember implements Election.Listener {
   private final RandomGenerator random;
   private final Runnable stepDownListener;
   private final RollbackGuard guard;
+  private final WitnessPoll witnessPoll;
   private final Election election;
   private final long selfNodeId;
   private @Nullable Leader leader;
@@ -38,6 +41,7 @@ final class RaftMember implements Election.Listener {
       RaftTransport raftTransport,
       EventLoop loop,
       RandomGenerator random,
+      Function<BooleanSupplier, WitnessPoll> pollFactory,
       Runnable stepDownListener) {
     this.store = store;
     this.versions = versions;
@@ -48,7 +52,8 @@ final class RaftMember implements Election.Listener {
     selfNodeId = raftTransport.getSelf().nodeId();
     incarnation = random.nextLong(1, Long.MAX_VALUE);
     guard = new RollbackGuard(store, versions, raftTransport, random, incarnation);
-    election = new Election(store, raftTransport, random, guard, this);
+    witnessPoll = pollFactory.apply(guard::isAdmitted);
+    election = new Election(store, raftTransport, random, this);
   }
 
   void start() {
@@ -60,11 +65,11 @@ final class RaftMember implements Election.Listener {
 
   /** Returns whether a rollback of the term has been ruled out. Thread-safe. */
   boolean isAdmitted() {
-    return guard.isAdmitted();
+    return guard.isAdmitted() && witnessPoll.isComplete();
   }
 
   boolean hasRecoveredEntries() {
-    return guard.hasRecoveredEntries();
+    return witnessPoll.isComplete() && guard.hasRecoveredEntries();
   }
 
   /** Returns the leader role, if this member has it. */
@@ -85,11 +90,13 @@ final class RaftMember implements Election.Listener {
   boolean isActive() {
     return follower != null
         || guard.isPolling()
+        || witnessPoll.isPolling()
         || !store.getOutline().getVoters().getPeers().isEmpty();
   }
 
   void handleTick() {
     guard.handleTick();
+    witnessPoll.handleTick();
     if (++tickCount % Timing.VERSION_PERIOD_TICKS == 0
         && guard.isAdmitted()
         && store.getOutline().getVoters().getPeers().size() > 1) {
@@ -132,8 +139,10 @@ final class RaftMember implements Election.Listener {
       handleStatusRequest(sender, envelope.version(), request);
     } else if (message instanceof Message.Status status) {
       handleStatus(sender, envelope.term(), status);
-    } else if (!guard.isAdmitted()) {
+      witnessPoll.addSender(sender);
+    } else if (!isAdmitted()) {
       guard.requestStatus(sender);
+      witnessPoll.addSender(sender);
     } else if (message instanceof Message.VoteRequest request
         && request.isPreVote()
         && mayHaveLiveLeader(request.leaderSilentTicks())) {
@@ -159,6 +168,11 @@ final class RaftMember implements Election.Listener {
     LOGGER.info("Leading the log in term {}", store.getTerm());
     leader = new Leader(store, raftTransport, loop);
     leader.start();
+  }
+
+  @Override
+  public boolean allowsCandidate(EntryId lastId) {
+    return witnessPoll.isComplete() && guard.allowsCandidate(lastId);
   }
 
   @Override
@@ -328,7 +342,7 @@ final class RaftMember implements Election.Listener {
   }
 
   private boolean provesRemoval(Message.Status status) {
-    return guard.isAdmitted()
+    return isAdmitted()
         && status.commitId().position() > 0
         && store.getOutline().getLastPosition() > 0
         && !status.commitId().isBefore(store.getOutline().getLastId())

@@ -56,6 +56,18 @@ final class RaftTransport {
     }
   }
 
+  void registerWitness(Witness witness) {
+    transport.register(
+        Witness.METHOD,
+        loop,
+        request -> CompletableFuture.completedFuture(witness.createReport(request)));
+  }
+
+  CompletableFuture<Witness.Report> callWitness(
+      Peer receiver, Witness.Request request, Duration timeout) {
+    return transport.call(receiver, Witness.METHOD, request, timeout);
+  }
+
   Peer getSelf() {
     return self;
   }

@@ -34,6 +34,11 @@ public interface ReplicatedLog extends AutoCloseable, VerifiableFiles {
 
     /** {@link #getSyncedPosition} may have advanced without a delivery. */
     void onSynced();
+
+    /** Returns what this node has stored of the committed entries outside the log. Called once. */
+    default AppliedLog getAppliedLog() {
+      return AppliedLog.EMPTY;
+    }
   }
 
   /**

@@ -47,7 +47,10 @@ final class Timing {
 
   static final int STATUS_PERIOD_TICKS = 2;
 
-  /** A restarted member waits this long for all voters before it settles for a majority. */
+  /** A restarted member repeats the requests of its {@link WitnessPoll} at this interval. */
+  static final int WITNESS_PERIOD_TICKS = 4;
+
+  /** A restarted member waits this long for all nodes before a majority of the voters suffices. */
   static final int STATUS_GRACE_TICKS = 40;
 
   /** A restarted member disregards the uncommitted entries of a voter that is silent this long. */

@@ -27,6 +27,7 @@ import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.EventLoop;
+import org.nunatak.sequencer.ReplicaLog;
 import org.nunatak.sequencer.Sequencer;
 import org.nunatak.sequencer.relay.Relay;
 import org.nunatak.storage.StoreMaintenance;
@@ -104,6 +105,7 @@ final class ClusterNode implements Node {
                       peerHealth,
                       initialReplication,
                       new NodeJoinGuard(identity, joinList, discovery),
+                      new ReplicaLog(storage::getAppliedHistory, storage::getClusterState),
                       identity.isFounding()));
     } catch (RuntimeException failure) {
       storage.close();

@@ -1,7 +1,6 @@
 package org.nunatak.replica;
 
 import java.time.Duration;
-import org.nunatak.protocol.AppliedHistory;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.Heartbeat;
 import org.nunatak.protocol.LeaderMethods;
@@ -22,12 +21,7 @@ final class HistoryGuard {
 
   HistoryGuard(ReplicaContext context) {
     this.context = context;
-    context
-        .leaderTracker()
-        .setAppliedHistory(() -> {
-          AppliedState state = context.getState();
-          return new AppliedHistory(state.lineage(), state.position(), state.hash());
-        });
+    context.leaderTracker().setAppliedHistory(context.storage()::getAppliedHistory);
   }
 
   /** Returns whether to follow the sender. If the heartbeat does not show that, asks the sender. */

@@ -2,6 +2,8 @@ package org.nunatak.replica;
 
 import java.util.List;
 import org.nunatak.lexicon.Lexicon;
+import org.nunatak.protocol.AppliedHistory;
+import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.SpanSet;
 import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.Disk;
@@ -57,6 +59,17 @@ public final class ReplicaStorage implements AutoCloseable {
     return new ReplicaRecovery(
             environment, directory, nodeId, isReplicated, memtableBytes, lexiconBytes)
         .recover();
+  }
+
+  /** Thread-safe. */
+  public AppliedHistory getAppliedHistory() {
+    AppliedState state = applier.getState();
+    return new AppliedHistory(state.lineage(), state.position(), state.hash());
+  }
+
+  /** Returns the cluster state at the applied position or later. Thread-safe. */
+  public ClusterState getClusterState() {
+    return applier.getState().cluster();
   }
 
   /** Renames another subdirectory, which the replica deletes once it has caught up. */

@@ -10,6 +10,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.log.AppliedLog;
 import org.nunatak.log.LogEntry;
 import org.nunatak.log.RaftLog;
 import org.nunatak.log.ReplicatedLog;
@@ -62,6 +63,7 @@ public final class Sequencer implements AutoCloseable {
   private final PeerHealth peerHealth;
   private final InitialReplication initialReplication;
   private final JoinGuard joinGuard;
+  private final AppliedLog appliedLog;
   private final Executor planningExecutor;
   private final CommittedLog committedLog = new CommittedLog();
   private final SnapshotHistory history;
@@ -97,9 +99,11 @@ public final class Sequencer implements AutoCloseable {
       PeerHealth peerHealth,
       InitialReplication initialReplication,
       JoinGuard joinGuard,
+      AppliedLog appliedLog,
       boolean isFounder) {
     this.initialReplication = initialReplication;
     this.joinGuard = joinGuard;
+    this.appliedLog = appliedLog;
     this.peerHealth = peerHealth;
     this.placementFactory = placementFactory;
     planningExecutor = environment.createEventLoop("placement");
@@ -289,6 +293,11 @@ public final class Sequencer implements AutoCloseable {
       if (leadership != null) {
         leadership.onCommitted(committedLog.getHead().position());
       }
+    }
+
+    @Override
+    public AppliedLog getAppliedLog() {
+      return appliedLog;
     }
 
     @Override

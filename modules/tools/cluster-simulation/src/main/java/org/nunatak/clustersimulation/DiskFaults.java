@@ -100,17 +100,9 @@ final class DiskFaults {
    * the loss leaves no trace, the other holders of the entries are unreachable when it starts.
    */
   void damageBareMajority(Member leader, List<Member> followers) {
-    List<Member> shuffled = Choices.pickSeveral(random, followers, followers.size());
-    List<Member> lagging = shuffled.subList(0, shuffled.size() / 2);
-    List<Member> holders = new ArrayList<>(shuffled.subList(lagging.size(), shuffled.size()));
-    Member victim = holders.removeLast();
-    holders.add(leader);
-    context.recorder().traceEvent("lagging voters", lagging);
-    takeBackup(victim);
+    List<Member> holders = createBareMajority(leader, followers);
+    Member victim = holders.removeFirst();
     Simulation simulation = context.simulation();
-    lagging.forEach(
-        member -> simulation.getNetwork().blockLink(leader.getMachine(), member.getMachine()));
-    simulation.schedule(LAG_DURATION.multipliedBy(6), transientFaults::healNetworkAndDisks);
     if (random.nextInt(4) == 0) {
       simulation.schedule(LAG_DURATION, victim.getMachine()::crash);
       simulation.schedule(
@@ -126,6 +118,41 @@ final class DiskFaults {
             context.cluster().startMember(victim);
           }
         });
+  }
+
+  /**
+   * Like {@link #damageBareMajority}, but the loss leaves no trace, and the other holders are
+   * unreachable for {@code outageDuration}. Only nodes that are no voters then know the entries.
+   */
+  void rollBackBareMajority(Member leader, List<Member> followers, Duration outageDuration) {
+    List<Member> holders = createBareMajority(leader, followers);
+    Member victim = holders.removeFirst();
+    context.simulation().schedule(LAG_DURATION, victim.getMachine()::crash);
+    context
+        .simulation()
+        .schedule(
+            LAG_DURATION.multipliedBy(2),
+            () -> {
+              transientFaults.suspendMembers(holders, outageDuration);
+              rollBackDevice(victim);
+            });
+  }
+
+  /**
+   * Makes a minority of the voters lag. Returns the others, of which the first has a new backup.
+   */
+  private List<Member> createBareMajority(Member leader, List<Member> followers) {
+    List<Member> shuffled = Choices.pickSeveral(random, followers, followers.size());
+    List<Member> lagging = shuffled.subList(0, shuffled.size() / 2);
+    List<Member> holders = new ArrayList<>(shuffled.subList(lagging.size(), shuffled.size()));
+    holders.add(leader);
+    context.recorder().traceEvent("lagging voters", lagging);
+    takeBackup(holders.getFirst());
+    Simulation simulation = context.simulation();
+    lagging.forEach(
+        member -> simulation.getNetwork().blockLink(leader.getMachine(), member.getMachine()));
+    simulation.schedule(LAG_DURATION.multipliedBy(6), transientFaults::healNetworkAndDisks);
+    return holders;
   }
 
   /**

@@ -28,6 +28,9 @@ final class FaultSchedule implements Faults {
   /** The time without faults in which a rolled-back voter can reach the other voters. */
   private static final Duration QUIET_TIME = Duration.ofMillis(2500);
 
+  /** Longer than a restarted voter waits for the other voters, plus an election. */
+  private static final Duration HOLDER_OUTAGE = Duration.ofSeconds(4);
+
   private static final Duration SCRUB_INTERVAL = Duration.ofMillis(500);
   private static final int MIN_NODE_COUNT_FOR_DATA_LOSS = 3;
 
@@ -210,17 +213,25 @@ final class FaultSchedule implements Faults {
       case 0 -> pickMinority(status, target).forEach(diskFaults::wipeDisk);
       case 1 -> pickMinority(status, target).forEach(diskFaults::damageDisk);
       case 2 -> runQuietly(() -> pickMinority(status, target).forEach(diskFaults::rollBackDevice));
-      case 3, 4, 5 ->
-          runQuietly(() ->
-              diskFaults.damageBareMajority(
-                  requireNonNull(cluster.findMember(status.leaderId())),
-                  cluster.listMembers().stream()
-                      .filter(member ->
-                          member.getNodeId() != status.leaderId()
-                              && status.metadata().logVoters().contains(member.getNodeId()))
-                      .toList()));
+      case 3, 4, 5 -> damageBareMajority(status);
       case 6 -> cluster.retireMember(target);
       default -> decommissionMember(target);
+    }
+  }
+
+  private void damageBareMajority(ClusterStatus status) {
+    Member leader = requireNonNull(cluster.findMember(status.leaderId()));
+    List<Long> voterIds = status.metadata().logVoters();
+    List<Member> followers =
+        cluster.listMembers().stream()
+            .filter(member -> !member.equals(leader) && voterIds.contains(member.getNodeId()))
+            .toList();
+    if (cluster.listMembers().size() > voterIds.size() && random.nextBoolean()) {
+      // The nodes that know the lost entries stay reachable until a voter with them has returned.
+      quietUntilNanos = context.getNanoTime() + HOLDER_OUTAGE.plus(QUIET_TIME).toNanos();
+      diskFaults.rollBackBareMajority(leader, followers, HOLDER_OUTAGE);
+    } else {
+      runQuietly(() -> diskFaults.damageBareMajority(leader, followers));
     }
   }
 

@@ -1,0 +1,215 @@
+package org.nunatak.log;
+
+import com.google.common.collect.Comparators;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
+import org.nunatak.rpc.Peer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a restarted member out of Raft while any reachable node knows a committed entry that no
+ * reachable voter has. The member may have acknowledged and lost that entry, and would otherwise
+ * complete a majority that overwrites it. See journal/witness-poll.md.
+ *
+ * <p>The member asks all nodes for their last committed entry. For each one that its log lacks, it
+ * needs a voter that has it. That voter names the entry's term, which gives the member a vote floor
+ * and a term that excludes earlier leaders.
+ */
+final class WitnessPoll {
+  private static final Logger LOGGER = LoggerFactory.getLogger(WitnessPoll.class);
+  private static final Duration CALL_TIMEOUT = Timing.TICK.multipliedBy(Timing.STATUS_GRACE_TICKS);
+
+  private enum Phase {
+    /** The node has no part in the log, so it asks nobody. */
+    IDLE,
+    POLLING,
+    COMPLETE
+  }
+
+  private final LogStore store;
+  private final RaftTransport raftTransport;
+  private final AppliedLog appliedLog;
+  private final Witness localWitness;
+  private final Executor eventExecutor;
+  private final BooleanSupplier hasVoterReports;
+  private final long selfNodeId;
+  private final Map<Long, Peer> peersByNodeId = new TreeMap<>();
+  private final Set<Long> reportedNodeIds = new HashSet<>();
+
+  /** The nodes that have sent a Raft message, and so may be voters that this log does not name. */
+  private final Set<Long> senderNodeIds = new HashSet<>();
+
+  /** By node ID, the reports whose last entry is in the log of no voter that has answered. */
+  private final Map<Long, Witness.Report> unmatchedReports = new TreeMap<>();
+
+  private volatile Phase phase = Phase.IDLE;
+  private EntryId lastMatchedId = EntryId.NONE;
+  private long tickCount;
+
+  /** The ticks since a majority of the voters was heard. Others may return along with those. */
+  private long graceTickCount;
+
+  /**
+   * Creates an idle poll.
+   *
+   * @param eventExecutor runs the answers on the event loop
+   * @param hasVoterReports whether only this poll still keeps the member out of Raft
+   */
+  WitnessPoll(
+      LogStore store,
+      RaftTransport raftTransport,
+      AppliedLog appliedLog,
+      Executor eventExecutor,
+      BooleanSupplier hasVoterReports) {
+    this.store = store;
+    this.raftTransport = raftTransport;
+    this.appliedLog = appliedLog;
+    this.eventExecutor = eventExecutor;
+    this.hasVoterReports = hasVoterReports;
+    selfNodeId = raftTransport.getSelf().nodeId();
+    localWitness = new Witness(store, appliedLog, selfNodeId);
+  }
+
+  /** Thread-safe. */
+  boolean isComplete() {
+    return phase == Phase.COMPLETE;
+  }
+
+  boolean isPolling() {
+    return phase == Phase.POLLING;
+  }
+
+  /** Includes the sender of a Raft message, and starts the poll if this node was passive. */
+  void addSender(Peer sender) {
+    if (!isComplete()) {
+      senderNodeIds.add(sender.nodeId());
+      peersByNodeId.replace(sender.nodeId(), sender);
+      addPeer(sender);
+      advancePhase();
+    }
+  }
+
+  void handleTick() {
+    if (isComplete()) {
+      return;
+    }
+    Voters voters = store.getOutline().getVoters();
+    if (hasVoterReports.getAsBoolean()
+        || voters.hasMajority(nodeId -> nodeId == selfNodeId || senderNodeIds.contains(nodeId))) {
+      graceTickCount++;
+    }
+    advancePhase();
+    if (isPolling() && ++tickCount % Timing.WITNESS_PERIOD_TICKS == 0) {
+      sendRequests(nodeId -> !reportedNodeIds.contains(nodeId) || mayHaveMatch(nodeId));
+    }
+    if (tickCount % Timing.WAIT_WARNING_TICKS == Timing.STATUS_GRACE_TICKS) {
+      logMissingEntry();
+    }
+  }
+
+  private void advancePhase() {
+    if (phase == Phase.IDLE) {
+      phase = Phase.POLLING;
+      peersByNodeId.put(selfNodeId, raftTransport.getSelf());
+      addReport(selfNodeId, localWitness.createReport(createRequest()));
+      appliedLog.listMembers().forEach(this::addPeer);
+      store.getOutline().getVoters().getPeers().forEach(this::addPeer);
+    }
+    // The leader judges a node whose positions have been used again.
+    unmatchedReports.values().removeIf(report -> appliedLog.isOverwritten(report.appliedEnd()));
+    if (unmatchedReports.isEmpty()
+        && hasVoterReports.getAsBoolean()
+        && (graceTickCount >= Timing.STATUS_GRACE_TICKS
+            || reportedNodeIds.containsAll(peersByNodeId.keySet()))) {
+      completePoll();
+    }
+  }
+
+  private void addPeer(Peer peer) {
+    if (peersByNodeId.putIfAbsent(peer.nodeId(), peer) == null) {
+      sendRequest(peer);
+    }
+  }
+
+  private boolean mayHaveMatch(long nodeId) {
+    return !unmatchedReports.isEmpty()
+        && nodeId != selfNodeId
+        && (senderNodeIds.contains(nodeId) || store.getOutline().getVoters().containsNode(nodeId));
+  }
+
+  private void sendRequests(LongPredicate isReceiver) {
+    peersByNodeId.values().stream()
+        .filter(peer -> isReceiver.test(peer.nodeId()))
+        .forEach(this::sendRequest);
+  }
+
+  private void sendRequest(Peer peer) {
+    raftTransport
+        .callWitness(peer, createRequest(), CALL_TIMEOUT)
+        .thenAccept(report -> eventExecutor.execute(() -> handleReport(peer.nodeId(), report)));
+  }
+
+  private Witness.Request createRequest() {
+    return new Witness.Request(
+        appliedLog.getEnd().position(),
+        unmatchedReports.values().stream().map(Witness.Report::lastEntry).distinct().toList());
+  }
+
+  private void handleReport(long nodeId, Witness.Report report) {
+    if (isPolling()) {
+      report.matches().forEach(this::applyMatch);
+      addReport(nodeId, report);
+      advancePhase();
+    }
+  }
+
+  /** Only a node's first report counts, since later commits do not depend on the previous run. */
+  private void addReport(long nodeId, Witness.Report report) {
+    if (reportedNodeIds.add(nodeId)) {
+      if (localWitness.findCoveringId(report.lastEntry()) == null) {
+        unmatchedReports.put(nodeId, report);
+      }
+      report.members().forEach(this::addPeer);
+      if (reportedNodeIds.containsAll(peersByNodeId.keySet())) {
+        sendRequests(this::mayHaveMatch);
+      }
+    }
+  }
+
+  private void applyMatch(Witness.Match match) {
+    if (unmatchedReports.values().removeIf(report -> report.lastEntry().equals(match.entry()))) {
+      lastMatchedId = Comparators.max(lastMatchedId, match.id());
+    }
+  }
+
+  private void completePoll() {
+    store.raiseVoteFloor(lastMatchedId);
+    if (store.getTerm() < lastMatchedId.term()) {
+      // A vote for itself, which it never counts, stands for the one it may have forgotten.
+      store.setVote(lastMatchedId.term(), selfNodeId);
+    }
+    phase = Phase.COMPLETE;
+  }
+
+  private void logMissingEntry() {
+    unmatchedReports.entrySet().stream()
+        .max(Comparator.comparingLong(entry -> entry.getValue().lastEntry().position()))
+        .ifPresent(entry ->
+            LOGGER.error(
+                "Not voting: {} knows that position {} is committed, but no reachable log voter has"
+                    + " that entry, and this log ends at {}. Start all of the voters {}. If none of"
+                    + " them has the entry, stop all nodes and run 'nunatak recover'",
+                peersByNodeId.get(entry.getKey()),
+                entry.getValue().lastEntry().position(),
+                store.getOutline().getLastPosition(),
+                store.getOutline().getVoters()));
+  }
+}

@@ -1,0 +1,33 @@
+package org.nunatak.sequencer;
+
+import java.util.List;
+import java.util.function.Supplier;
+import org.nunatak.log.AppliedLog;
+import org.nunatak.protocol.AppliedHistory;
+import org.nunatak.protocol.ClusterState;
+import org.nunatak.protocol.Lineage;
+import org.nunatak.protocol.NodeInfo;
+import org.nunatak.rpc.Peer;
+
+/** Shows the log what the replica of this node has applied. */
+public record ReplicaLog(Supplier<AppliedHistory> history, Supplier<ClusterState> state)
+    implements AppliedLog {
+  @Override
+  public End getEnd() {
+    AppliedHistory applied = history.get();
+    return new End(applied.lineage().getLastLeadershipId(), applied.position(), applied.hash());
+  }
+
+  @Override
+  public List<Peer> listMembers() {
+    return state.get().getNodes().stream().map(NodeInfo::peer).toList();
+  }
+
+  @Override
+  public boolean isOverwritten(End other) {
+    Lineage lineage = history.get().lineage();
+    Lineage.Point point = new Lineage.Point(other.historyId(), other.position(), other.hash());
+    return lineage.findEnd(point.leadershipId()) > 0
+        && lineage.checkPoint(point) == Lineage.Verdict.CONTRADICTED;
+  }
+}
