@@ -37,6 +37,7 @@ final class Election {
   private final Set<Long> grantingNodeIds = new HashSet<>();
   private Phase phase = Phase.IDLE;
   private int remainingTicks;
+  private long requestAgeTicks;
   private int retryTicks = Timing.ELECTION_RETRY_TICKS;
 
   Election(LogStore store, RaftTransport raftTransport, RandomGenerator random, Listener listener) {
@@ -64,6 +65,7 @@ final class Election {
   }
 
   void handleTick() {
+    requestAgeTicks++;
     remainingTicks = Math.max(0, remainingTicks - 1);
     if (remainingTicks == 0 && phase != Phase.SYNCING && isEligible()) {
       setTimer(Timing.ELECTION_RETRY_TICKS);
@@ -98,11 +100,14 @@ final class Election {
     if (request.isPreVote()) {
       // An election that is under way gets the time to finish.
       if (phase == Phase.IDLE || phase == Phase.PRE_VOTE) {
-        raftTransport.send(candidate, vote);
         // Of two simultaneous candidates one withdraws, so that they do not split the vote.
         if (store.getOutline().getLastId().isBefore(request.lastId())
             || selfNodeId < candidate.nodeId()) {
           abandonCandidacy();
+        }
+        // A grant could overtake the request of this tick, which makes the other one withdraw.
+        if (phase == Phase.IDLE || requestAgeTicks > 0) {
+          raftTransport.send(candidate, vote);
         }
       }
     } else if (votedNodeId == DurableState.NO_VOTE || votedNodeId == candidate.nodeId()) {
@@ -148,6 +153,7 @@ final class Election {
 
   private void requestVotes(Phase newPhase) {
     phase = newPhase;
+    requestAgeTicks = 0;
     grantingNodeIds.clear();
     LogOutline outline = store.getOutline();
     raftTransport.sendToOthers(
