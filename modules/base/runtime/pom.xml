@@ -11,4 +11,20 @@
 
   <dependencies>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <!-- ProgramVersion reads the release from the manifest. -->
+        <artifactId>maven-jar-plugin</artifactId>
+        <configuration>
+          <archive>
+            <manifest>
+              <addDefaultImplementationEntries>true</addDefaultImplementationEntries>
+            </manifest>
+          </archive>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -38,6 +38,7 @@ final class Commands {
     commands.put("server", ServerCommand.class);
     commands.put("cluster", ClusterCommand.class);
     commands.put("node", NodeCommand.class);
+    commands.put("upgrade", UpgradeCommand.class);
     commands.put("status", StatusCommand.class);
     commands.put("credentials", CredentialsCommand.class);
     commands.put("jvm-options", JvmOptionsCommand.class);

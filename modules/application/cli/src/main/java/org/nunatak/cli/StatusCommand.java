@@ -49,14 +49,15 @@ final class StatusCommand implements Callable<Integer> {
     if (status.leader() == null) {
       return "This node reaches no leader, so it refuses requests. Its last known state follows.\n";
     }
-    return "%s; snapshot %d, oldest %d; replication factor %d; log %s; %s statements\n"
+    return "%s; snapshot %d, oldest %d; replication factor %d; log %s; %s statements; cluster version %d\n"
         .formatted(
             status.settled() ? "Settled" : "Not settled",
             status.snapshot(),
             status.oldestSnapshot(),
             status.replicationFactor(),
             Units.formatSize(status.retainedLogBytes()),
-            formatCount(status.statements()));
+            formatCount(status.statements()),
+            status.clusterVersion());
   }
 
   private static String formatCount(StatusReport.@Nullable StatementCount statements) {
@@ -69,7 +70,8 @@ final class StatusCommand implements Callable<Integer> {
   private static String formatNodes(StatusReport status) {
     TextTable table =
         new TextTable(
-            "NODE", "ZONE", "STATE", "LOG", "LAG", "RANGES", "STORED", "FREE", "READS/S", "ID");
+            "NODE", "ZONE", "STATE", "LOG", "LAG", "RANGES", "STORED", "FREE", "READS/S", "ID",
+            "RELEASE");
     for (StatusReport.NodeReport node : status.nodes()) {
       table.addRow(
           node.address(),
@@ -81,7 +83,8 @@ final class StatusCommand implements Callable<Integer> {
           Units.formatSize(node.storedBytes()),
           Units.formatSize(node.usableDiskBytes()),
           Math.round(node.readWorkPerSecond()),
-          node.id());
+          node.id(),
+          Objects.toString(node.release(), "?"));
     }
     return table.formatRows();
   }

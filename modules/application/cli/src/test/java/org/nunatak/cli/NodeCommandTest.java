@@ -50,11 +50,24 @@ class NodeCommandTest {
     RangeReport range = new RangeReport("spo", "", List.of("leaving"), List.of(), learners, 0, 0);
     return NodeCommand.findBlocker(
         new StatusReport(
-            null, false, 0, 0, 1, 0, null, nodes, List.of(range), List.of(), List.of(), Map.of()),
+            null,
+            false,
+            0,
+            0,
+            1,
+            4,
+            0,
+            null,
+            nodes,
+            List.of(range),
+            List.of(),
+            List.of(),
+            Map.of()),
         Set.of("leaving"));
   }
 
   private static NodeReport createNode(String name, String state, boolean isReachable) {
-    return new NodeReport(name, name, name, "", state, "voter", isReachable, null, 0, 0, 0, 0);
+    return new NodeReport(
+        name, name, name, "", state, null, "voter", isReachable, null, 0, 0, 0, 0);
   }
 }

@@ -11,6 +11,7 @@ import org.nunatak.server.http.Role;
 import org.nunatak.server.http.Routes;
 import org.nunatak.server.monitoring.StatementCounter;
 import org.nunatak.server.monitoring.StatusService;
+import org.nunatak.server.monitoring.UpgradeReport;
 
 /** Health, status, metrics and the operator's actions. */
 record OperationRoutes(
@@ -30,6 +31,8 @@ record OperationRoutes(
     routes.add("GET", "/running", Role.READ, this::checkRunning, "id");
     routes.add("POST", "/cancel", Role.READ, this::cancelRequest, "id");
     routes.add("POST", "/decommission", Role.ADMIN, this::decommissionNode, "id");
+    routes.add("GET", "/upgrade", Role.READ, this::sendUpgradeStatus);
+    routes.add("POST", "/upgrade/finalize", Role.ADMIN, this::finalizeUpgrade);
   }
 
   private void checkHealth(HttpExchange exchange) throws IOException {
@@ -77,6 +80,19 @@ record OperationRoutes(
         .addKeyValue("request", Long.toString(requestId))
         .log();
     exchange.setStatus(204);
+  }
+
+  private void sendUpgradeStatus(HttpExchange exchange) throws IOException {
+    exchange.setHeader("Cache-Control", "no-store");
+    exchange.sendJson(UpgradeReport.of(node.getUpgrades().fetchStatus().join()));
+  }
+
+  private void finalizeUpgrade(HttpExchange exchange) throws IOException {
+    int version = node.getUpgrades().finalizeUpgrade().join();
+    AuditLog.startEvent("finalize-upgrade", exchange.getPrincipal().name())
+        .addKeyValue("version", Integer.toString(version))
+        .log();
+    exchange.sendJson(new UpgradeReport.Finalization(version));
   }
 
   private void decommissionNode(HttpExchange exchange) {

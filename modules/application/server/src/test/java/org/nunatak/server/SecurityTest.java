@@ -52,6 +52,7 @@ class SecurityTest {
                   "GET /data",
                   "GET /data/*",
                   "GET /status",
+                  "GET /upgrade",
                   "GET /metrics",
                   "GET /running",
                   "GET /session",
@@ -83,6 +84,7 @@ class SecurityTest {
           Role.ADMIN,
               List.of(
                   "POST /decommission",
+                  "POST /upgrade/finalize",
                   "POST /check",
                   "POST /backup",
                   "GET /restore",

@@ -1,5 +1,6 @@
 package org.nunatak.rpc;
 
+import java.io.UncheckedIOException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -10,8 +11,11 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.ByteChunks;
+import org.nunatak.runtime.ClusterVersion;
+import org.nunatak.runtime.ProgramVersion;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.StoreException.Code;
+import org.nunatak.runtime.UnsupportedFormatException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,17 +34,54 @@ public final class Dispatcher {
   private static final Logger LOGGER = LoggerFactory.getLogger(Dispatcher.class);
 
   private final Map<Integer, Registration<?, ?>> registrations = new ConcurrentHashMap<>();
+  private final ClusterVersion version;
   private volatile long clusterId;
   private volatile long nodeId;
+
+  public Dispatcher(ProgramVersion program) {
+    version = new ClusterVersion(program);
+  }
+
+  public ClusterVersion getClusterVersion() {
+    return version;
+  }
 
   public void setIdentity(long clusterId, long nodeId) {
     this.clusterId = clusterId;
     this.nodeId = nodeId;
   }
 
-  /** Returns the header of a request from this node. */
+  /** Returns the header of a request that this node has encoded. */
   public RequestHeader createHeader(Peer receiver, RpcMethod<?, ?> method) {
-    return new RequestHeader(clusterId, nodeId, receiver.nodeId(), method.getId());
+    return new RequestHeader(
+        clusterId, nodeId, receiver.nodeId(), method.getId(), version.getConfirmedVersion());
+  }
+
+  /** Returns the header of a response that this node has encoded. */
+  public RequestHeader createResponseHeader() {
+    return new RequestHeader(clusterId, nodeId, Peer.ANY_NODE, 0, version.getConfirmedVersion());
+  }
+
+  /** Encodes {@code request} for the active cluster version. */
+  public <Q> ByteChunks encodeRequest(RpcMethod<Q, ?> method, Q request) {
+    return method.requestCodec().encodeChunks(request, version.getActiveVersion());
+  }
+
+  /**
+   * Adopts the version in {@code header} if it is from this node's cluster. Returns why the node
+   * must not decode the message, or null.
+   */
+  public @Nullable String acceptVersion(RequestHeader header) {
+    try {
+      version.checkReadable(header.clusterVersion());
+      if (clusterId != 0 && header.clusterId() == clusterId) {
+        version.confirmVersion(header.clusterVersion());
+      }
+      return null;
+    } catch (UnsupportedFormatException | UncheckedIOException failure) {
+      return "cannot use cluster version %d: %s"
+          .formatted(header.clusterVersion(), failure.getMessage());
+    }
   }
 
   public boolean isLocal(Peer peer) {
@@ -75,6 +116,9 @@ public final class Dispatcher {
   public void dispatchRemote(RequestHeader header, byte[] payload, @Nullable Responder responder) {
     Registration<?, ?> registration = registrations.get(header.methodId());
     String refusal = findRefusal(header);
+    if (refusal == null) {
+      refusal = acceptVersion(header);
+    }
     if (refusal == null && registration != null) {
       invokeEncoded(registration, payload, responder);
     } else if (responder != null) {
@@ -98,7 +142,7 @@ public final class Dispatcher {
     return null;
   }
 
-  private static <Q, R> void invokeEncoded(
+  private <Q, R> void invokeEncoded(
       Registration<Q, R> registration, byte[] payload, @Nullable Responder responder) {
     RpcMethod<Q, R> method = registration.method();
     Supplier<Q> request = () -> method.requestCodec().decode(payload);
@@ -108,7 +152,9 @@ public final class Dispatcher {
       invokeHandler(
           registration,
           request,
-          response -> responder.sendResponse(method.responseCodec().encodeChunks(response)),
+          response ->
+              responder.sendResponse(
+                  method.responseCodec().encodeChunks(response, version.getActiveVersion())),
           responder::sendFailure);
     }
   }

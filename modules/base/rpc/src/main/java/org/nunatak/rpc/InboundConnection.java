@@ -84,7 +84,8 @@ final class InboundConnection extends Connection {
         sendFailure(new StoreException(Code.INTERNAL, MessageFrame.describeExcess(payloadBytes)));
       } else if (writer.hasCapacity()) {
         releaseReservation();
-        writer.addCoalescedFrame(MessageFrame.createResponse(callId, payload));
+        writer.addCoalescedFrame(
+            MessageFrame.createResponse(callId, dispatcher.createResponseHeader(), payload));
       } else {
         sendFailure(
             new StoreException(

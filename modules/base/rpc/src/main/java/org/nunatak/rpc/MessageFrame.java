@@ -11,7 +11,7 @@ import org.nunatak.runtime.StoreException;
  * One message on a connection.
  *
  * <p>Layout, big-endian: kind (1 byte), payload length (4), call ID (8), cluster ID (8), sender ID
- * (8), receiver ID (8), method ID (4), payload.
+ * (8), receiver ID (8), method ID (4), cluster version (1), payload.
  */
 record MessageFrame(Kind kind, long callId, RequestHeader header, ByteChunks payload) {
   enum Kind {
@@ -23,15 +23,15 @@ record MessageFrame(Kind kind, long callId, RequestHeader header, ByteChunks pay
 
   private record Failure(StoreException.Code code, String message) {}
 
-  static final int HEADER_BYTES = 41;
+  static final int HEADER_BYTES = 42;
   static final int MAX_PAYLOAD_BYTES = 256 << 20;
 
   private static final Kind[] KINDS = Kind.values();
-  private static final RequestHeader NO_HEADER = new RequestHeader(0, 0, 0, 0);
+  private static final RequestHeader NO_HEADER = new RequestHeader(0, 0, 0, 0, 0);
   private static final Codec<Failure> FAILURE_CODEC = Codecs.of(Failure.class);
 
-  static MessageFrame createResponse(long callId, ByteChunks payload) {
-    return new MessageFrame(Kind.RESPONSE, callId, NO_HEADER, payload);
+  static MessageFrame createResponse(long callId, RequestHeader header, ByteChunks payload) {
+    return new MessageFrame(Kind.RESPONSE, callId, header, payload);
   }
 
   static MessageFrame createFailure(long callId, StoreException failure) {
@@ -61,7 +61,12 @@ record MessageFrame(Kind kind, long callId, RequestHeader header, ByteChunks pay
     }
     long callId = input.readLong();
     RequestHeader header =
-        new RequestHeader(input.readLong(), input.readLong(), input.readLong(), input.readInt());
+        new RequestHeader(
+            input.readLong(),
+            input.readLong(),
+            input.readLong(),
+            input.readInt(),
+            input.readUnsignedByte());
     return new MessageFrame(KINDS[kind], callId, header, ByteChunks.of(new byte[length]));
   }
 
@@ -75,6 +80,7 @@ record MessageFrame(Kind kind, long callId, RequestHeader header, ByteChunks pay
     output.writeInt(payload.getByteCount()).writeLong(callId);
     output.writeLong(header.clusterId()).writeLong(header.senderId());
     output.writeLong(header.receiverId()).writeInt(header.methodId());
+    output.writeByte(header.clusterVersion());
   }
 
   int getSize() {

@@ -15,8 +15,10 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.ByteChunks;
+import org.nunatak.runtime.ClusterVersion;
 import org.nunatak.runtime.EventLoop;
 import org.nunatak.runtime.MemoryBudget;
+import org.nunatak.runtime.ProgramVersion;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.StoreException.Code;
 
@@ -67,7 +69,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
 
   private final InboundBudget inboundBudget =
       new InboundBudget(MemoryBudget.divideHeap(32, Integer.MAX_VALUE));
-  private final Dispatcher dispatcher = new Dispatcher();
+  private final Dispatcher dispatcher = new Dispatcher(ProgramVersion.CURRENT);
   private final Map<Route, OutboundConnection> connections = new ConcurrentHashMap<>();
   private final ReturnPaths returnPaths = new ReturnPaths();
   private final TrafficCounters counters;
@@ -92,6 +94,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
           new Sockets(
               options,
               threads,
+              new Preamble(dispatcher.getClusterVersion()),
               trafficClass ->
                   new InboundConnection(
                       dispatcher,
@@ -120,6 +123,11 @@ public final class NettyTransport implements Transport, AutoCloseable {
   }
 
   @Override
+  public ClusterVersion getClusterVersion() {
+    return dispatcher.getClusterVersion();
+  }
+
+  @Override
   public void setIdentity(long clusterId, long nodeId) {
     dispatcher.setIdentity(clusterId, nodeId);
   }
@@ -141,7 +149,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
       }
       return result;
     }
-    ByteChunks payload = method.requestCodec().encodeChunks(request);
+    ByteChunks payload = dispatcher.encodeRequest(method, request);
     int payloadBytes = payload.getByteCount();
     if (payloadBytes > MessageFrame.MAX_PAYLOAD_BYTES) {
       return CompletableFuture.failedFuture(
@@ -163,7 +171,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
       dispatcher.dispatchLocal(method, request);
       return;
     }
-    ByteChunks payload = method.requestCodec().encodeChunks(request);
+    ByteChunks payload = dispatcher.encodeRequest(method, request);
     int payloadBytes = payload.getByteCount();
     checkArgument(
         payloadBytes <= MessageFrame.MAX_PAYLOAD_BYTES,

@@ -30,7 +30,7 @@ final class OutboundConnection extends Connection {
       new MessageFrame(
           MessageFrame.Kind.CALL,
           NO_CALL_ID,
-          new RequestHeader(0, 0, Peer.ANY_NODE, 0),
+          new RequestHeader(0, 0, Peer.ANY_NODE, 0, 0),
           ByteChunks.of(new byte[0]));
 
   private final Dispatcher dispatcher;
@@ -136,7 +136,12 @@ final class OutboundConnection extends Connection {
       dispatcher.dispatchRemote(frame.header(), frame.payload().toByteArray(), null);
     } else {
       responseCount++;
-      pendingCalls.completeCall(frame);
+      String refusal = dispatcher.acceptVersion(frame.header());
+      if (refusal == null) {
+        pendingCalls.completeCall(frame);
+      } else {
+        pendingCalls.abortCall(frame.callId(), refusal);
+      }
     }
   }
 

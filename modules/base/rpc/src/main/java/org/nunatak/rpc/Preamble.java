@@ -6,24 +6,29 @@ import java.io.IOException;
 import java.net.ProtocolException;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import org.nunatak.runtime.ClusterVersion;
+import org.nunatak.runtime.ProgramVersion;
 
 /**
- * The first 4 bytes that each end of a connection sends: a magic number (2 bytes), the protocol
- * version and the traffic class. The accepting end answers, so that both ends can name a mismatch.
+ * The first 5 bytes that each end of a connection sends: a magic number (2 bytes), the newest
+ * cluster version that it supports, the traffic class, and its active cluster version. Each end
+ * must support the other's active version. The accepting end answers, so that both ends can name a
+ * mismatch. Releases before 0.4.0 send only the first 4 bytes.
  */
 final class Preamble {
-  /** Raise it with each release that changes a message between nodes. */
-  static final int PROTOCOL_VERSION = 4;
-
   private static final int MAGIC = 0x4E75;
   private static final int TIMEOUT_MILLIS = 5000;
-  private static final String REMEDY =
-      "all nodes of a cluster must run the same release; stop them all to upgrade";
+  private static final String FULL_STOP_REMEDY =
+      "an upgrade from a release before 0.4.0 must stop all nodes";
 
-  private Preamble() {}
+  private final ClusterVersion version;
+
+  Preamble(ClusterVersion version) {
+    this.version = version;
+  }
 
   /** Exchanges preambles as the opening end. Throws {@link ProtocolException} on a mismatch. */
-  static void send(Socket socket, TrafficClass trafficClass) throws IOException {
+  void send(Socket socket, TrafficClass trafficClass) throws IOException {
     writePreamble(socket, trafficClass.ordinal());
     int preamble;
     try {
@@ -32,17 +37,17 @@ final class Preamble {
       throw new ProtocolException(
           ("it closed the connection at once, as a node with protocol version 1 does; this node has"
                   + " version %d, and %s")
-              .formatted(PROTOCOL_VERSION, REMEDY));
+              .formatted(getNewestVersion(), FULL_STOP_REMEDY));
     }
-    checkVersion(preamble);
+    checkVersions(socket, preamble);
   }
 
   /** Exchanges preambles as the accepting end. Throws {@link ProtocolException} on a mismatch. */
-  static TrafficClass receive(Socket socket) throws IOException {
+  TrafficClass receive(Socket socket) throws IOException {
     int preamble = readPreamble(socket);
     int trafficClassIndex = preamble & 0xFF;
     writePreamble(socket, trafficClassIndex);
-    checkVersion(preamble);
+    checkVersions(socket, preamble);
     if (trafficClassIndex >= TrafficClass.values().length) {
       throw new ProtocolException("it asks for the unknown traffic class " + trafficClassIndex);
     }
@@ -61,17 +66,34 @@ final class Preamble {
     return preamble;
   }
 
-  private static void writePreamble(Socket socket, int trafficClassIndex) throws IOException {
-    int preamble = MAGIC << 16 | PROTOCOL_VERSION << 8 | trafficClassIndex;
-    socket.getOutputStream().write(ByteBuffer.allocate(Integer.BYTES).putInt(preamble).array());
+  private void writePreamble(Socket socket, int trafficClassIndex) throws IOException {
+    ByteBuffer preamble = ByteBuffer.allocate(Integer.BYTES + 1);
+    preamble.putInt(MAGIC << 16 | getNewestVersion() << 8 | trafficClassIndex);
+    socket.getOutputStream().write(preamble.put((byte) version.getActiveVersion()).array());
   }
 
-  private static void checkVersion(int preamble) throws ProtocolException {
-    int version = preamble >>> 8 & 0xFF;
-    if (version != PROTOCOL_VERSION) {
+  /** Reads the last byte of {@code preamble} from {@code socket}, and compares the ranges. */
+  private void checkVersions(Socket socket, int preamble) throws IOException {
+    int peerNewestVersion = preamble >>> 8 & 0xFF;
+    if (peerNewestVersion < ProgramVersion.FIRST_CLUSTER_VERSION) {
       throw new ProtocolException(
           "it has protocol version %d and this node has version %d; %s"
-              .formatted(version, PROTOCOL_VERSION, REMEDY));
+              .formatted(peerNewestVersion, getNewestVersion(), FULL_STOP_REMEDY));
     }
+    int peerActiveVersion = new DataInputStream(socket.getInputStream()).readUnsignedByte();
+    if (peerActiveVersion > getNewestVersion()) {
+      throw new ProtocolException(
+          "it uses cluster version %d, and this node supports at most %d; upgrade this node"
+              .formatted(peerActiveVersion, getNewestVersion()));
+    }
+    if (version.getActiveVersion() > peerNewestVersion) {
+      throw new ProtocolException(
+          "it supports at most cluster version %d, and this node uses %d; upgrade that node"
+              .formatted(peerNewestVersion, version.getActiveVersion()));
+    }
+  }
+
+  private int getNewestVersion() {
+    return version.getProgram().newestClusterVersion();
   }
 }

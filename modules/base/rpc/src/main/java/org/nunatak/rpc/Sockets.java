@@ -40,6 +40,7 @@ final class Sockets implements AutoCloseable {
   private static final Duration ACCEPT_RETRY_DELAY = Duration.ofMillis(100);
 
   private final NetworkThreads threads;
+  private final Preamble preamble;
   private final @Nullable MutualTls tls;
   private final Duration inboundDelay;
   private final ServerSocketChannel listener;
@@ -74,9 +75,11 @@ final class Sockets implements AutoCloseable {
   Sockets(
       NettyTransport.Options options,
       NetworkThreads threads,
+      Preamble preamble,
       Function<TrafficClass, Connection> connectionFactory)
       throws IOException {
     this.threads = threads;
+    this.preamble = preamble;
     tls = options.tls();
     inboundDelay = options.addedRoundTrip().dividedBy(2);
     listener = ServerSocketChannel.open();
@@ -125,7 +128,7 @@ final class Sockets implements AutoCloseable {
         socket.bind(new InetSocketAddress(address.getAddress(), 0));
       }
       socket.socket().connect(target, CONNECT_TIMEOUT_MILLIS);
-      Preamble.send(socket.socket(), trafficClass);
+      preamble.send(socket.socket(), trafficClass);
       DirectSocketChannel channel = createChannel(socket);
       connection.initializeChannel(
           channel,
@@ -169,7 +172,7 @@ final class Sockets implements AutoCloseable {
   private void adoptSocket(
       SocketChannel socket, Function<TrafficClass, Connection> connectionFactory) {
     try {
-      TrafficClass trafficClass = Preamble.receive(socket.socket());
+      TrafficClass trafficClass = preamble.receive(socket.socket());
       Connection connection = connectionFactory.apply(trafficClass);
       DirectSocketChannel channel = createChannel(socket);
       SslHandler tlsHandler =

@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.nunatak.runtime.ClusterVersion;
 import org.nunatak.runtime.EventLoop;
 
 /**
@@ -19,6 +20,9 @@ import org.nunatak.runtime.EventLoop;
 public interface Transport {
   /** Sets the identity on later messages. A cluster ID of 0 means that the node has not joined. */
   void setIdentity(long clusterId, long nodeId);
+
+  /** Returns the node's cluster version, for which all messages are encoded. */
+  ClusterVersion getClusterVersion();
 
   /**
    * Creates an event loop on the thread that serves the {@link TrafficClass#CONTROL} traffic class,

@@ -15,7 +15,8 @@ import org.nunatak.runtime.ByteChunks;
 final class FrameTransferTest {
   private static final int PAYLOAD_BYTES = 1000;
   private static final MessageFrame FRAME =
-      MessageFrame.createResponse(1, ByteChunks.of(new byte[PAYLOAD_BYTES]));
+      MessageFrame.createResponse(
+          1, new RequestHeader(0, 0, 0, 0, 0), ByteChunks.of(new byte[PAYLOAD_BYTES]));
 
   private final InboundBudget budget = new InboundBudget(PAYLOAD_BYTES);
 

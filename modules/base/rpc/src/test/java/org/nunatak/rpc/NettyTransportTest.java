@@ -18,8 +18,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.nunatak.runtime.ClusterVersion;
 import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.EventLoop;
+import org.nunatak.runtime.ProgramVersion;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.StoreException.Code;
 
@@ -214,7 +216,7 @@ class NettyTransportTest {
       CompletableFuture<byte[]> call =
           client.call(silentPeer, ECHO, new byte[1], Duration.ofDays(1));
       try (Socket socket = silent.accept()) {
-        Preamble.receive(socket);
+        new Preamble(new ClusterVersion(ProgramVersion.CURRENT)).receive(socket);
         assertThat(awaitFailure(call)).hasMessageContaining("does not answer");
       }
     }
@@ -268,7 +270,8 @@ class NettyTransportTest {
     try {
       for (int index = 0; index < 300; index++) {
         sockets.add(new Socket(InetAddress.getLoopbackAddress(), tlsPeer.port()));
-        Preamble.send(sockets.getLast(), TrafficClass.INTERACTIVE);
+        new Preamble(new ClusterVersion(ProgramVersion.CURRENT))
+            .send(sockets.getLast(), TrafficClass.INTERACTIVE);
       }
 
       // The handshake timeout would close the connection after 10 s.

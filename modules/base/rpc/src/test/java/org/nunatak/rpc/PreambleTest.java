@@ -11,8 +11,12 @@ import java.nio.charset.StandardCharsets;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.nunatak.runtime.ClusterVersion;
+import org.nunatak.runtime.ProgramVersion;
 
 final class PreambleTest {
+  private final ClusterVersion version = new ClusterVersion(new ProgramVersion("next", 4, 5));
+  private final Preamble preamble = new Preamble(version);
   private Socket localSocket;
   private Socket remoteSocket;
 
@@ -34,24 +38,36 @@ final class PreambleTest {
   void refusesAnotherVersionAndAnswersWithItsOwn() throws IOException {
     remoteSocket.getOutputStream().write(new byte[] {0x4E, 0x75, 1, 0});
 
-    assertThatThrownBy(() -> Preamble.receive(localSocket))
-        .hasMessageContaining("it has protocol version 1 and this node has version 4");
-    assertThat(remoteSocket.getInputStream().readNBytes(4)).containsExactly(0x4E, 0x75, 4, 0);
+    assertThatThrownBy(() -> preamble.receive(localSocket))
+        .hasMessageContaining("it has protocol version 1 and this node has version 5");
+    assertThat(remoteSocket.getInputStream().readNBytes(5)).containsExactly(0x4E, 0x75, 5, 0, 4);
   }
 
   @Test
   void namesTheVersionOfALaterRelease() throws IOException {
-    remoteSocket.getOutputStream().write(new byte[] {0x4E, 0x75, 9, 0});
+    remoteSocket.getOutputStream().write(new byte[] {0x4E, 0x75, 9, 0, 8});
 
-    assertThatThrownBy(() -> Preamble.send(localSocket, TrafficClass.CONTROL))
-        .hasMessageContaining("it has protocol version 9");
+    assertThatThrownBy(() -> preamble.send(localSocket, TrafficClass.CONTROL))
+        .hasMessageContaining("it uses cluster version 8, and this node supports at most 5");
+  }
+
+  @Test
+  void acceptsThePreviousReleaseUntilTheUpgradeIsFinalized() throws IOException {
+    byte[] previousPreamble = {0x4E, 0x75, 4, 0, 4};
+    remoteSocket.getOutputStream().write(previousPreamble);
+    assertThat(preamble.receive(localSocket)).isEqualTo(TrafficClass.values()[0]);
+
+    version.confirmVersion(5);
+    remoteSocket.getOutputStream().write(previousPreamble);
+    assertThatThrownBy(() -> preamble.receive(localSocket))
+        .hasMessageContaining("it supports at most cluster version 4, and this node uses 5");
   }
 
   @Test
   void namesTheFirstVersionWhichSendsNoAnswer() throws IOException {
     remoteSocket.shutdownOutput();
 
-    assertThatThrownBy(() -> Preamble.send(localSocket, TrafficClass.CONTROL))
+    assertThatThrownBy(() -> preamble.send(localSocket, TrafficClass.CONTROL))
         .hasMessageContaining("protocol version 1");
   }
 
@@ -59,7 +75,7 @@ final class PreambleTest {
   void refusesAnHttpClient() throws IOException {
     remoteSocket.getOutputStream().write("GET / HTTP/1.1".getBytes(StandardCharsets.US_ASCII));
 
-    assertThatThrownBy(() -> Preamble.receive(localSocket))
+    assertThatThrownBy(() -> preamble.receive(localSocket))
         .hasMessageContaining("HTTP port plus 1000");
   }
 }

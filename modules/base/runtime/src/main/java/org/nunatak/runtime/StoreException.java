@@ -48,7 +48,7 @@ public final class StoreException extends RuntimeException {
       if (cause instanceof StoreException storeException) {
         return storeException;
       }
-      if (cause instanceof DamagedReplicaException) {
+      if (cause instanceof DamagedReplicaException || cause instanceof VersionMismatchException) {
         return new StoreException(Code.UNAVAILABLE, String.valueOf(cause.getMessage()), cause);
       }
     }

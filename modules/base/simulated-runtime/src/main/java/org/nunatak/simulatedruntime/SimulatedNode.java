@@ -9,6 +9,7 @@ import org.nunatak.rpc.Transport;
 import org.nunatak.runtime.DamageMarker;
 import org.nunatak.runtime.DivergenceMarker;
 import org.nunatak.runtime.Environment;
+import org.nunatak.runtime.ProgramVersion;
 
 /**
  * A machine with a disk and at most one running process. After {@link #restart}, the caller builds
@@ -21,6 +22,7 @@ public final class SimulatedNode {
   private final SimulatedDisk disk;
   private SimulatedProcess process;
   private SimulatedTransport transport;
+  private ProgramVersion program = ProgramVersion.CURRENT;
   private int slowdownFactor = 1;
   private Latency ioLatency = Latency.ofMicros(100, 2000);
   private Consumer<Throwable> haltHandler;
@@ -84,6 +86,15 @@ public final class SimulatedNode {
     isPoweredOn = true;
     process = new SimulatedProcess(simulation, this);
     transport = new SimulatedTransport(simulation, this, process);
+  }
+
+  /** Sets the versions that the processes after the next {@link #restart} claim to support. */
+  public void setProgram(ProgramVersion program) {
+    this.program = program;
+  }
+
+  ProgramVersion getProgram() {
+    return program;
   }
 
   /** Defers all tasks and incoming messages for {@code duration}, while the clock runs on. */

@@ -13,6 +13,7 @@ import org.nunatak.rpc.RpcMethod;
 import org.nunatak.rpc.Transport;
 import org.nunatak.runtime.ByteChunks;
 import org.nunatak.runtime.Cancellable;
+import org.nunatak.runtime.ClusterVersion;
 import org.nunatak.runtime.EventLoop;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.StoreException.Code;
@@ -22,12 +23,18 @@ final class SimulatedTransport implements Transport {
   private final SimulatedNetwork network;
   private final SimulatedNode node;
   private final SimulatedProcess process;
-  private final Dispatcher dispatcher = new Dispatcher();
+  private final Dispatcher dispatcher;
 
   SimulatedTransport(Simulation simulation, SimulatedNode node, SimulatedProcess process) {
     this.network = simulation.getNetwork();
     this.node = node;
     this.process = process;
+    dispatcher = new Dispatcher(node.getProgram());
+  }
+
+  @Override
+  public ClusterVersion getClusterVersion() {
+    return dispatcher.getClusterVersion();
   }
 
   @Override
@@ -83,8 +90,8 @@ final class SimulatedTransport implements Transport {
     if (receiver == null || !process.isRunning()) {
       return;
     }
+    byte[] payload = dispatcher.encodeRequest(method, request).toByteArray();
     RequestHeader header = dispatcher.createHeader(peer, method);
-    byte[] payload = method.requestCodec().encode(request);
     network.recordMessage(method.name(), payload);
     boolean isDuplicated = result == null && network.drawDuplication();
     Dispatcher.Responder responder =
@@ -123,8 +130,17 @@ final class SimulatedTransport implements Transport {
       byte[] payload = response.toByteArray();
       if (receiver.isRunning()) {
         network.recordMessage(method.name(), payload);
-        transmitOutcome(
-            payload.length, () -> result.complete(method.responseCodec().decode(payload)));
+        RequestHeader header = receiver.getReceiver().dispatcher.createResponseHeader();
+        transmitOutcome(payload.length, () -> receiveResponse(header, payload));
+      }
+    }
+
+    private void receiveResponse(RequestHeader header, byte[] payload) {
+      String refusal = dispatcher.acceptVersion(header);
+      if (refusal == null) {
+        result.complete(method.responseCodec().decode(payload));
+      } else {
+        result.completeExceptionally(new StoreException(Code.TIMEOUT, refusal));
       }
     }
 

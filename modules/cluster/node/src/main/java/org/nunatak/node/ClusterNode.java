@@ -56,6 +56,8 @@ final class ClusterNode implements Node {
   private final Replica replica;
   private final NodeGateway gateway;
   private final MembershipClient membership;
+  private final ClusterVersionFile versionFile;
+  private final UpgradeCoordinator upgrades;
   private final InitialReplication initialReplication;
 
   ClusterNode(
@@ -69,7 +71,13 @@ final class ClusterNode implements Node {
     this.environment = environment;
     this.loop = loop;
     Peer peer = new Peer(identity.nodeId(), settings.host(), settings.port());
-    NodeInfo self = new NodeInfo(peer, settings.zone(), settings.httpUrl(), NodeInfo.State.ACTIVE);
+    NodeInfo self =
+        new NodeInfo(
+            peer,
+            settings.zone(),
+            settings.httpUrl(),
+            NodeInfo.State.ACTIVE,
+            transport.getClusterVersion().getProgram());
     boolean isNew =
         identity.isFounding() || !environment.getDisk().exists(identity.getStoreDirectoryName());
     boolean hasPeers = !identity.knownPeers().isEmpty();
@@ -86,6 +94,9 @@ final class ClusterNode implements Node {
     initialReplication = new InitialReplication(identity.initialNodeCount());
     JoinList joinList = new JoinList(settings);
     PeerHealth peerHealth = new PeerHealth(loop::getNanoTime);
+    versionFile =
+        new ClusterVersionFile(
+            environment.getDisk(), identity.clusterId(), transport.getClusterVersion());
     transport.setIdentity(identity.clusterId(), identity.nodeId());
     try {
       sequencer =
@@ -178,6 +189,8 @@ final class ClusterNode implements Node {
             initialReplication);
     replica.addScrubbedFiles(sequencer.getLogFiles());
     replica.addScrubbedFiles(membership.getIdentityFile());
+    replica.addScrubbedFiles(versionFile.getFile());
+    upgrades = new UpgradeCoordinator(environment, gateway, versionFile);
     loop.execute(membership::tick);
   }
 
@@ -273,6 +286,11 @@ final class ClusterNode implements Node {
   }
 
   @Override
+  public UpgradeCoordinator getUpgrades() {
+    return upgrades;
+  }
+
+  @Override
   public CompletableFuture<Void> getDecommissionFuture() {
     return membership.getDecommissionFuture();
   }
@@ -286,6 +304,7 @@ final class ClusterNode implements Node {
   @Override
   public void close() {
     membership.getIdentityFile().stopRepairs();
+    versionFile.getFile().stopRepairs();
     sequencer.close();
     StoredLog.recordStop(logDirectory);
     gateway.getReadCopies().close();

@@ -34,6 +34,8 @@ public interface Node extends AutoCloseable {
   /** Starts to move everything off all of these members, or none. They are removed afterwards. */
   CompletableFuture<Void> decommission(long... nodeIds);
 
+  UpgradeCoordinator getUpgrades();
+
   /** Completes when this node has been removed after a decommission, and should exit. */
   CompletableFuture<Void> getDecommissionFuture();
 

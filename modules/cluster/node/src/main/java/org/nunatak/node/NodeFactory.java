@@ -107,6 +107,7 @@ public final class NodeFactory {
   }
 
   private void recoverIdentity() {
+    ClusterVersionFile.checkSupported(disk, transport.getClusterVersion().getProgram());
     DivergenceMarker.checkAbsent(disk);
     NodeIdentity identity;
     try {
@@ -155,8 +156,8 @@ public final class NodeFactory {
       UnreplicatedMarker.writeMarker(disk);
     }
     NodeIdentity updated = identity.withLastAddress(createPeer(identity.nodeId()));
-    if (!updated.equals(identity)) {
-      // Version 1 has no address, so this also keeps earlier releases from the converted files.
+    if (!updated.equals(identity) || NodeIdentity.hasSecondVersion(disk)) {
+      // Version 1 has no address, so this always keeps earlier releases from the converted files.
       updated.write(disk);
     }
     // A member repairs damaged files in place, unless it has the only copy of their data.

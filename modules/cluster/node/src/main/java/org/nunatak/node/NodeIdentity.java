@@ -22,8 +22,8 @@ import org.nunatak.runtime.UnsupportedFormatException;
  * Binds a data directory to a cluster and a node ID. The node's files are in a subdirectory that is
  * named after the ID, so a new identity starts empty without destroying the old files.
  *
- * <p>Every release reads this file before any other. So its version is raised whenever an earlier
- * release would misread another file, and a node writes it before it converts any.
+ * <p>Releases before 0.4.0 read this file before any other, and have no {@link ClusterVersionFile}.
+ * So a node writes it in a version that they refuse, before it converts any other file.
  *
  * @param isFounding whether the node has yet to create the log of a new cluster
  * @param knownPeers some members, through which the node can rejoin
@@ -46,7 +46,8 @@ record NodeIdentity(
   private static final String FILE_NAME = "identity";
   private static final String DIRECTORY_PREFIX = "store-";
   private static final FileFormat FIRST_FORMAT = new FileFormat("node-identity", 1);
-  private static final FileFormat FORMAT = new FileFormat("node-identity", 2);
+  private static final FileFormat SECOND_FORMAT = new FileFormat("node-identity", 2);
+  private static final FileFormat FORMAT = new FileFormat("node-identity", 3, 2);
   private static final Codec<NodeIdentity> CODEC = Codecs.of(NodeIdentity.class);
 
   /** IDs stay below 2^53, so that JSON clients read them exactly. */
@@ -66,8 +67,16 @@ record NodeIdentity(
   }
 
   static boolean hasFirstVersion(Disk disk) {
+    return hasFormat(disk, FIRST_FORMAT);
+  }
+
+  static boolean hasSecondVersion(Disk disk) {
+    return hasFormat(disk, SECOND_FORMAT);
+  }
+
+  private static boolean hasFormat(Disk disk, FileFormat format) {
     try {
-      return FIRST_FORMAT.readFile(disk, FILE_NAME) != null;
+      return format.readFile(disk, FILE_NAME) != null;
     } catch (UnsupportedFormatException _) {
       return false;
     }

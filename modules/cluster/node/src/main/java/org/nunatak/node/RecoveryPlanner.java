@@ -220,7 +220,8 @@ final class RecoveryPlanner {
             List.of(sourceId),
             ranges,
             List.of(),
-            Math.min(watermark, lastPosition)),
+            Math.min(watermark, lastPosition),
+            metadata.finalizedVersion()),
         reports.stream()
             .map(report ->
                 new RecoveryPlan.Survivor(

@@ -11,6 +11,7 @@ import java.util.function.Function;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.rpc.Transport;
+import org.nunatak.runtime.ClusterVersion;
 import org.nunatak.runtime.EventLoop;
 
 /**
@@ -36,6 +37,11 @@ final class RedirectingTransport implements Transport {
   /** Returns to the recorded addresses. A working cluster keeps those current by itself. */
   void clearDiscoveredPeers() {
     discoveredPeersById.clear();
+  }
+
+  @Override
+  public ClusterVersion getClusterVersion() {
+    return delegate.getClusterVersion();
   }
 
   @Override

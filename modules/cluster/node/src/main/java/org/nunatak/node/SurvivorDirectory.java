@@ -16,6 +16,7 @@ import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.DivergenceMarker;
 import org.nunatak.runtime.OverlayDisk;
+import org.nunatak.runtime.ProgramVersion;
 import org.nunatak.runtime.StoreException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,6 +34,7 @@ public final class SurvivorDirectory {
 
   public SurvivorDirectory(Disk disk) {
     this.disk = disk;
+    ClusterVersionFile.checkSupported(disk, ProgramVersion.CURRENT);
     NodeIdentity stored = NodeIdentity.read(disk);
     if (stored == null) {
       throw new IllegalArgumentException(disk + " is not the data directory of a node");

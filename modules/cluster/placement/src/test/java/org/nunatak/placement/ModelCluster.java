@@ -81,6 +81,7 @@ final class ModelCluster implements ClusterObservation {
                 List.of(1L),
                 ranges,
                 List.of(),
+                0,
                 0));
     for (int index = 1; index < nodeCount; index++) {
       addNode("zone" + index % zoneCount);

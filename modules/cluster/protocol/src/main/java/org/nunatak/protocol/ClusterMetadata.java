@@ -1,6 +1,8 @@
 package org.nunatak.protocol;
 
 import java.util.List;
+import org.nunatak.runtime.ProgramVersion;
+import org.nunatak.runtime.Since;
 
 /**
  * The stored form of a {@link ClusterState}.
@@ -8,6 +10,8 @@ import java.util.List;
  * @param nodes the members and the decommissioned nodes
  * @param logVoters the IDs of the nodes that hold the log
  * @param watermark the oldest snapshot that can be read
+ * @param finalizedVersion the cluster version, or 0 if a release before 0.4.0 created the cluster
+ *     and no later upgrade was finalized
  */
 public record ClusterMetadata(
     int replicationFactor,
@@ -15,7 +19,18 @@ public record ClusterMetadata(
     List<Long> logVoters,
     List<Range> ranges,
     List<OpenLoad> loads,
-    long watermark) {
+    long watermark,
+    @Since(4) int finalizedVersion) {
+
+  /** Returns the version for which the following log records are encoded. */
+  public int getClusterVersion() {
+    return Math.max(finalizedVersion, ProgramVersion.FIRST_CLUSTER_VERSION);
+  }
+
+  /** Returns the members that are not {@link NodeInfo.State#LOST}. */
+  public List<NodeInfo> listMembersWithDisks() {
+    return listMembers().stream().filter(node -> node.state() != NodeInfo.State.LOST).toList();
+  }
 
   /** Returns the members in the order in which they joined. */
   public List<NodeInfo> listMembers() {

@@ -13,7 +13,7 @@ import org.nunatak.runtime.StoreException;
 public final class ClusterState {
   /** The state before the first record, which has no nodes and no ranges. */
   public static final ClusterState EMPTY =
-      of(new ClusterMetadata(0, List.of(), List.of(), List.of(), List.of(), 0));
+      of(new ClusterMetadata(0, List.of(), List.of(), List.of(), List.of(), 0, 0));
 
   private final ClusterMetadata metadata;
   private final RangeMap rangeMap;
@@ -38,6 +38,7 @@ public final class ClusterState {
     List<OpenLoad> loads = metadata.loads();
     RangeMap ranges = rangeMap;
     long watermark = metadata.watermark();
+    int finalizedVersion = metadata.finalizedVersion();
     switch (record) {
       case LogRecord.Commit _,
           LogRecord.Abort _,
@@ -64,10 +65,17 @@ public final class ClusterState {
       case LogRecord.AbortLoad(long loadId) -> loads = remove(loads, loadId, OpenLoad::loadId);
       case LogRecord.Publish publish -> loads = remove(loads, publish.loadId(), OpenLoad::loadId);
       case LogRecord.SetWatermark(long timestamp) -> watermark = timestamp;
+      case LogRecord.SetClusterVersion(int version) -> finalizedVersion = version;
     }
     return new ClusterState(
         new ClusterMetadata(
-            getReplicationFactor(), nodes, logVoters, ranges.getRanges(), loads, watermark),
+            getReplicationFactor(),
+            nodes,
+            logVoters,
+            ranges.getRanges(),
+            loads,
+            watermark,
+            finalizedVersion),
         ranges);
   }
 

@@ -24,6 +24,9 @@ public final class LeaderMethods {
   /** The arguments of {@link #FIND_SNAPSHOT}. */
   public record TimeQuery(long epochMillis, long currentSnapshot) {}
 
+  /** A cluster version, and the members whose data directories durably require it. */
+  public record PreparedVersion(int version, List<Long> nodeIds) {}
+
   /** The reports that a relay has received since its last message. */
   public record GroupProgress(List<ProgressReport> reports) {}
 
@@ -77,6 +80,9 @@ public final class LeaderMethods {
 
   public static final RpcMethod<long[], Empty> DECOMMISSION =
       RpcMethod.ofControl("leader.decommission", long[].class, Empty.class);
+
+  public static final RpcMethod<PreparedVersion, Empty> SET_CLUSTER_VERSION =
+      RpcMethod.ofControl("leader.setClusterVersion", PreparedVersion.class, Empty.class);
 
   public static final RpcMethod<Empty, ClusterStatus> GET_STATUS =
       RpcMethod.ofControl("leader.status", Empty.class, ClusterStatus.class);

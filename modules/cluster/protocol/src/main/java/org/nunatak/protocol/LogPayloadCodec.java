@@ -1,5 +1,6 @@
 package org.nunatak.protocol;
 
+import org.nunatak.runtime.ByteChunks;
 import org.nunatak.runtime.ByteReader;
 import org.nunatak.runtime.ByteWriter;
 import org.nunatak.runtime.Codec;
@@ -22,17 +23,25 @@ final class LogPayloadCodec implements Codec<LogPayload> {
 
   @Override
   public byte[] encode(LogPayload payload) {
-    return storedCodec.encode(
-        payload
-                instanceof
-                LogPayload.AttributedRecord(LogRecord.Commit commit, var binding, var attribution)
-            ? new StoredPayload.PackedCommit(
-                commit.id(),
-                packQuads(commit.adds()),
-                packQuads(commit.retractions()),
-                binding,
-                attribution)
-            : payload);
+    return storedCodec.encode(packPayload(payload));
+  }
+
+  @Override
+  public ByteChunks encodeChunks(LogPayload payload, int version) {
+    return storedCodec.encodeChunks(packPayload(payload), version);
+  }
+
+  private static StoredPayload packPayload(LogPayload payload) {
+    return payload
+            instanceof
+            LogPayload.AttributedRecord(LogRecord.Commit commit, var binding, var attribution)
+        ? new StoredPayload.PackedCommit(
+            commit.id(),
+            packQuads(commit.adds()),
+            packQuads(commit.retractions()),
+            binding,
+            attribution)
+        : payload;
   }
 
   @Override

@@ -2,6 +2,7 @@ package org.nunatak.protocol;
 
 import java.util.Arrays;
 import java.util.List;
+import org.nunatak.runtime.Since;
 import org.nunatak.runtime.Tag;
 import org.nunatak.storage.read.GraphReplacement;
 import org.nunatak.term.TermBatch;
@@ -121,6 +122,11 @@ public sealed interface LogRecord extends LogPayload {
   /** Removes a member that stores no range. */
   @Tag(0xAC8F)
   record RemoveNode(long nodeId) implements LogRecord {}
+
+  /** Finalizes an upgrade: the records after this one may use what {@code version} has added. */
+  @Tag(0x5643)
+  @Since(4)
+  record SetClusterVersion(int version) implements LogRecord {}
 
   /** Tells all nodes which members hold the log. */
   @Tag(0xF0F6)

@@ -101,7 +101,8 @@ final class ReplicaRewinder {
             metadata.logVoters(),
             metadata.ranges(),
             metadata.loads(),
-            Math.min(metadata.watermark(), position)),
+            Math.min(metadata.watermark(), position),
+            metadata.finalizedVersion()),
         state.coverage().stored().subtract(keptSpans).getSpans().stream()
             .map(span -> new Gap(span, 0, position))
             .toList(),

@@ -24,7 +24,7 @@ final class InitialMetadata {
 
   private InitialMetadata() {}
 
-  static ClusterMetadata create(NodeInfo founder, int replicationFactor) {
+  static ClusterMetadata create(NodeInfo founder, int replicationFactor, int clusterVersion) {
     List<Long> nodeIds = List.of(founder.getNodeId());
     List<Range> ranges = new ArrayList<>();
     for (Keyspace keyspace : Keyspace.values()) {
@@ -35,7 +35,8 @@ final class InitialMetadata {
       }
       ranges.add(Range.of(Span.of(keyspace, start, Key.MAX), 0, nodeIds));
     }
-    return new ClusterMetadata(replicationFactor, List.of(founder), nodeIds, ranges, List.of(), 0);
+    return new ClusterMetadata(
+        replicationFactor, List.of(founder), nodeIds, ranges, List.of(), 0, clusterVersion);
   }
 
   private static List<Key> getBoundaries(Keyspace keyspace) {

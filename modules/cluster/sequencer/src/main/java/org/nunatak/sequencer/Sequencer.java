@@ -15,6 +15,7 @@ import org.nunatak.log.LogEntry;
 import org.nunatak.log.RaftLog;
 import org.nunatak.log.ReplicatedLog;
 import org.nunatak.placement.Placement;
+import org.nunatak.protocol.ClusterMetadata;
 import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.Heartbeat;
 import org.nunatak.protocol.InitialReplication;
@@ -228,6 +229,9 @@ public final class Sequencer implements AutoCloseable {
     transport.register(LeaderMethods.JOIN, loop, this::join);
     register(LeaderMethods.DECOMMISSION, (leader, id) -> leader.getMembership().decommission(id));
     register(
+        LeaderMethods.SET_CLUSTER_VERSION,
+        (leader, prepared) -> leader.getMembership().setClusterVersion(prepared));
+    register(
         LeaderMethods.CONFIRM_SETTLED, (leader, _) -> leader.getStatusCollector().confirmSettled());
     transport.register(
         LeaderMethods.CHECK_HISTORY,
@@ -288,6 +292,10 @@ public final class Sequencer implements AutoCloseable {
     @Override
     public void onCommitted(List<LogEntry> entries) {
       committedLog.apply(entries, log);
+      ClusterMetadata metadata = committedLog.getHead().state().getMetadata();
+      if (!metadata.nodes().isEmpty()) {
+        transport.getClusterVersion().confirmVersion(metadata.getClusterVersion());
+      }
       tailServer.onCommitted();
       logServer.onCommitted();
       if (leadership != null) {
@@ -309,9 +317,10 @@ public final class Sequencer implements AutoCloseable {
     public void onLeadershipGained() {
       LogAppender appender = new LogAppender(log, committedLog, wallClock);
       if (appender.getState().getNodes().isEmpty()) {
+        int version = transport.getClusterVersion().getProgram().newestClusterVersion();
         appender.append(
             new LogRecord.Checkpoint(
-                InitialMetadata.create(self, settings.replicationFactor()), 0));
+                InitialMetadata.create(self, settings.replicationFactor(), version), 0));
       }
       NodeTracker nodes = new NodeTracker(loop, self.getNodeId(), appender, lastSuspects);
       LeaderContext context =

@@ -16,6 +16,7 @@ import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.rpc.Transport;
+import org.nunatak.runtime.ClusterVersion;
 import org.nunatak.runtime.EventLoop;
 
 /** Passes everything through, and lets checkers call a node's handlers and see its answers. */
@@ -45,6 +46,11 @@ final class TappedTransport implements Transport {
   @Override
   public EventLoop createControlLoop(Consumer<Throwable> failureHandler) {
     return transport.createControlLoop(failureHandler);
+  }
+
+  @Override
+  public ClusterVersion getClusterVersion() {
+    return transport.getClusterVersion();
   }
 
   @Override

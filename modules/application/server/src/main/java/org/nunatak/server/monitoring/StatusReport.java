@@ -23,6 +23,7 @@ public record StatusReport(
     long snapshot,
     long oldestSnapshot,
     int replicationFactor,
+    int clusterVersion,
     long retainedLogBytes,
     @Nullable StatementCount statements,
     List<NodeReport> nodes,
@@ -35,6 +36,7 @@ public record StatusReport(
    * One member.
    *
    * @param address the host and the HTTP port
+   * @param release with which the node last joined, if known
    * @param logRole leader, voter or none
    * @param replicaLag the committed log records that the node has not applied, if known
    */
@@ -44,6 +46,7 @@ public record StatusReport(
       String url,
       String zone,
       String state,
+      @Nullable String release,
       String logRole,
       boolean reachable,
       @Nullable Long replicaLag,

@@ -98,6 +98,7 @@ final class StatusReports {
         node.httpUrl(),
         node.zone(),
         node.state().name().toLowerCase(Locale.ROOT),
+        node.program() == null ? null : node.program().release(),
         node.getNodeId() == status.leaderId() ? "leader" : voter ? "voter" : "none",
         nodeStatus.isReachable(),
         progress == null

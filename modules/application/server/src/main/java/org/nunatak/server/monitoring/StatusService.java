@@ -128,6 +128,7 @@ public final class StatusService {
         status.snapshot(),
         status.metadata().watermark(),
         status.metadata().replicationFactor(),
+        status.metadata().getClusterVersion(),
         status.retainedLogBytes(),
         leaderStatus.isEmpty() ? null : countStatements(status, counter),
         nodes,

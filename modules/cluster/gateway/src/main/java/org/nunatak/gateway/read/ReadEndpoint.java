@@ -76,7 +76,7 @@ final class ReadEndpoint<Q, R> {
             context.leaderTracker().getKnownPoint(snapshot),
             snapshot,
             ReadEnvelope.packSpans(spans),
-            method.requestCodec().encode(request));
+            encodePayload(method.requestCodec(), request));
     return context
         .transport()
         .call(peer, wireMethod, envelope, timeout)
@@ -104,8 +104,13 @@ final class ReadEndpoint<Q, R> {
               request.senderPoint(),
               request.snapshot(),
               request.packedSpans(),
-              method.responseCodec().encode(response));
+              encodePayload(method.responseCodec(), response));
         });
+  }
+
+  private <T> byte[] encodePayload(Codec<T> codec, T value) {
+    int version = context.transport().getClusterVersion().getActiveVersion();
+    return codec.encodeChunks(value, version).toByteArray();
   }
 
   private <T> CompletableFuture<T> serve(

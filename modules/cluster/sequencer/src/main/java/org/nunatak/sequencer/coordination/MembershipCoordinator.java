@@ -7,12 +7,15 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.nunatak.placement.NodeRole;
+import org.nunatak.protocol.ClusterMetadata;
 import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.JoinRequest;
+import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.NodeInfo;
 import org.nunatak.rpc.Peer;
 import org.nunatak.runtime.Empty;
+import org.nunatak.runtime.ProgramVersion;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.sequencer.leader.LeaderContext;
 import org.slf4j.Logger;
@@ -32,6 +35,7 @@ public final class MembershipCoordinator {
   public CompletableFuture<Boolean> join(JoinRequest request) {
     NodeInfo joining = request.node();
     ClusterState state = context.getState();
+    checkProgram(joining, state.getMetadata().getClusterVersion());
     boolean isAdmitted =
         state.findNode(joining.getNodeId()) != null
             || request.directoryNodeIds().stream().noneMatch(state::isDecommissioned);
@@ -41,6 +45,34 @@ public final class MembershipCoordinator {
       LOGGER.warn("refusing the decommissioned node {}", joining.peer());
     }
     return context.appender().waitForLastCommit().thenApply(_ -> isAdmitted);
+  }
+
+  private static void checkProgram(NodeInfo joining, int clusterVersion) {
+    ProgramVersion program = requireNonNull(joining.program());
+    if (!program.supportsVersion(clusterVersion)) {
+      throw new StoreException(
+          StoreException.Code.CONFLICT,
+          "this node cannot join: the cluster has version %d, and %s"
+              .formatted(clusterVersion, program.describeSupport()));
+    }
+  }
+
+  /** Commits a cluster version, unless a member has joined since {@code prepared} was collected. */
+  public CompletableFuture<Empty> setClusterVersion(LeaderMethods.PreparedVersion prepared) {
+    ClusterMetadata metadata = context.getState().getMetadata();
+    if (prepared.version() > metadata.getClusterVersion()) {
+      for (NodeInfo node : metadata.listMembersWithDisks()) {
+        if (!prepared.nodeIds().contains(node.getNodeId())) {
+          throw new StoreException(
+              StoreException.Code.CONFLICT,
+              "node %d has not confirmed cluster version %d; repeat the finalization"
+                  .formatted(node.getNodeId(), prepared.version()));
+        }
+      }
+      LOGGER.info("finalizing cluster version {}", prepared.version());
+      context.appender().append(new LogRecord.SetClusterVersion(prepared.version()));
+    }
+    return context.appender().waitForLastCommit();
   }
 
   private void admitNode(JoinRequest request) {

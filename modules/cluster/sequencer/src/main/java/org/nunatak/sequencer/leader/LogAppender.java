@@ -74,7 +74,13 @@ public final class LogAppender {
               new LogPayload.BoundOutcome(outcome, binding);
           default -> record;
         };
-    byte[] payload = LogPayload.CODEC.encode(content);
+    // The first checkpoint of a new cluster sets the version.
+    int version =
+        (record instanceof LogRecord.Checkpoint checkpoint
+                ? checkpoint.metadata()
+                : state.getMetadata())
+            .getClusterVersion();
+    byte[] payload = LogPayload.CODEC.encodeChunks(content, version).toByteArray();
     lastPosition = log.append(payload);
     state = state.apply(record, lastPosition);
     TransactionId id = record instanceof LogRecord.Outcome outcome ? outcome.id() : null;

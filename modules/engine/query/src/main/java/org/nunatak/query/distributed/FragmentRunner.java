@@ -34,6 +34,7 @@ import org.nunatak.query.stage.Fragment;
 import org.nunatak.query.stage.Stage;
 import org.nunatak.query.table.QueryMemory;
 import org.nunatak.rpc.Peer;
+import org.nunatak.runtime.ProgramVersion;
 import org.nunatak.runtime.StoreException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -179,11 +180,12 @@ final class FragmentRunner {
     };
   }
 
-  /** Returns this node, if it is a member, and then the other nodes that answer. */
+  /** Returns this node, if it is a member, and then the others with its planner that answer. */
   private List<Peer> listUsableNodes(Set<Peer> excludedNodes) {
     PeerHealth health = gateway.getPeerMonitor().getHealth();
     return gateway.getClusterState().getNodes().stream()
         .filter(node -> node.state() != NodeInfo.State.LOST)
+        .filter(node -> isSelf(node.peer()) || ProgramVersion.CURRENT.equals(node.program()))
         .map(NodeInfo::peer)
         .filter(peer ->
             isSelf(peer)

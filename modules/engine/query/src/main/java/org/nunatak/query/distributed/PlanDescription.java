@@ -23,16 +23,19 @@ import org.nunatak.query.stage.StagePlanner;
 import org.nunatak.runtime.Codec;
 import org.nunatak.runtime.Codecs;
 import org.nunatak.runtime.Deadline;
+import org.nunatak.runtime.ProgramVersion;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.term.TermNodes;
 
 /**
  * The inputs from which every node derives the same stages.
  *
+ * @param planner the program of the coordinator
  * @param algebra the query in Jena's SSE syntax
  * @param fingerprint a hash of the stages, which differs on a node with another planner
  */
 record PlanDescription(
+    ProgramVersion planner,
     String algebra,
     List<String> resultVariables,
     List<String> parameters,
@@ -57,6 +60,7 @@ record PlanDescription(
 
       PlanDescription description =
           new PlanDescription(
+              ProgramVersion.CURRENT,
               AlgebraText.formatAlgebra(source.op()),
               Var.varNames(source.resultVariables()),
               Var.varNames(source.parameters()),
@@ -74,6 +78,13 @@ record PlanDescription(
   }
 
   StagedPlan derivePlan(Deadline deadline) {
+    // The coordinator's metadata may not show yet that this node has restarted with another
+    // release.
+    if (!planner.equals(ProgramVersion.CURRENT)) {
+      throw new StoreException(
+          StoreException.Code.WRONG_NODE,
+          "the coordinator runs %s, and this node %s".formatted(planner, ProgramVersion.CURRENT));
+    }
     LogicalQuery query = parseAlgebra().translateQuery();
     Plan plan =
         new PlanCache(query, new Statistics(), LongUnaryOperator.identity(), inputs.heapByteLimit())
