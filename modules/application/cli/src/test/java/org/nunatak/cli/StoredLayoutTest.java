@@ -1,120 +1,140 @@
 package org.nunatak.cli;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.lang.reflect.ParameterizedType;
-import java.lang.reflect.RecordComponent;
-import java.lang.reflect.Type;
+import com.google.common.base.Splitter;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
-import java.util.stream.Stream;
+import java.util.SortedMap;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.nunatak.runtime.Codecs;
-import org.nunatak.runtime.Since;
-import org.nunatak.runtime.Tag;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.nunatak.runtime.ProgramVersion;
 
 /**
- * Detects changes to the types whose codecs are derived and whose values are stored in files,
- * including the variants that no upgrade fixture contains.
+ * Detects changes to the types of files and messages, including the variants that no upgrade
+ * fixture contains. See docs/file-formats.md.
  */
 class StoredLayoutTest {
-  private static final String PACKAGE_PREFIX = "org.nunatak.";
-  private static final List<String> STORED_TYPE_NAMES =
-      List.of(
-          "admin.BackupFrame",
-          "admin.BackupManifest",
-          "protocol.StoredPayload",
-          "lexicon.SegmentSet$Manifest",
-          "log.Entry",
-          "log.LogFiles$StateFile",
-          "node.NodeIdentity",
-          "node.NodeIdentity$FirstVersion",
-          "node.PeerFile$Contents",
-          "node.RecoveryPlan",
-          "node.SurvivorReport",
-          "replica.SavedCheckpoint",
-          "replica.SavedCheckpoint$FirstVersion",
-          "replica.WalRecord",
-          "storage.Manifest",
-          "storage.staging.SealedLoad$CoveredContents");
+  private static final Path RECORDED_FILE = Path.of("src/test/resources/stored-layouts.txt");
+  private static final Path RELEASED_FILE = Path.of("src/test/resources/released-layouts.txt");
+  private static final String VERSION_KEY = "cluster version";
 
-  private final Map<String, String> layoutsByTypeName = new TreeMap<>();
+  private static SortedMap<String, String> layouts;
+
+  @BeforeAll
+  static void describeProgram() throws IOException {
+    layouts = EncodedLayouts.describeProgram();
+    layouts.put(VERSION_KEY, Integer.toString(ProgramVersion.CURRENT.newestClusterVersion()));
+  }
 
   @Test
-  void storedTypesHaveTheRecordedLayouts() throws Exception {
-    for (String name : STORED_TYPE_NAMES) {
-      addLayouts(Class.forName(PACKAGE_PREFIX + name));
-    }
+  void typesAndMethodsHaveTheRecordedLayouts() throws IOException {
     List<String> lines =
-        layoutsByTypeName.entrySet().stream()
-            .map(entry -> entry.getKey() + ": " + entry.getValue())
-            .map(line -> line.replace(PACKAGE_PREFIX, "").replaceAll("java\\.\\w+\\.", ""))
-            .toList();
-    Path recordedFile = Path.of("src/test/resources/stored-layouts.txt");
+        layouts.entrySet().stream().map(entry -> entry.getKey() + ": " + entry.getValue()).toList();
     if (System.getenv("UPDATE_LAYOUTS") != null) {
-      Files.write(recordedFile, lines);
+      Files.write(RECORDED_FILE, lines);
     }
-    assertThat(recordedFile)
-        .as("a stored type changed; see docs/file-formats.md")
+    assertThat(RECORDED_FILE)
+        .as("a file or message changed; run this test with UPDATE_LAYOUTS=1")
         .hasContent(String.join("\n", lines));
   }
 
-  private void addLayouts(Type type) {
-    if (type instanceof ParameterizedType parameterized) {
-      addLayouts(parameterized.getRawType());
-      Stream.of(parameterized.getActualTypeArguments()).forEach(this::addLayouts);
-    } else if (type instanceof Class<?> rawType) {
-      if (rawType.isArray()) {
-        addLayouts(rawType.getComponentType());
-      } else if (rawType.getName().startsWith(PACKAGE_PREFIX)
-          && layoutsByTypeName.putIfAbsent(
-                  rawType.getName(), describeTag(rawType) + describeLayout(rawType))
-              == null) {
-        listNestedTypes(rawType).forEach(this::addLayouts);
+  @Test
+  void everyChangeSinceTheLastReleaseHasAVersion() throws IOException {
+    Map<String, String> released =
+        Splitter.on('\n')
+            .omitEmptyStrings()
+            .withKeyValueSeparator(": ")
+            .split(Files.readString(RELEASED_FILE));
+    assertThat(findUnversionedChanges(released, layouts))
+        .as(
+            "changes that need @Since and a new cluster version; for a rename, edit %s",
+            RELEASED_FILE)
+        .isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          5 | Item | tag 0001 of Message record [long id, @Since(5) int count] | true
+          4 | Item | tag 0001 of Message record [long id, @Since(4) int count] | false
+          5 | Item | tag 0001 of Message record [long id, int count] | false
+          5 | Item | tag 0001 of Message record [String id] | false
+          5 | Item | tag 0001 of Message record [] | false
+          5 | Item | tag 0002 of Message record [long id] | false
+          5 | Added | @Since(5) tag 0002 of Message record [] | true
+          5 | Added | tag 0002 of Message record [] | false
+          5 | Mode | enum [FIRST, @Since(5) SECOND] | true
+          5 | Mode | enum [FIRST, SECOND] | false
+          5 | method read | Mode -> Item | false
+          5 | method write | Mode -> Item | true
+          """)
+  void classifiesChanges(String version, String name, String layout, boolean isCompatible) {
+    Map<String, String> released =
+        Map.of(
+            VERSION_KEY,
+            "4",
+            "Message",
+            "sealed",
+            "Item",
+            "tag 0001 of Message record [long id]",
+            "Mode",
+            "enum [FIRST]",
+            "method read",
+            "Mode -> Message");
+    Map<String, String> changed = new HashMap<>(released);
+    changed.putAll(Map.of(VERSION_KEY, version, name, layout));
+
+    assertThat(findUnversionedChanges(released, changed))
+        .isEqualTo(isCompatible ? List.of() : List.of(name));
+  }
+
+  private static List<String> findUnversionedChanges(
+      Map<String, String> released, Map<String, String> current) {
+    int releasedVersion = Integer.parseInt(requireNonNull(released.get(VERSION_KEY)));
+    String annotation = "@Since(%d) ".formatted(releasedVersion + 1);
+    List<String> names = new ArrayList<>();
+    released.forEach((name, layout) -> {
+      if (!name.equals(VERSION_KEY)
+          && !isExtension(layout, current.getOrDefault(name, ""), annotation)) {
+        names.add(name);
       }
-    }
+    });
+    current.forEach((name, layout) -> {
+      if (!released.containsKey(name)
+          && !layout.endsWith("sealed")
+          && !layout.startsWith(annotation)
+          && hasReleasedSupertype(layout, released, current)) {
+        names.add(name);
+      }
+    });
+    return names;
   }
 
-  private static Stream<? extends Type> listNestedTypes(Class<?> type) {
-    if (type.isRecord()) {
-      return Stream.of(type.getRecordComponents()).map(RecordComponent::getGenericType);
-    }
-    return type.isSealed() && !type.isEnum()
-        ? Stream.of(type.getPermittedSubclasses())
-        : Stream.empty();
+  private static boolean isExtension(String released, String current, String annotation) {
+    Splitter splitter = Splitter.onPattern(" \\[|, |]$").omitEmptyStrings();
+    List<String> releasedParts = splitter.splitToList(released);
+    List<String> parts = splitter.splitToList(current);
+    return parts.stream().limit(releasedParts.size()).toList().equals(releasedParts)
+        && parts.stream().skip(releasedParts.size()).allMatch(part -> part.startsWith(annotation));
   }
 
-  private static String describeTag(Class<?> type) {
-    return type.isAnnotationPresent(Tag.class) ? "@Tag(%04x) ".formatted(Codecs.getTag(type)) : "";
-  }
-
-  private static String describeSince(RecordComponent component) {
-    Since since = component.getAnnotation(Since.class);
-    return since == null ? "" : "@Since(%d) ".formatted(since.value());
-  }
-
-  private static String describeLayout(Class<?> type) {
-    if (type.isEnum()) {
-      return "enum "
-          + Stream.of(type.getEnumConstants()).map(value -> ((Enum<?>) value).name()).toList();
-    } else if (type.isRecord()) {
-      return "record "
-          + Stream.of(type.getRecordComponents())
-              .map(component ->
-                  describeSince(component)
-                      + component.getGenericType().getTypeName()
-                      + " "
-                      + component.getName())
-              .toList();
-    } else if (type.isSealed()) {
-      assertThat(type.getPermittedSubclasses())
-          .as("the stored subtypes of %s need a @Tag", type.getName())
-          .allMatch(subtype -> subtype.isInterface() || subtype.isAnnotationPresent(Tag.class));
-      return "sealed";
-    }
-    return "declared codec";
+  private static boolean hasReleasedSupertype(
+      String layout, Map<String, String> released, Map<String, String> current) {
+    return current.entrySet().stream()
+        .filter(supertype -> layout.contains("of " + supertype.getKey() + " "))
+        .anyMatch(supertype ->
+            released.containsKey(supertype.getKey())
+                || hasReleasedSupertype(supertype.getValue(), released, current));
   }
 }
