@@ -69,6 +69,7 @@ An entry describes the code as it was at the time; [docs/](../README.md#document
 - [Parsers that drop or rewrite nothing](strict-parsing.md)
 - [Replacing a graph by its difference, and undo](replacement.md)
 - [Backup, check and change feed](backup.md)
+- [Incremental backups that no cluster has verified](backup-verification.md)
 
 ## Server process
 

@@ -33,11 +33,11 @@ Five chains were made with 0.2.0, each with a rollback between backups 1 and 2. 
 | Is at that snapshot, as in the scenario | Two sets of statements at snapshot 7 | Refuses |
 | Is past it, and reused an index for a term of another kind | The tag of an ID differs from its stored term | Refuses |
 | Is past it, and minted a discarded term again at a later index | A shard has a term twice | Already failed, when that term got its first ID |
-| Is past it, and reused indexes for terms of the same kind | None | **Restores wrong terms** |
+| Is past it, and reused indexes for terms of the same kind | None | Restored wrong terms in 0.3.0; now [refused as unverified](../backup-verification.md) |
 
-**Why the last case cannot be fixed.** Backup 2 holds a cluster ID, a snapshot, a time, a user, term counts, the terms past the counts of backup 1, and statements as IDs.
-The term that took a reused index is in no file. A cluster that was never rolled back, and whose users wrote those statements with the *old* terms, gives the same files,
-and must be restored. Templated IRIs and inline literals tell nothing either. The expected failure `test_backup_after_rollback` holds such a chain.
+**Why the last case cannot be detected.** Backup 2 holds a cluster ID, a snapshot, a time, a user, term counts, the terms past the counts of backup 1, and statements as IDs.
+The term that took a reused index is in no file. A cluster that was never rolled back, and whose users wrote those statements with the *old* terms, gives the same files.
+Templated IRIs and inline literals tell nothing either. The scenario `test_backup_after_rollback` holds such a chain.
 
 **Rejected.** Comparing segment hashes at equal snapshots: segments end with their range, so the check sums hashes of statements. A new stream version for
 "the node compared the digests": `backup` instead runs the same check, so it never adds a backup that `restore` would refuse.

@@ -1,4 +1,4 @@
-"""restore gives wrong terms for a chain of 0.2.0 whose files hold no proof of a rollback.
+"""restore must not give wrong terms for a chain of 0.2.0 whose files hold no proof of a rollback.
 
 Release 0.2.0 wrote both fixtures. Backup 1 has a statement about discarded/1, and backup 2 one
 about current/1 instead. Only for backup_rolled_back, a copy from before the first statement
@@ -17,7 +17,8 @@ def run_test(harness: Harness) -> None:
     name = "backup_control" if harness.is_control else "backup_rolled_back"
     shutil.copytree(Path(__file__).parent / "fixtures" / name, harness.directory / name)
 
-    result = harness.run_cli("restore", "--endpoint", node.url, name)
+    options = ["--assume-no-rollback"] if harness.is_control else []
+    result = harness.run_cli("restore", "--endpoint", node.url, name, *options)
 
     if not harness.is_control and "older copies" in result.stdout:
         return

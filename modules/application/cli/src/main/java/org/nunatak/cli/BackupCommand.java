@@ -68,7 +68,8 @@ final class BackupCommand implements Callable<Integer> {
         response.getBody(),
         new Attribution(
             (time == null ? Instant.now() : Instant.parse(time)).toEpochMilli(),
-            Objects.requireNonNullElse(user, "(unknown)")));
+            Objects.requireNonNullElse(user, "(unknown)")),
+        response.getHeader(BackupDirectory.BASE_VERIFIED_HEADER) != null);
   }
 
   private static void printBackup(BackupDirectory.Backup backup) {

@@ -32,6 +32,12 @@ final class RestoreCommand implements Callable<Integer> {
   private @Nullable Integer backupNumber;
 
   @Option(
+      names = "--assume-no-rollback",
+      description =
+          "Restores an incremental backup of a release before 0.4.0, unless its files prove a return to older data directories.")
+  private boolean assumesNoRollback;
+
+  @Option(
       names = "--ignore-rollback",
       description =
           "Restores a chain that was extended after a return to older data directories, although it may hold wrong terms.")
@@ -47,6 +53,9 @@ final class RestoreCommand implements Callable<Integer> {
     graphs.addParameters(client.createRequest("GET", "/restore")).sendForText();
     if (!ignoresRollback) {
       directory.checkNoRollback(number);
+      if (!assumesNoRollback) {
+        directory.checkVerified(number);
+      }
     }
     RestoreReport report;
     try (ProgressLine progress = new ProgressLine()) {

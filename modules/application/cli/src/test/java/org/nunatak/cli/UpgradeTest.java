@@ -55,9 +55,22 @@ class UpgradeTest {
   void restoresTheBackup(Path archive) throws Exception {
     extractFixture(archive);
     program.runSuccessfully(
-        "rm -r my-cluster; "
+        "rm -r my-cluster; " + START_COMMAND + "1; bin/nunatak backup --list backups");
+    assertThat(program.runFailing("bin/nunatak restore backups")).contains("--assume-no-rollback");
+    program.runSuccessfully("bin/nunatak restore backups --assume-no-rollback");
+    assertExpectedStatements();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listFixtures")
+  void restoresAChainThatTheUpgradedClusterHasVerified(Path archive) throws Exception {
+    extractFixture(archive);
+    program.runSuccessfully(
+        "echo port = $PORT > my-cluster/nunatak.conf; "
             + START_COMMAND
-            + "1; bin/nunatak backup --list backups; bin/nunatak restore backups");
+            + "$(ls -d my-cluster/node-*/ | wc -l); bin/nunatak backup backups");
+    program.runSuccessfully("bin/nunatak cluster stop --data-dir my-cluster; rm -r my-cluster");
+    program.runSuccessfully(START_COMMAND + "1; bin/nunatak restore backups");
     assertExpectedStatements();
   }
 

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.admin.AdminService;
+import org.nunatak.admin.BackupDirectory;
 import org.nunatak.admin.BackupManifest;
 import org.nunatak.admin.CheckReport;
 import org.nunatak.admin.GraphExporter;
@@ -175,6 +176,7 @@ record AdminRoutes(
           new Attribution(System.currentTimeMillis(), exchange.getPrincipal().name());
       exchange.setHeader(HttpExchange.TIME_HEADER, attribution.formatTime());
       exchange.setHeader(HttpExchange.USER_HEADER, attribution.user());
+      exchange.setHeader(BackupDirectory.BASE_VERIFIED_HEADER, "true");
       CountingOutputStream body =
           new CountingOutputStream(exchange.openResponseBody("application/octet-stream"));
       service.writeBackup(snapshot, base, body);

@@ -1,5 +1,6 @@
 package org.nunatak.admin;
 
+import com.google.common.hash.Hashing;
 import com.google.common.io.CountingOutputStream;
 import java.io.BufferedInputStream;
 import java.io.IOException;
@@ -27,8 +28,8 @@ import org.nunatak.runtime.StoreException;
 
 /**
  * A chain of backups in a local directory. Backup N, from 1, is the stream {@code N.data}, the
- * optional {@code N.attribution} and the file {@code N.manifest}, which is written last. It needs
- * all earlier backups.
+ * optional {@code N.attribution} and {@code N.verification}, and the file {@code N.manifest}, which
+ * is written last. It needs all earlier backups.
  */
 public final class BackupDirectory {
   private static final FileFormat MANIFEST_FORMAT = new FileFormat("backup-manifest", 1);
@@ -38,8 +39,21 @@ public final class BackupDirectory {
   private static final Codec<Attribution> ATTRIBUTION_CODEC = Codecs.of(Attribution.class);
   private static final String ATTRIBUTION_SUFFIX = ".attribution";
 
-  /** The stream of a backup, with the time of its snapshot and the user who asked for it. */
-  public record OpenedBackup(InputStream content, Attribution attribution) {}
+  /** The file holds the hash of the manifest, so it is valid for no other backup. */
+  private static final FileFormat VERIFICATION_FORMAT = new FileFormat("backup-verification", 1);
+
+  private static final String VERIFICATION_SUFFIX = ".verification";
+
+  /** The response header by which a node confirms {@link OpenedBackup#isBaseVerified}. */
+  public static final String BASE_VERIFIED_HEADER = "Nunatak-Base-Verified";
+
+  /**
+   * The stream of a backup, with the time of its snapshot and the user who asked for it.
+   *
+   * @param isBaseVerified whether the node has found each term of the base under the same ID
+   */
+  public record OpenedBackup(
+      InputStream content, Attribution attribution, boolean isBaseVerified) {}
 
   /** Opens the stream of a backup that extends a base. */
   @FunctionalInterface
@@ -121,6 +135,9 @@ public final class BackupDirectory {
         disk.syncDirectory();
         ATTRIBUTION_FORMAT.writeFile(
             disk, number + ATTRIBUTION_SUFFIX, ATTRIBUTION_CODEC.encode(opened.attribution()));
+        if (opened.isBaseVerified()) {
+          VERIFICATION_FORMAT.writeFile(disk, number + VERIFICATION_SUFFIX, hashManifest(manifest));
+        }
         MANIFEST_FORMAT.writeFile(disk, number + MANIFEST_SUFFIX, MANIFEST_CODEC.encode(manifest));
       }
       return readBackup(number);
@@ -180,6 +197,33 @@ public final class BackupDirectory {
                 .formatted(failure.getMessage(), number - 1));
       }
     }
+  }
+
+  /**
+   * Fails unless backup {@code number} is a full one, or its cluster has verified the terms that it
+   * takes from earlier ones. The streams alone cannot prove that; see
+   * journal/backup-verification.md.
+   */
+  public void checkVerified(int number) {
+    if (number > 1
+        && !Arrays.equals(
+            VERIFICATION_FORMAT.readFile(disk, number + VERIFICATION_SUFFIX),
+            hashManifest(readManifest(number)))) {
+      throw new StoreException(
+          StoreException.Code.INVALID_INPUT,
+          """
+          incremental backup %1$d is unverified: it has no matching %1$d%2$s, like all backups of releases before 0.4.0.
+          It has wrong terms if release 0.1.0 or 0.2.0 extended the chain after the cluster was started from older copies of its data directories.
+            If the cluster still exists, upgrade it and run 'nunatak backup %3$s', which adds a verified backup.
+            If release 0.3.0 or later wrote backup %1$d, or the cluster was never started from such copies, add --assume-no-rollback.
+            Otherwise restore the full backup with --backup 1.\
+          """
+              .formatted(number, VERIFICATION_SUFFIX, path));
+    }
+  }
+
+  private static byte[] hashManifest(BackupManifest manifest) {
+    return Hashing.sha256().hashBytes(MANIFEST_CODEC.encode(manifest)).asBytes();
   }
 
   /** Writes one stream with exactly the contents of backup {@code number}. */

@@ -157,7 +157,7 @@ final class AdminCluster implements AutoCloseable {
             getService().writeBackup(snapshot, base, output);
           }
           return new BackupDirectory.OpenedBackup(
-              new ByteArrayInputStream(output.toByteArray()), new Attribution(0, "admin"));
+              new ByteArrayInputStream(output.toByteArray()), new Attribution(0, "admin"), true);
         },
         _ -> {});
   }

@@ -238,11 +238,38 @@ class BackupTest {
       BackupDirectory.OpenedBackup older =
           new BackupDirectory.OpenedBackup(
               new ByteArrayInputStream(writeUncheckedBackup(source, base, base.snapshot() - 1)),
-              new Attribution(0, "admin"));
+              new Attribution(0, "admin"),
+              true);
       assertThatThrownBy(() -> backups.addBackup(_ -> older, _ -> {}))
           .hasMessageContainingAll("follows snapshot", "use another directory");
     }
     assertThat(backups.getBackupCount()).isOne();
+  }
+
+  @Test
+  void refusesAnIncrementalBackupThatItsClusterHasNotVerified() throws IOException {
+    Path path = directory.resolve("backups");
+    BackupDirectory backups = new BackupDirectory(path);
+    try (AdminCluster source = new AdminCluster(directory.resolve("source"), 1)) {
+      source.commitText(AdminCluster.generateQuads(0, 10), "");
+      BackupManifest base = source.addBackup(backups).manifest();
+      long timestamp = source.commitText(AdminCluster.generateQuads(10, 20), "");
+      byte[] stream = writeUncheckedBackup(source, base, timestamp);
+      backups.addBackup(
+          _ ->
+              new BackupDirectory.OpenedBackup(
+                  new ByteArrayInputStream(stream), new Attribution(0, "admin"), false),
+          _ -> {});
+      source.commitText(AdminCluster.generateQuads(20, 30), "");
+      source.addBackup(backups);
+    }
+
+    backups.checkVerified(1);
+    backups.checkVerified(3);
+    assertThatThrownBy(() -> backups.checkVerified(2))
+        .hasMessageContainingAll("older copies", "nunatak backup", "--assume-no-rollback");
+    Files.copy(path.resolve("3.verification"), path.resolve("2.verification"));
+    assertThatThrownBy(() -> backups.checkVerified(2)).hasMessageContaining("unverified");
   }
 
   @Test
