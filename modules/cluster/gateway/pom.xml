@@ -14,9 +14,5 @@
       <groupId>org.nunatak</groupId>
       <artifactId>nunatak-replica</artifactId>
     </dependency>
-    <dependency>
-      <groupId>com.github.ben-manes.caffeine</groupId>
-      <artifactId>caffeine</artifactId>
-    </dependency>
   </dependencies>
 </project>

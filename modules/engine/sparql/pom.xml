@@ -19,10 +19,6 @@
       <artifactId>nunatak-load</artifactId>
     </dependency>
     <dependency>
-      <groupId>com.github.ben-manes.caffeine</groupId>
-      <artifactId>caffeine</artifactId>
-    </dependency>
-    <dependency>
       <groupId>org.nunatak</groupId>
       <artifactId>nunatak-node</artifactId>
       <scope>test</scope>

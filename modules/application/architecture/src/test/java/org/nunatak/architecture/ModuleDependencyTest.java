@@ -1,11 +1,14 @@
 package org.nunatak.architecture;
 
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.assignableTo;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noFields;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
+import java.lang.management.MemoryUsage;
 import java.nio.file.Files;
 import java.util.Arrays;
 import java.util.concurrent.Executors;
@@ -14,6 +17,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.nunatak.runtime.memory.AccountedCache;
+import org.nunatak.runtime.memory.MemoryAccount;
+import org.nunatak.runtime.memory.NodeMemory;
 
 /** Checks the rules on dependencies that the Maven module graph alone does not enforce. */
 class ModuleDependencyTest {
@@ -90,6 +96,40 @@ class ModuleDependencyTest {
         .orShould()
         .dependOnClassesThat()
         .belongToAnyOf(Executors.class, ThreadLocalRandom.class, Files.class)
+        .check(CLASSES);
+  }
+
+  @Test
+  void onlyNodeMemoryAsksTheJvmForItsHeapSize() {
+    noClasses()
+        .that()
+        .doNotHaveSimpleName("NodeMemory")
+        .should()
+        .callMethod(Runtime.class, "maxMemory")
+        .orShould()
+        .callMethod(MemoryUsage.class, "getMax")
+        .check(CLASSES);
+  }
+
+  /** Other code takes its node's {@link NodeMemory}, or a {@code SizeLimit}. */
+  @Test
+  void onlyEntryPointsReadTheHeapSizeOfTheProcess() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackages(
+            "org.nunatak.runtime..", "org.nunatak.cli..", "org.nunatak.load.client..")
+        .should()
+        .callMethod(NodeMemory.class, "getProcessHeapBytes")
+        .check(CLASSES);
+  }
+
+  @Test
+  void noMemoryAccountIsStatic() {
+    noFields()
+        .that()
+        .areStatic()
+        .should()
+        .haveRawType(assignableTo(MemoryAccount.class).or(assignableTo(AccountedCache.class)))
         .check(CLASSES);
   }
 

@@ -11,7 +11,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
-import org.nunatak.runtime.MemoryBudget;
+import org.nunatak.runtime.memory.ProcessMemory;
 import org.nunatak.server.settings.Ports;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -49,7 +49,7 @@ final class DemoCommand implements Callable<Integer> {
     long memoryBytes =
         Math.clamp(
             JvmOptions.getDefaultMemoryBytes() / CLUSTER_SIZE,
-            MemoryBudget.MIN_TOTAL_BYTES,
+            ProcessMemory.MIN_TOTAL_BYTES,
             NODE_MEMORY_LIMIT_BYTES);
     List<String> urls =
         cluster.startNodes(

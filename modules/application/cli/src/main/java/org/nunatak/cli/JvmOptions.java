@@ -9,7 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import org.nunatak.runtime.MemoryBudget;
+import org.nunatak.runtime.memory.ProcessMemory;
 import org.nunatak.server.settings.SharedSettings;
 
 /** Derives the JVM options of a node from its memory and cores. See journal/jvm-options.md. */
@@ -23,24 +23,25 @@ final class JvmOptions {
 
   /** Returns the memory that Nunatak uses by default; the rest is for the page cache. */
   static long getDefaultMemoryBytes() {
-    return Math.max(MemoryBudget.MIN_TOTAL_BYTES, getMachineBytes() / 2);
+    return Math.max(ProcessMemory.MIN_TOTAL_BYTES, getMachineBytes() / 2);
   }
 
   /** Returns the options of one of {@code localNodeCount} like nodes on this machine. */
   static List<String> listOptions(SharedSettings settings, int localNodeCount) {
-    MemoryBudget budget =
-        MemoryBudget.forProcess(
+    long heapBytes =
+        ProcessMemory.computeHeapBytes(
             Objects.requireNonNullElseGet(settings.memoryBytes, JvmOptions::getDefaultMemoryBytes));
     List<String> options = new ArrayList<>();
-    options.add("-Xmx" + (budget.getHeapBytes() >> 20) + "m");
-    options.add("-XX:MaxDirectMemorySize=" + (budget.getDirectBytes() >> 20) + "m");
+    options.add("-Xmx" + (heapBytes >> 20) + "m");
+    options.add(
+        "-XX:MaxDirectMemorySize=" + (ProcessMemory.computeDirectBytes(heapBytes) >> 20) + "m");
     if (settings.coreCount != null) {
       options.add("-XX:ActiveProcessorCount=" + settings.coreCount);
     }
-    options.addAll(listHeapOptions(budget.getHeapBytes(), localNodeCount, getMachineBytes()));
+    options.addAll(listHeapOptions(heapBytes, localNodeCount, getMachineBytes()));
     options.addAll(listInliningOptions(settings));
     if (listAdditionalOptions().stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
-      options.addAll(listCollectorOptions(budget.getHeapBytes(), readMappingLimit()));
+      options.addAll(listCollectorOptions(heapBytes, readMappingLimit()));
     }
     options.addAll(
         List.of(

@@ -17,7 +17,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.nunatak.runtime.Deadline;
-import org.nunatak.runtime.MemoryBudget;
+import org.nunatak.runtime.memory.ProcessMemory;
 import org.nunatak.server.files.DataDirectory;
 import org.nunatak.server.files.TextFiles;
 import org.nunatak.server.settings.NodeAddresses;
@@ -183,7 +183,7 @@ final class ProcessCluster {
     long memoryBytes =
         Math.clamp(
             JvmOptions.getDefaultMemoryBytes() / members.size(),
-            MemoryBudget.MIN_TOTAL_BYTES,
+            ProcessMemory.MIN_TOTAL_BYTES,
             DEFAULT_MEMORY_LIMIT_BYTES);
     Map<String, String> nodeValues = new TreeMap<>(values);
     nodeValues.put("data-dir", node.getDataDirectory().toString());

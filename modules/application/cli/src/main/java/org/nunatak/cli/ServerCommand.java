@@ -7,7 +7,7 @@ import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
-import org.nunatak.runtime.MemoryBudget;
+import org.nunatak.runtime.memory.NodeMemory;
 import org.nunatak.server.ProcessThreads;
 import org.nunatak.server.Server;
 import org.nunatak.server.files.DataDirectory;
@@ -44,7 +44,7 @@ final class ServerCommand implements Callable<Integer> {
                 requireNonNull(specification).commandLine().getParseResult()));
     Logging.configureLogging(settings.shared.logFormat, settings.shared.logLevel);
     ProcessThreads.configureThreads();
-    Server server = new Server(settings, MemoryBudget.forHeap(Runtime.getRuntime().maxMemory()));
+    Server server = new Server(settings, new NodeMemory(NodeMemory.getProcessHeapBytes()));
     try (DataDirectory directory = new DataDirectory(settings.getDataDirectory())) {
       warmUpProcess(settings.shared, directory);
     }
@@ -62,7 +62,7 @@ final class ServerCommand implements Callable<Integer> {
       Duration duration =
           settings.warmUpDuration != null
               ? settings.warmUpDuration
-              : WarmUp.getDefaultDuration(Runtime.getRuntime().maxMemory(), directory.countBytes());
+              : WarmUp.getDefaultDuration(NodeMemory.getProcessHeapBytes(), directory.countBytes());
       if (duration.isZero()) {
         return;
       }

@@ -72,7 +72,7 @@ class SmallHeapTest {
             .mapToObj("STRLEN(CONCAT(?o, '%d'))"::formatted)
             .collect(Collectors.joining(" + "));
     assertThat(runFailingQuery("SELECT (%s AS ?sum) { ?s ?p ?o }".formatted(sum)))
-        .contains("strings that the request needs at once exceed the limit");
+        .contains("for the strings that it needs at once");
     assertThat(
             program.runSuccessfully(
                 "bin/nunatak query 'SELECT (STRLEN(CONCAT(?o, \"x\")) AS ?n) { ?s ?p ?o }'"))

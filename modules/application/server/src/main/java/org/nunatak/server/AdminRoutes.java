@@ -121,6 +121,8 @@ record AdminRoutes(
       try (var registration =
           runningRequests.registerRequest(exchange, RunningRequests.TRANSFER_TIMEOUT)) {
         exchange.reserveMemory(heldBytes);
+        // These operations are costly to repeat, and some take effect in several steps.
+        registration.getDeadline().preventShedding();
         for (String parameterName : SNAPSHOT_PARAMETERS) {
           timeResolver.resolveParameter(exchange.getParameters(), parameterName);
         }

@@ -16,7 +16,6 @@ import org.nunatak.node.Node;
 import org.nunatak.query.QueryEngine;
 import org.nunatak.query.distributed.StageCoordinator;
 import org.nunatak.query.text.TextSearch;
-import org.nunatak.runtime.MemoryBudget;
 import org.nunatak.server.files.DataDirectory;
 import org.nunatak.server.http.Routes;
 import org.nunatak.server.monitoring.RunningRequests;
@@ -35,6 +34,9 @@ final class DataServices implements AutoCloseable {
   /** A body that is read whole must fit in the heap several times, beside everything else. */
   private static final int HEAP_BYTES_PER_BODY_BYTE = 16;
 
+  /** The sorters and parser threads that all loads share. */
+  private static final int LOAD_HEAP_PERCENT = 14;
+
   private final Closer closer = Closer.create();
   private final LoadService loadService;
   private final StatementCounter statementCounter;
@@ -42,7 +44,6 @@ final class DataServices implements AutoCloseable {
   DataServices(
       Node node,
       SharedSettings settings,
-      MemoryBudget budget,
       DataDirectory dataDirectory,
       RunningRequests runningRequests,
       MeterRegistry registry,
@@ -53,7 +54,7 @@ final class DataServices implements AutoCloseable {
         new BulkWriters(
             gateway,
             dataDirectory.createScratchDisk("load"),
-            budget.getPool(MemoryBudget.Share.LOADS));
+            gateway.getMemory().getHeapBytes() / 100 * LOAD_HEAP_PERCENT);
     closer.register(bulkWriters::close);
     bulkWriters.getDocumentEncoder().setNodeContexts(settings.readJsonLdContexts());
     bulkWriters.getThrottle().setGuaranteedRate(settings.guaranteedLoadRate);
@@ -67,10 +68,8 @@ final class DataServices implements AutoCloseable {
     new LoadRoutes(loadService).addTo(routes);
 
     QueryEngine queryEngine =
-        new QueryEngine(
-            gateway,
-            budget.getPool(MemoryBudget.Share.QUERIES),
-            dataDirectory.createScratchDirectory("query"));
+        new QueryEngine(gateway, dataDirectory.createScratchDirectory("query"));
+
     closer.register(queryEngine::close);
     TextSearch textSearch = queryEngine.getTextSearch();
     textSearch.setEnabled(settings.textIndex);
@@ -106,7 +105,8 @@ final class DataServices implements AutoCloseable {
     int bodyByteLimit =
         (int)
             Math.min(
-                settings.maximumRequestBytes, budget.getHeapBytes() / HEAP_BYTES_PER_BODY_BYTE);
+                settings.maximumRequestBytes,
+                gateway.getMemory().getHeapBytes() / HEAP_BYTES_PER_BODY_BYTE);
     SnapshotTimeResolver timeResolver = new SnapshotTimeResolver(gateway.getCommitHistory());
     routes.setTicketSource(gateway::getSnapshotTicket);
     routes.setKeyWatcher(gateway::watchKey);
@@ -118,7 +118,7 @@ final class DataServices implements AutoCloseable {
             bodyByteLimit,
             gateway.getOverloadController())
         .addTo(routes);
-    statementCounter = new StatementCounter(sparqlService);
+    statementCounter = new StatementCounter(sparqlService, gateway.getMemory());
 
     AdminService adminService = new AdminService(gateway, bulkWriters);
     closer.register(adminService::close);
@@ -126,7 +126,7 @@ final class DataServices implements AutoCloseable {
         new AdminRoutes(
             adminService,
             adminService.createUndoService(graphScanner),
-            new GraphExporter(gateway.getDictionary(), graphScanner),
+            new GraphExporter(gateway, graphScanner),
             timeResolver,
             runningRequests);
     adminRoutes.addTo(routes);

@@ -17,7 +17,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.nunatak.node.Node;
-import org.nunatak.runtime.MemoryBudget;
+import org.nunatak.runtime.memory.NodeMemory;
 import org.nunatak.server.settings.Ports;
 import org.nunatak.server.settings.ServerSettings;
 
@@ -90,7 +90,7 @@ public final class EmbeddedCluster implements AutoCloseable {
               .mapToObj(member -> "127.0.0.1:" + (basePort + member))
               .collect(Collectors.joining(",")));
       Server server =
-          new Server(ServerSettings.parseValues(values), MemoryBudget.forHeap(NODE_HEAP_BYTES));
+          new Server(ServerSettings.parseValues(values), new NodeMemory(NODE_HEAP_BYTES));
       servers.put(index, server);
       starts.add(server.start(_ -> {}).orTimeout(SETTLE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
     }

@@ -27,14 +27,13 @@ import org.nunatak.node.NodeFactory;
 import org.nunatak.node.NodeSettings;
 import org.nunatak.node.PeerFile;
 import org.nunatak.rpc.NettyTransport;
-import org.nunatak.runtime.MemoryBudget;
 import org.nunatak.runtime.SystemEnvironment;
+import org.nunatak.runtime.memory.NodeMemory;
 import org.nunatak.server.files.DataDirectory;
 import org.nunatak.server.http.AccessPolicy;
 import org.nunatak.server.http.ConnectionTimeouts;
 import org.nunatak.server.http.HttpDispatcher;
 import org.nunatak.server.http.HttpListener;
-import org.nunatak.server.http.RequestPool;
 import org.nunatak.server.http.Role;
 import org.nunatak.server.http.Routes;
 import org.nunatak.server.monitoring.CommitMetrics;
@@ -59,13 +58,16 @@ public final class Server implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Server.class);
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(20);
 
-  /** The memory of connections and requests, which is part of no share of the budget. */
-  private static final double REQUEST_HEAP_FRACTION = 0.15;
+  /** Half is for statements and half for terms. Both are in the system reserve. */
+  private static final int MEMTABLE_HEAP_PERCENT = 16;
+
+  /** The caches of terms and rows, and the memtables of read copies. */
+  private static final int CACHE_HEAP_PERCENT = 14;
 
   private static final int CORES_PER_EVENT_LOOP = 6;
 
   private final ServerSettings settings;
-  private final MemoryBudget budget;
+  private final NodeMemory memory;
   private final NodeAddresses addresses;
   private final PrometheusMeterRegistry registry =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
@@ -78,9 +80,9 @@ public final class Server implements AutoCloseable {
   private @Nullable Node node;
   private boolean closed;
 
-  public Server(ServerSettings settings, MemoryBudget budget) throws IOException {
+  public Server(ServerSettings settings, NodeMemory memory) throws IOException {
     this.settings = settings;
-    this.budget = budget;
+    this.memory = memory;
     this.addresses = NodeAddresses.resolveAddresses(settings);
   }
 
@@ -115,7 +117,7 @@ public final class Server implements AutoCloseable {
         new HttpDispatcher(
             createAccessPolicy(credentials),
             shared.maximumRequestCount,
-            new RequestPool((long) (budget.getHeapBytes() * REQUEST_HEAP_FRACTION)),
+            memory,
             requestMetrics::recordRequest);
     listener =
         new HttpListener(
@@ -126,13 +128,14 @@ public final class Server implements AutoCloseable {
             new ConnectionTimeouts(shared.idleTimeout, shared.stallTimeout),
             dispatcher);
 
-    SystemEnvironment environment = new SystemEnvironment(dataDirectory.getDisk(), haltHandler);
+    SystemEnvironment environment =
+        new SystemEnvironment(dataDirectory.getDisk(), memory, haltHandler);
     closer.register(environment::close);
     environment.setCommitTimer(new CommitMetrics(registry));
     NettyTransport transport =
         new NettyTransport(
             NettyTransport.Options.of(shared.host, settings.getInternalPort())
-                .withBudget(budget)
+                .withMemory(memory)
                 .withTls(credentials == null ? null : credentials.readMutualTls())
                 .withAddedRoundTrip(
                     Objects.requireNonNullElse(shared.addedRoundTrip, Duration.ZERO)),
@@ -199,7 +202,7 @@ public final class Server implements AutoCloseable {
     RunningRequests runningRequests = new RunningRequests(settings.shared.maximumRequestTimeout);
     DataServices services =
         new DataServices(
-            startedNode, settings.shared, budget, dataDirectory, runningRequests, registry, routes);
+            startedNode, settings.shared, dataDirectory, runningRequests, registry, routes);
     closer.register(services::close);
     StatusService statusService =
         new StatusService(
@@ -209,8 +212,7 @@ public final class Server implements AutoCloseable {
             dispatcher::hasRequest,
             requestMetrics,
             services::listLoads);
-    closer.register(
-        new NodeMetrics(registry, startedNode, statusService, budget, dispatcher)::close);
+    closer.register(new NodeMetrics(registry, startedNode, statusService, dispatcher)::close);
     new OperationRoutes(startedNode, statusService, services.getStatementCounter(), registry)
         .addTo(routes);
     WebPageRoutes.addTo(routes, settings.shared.unionGraph);
@@ -241,7 +243,7 @@ public final class Server implements AutoCloseable {
   }
 
   private NodeSettings createNodeSettings() {
-    long memtableBytes = budget.getPool(MemoryBudget.Share.MEMTABLES).getLimitBytes();
+    long memtableBytes = memory.getHeapBytes() / 100 * MEMTABLE_HEAP_PERCENT;
     return new NodeSettings(
         addresses.advertisedHost(),
         settings.getInternalPort(),
@@ -253,9 +255,9 @@ public final class Server implements AutoCloseable {
         memtableBytes / 2,
         memtableBytes / 2,
         Math.min(
-            budget.getPool(MemoryBudget.Share.CACHES).getLimitBytes() * 7 / 8,
+            memory.getHeapBytes() / 100 * CACHE_HEAP_PERCENT,
             Objects.requireNonNullElse(settings.shared.cacheBytes, Long.MAX_VALUE)),
-        settings.shared.toClusterSettings(budget));
+        settings.shared.toClusterSettings(memory.getHeapBytes()));
   }
 
   private AccessPolicy createAccessPolicy(@Nullable NodeCredentials credentials)

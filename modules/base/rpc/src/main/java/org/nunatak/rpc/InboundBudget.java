@@ -3,6 +3,8 @@ package org.nunatak.rpc;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
+import org.nunatak.runtime.memory.MemoryAccount;
+import org.nunatak.runtime.memory.NodeMemory;
 
 /**
  * Bounds the bytes of the {@link TrafficClass#LONG_TERMS} calls that a node is receiving or
@@ -10,12 +12,15 @@ import java.util.SequencedMap;
  * the one network thread of that traffic class.
  */
 final class InboundBudget {
+  private static final int HEAP_DIVISOR = 32;
+
+  private final MemoryAccount account;
   private final long limitBytes;
   private final SequencedMap<Runnable, Integer> byteCountsByWaiter = new LinkedHashMap<>();
-  private long reservedBytes;
 
-  InboundBudget(long limitBytes) {
-    this.limitBytes = limitBytes;
+  InboundBudget(NodeMemory memory) {
+    account = memory.getSystemAccount().openChild("inbound long terms");
+    limitBytes = memory.getHeapBytes() / HEAP_DIVISOR;
   }
 
   /** Runs {@code waiter} once {@code byteCount} is reserved, in the order of these calls. */
@@ -25,7 +30,7 @@ final class InboundBudget {
   }
 
   void releaseBytes(int byteCount) {
-    reservedBytes -= byteCount;
+    account.releaseBytes(byteCount);
     admitWaiters();
   }
 
@@ -39,10 +44,10 @@ final class InboundBudget {
 
   private void admitWaiters() {
     while (hasWaiters()
-        && (reservedBytes == 0
-            || reservedBytes + byteCountsByWaiter.firstEntry().getValue() <= limitBytes)) {
+        && (account.getUsedBytes() == 0
+            || account.getUsedBytes() + byteCountsByWaiter.firstEntry().getValue() <= limitBytes)) {
       Map.Entry<Runnable, Integer> first = byteCountsByWaiter.pollFirstEntry();
-      reservedBytes += first.getValue();
+      account.forceReserveBytes(first.getValue());
       first.getKey().run();
     }
   }

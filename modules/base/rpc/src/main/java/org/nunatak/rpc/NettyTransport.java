@@ -17,10 +17,10 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.ByteChunks;
 import org.nunatak.runtime.ClusterVersion;
 import org.nunatak.runtime.EventLoop;
-import org.nunatak.runtime.MemoryBudget;
 import org.nunatak.runtime.ProgramVersion;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.StoreException.Code;
+import org.nunatak.runtime.memory.NodeMemory;
 
 /**
  * A transport over TCP. It opens one connection per peer and {@link TrafficClass}, on first use.
@@ -31,34 +31,30 @@ public final class NettyTransport implements Transport, AutoCloseable {
    * The configuration of a transport.
    *
    * @param port the port to listen on, or 0 for a free one
-   * @param queueLimitBytes the bound on all outbound queues, beyond which requests are refused
+   * @param memory bounds the outbound queues and the long terms that are being received
    * @param addedRoundTrip the delay that is added to each call, half of it at each end
    */
   public record Options(
       String bindHost,
       int port,
-      long queueLimitBytes,
+      NodeMemory memory,
       @Nullable MutualTls tls,
       Duration addedRoundTrip) {
-    private static final long MIN_QUEUE_LIMIT_BYTES = MemoryBudget.divideHeap(4, 64 << 20);
 
     public static Options of(String bindHost, int port) {
-      return new Options(bindHost, port, MIN_QUEUE_LIMIT_BYTES, null, Duration.ZERO);
+      return new Options(bindHost, port, NodeMemory.getStandalone(), null, Duration.ZERO);
     }
 
-    /** Raises the bound on the outbound queues to the network share of {@code budget}. */
-    public Options withBudget(MemoryBudget budget) {
-      long shareBytes = budget.getPool(MemoryBudget.Share.NETWORK).getLimitBytes();
-      return new Options(
-          bindHost, port, Math.max(MIN_QUEUE_LIMIT_BYTES, shareBytes), tls, addedRoundTrip);
+    public Options withMemory(NodeMemory newMemory) {
+      return new Options(bindHost, port, newMemory, tls, addedRoundTrip);
     }
 
     public Options withTls(@Nullable MutualTls newTls) {
-      return new Options(bindHost, port, queueLimitBytes, newTls, addedRoundTrip);
+      return new Options(bindHost, port, memory, newTls, addedRoundTrip);
     }
 
     public Options withAddedRoundTrip(Duration roundTrip) {
-      return new Options(bindHost, port, queueLimitBytes, tls, roundTrip);
+      return new Options(bindHost, port, memory, tls, roundTrip);
     }
   }
 
@@ -67,8 +63,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
   /** Batches of ordinary terms are smaller, and need no {@link InboundBudget}. */
   private static final int MIN_ADMITTED_BYTES = 1 << 20;
 
-  private final InboundBudget inboundBudget =
-      new InboundBudget(MemoryBudget.divideHeap(32, Integer.MAX_VALUE));
+  private final InboundBudget inboundBudget;
   private final Dispatcher dispatcher = new Dispatcher(ProgramVersion.CURRENT);
   private final Map<Route, OutboundConnection> connections = new ConcurrentHashMap<>();
   private final ReturnPaths returnPaths = new ReturnPaths();
@@ -87,7 +82,8 @@ public final class NettyTransport implements Transport, AutoCloseable {
   /** Like the other form, and records the requests in {@code counters}. */
   public NettyTransport(Options options, TrafficCounters counters) {
     this.counters = counters;
-    queueBudget = new QueueBudget(options.queueLimitBytes());
+    queueBudget = new QueueBudget(options.memory());
+    inboundBudget = new InboundBudget(options.memory());
     pendingCalls = new PendingCalls(threads.getGroup(TrafficClass.INTERACTIVE).next());
     try {
       sockets =

@@ -1,6 +1,7 @@
 package org.nunatak.rpc;
 
 import java.util.concurrent.atomic.LongAdder;
+import org.nunatak.runtime.memory.NodeMemory;
 
 /** Bounds the bytes in the outbound queues of one transport. Thread-safe. */
 final class QueueBudget {
@@ -10,8 +11,9 @@ final class QueueBudget {
   private final long limitBytes;
   private final LongAdder queuedBytes = new LongAdder();
 
-  QueueBudget(long limitBytes) {
-    this.limitBytes = limitBytes;
+  QueueBudget(NodeMemory memory) {
+    long heapBytes = memory.getHeapBytes();
+    limitBytes = Math.max(Math.min(heapBytes / 4, 64 << 20), heapBytes / 12);
   }
 
   /** Returns whether a queue that holds {@code queueBytes} may take one more frame. */

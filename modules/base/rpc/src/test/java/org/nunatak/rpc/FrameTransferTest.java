@@ -10,6 +10,7 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.nunatak.runtime.ByteChunks;
+import org.nunatak.runtime.memory.NodeMemory;
 
 /** The memory of frames on their way through a connection. */
 final class FrameTransferTest {
@@ -18,7 +19,7 @@ final class FrameTransferTest {
       MessageFrame.createResponse(
           1, new RequestHeader(0, 0, 0, 0, 0), ByteChunks.of(new byte[PAYLOAD_BYTES]));
 
-  private final InboundBudget budget = new InboundBudget(PAYLOAD_BYTES);
+  private final InboundBudget budget = new InboundBudget(new NodeMemory(32L * PAYLOAD_BYTES));
 
   @Test
   void readsAFrameOnlyOnceTheEarlierOneIsReleased() {
@@ -72,7 +73,7 @@ final class FrameTransferTest {
                 return false;
               }
             });
-    FrameWriter writer = new FrameWriter(new QueueBudget(1 << 20), _ -> true);
+    FrameWriter writer = new FrameWriter(new QueueBudget(new NodeMemory(4 << 20)), _ -> true);
     writer.attachChannel(channel, false);
 
     assertThatThrownBy(() -> writer.addFrame(FRAME)).isInstanceOf(OutOfMemoryError.class);

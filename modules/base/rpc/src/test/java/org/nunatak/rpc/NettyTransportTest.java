@@ -24,6 +24,7 @@ import org.nunatak.runtime.EventLoop;
 import org.nunatak.runtime.ProgramVersion;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.StoreException.Code;
+import org.nunatak.runtime.memory.NodeMemory;
 
 class NettyTransportTest {
   private static final String HOST = "127.0.0.1";
@@ -37,7 +38,8 @@ class NettyTransportTest {
       RpcMethod.of("notify", String.class, Empty.class);
 
   private final List<NettyTransport> transports = new ArrayList<>();
-  private final NettyTransport client = startTransport(1, NettyTransport.Options.of(HOST, 0));
+  private final NettyTransport client =
+      startTransport(1, NettyTransport.Options.of(HOST, 0).withMemory(new NodeMemory(256 << 20)));
   private final NettyTransport server = startTransport(2, NettyTransport.Options.of(HOST, 0));
   private final Peer serverPeer = new Peer(2, HOST, server.getPort());
 

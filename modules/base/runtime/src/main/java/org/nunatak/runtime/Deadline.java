@@ -6,10 +6,16 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.memory.NodeMemory;
+import org.nunatak.runtime.memory.RequestAccount;
 
-/** The time limit, cancellation flag and scheduling class of one request. Thread-safe. */
+/**
+ * The time limit, cancellation flag, scheduling class and memory account of one request.
+ * Thread-safe.
+ */
 public final class Deadline {
-  private static final Duration CHECK_INTERVAL = Duration.ofMillis(50);
+  /** How often a blocked request checks whether it must stop. */
+  public static final Duration CHECK_INTERVAL = Duration.ofMillis(50);
 
   private final LongSupplier nanoClock;
   private final long startNanos;
@@ -18,8 +24,16 @@ public final class Deadline {
   private volatile boolean isCancelled;
   private volatile boolean isLongRequest;
 
+  /** Why the node has cancelled the request for lack of resources, if it has. */
+  private volatile @Nullable String sheddingReason;
+
+  private volatile @Nullable RequestAccount memory;
+
   /** Guarded by this. */
   private boolean isCommitting;
+
+  /** Guarded by this. */
+  private boolean isSheddingPrevented;
 
   /** Starts a deadline on the system's clock. Code that the simulation runs must pass its own. */
   public Deadline(Duration timeout) {
@@ -38,6 +52,14 @@ public final class Deadline {
     this.parent = parent;
   }
 
+  /** Starts the deadline of the request that has {@code memory}, which the caller closes. */
+  public static Deadline startRequest(Duration timeout, RequestAccount memory) {
+    Deadline deadline = new Deadline(timeout);
+    deadline.memory = memory;
+    memory.setDeadline(deadline);
+    return deadline;
+  }
+
   /** Returns a deadline that never passes, but can be cancelled. */
   public static Deadline createUnlimited() {
     return new Deadline(Duration.ofNanos(Long.MAX_VALUE), () -> 0);
@@ -52,7 +74,33 @@ public final class Deadline {
    * Returns a deadline with the same start and timeout that ignores the cancellation of this one.
    */
   public Deadline createDetached() {
-    return new Deadline(nanoClock, startNanos, timeoutNanos, null);
+    Deadline detached = new Deadline(nanoClock, startNanos, timeoutNanos, null);
+    detached.memory = getRoot().memory;
+    return detached;
+  }
+
+  /**
+   * Returns the account that was passed to {@link #startRequest}. Any other deadline has one
+   * outside all nodes, so work on a node that reserves memory must start with that method.
+   */
+  public RequestAccount getMemory() {
+    Deadline root = getRoot();
+    RequestAccount account = root.memory;
+    return account != null ? account : root.openStandaloneMemory();
+  }
+
+  private synchronized RequestAccount openStandaloneMemory() {
+    RequestAccount account = memory;
+    if (account == null) {
+      account = NodeMemory.getStandalone().openRequest(NodeMemory.INTERNAL_USER);
+      account.setDeadline(this);
+      memory = account;
+    }
+    return account;
+  }
+
+  private Deadline getRoot() {
+    return parent == null ? this : parent.getRoot();
   }
 
   /** Makes every later {@link #checkActive} fail. */
@@ -66,6 +114,36 @@ public final class Deadline {
       cancel();
     }
     return !isCommitting;
+  }
+
+  /**
+   * Cancels the request for lack of resources, and returns true, if it {@link #isSheddable}. It
+   * then fails with {@code UNAVAILABLE} and {@code reason}.
+   */
+  public synchronized boolean tryShed(String reason) {
+    if (!isSheddable()) {
+      return false;
+    }
+    sheddingReason = reason;
+    cancel();
+    return true;
+  }
+
+  public synchronized boolean isSheddable() {
+    return !isSheddingPrevented && !isCommitting && !isCancelled;
+  }
+
+  /**
+   * Makes every later {@link #tryShed} fail, and turns an earlier one into an ordinary
+   * cancellation. A request must call this before it may take effect, since {@code UNAVAILABLE}
+   * denies that it has.
+   */
+  public void preventShedding() {
+    Deadline root = getRoot();
+    synchronized (root) {
+      root.isSheddingPrevented = true;
+      root.sheddingReason = null;
+    }
   }
 
   /**
@@ -128,7 +206,10 @@ public final class Deadline {
 
   private void checkNotCancelled() {
     if (isCancelled()) {
-      throw new StoreException(StoreException.Code.CANCELLED, "the request was cancelled");
+      String reason = getRoot().sheddingReason;
+      throw reason == null
+          ? new StoreException(StoreException.Code.CANCELLED, "the request was cancelled")
+          : new StoreException(StoreException.Code.UNAVAILABLE, reason);
     }
   }
 

@@ -2,6 +2,7 @@ package org.nunatak.runtime;
 
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
+import org.nunatak.runtime.memory.NodeMemory;
 
 /**
  * Everything nondeterministic that a node uses apart from the network. Protocol and storage code
@@ -44,6 +45,8 @@ public interface Environment {
   }
 
   OverloadController getOverloadController();
+
+  NodeMemory getMemory();
 
   default CommitTimer getCommitTimer() {
     return CommitTimer.NONE;

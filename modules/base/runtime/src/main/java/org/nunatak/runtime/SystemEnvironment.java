@@ -14,6 +14,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.nunatak.runtime.memory.NodeMemory;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,6 +33,7 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   private static final int HALT_EXIT_STATUS = 70;
 
   private final Disk disk;
+  private final NodeMemory memory;
   private final StolenCpuMeter stolenCpuMeter = new StolenCpuMeter();
   private final OverloadController overloadController =
       new OverloadController(System::nanoTime, Runtime.getRuntime().availableProcessors());
@@ -51,7 +53,13 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
 
   /** Creates an environment whose halt stops its threads and calls {@code haltHandler} once. */
   public SystemEnvironment(Disk disk, Consumer<Throwable> haltHandler) {
+    this(disk, new NodeMemory(NodeMemory.getProcessHeapBytes()), haltHandler);
+  }
+
+  /** The same for a node that has only {@code memory}, and not the whole heap. */
+  public SystemEnvironment(Disk disk, NodeMemory memory, Consumer<Throwable> haltHandler) {
     this.disk = disk;
+    this.memory = memory;
     this.haltHandler = haltHandler;
     ioExecutor = createPool("io-", IO_THREAD_COUNT, ThreadClass.PROTOCOL);
     ioExecutor.prestartAllCoreThreads();
@@ -86,6 +94,11 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   @Override
   public double readStolenCpuFraction() {
     return stolenCpuMeter.readFraction();
+  }
+
+  @Override
+  public NodeMemory getMemory() {
+    return memory;
   }
 
   @Override

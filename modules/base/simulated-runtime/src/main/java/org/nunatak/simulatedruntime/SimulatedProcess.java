@@ -14,6 +14,7 @@ import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.EventLoop;
 import org.nunatak.runtime.OverloadController;
 import org.nunatak.runtime.SyncMonitor;
+import org.nunatak.runtime.memory.NodeMemory;
 
 /** One run of a node's program. Its pending tasks vanish when it stops. */
 final class SimulatedProcess implements Environment {
@@ -25,6 +26,7 @@ final class SimulatedProcess implements Environment {
   private final SplittableRandom random;
   private final SyncMonitor syncMonitor;
   private final OverloadController overloadController;
+  private final NodeMemory memory = new NodeMemory(/* heapBytes= */ 1L << 30);
   private final ArrayDeque<Runnable> deferredTasks = new ArrayDeque<>();
   private long clockOffsetNanos;
   private long resumeTimeNanos;
@@ -76,6 +78,11 @@ final class SimulatedProcess implements Environment {
   @Override
   public Executor getBackgroundExecutor() {
     return task -> runAfter(drawDelayNanos(BACKGROUND_LATENCY), task);
+  }
+
+  @Override
+  public NodeMemory getMemory() {
+    return memory;
   }
 
   @Override

@@ -3,7 +3,8 @@ package org.nunatak.term;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.nunatak.runtime.HeapReservation;
+import org.nunatak.runtime.memory.HeapReservation;
+import org.nunatak.runtime.memory.SizeLimit;
 
 /**
  * Decodes IDs in parts of bounded bytes, and reserves each part before it is read. A part stays
@@ -11,8 +12,7 @@ import org.nunatak.runtime.HeapReservation;
  */
 public final class TermPartReader {
   /** The size of a part, unless the terms that it must have are longer. */
-  public static final int PART_BYTES =
-      Math.clamp(Runtime.getRuntime().maxMemory() / 512, 256 << 10, 1 << 20);
+  public static final int PART_BYTES = SizeLimit.TERM_PART.getValue();
 
   /** A source holds this multiple of its byte limit at most: buffers, replies and their merge. */
   private static final long READ_COPY_COUNT = 3;
@@ -68,7 +68,7 @@ public final class TermPartReader {
       long readBytes = READ_COPY_COUNT * byteLimit;
       if (byteLimit > PART_BYTES) {
         // Earlier releases stored terms of up to a fifth of the heap. The temporary copy of such a
-        // term exceeds the reservation, but only in the one thread that has the whole overdraft.
+        // term exceeds the reservation, of which a node has room for only one.
         readBytes = Math.clamp(availableBytes, byteLimit, readBytes);
       }
       resizeReservation(heldBytes + readBytes);

@@ -9,10 +9,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.runtime.Deadline;
-import org.nunatak.runtime.HeapReservation;
-import org.nunatak.runtime.TermHeap;
+import org.nunatak.runtime.memory.HeapReservation;
+import org.nunatak.runtime.memory.NodeMemory;
 
 class TermPartReaderTest {
+  private static Deadline startRequest(NodeMemory memory) {
+    return Deadline.startRequest(Duration.ofHours(1), memory.openRequest("tester"));
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
   void readsEveryTermInReservedParts(int minCount) {
@@ -25,14 +29,13 @@ class TermPartReaderTest {
     TermBatch expected = builder.build();
     MemoryDictionary dictionary = new MemoryDictionary();
     long[] ids = dictionary.internTerms(expected);
-    TermHeap heap = new TermHeap(128 << 20);
+    NodeMemory memory = new NodeMemory(128 << 20);
     TermSource source =
         (partIds, count, byteLimit) -> {
-          assertThat(heap.getUsedBytes() + (128 << 10)).isGreaterThan(byteLimit);
+          assertThat(memory.getRequestBytes() + (128 << 10)).isGreaterThan(byteLimit);
           return dictionary.getTerms(partIds, count, byteLimit);
         };
-    try (HeapReservation reservation =
-        new HeapReservation(heap, Deadline.createUnlimited(), Duration.ZERO)) {
+    try (HeapReservation reservation = new HeapReservation(startRequest(memory))) {
       TermPartReader reader = new TermPartReader(source, reservation);
       for (int next = 0; next < ids.length; ) {
         int requiredCount = Math.min(minCount, ids.length - next);
@@ -47,7 +50,7 @@ class TermPartReaderTest {
         }
       }
     }
-    assertThat(heap.getUsedBytes()).isZero();
+    assertThat(memory.getRequestBytes()).isZero();
   }
 
   @Test
@@ -60,11 +63,11 @@ class TermPartReaderTest {
     MemoryDictionary dictionary = new MemoryDictionary();
     long[] ids = dictionary.internTerms(expected);
     try (HeapReservation reservation =
-        new HeapReservation(new TermHeap(heapBytes), Deadline.createUnlimited(), Duration.ZERO)) {
+        new HeapReservation(startRequest(new NodeMemory(heapBytes)))) {
       TermPartReader reader = new TermPartReader(dictionary, reservation);
       assertThat(reader.readPart(ids, 0, 2, 1).isEqual(0, expected, 0)).isTrue();
       assertThatThrownBy(() -> reader.readPart(ids, 1, 2, 1))
-          .hasMessageContaining("exceed the limit");
+          .hasMessageContaining("exceeds its memory limit");
     }
   }
 }

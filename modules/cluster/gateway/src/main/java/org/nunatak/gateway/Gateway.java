@@ -21,6 +21,7 @@ import org.nunatak.rpc.Transport;
 import org.nunatak.runtime.Cancellable;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.OverloadController;
+import org.nunatak.runtime.memory.NodeMemory;
 import org.nunatak.term.TermDictionary;
 
 /**
@@ -110,6 +111,8 @@ public interface Gateway {
   double readStolenCpuFraction();
 
   OverloadController getOverloadController();
+
+  NodeMemory getMemory();
 
   /** Returns the random, non-zero ID that the cluster received when it was founded. */
   long getClusterId();

@@ -35,6 +35,7 @@ import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.EventLoop;
 import org.nunatak.runtime.OverloadController;
+import org.nunatak.runtime.memory.NodeMemory;
 import org.nunatak.term.TermDictionary;
 
 /** The {@link Gateway} of a node. */
@@ -110,6 +111,11 @@ public final class NodeGateway implements Gateway {
   }
 
   @Override
+  public NodeMemory getMemory() {
+    return context.environment().getMemory();
+  }
+
+  @Override
   public OverloadController getOverloadController() {
     return context.environment().getOverloadController();
   }
@@ -156,6 +162,7 @@ public final class NodeGateway implements Gateway {
 
   @Override
   public CompletableFuture<Long> commit(Transaction transaction, Deadline deadline) {
+    deadline.preventShedding();
     return transactions.commit(transaction, deadline);
   }
 

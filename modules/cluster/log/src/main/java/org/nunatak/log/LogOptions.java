@@ -1,6 +1,6 @@
 package org.nunatak.log;
 
-import org.nunatak.runtime.MemoryBudget;
+import org.nunatak.runtime.memory.SizeLimit;
 
 /**
  * The size limits of a log.
@@ -11,5 +11,5 @@ import org.nunatak.runtime.MemoryBudget;
  */
 public record LogOptions(int segmentBytes, int cacheBytes, int batchBytes) {
   public static final LogOptions DEFAULT =
-      new LogOptions(32 << 20, MemoryBudget.divideHeap(30, 16 << 20), 1 << 20);
+      new LogOptions(32 << 20, SizeLimit.LOG_TAIL.getValue(), 1 << 20);
 }

@@ -9,6 +9,7 @@ import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.EventLoop;
 import org.nunatak.runtime.OverloadController;
+import org.nunatak.runtime.memory.NodeMemory;
 
 /**
  * The environment of one {@link CopySession}. Where the node's own would halt, it ends only the
@@ -77,6 +78,11 @@ final class CopyEnvironment implements Environment, EventLoop {
                 halt(failure);
               }
             });
+  }
+
+  @Override
+  public NodeMemory getMemory() {
+    return node.getMemory();
   }
 
   @Override

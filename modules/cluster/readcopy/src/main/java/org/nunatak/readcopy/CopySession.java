@@ -72,7 +72,7 @@ final class CopySession implements AutoCloseable {
     Environment environment = context.environment();
     termFiles =
         new TermFileSet(directory.openDirectory("lexicon"), environment.getBackgroundExecutor());
-    recentTerms = new TermCache(shareBytes);
+    recentTerms = new TermCache(environment.getMemory(), shareBytes);
     statements =
         new StatementCopies(
             context, LsmStore.open(environment, directory.openDirectory("statements"), shareBytes));
@@ -122,9 +122,11 @@ final class CopySession implements AutoCloseable {
           versionFetcher.setPlan(plan);
           termFileFetcher.setPlan(plan);
           if (plan.isComplete()) {
-            rowCache = null;
+            closeRowCache();
           } else if (rowCache == null) {
-            rowCache = new RowCache(shareBytes, statements.getPosition());
+            rowCache =
+                new RowCache(
+                    context.environment().getMemory(), shareBytes, statements.getPosition());
           }
         });
   }
@@ -164,6 +166,16 @@ final class CopySession implements AutoCloseable {
     loadPrefetcher.close();
     statements.close();
     termFiles.close();
+    recentTerms.close();
+    closeRowCache();
+  }
+
+  private void closeRowCache() {
+    RowCache closedCache = rowCache;
+    rowCache = null;
+    if (closedCache != null) {
+      closedCache.close();
+    }
   }
 
   /** Runs on the replica's apply loop, which must never wait for the copies. */

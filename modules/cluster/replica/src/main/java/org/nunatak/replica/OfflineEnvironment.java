@@ -12,6 +12,7 @@ import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.EventLoop;
 import org.nunatak.runtime.OverloadController;
+import org.nunatak.runtime.memory.NodeMemory;
 
 /**
  * Opens the files of a stopped node on the calling thread. Executors run their tasks at once and
@@ -75,6 +76,11 @@ final class OfflineEnvironment implements Environment {
   @Override
   public RandomGenerator getRandom() {
     return random;
+  }
+
+  @Override
+  public NodeMemory getMemory() {
+    return NodeMemory.getStandalone();
   }
 
   @Override

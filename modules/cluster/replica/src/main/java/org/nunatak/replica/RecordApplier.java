@@ -19,7 +19,7 @@ import org.nunatak.protocol.SpanSet;
 import org.nunatak.protocol.TermShards;
 import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.DamagedReplicaException;
-import org.nunatak.runtime.MemoryBudget;
+import org.nunatak.runtime.memory.SizeLimit;
 import org.nunatak.storage.StatementStore;
 import org.nunatak.storage.file.StoreDamage;
 import org.nunatak.storage.row.VersionBatch;
@@ -33,7 +33,7 @@ import org.nunatak.term.TermIds;
  */
 final class RecordApplier {
   /** A larger recording is abandoned, and the copy fetches those terms with its next chunks. */
-  private static final int RECORDED_BYTE_LIMIT = MemoryBudget.divideHeap(16, Integer.MAX_VALUE);
+  private static final int RECORDED_BYTE_LIMIT = SizeLimit.RECORDED_TERMS.getValue();
 
   private final long nodeId;
   private final boolean isReplicated;

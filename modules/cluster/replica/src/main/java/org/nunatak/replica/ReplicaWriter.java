@@ -18,7 +18,7 @@ import org.nunatak.protocol.SpanSet;
 import org.nunatak.runtime.CommitTimer;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.EventLoop;
-import org.nunatak.runtime.MemoryBudget;
+import org.nunatak.runtime.memory.SizeLimit;
 import org.nunatak.term.TermIds;
 
 /**
@@ -28,7 +28,7 @@ import org.nunatak.term.TermIds;
  */
 final class ReplicaWriter {
   private static final long WAL_CHECKPOINT_BYTES = 256L << 20;
-  private static final long UNSYNCED_BYTE_LIMIT = MemoryBudget.divideHeap(64, 32 << 20);
+  private static final long UNSYNCED_BYTE_LIMIT = SizeLimit.UNSYNCED_WRITES.getValue();
   private static final Duration CHECKPOINT_INTERVAL = Duration.ofMinutes(1);
 
   /** How often a node that receives no records saves its position, so that the log can be cut. */

@@ -72,8 +72,7 @@ public final class AdminService implements AutoCloseable {
 
   /** Writes all statements as N-Quads. */
   public void exportStatements(Snapshot snapshot, OutputStream output) {
-    QuadWriter writer =
-        new QuadWriter(reads.getGateway().getDictionary(), output, /* bracketsBlankNodes= */ false);
+    QuadWriter writer = new QuadWriter(reads.getGateway(), output, /* bracketsBlankNodes= */ false);
     statementReader.readSegments(
         snapshot.getTimestamp(),
         Span.ofAll(Keyspace.SPO),
@@ -129,9 +128,7 @@ public final class AdminService implements AutoCloseable {
     Gateway gateway = reads.getGateway();
     PatchWriter writer =
         new PatchWriter(
-            gateway.getDictionary(),
-            new AttributionReader(gateway.getCommitHistory(), window.through()),
-            output);
+            gateway, new AttributionReader(gateway.getCommitHistory(), window.through()), output);
     changeFeed.readChanges(window, writer::addChange, memoryReserver);
     writer.finish();
   }

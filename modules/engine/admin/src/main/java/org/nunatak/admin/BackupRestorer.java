@@ -19,6 +19,7 @@ import org.nunatak.protocol.Span;
 import org.nunatak.protocol.TermShards;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.runtime.memory.SizeLimit;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermIds;
@@ -36,7 +37,7 @@ final class BackupRestorer {
   private static final int PENDING_FRAME_LIMIT = 32;
 
   /** A term is copied several times while it is minted. A larger frame is minted by itself. */
-  private static final long PENDING_BYTE_LIMIT = Runtime.getRuntime().maxMemory() / 64;
+  private static final long PENDING_BYTE_LIMIT = SizeLimit.RESTORE_BATCH.getValue();
 
   private record PendingMint(CompletableFuture<Void> result, int byteCount) {}
 

@@ -2,13 +2,13 @@ package org.nunatak.admin;
 
 import java.io.OutputStream;
 import java.util.function.Function;
+import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.load.write.GraphScanner;
 import org.nunatak.storage.key.IndexOrder;
-import org.nunatak.term.TermDictionary;
 
 /** Exports selected graphs as N-Quads. Blocks. Thread-safe. */
-public record GraphExporter(TermDictionary dictionary, GraphScanner scanner) {
+public record GraphExporter(Gateway gateway, GraphScanner scanner) {
   /**
    * Fails if a named graph has no statements, so that a mistyped IRI is no empty export.
    *
@@ -19,8 +19,9 @@ public record GraphExporter(TermDictionary dictionary, GraphScanner scanner) {
       GraphSelection graphs,
       OutputStream output,
       Function<String, RuntimeException> errorFactory) {
-    QuadWriter writer = new QuadWriter(dictionary, output, /* bracketsBlankNodes= */ false);
-    long[] graphIds = graphs.findGraphIds(dictionary, snapshot.getTimestamp(), errorFactory);
+    QuadWriter writer = new QuadWriter(gateway, output, /* bracketsBlankNodes= */ false);
+    long[] graphIds =
+        graphs.findGraphIds(gateway.getDictionary(), snapshot.getTimestamp(), errorFactory);
     for (int index = 0; index < graphIds.length; index++) {
       if (!writeGraph(snapshot, graphIds[index], writer)
           && graphIds[index] != IndexOrder.DEFAULT_GRAPH) {

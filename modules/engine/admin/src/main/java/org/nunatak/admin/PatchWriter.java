@@ -7,9 +7,9 @@ import java.util.List;
 import org.apache.jena.datatypes.xsd.XSDDatatype;
 import org.apache.jena.graph.Node;
 import org.apache.jena.graph.NodeFactory;
+import org.nunatak.gateway.Gateway;
 import org.nunatak.protocol.Attribution;
 import org.nunatak.term.TermBatch;
-import org.nunatak.term.TermDictionary;
 
 /** Writes changes as RDF Patch: per commit, its headers and one transaction. */
 final class PatchWriter {
@@ -20,10 +20,10 @@ final class PatchWriter {
   private final List<ChangeFeed.Change> batch = new ArrayList<>();
   private long openTimestamp;
 
-  PatchWriter(TermDictionary dictionary, AttributionReader attributions, OutputStream output) {
+  PatchWriter(Gateway gateway, AttributionReader attributions, OutputStream output) {
     this.attributions = attributions;
     // Jena's reader drops the first character of a label that is not in angle brackets.
-    writer = new QuadWriter(dictionary, output, /* bracketsBlankNodes= */ true);
+    writer = new QuadWriter(gateway, output, /* bracketsBlankNodes= */ true);
   }
 
   /** Adds a change that is no older than the previous one. */

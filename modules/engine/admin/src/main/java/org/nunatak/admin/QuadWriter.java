@@ -3,10 +3,13 @@ package org.nunatak.admin;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.function.IntConsumer;
+import org.nunatak.gateway.Gateway;
 import org.nunatak.runtime.Deadline;
-import org.nunatak.runtime.HeapReservation;
-import org.nunatak.runtime.TermHeap;
+import org.nunatak.runtime.memory.HeapReservation;
+import org.nunatak.runtime.memory.NodeMemory;
+import org.nunatak.runtime.memory.RequestAccount;
 import org.nunatak.sparql.results.NTriplesOutput;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.term.TermBatch;
@@ -25,20 +28,26 @@ final class QuadWriter {
   private static final byte[] LINE_END = {'.', '\n'};
 
   private final TermDictionary dictionary;
+  private final NodeMemory memory;
   private final NTriplesOutput output;
   private final boolean bracketsBlankNodes;
 
   /** With {@code bracketsBlankNodes}, blank nodes have the form {@code <_:label>} of RDF Patch. */
-  QuadWriter(TermDictionary dictionary, OutputStream stream, boolean bracketsBlankNodes) {
+  QuadWriter(Gateway gateway, OutputStream stream, boolean bracketsBlankNodes) {
     this.bracketsBlankNodes = bracketsBlankNodes;
-    this.dictionary = dictionary;
+    dictionary = gateway.getDictionary();
+    memory = gateway.getMemory();
     output = new NTriplesOutput(stream);
   }
 
   /** Writes {@code quads}, and calls {@code prefixWriter} with each one's index before its line. */
   void writeQuads(long[] quads, IntConsumer prefixWriter) {
-    try (HeapReservation reservation =
-        new HeapReservation(TermHeap.PROCESS, Deadline.createUnlimited(), STALL_TIMEOUT)) {
+    RequestAccount account = memory.openRequest(NodeMemory.INTERNAL_USER);
+    account.setWaitTimeout(STALL_TIMEOUT);
+    Deadline deadline = Deadline.startRequest(ChronoUnit.FOREVER.getDuration(), account);
+    deadline.preventShedding();
+    try (account;
+        HeapReservation reservation = new HeapReservation(deadline)) {
       TermPartReader reader = new TermPartReader(dictionary, reservation);
       for (int start = 0; start < quads.length; ) {
         int end = Math.min(quads.length, start + BATCH_QUAD_COUNT * IndexOrder.COLUMN_COUNT);

@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.function.Consumer;
 import org.nunatak.runtime.CorruptDataException;
-import org.nunatak.runtime.MemoryBudget;
+import org.nunatak.runtime.memory.SizeLimit;
 
 /** Reads the stream of {@link BackupDirectory#writeRestoreStream}. */
 final class RestoreStream {
@@ -17,7 +17,9 @@ final class RestoreStream {
    * that is sent between nodes takes one more copy.
    */
   private static int getFrameByteLimit(int nodeCount) {
-    return MemoryBudget.divideHeap(nodeCount == 1 ? 5 : 6, BackupStream.FRAME_BYTE_LIMIT);
+    return Math.min(
+        (nodeCount == 1 ? SizeLimit.RESTORED_FRAME : SizeLimit.REPLICATED_FRAME).getValue(),
+        BackupStream.FRAME_BYTE_LIMIT);
   }
 
   /** Throws {@link CorruptDataException} if the contents differ from the manifest. */

@@ -29,7 +29,6 @@ import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.Futures;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.FileDisk;
-import org.nunatak.runtime.MemoryPool;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.term.TermBatch;
 
@@ -80,7 +79,7 @@ final class AdminCluster implements AutoCloseable {
   void startServices(int index) {
     Gateway gateway = nodes.getGateway(index);
     Disk scratch = new FileDisk(directory.resolve("scratch-" + index));
-    bulkWriters.add(new BulkWriters(gateway, scratch, new MemoryPool("loads", 64 << 20)));
+    bulkWriters.add(new BulkWriters(gateway, scratch, 64 << 20));
     services.add(new AdminService(gateway, bulkWriters.getLast(), CHANGE_BUFFER_LIMIT));
   }
 

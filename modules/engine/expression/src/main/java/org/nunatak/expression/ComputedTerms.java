@@ -1,6 +1,6 @@
 package org.nunatak.expression;
 
-import org.nunatak.runtime.HeapReservation;
+import org.nunatak.runtime.memory.HeapReservation;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBatchBuilder;
 import org.nunatak.term.TermPartReader;

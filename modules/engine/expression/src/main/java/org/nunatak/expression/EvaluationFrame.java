@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.Deadline;
-import org.nunatak.runtime.HeapReservation;
+import org.nunatak.runtime.memory.HeapReservation;
 
 /** The batch that an evaluator tree is reading, and the registers of that tree. */
 final class EvaluationFrame {

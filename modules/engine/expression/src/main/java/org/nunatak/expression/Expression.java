@@ -20,8 +20,8 @@ import org.apache.jena.sparql.expr.Expr;
 import org.apache.jena.sparql.expr.ExprAggregator;
 import org.apache.jena.sparql.expr.ExprFunction;
 import org.jspecify.annotations.Nullable;
-import org.nunatak.runtime.CacheEntry;
-import org.nunatak.runtime.HeapReservation;
+import org.nunatak.runtime.memory.DerivedValues;
+import org.nunatak.runtime.memory.HeapReservation;
 import org.nunatak.term.TermBatch;
 
 /**
@@ -45,7 +45,7 @@ public final class Expression {
   /** The operands of a top-level {@code &&}, so that the second decodes only surviving rows. */
   private final List<Expression> conjuncts;
 
-  private final Deque<CacheEntry<Program>> idlePrograms = new ConcurrentLinkedDeque<>();
+  private final Deque<DerivedValues.Entry<Program>> idlePrograms = new ConcurrentLinkedDeque<>();
 
   private Expression(Expr expr, ToIntFunction<Var> columnOf) {
     this.expr = expr;
@@ -154,7 +154,7 @@ public final class Expression {
       int count,
       QueryTerms terms,
       Function<Program, T> operation) {
-    CacheEntry<Program> idle = idlePrograms.pollFirst();
+    DerivedValues.Entry<Program> idle = idlePrograms.pollFirst();
     Program program = idle == null ? null : idle.getValue();
     if (program == null) {
       program = new Program(expr, columns);
@@ -166,7 +166,7 @@ public final class Expression {
     } finally {
       program.frame.closeBatch();
     }
-    idlePrograms.addFirst(program.getCacheEntry());
+    idlePrograms.addFirst(program.getCacheEntry(terms.getDeadline()));
     return result;
   }
 

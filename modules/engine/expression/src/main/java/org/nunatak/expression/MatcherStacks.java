@@ -4,6 +4,7 @@ import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.runtime.memory.SizeLimit;
 
 /**
  * The large stacks for matches of regular expressions, with one limit for the process. The depth of
@@ -14,7 +15,7 @@ final class MatcherStacks {
 
   /** The stacks are outside the heap, in the part of the process that belongs to the JVM. */
   static final int TOTAL_LIMIT_MIB =
-      (int) Math.max(DeepStack.STACK_BYTES >> 20, (Runtime.getRuntime().maxMemory() / 64) >> 20);
+      (int) Math.max(DeepStack.STACK_BYTES >> 20, SizeLimit.MATCHER_STACKS.getValue() >> 20);
 
   private static final Semaphore FREE_MIB = new Semaphore(TOTAL_LIMIT_MIB, true);
 

@@ -9,8 +9,9 @@ import org.apache.jena.sparql.core.Var;
 import org.apache.jena.sparql.expr.Expr;
 import org.apache.jena.sparql.expr.ExprFunction;
 import org.jspecify.annotations.Nullable;
-import org.nunatak.runtime.CacheEntry;
-import org.nunatak.runtime.HeapReservation;
+import org.nunatak.runtime.Deadline;
+import org.nunatak.runtime.memory.DerivedValues;
+import org.nunatak.runtime.memory.HeapReservation;
 import org.nunatak.term.InlineLiterals;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermIds;
@@ -36,7 +37,7 @@ final class Program {
   private final @Nullable ComparisonFilter comparisonFilter;
   private final ColumnKernels.@Nullable Kernel kernel;
   private final long treeBytes;
-  private @Nullable CacheEntry<Program> cacheEntry;
+  private DerivedValues.@Nullable Entry<Program> cacheEntry;
 
   Program(Expr expr, Map<Var, Integer> columns) {
     this.expr = expr;
@@ -51,10 +52,10 @@ final class Program {
   }
 
   /** Returns the entry that keeps this program between batches, and accounts for its size. */
-  CacheEntry<Program> getCacheEntry() {
+  DerivedValues.Entry<Program> getCacheEntry(Deadline deadline) {
     long sizeBytes = treeBytes + frame.sumSizeEstimates();
     if (cacheEntry == null || cacheEntry.getSizeBytes() < sizeBytes) {
-      cacheEntry = CacheEntry.of(this, sizeBytes);
+      cacheEntry = deadline.getMemory().getNode().getDerivedValues().addValue(this, sizeBytes);
     }
     return cacheEntry;
   }

@@ -10,9 +10,9 @@ import java.util.function.ObjIntConsumer;
 import org.apache.jena.graph.Node;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.Deadline;
-import org.nunatak.runtime.HeapReservation;
-import org.nunatak.runtime.MemoryBudget;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.runtime.memory.HeapReservation;
+import org.nunatak.runtime.memory.SizeLimit;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBatchBuilder;
 import org.nunatak.term.TermDictionary;
@@ -32,8 +32,7 @@ public final class QueryTerms implements TermSource {
   /** Smaller blocks are not accounted, so that small queries touch no shared counter. */
   private static final int MAX_UNACCOUNTED_BYTES = 2048;
 
-  private static final int MAX_COMPUTED_CONSTANT_BYTES =
-      MemoryBudget.divideHeap(32, Integer.MAX_VALUE);
+  private static final int MAX_COMPUTED_CONSTANT_BYTES = SizeLimit.COMPUTED_CONSTANTS.getValue();
 
   private final TermDictionary dictionary;
   private final long snapshot;

@@ -8,6 +8,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.runtime.memory.SizeLimit;
 import org.nunatak.term.TermBatchBuilder;
 import org.nunatak.term.TermBytes;
 import org.nunatak.term.TermKind;
@@ -15,7 +16,7 @@ import org.nunatak.term.TermKind;
 /** String functions on UTF-8 bytes. Each returns {@code result}, or null for a type error. */
 final class StringFunctions {
   /** The longest string that a function or aggregate may produce, in bytes. */
-  static final int LENGTH_LIMIT = (int) Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 16);
+  static final int LENGTH_LIMIT = SizeLimit.COMPUTED_STRING.getValue();
 
   /** One run of 10,000 combining marks, and more than any text in a natural language has. */
   private static final long NORMALIZATION_STEP_LIMIT = 50_005_000;

@@ -11,7 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
-import org.nunatak.runtime.HeapReservation;
+import org.nunatak.runtime.memory.HeapReservation;
+import org.nunatak.runtime.memory.SizeLimit;
 import org.nunatak.term.InlineDates;
 import org.nunatak.term.InlineDecimals;
 import org.nunatak.term.InlineDoubles;
@@ -34,7 +35,7 @@ public final class TermOrder {
   private static final int DECODE_BATCH_SIZE = 8192;
 
   /** The bytes of the keys that one ranking holds. Longer keys are compared slice by slice. */
-  private static final long RANKED_KEY_BYTES = Runtime.getRuntime().maxMemory() / 32;
+  private static final long RANKED_KEY_BYTES = SizeLimit.RANKED_KEYS.getValue();
 
   private static final int MIN_SLICE_BYTES = 64;
 

@@ -23,8 +23,9 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.nunatak.runtime.CacheEntry;
 import org.nunatak.runtime.Deadline;
+import org.nunatak.runtime.memory.DerivedValues;
+import org.nunatak.runtime.memory.NodeMemory;
 import org.nunatak.term.MemoryDictionary;
 
 /** The time, stack and retained heap of expressions over long strings. */
@@ -183,7 +184,8 @@ class ExpressionLimitsTest {
       testString(expressions.getLast(), sequence);
     }
 
-    assertThat(measureLiveHeap() - initialBytes).isLessThan(2 * CacheEntry.TOTAL_LIMIT_BYTES);
+    assertThat(measureLiveHeap() - initialBytes)
+        .isLessThan(2 * NodeMemory.getProcessHeapBytes() / DerivedValues.HEAP_DIVISOR);
     assertThat(testString(expressions.getFirst(), sequence)).isEqualTo(expected);
   }
 

@@ -42,7 +42,6 @@ import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.DiskSpeed;
 import org.nunatak.runtime.FileDisk;
 import org.nunatak.runtime.ForwardingDisk;
-import org.nunatak.runtime.MemoryPool;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermDictionary;
@@ -96,7 +95,7 @@ public final class TestCluster implements AutoCloseable {
                   directory.resolve("scratch-" + index),
                   () -> nodesWithoutDiskSpace.contains(nodeIndex),
                   () -> false),
-              new MemoryPool("loads", LOAD_MEMORY_BYTES)));
+              LOAD_MEMORY_BYTES));
       scanners.add(new GraphScanner(cluster.getGateway(index)));
       services.add(
           new LoadService(

@@ -40,7 +40,6 @@ import org.nunatak.query.table.QueryMemory;
 import org.nunatak.query.text.TextSearch;
 import org.nunatak.replica.LocalRead;
 import org.nunatak.runtime.Deadline;
-import org.nunatak.runtime.MemoryPool;
 import org.nunatak.runtime.ThreadClass;
 
 /**
@@ -56,15 +55,18 @@ public final class QueryEngine implements AutoCloseable {
 
   private final ExecutorService bulkReadExecutor;
   private final SpanOperations spanOperations;
-  private final Statistics statistics = new Statistics();
+  private final Statistics statistics;
   private final LongUnaryOperator rowCountAdjuster;
   private final StageCoordinator coordinator;
   private final StageServer stageServer;
   private final TextSearch textSearch;
   private volatile BiFunction<Snapshot, Deadline, QueryTerms> termsFactory;
 
-  public QueryEngine(Gateway gateway, MemoryPool pool, Path spillDirectory) {
-    this(gateway, MemoryLimits.forPool(pool, spillDirectory), LongUnaryOperator.identity());
+  public QueryEngine(Gateway gateway, Path spillDirectory) {
+    this(
+        gateway,
+        MemoryLimits.forNode(gateway.getMemory(), spillDirectory),
+        LongUnaryOperator.identity());
   }
 
   /**
@@ -84,11 +86,12 @@ public final class QueryEngine implements AutoCloseable {
     this.rowCountAdjuster = rowCountAdjuster;
     this.gateway = gateway;
     this.memoryLimits = memoryLimits;
-    this.arrayPool = new ArrayPool(memoryLimits.pool().getLimitBytes() / 4);
+    this.arrayPool = new ArrayPool(gateway.getMemory());
+    this.statistics = new Statistics(gateway.getMemory());
     this.scheduler =
         new QueryScheduler(
             coreCount,
-            memoryLimits.pool().getLimitBytes(),
+            gateway.getMemory().getHeapBytes(),
             this::countColocatedNodes,
             gateway.getOverloadController());
     this.bulkReadExecutor =
@@ -109,6 +112,7 @@ public final class QueryEngine implements AutoCloseable {
                 scheduler,
                 pacer,
                 coordinator,
+                statistics,
                 this::createMemory,
                 (read, copyRead, deadline) -> openSource(read, copyRead, null, deadline),
                 (snapshot, deadline) -> termsFactory.apply(snapshot, deadline)));
@@ -143,7 +147,7 @@ public final class QueryEngine implements AutoCloseable {
   /** Runs a query to its end. A long one calls {@code sink} on other threads. */
   public void executeQuery(PreparedQuery query, QueryRequest request, ResultSink sink) {
     try (RunningQuery running = admitQuery(request);
-        QueryMemory memory = createMemory()) {
+        QueryMemory memory = createMemory(running.getDeadline())) {
       new PlanRun(coordinator, scheduler, planQuery(query, request), request, running, memory)
           .runPlan(sink);
     }
@@ -159,7 +163,7 @@ public final class QueryEngine implements AutoCloseable {
   /** Runs a query, discards its rows, and returns its plan with actual row counts and times. */
   public String analyzeQuery(PreparedQuery query, QueryRequest request) {
     try (RunningQuery running = admitQuery(request);
-        QueryMemory memory = createMemory()) {
+        QueryMemory memory = createMemory(running.getDeadline())) {
       PlannedQuery planned = planQuery(query, request);
       long planningNanos = running.getElapsedNanos();
       long[] rowCount = {0};
@@ -200,9 +204,9 @@ public final class QueryEngine implements AutoCloseable {
     return scheduler.admitQuery(deadline);
   }
 
-  /** Returns an account in the query memory of this node. The caller closes it. */
-  public QueryMemory createMemory() {
-    return new QueryMemory(memoryLimits, arrayPool);
+  /** Returns memory for tables of the request that has {@code deadline}. The caller closes it. */
+  public QueryMemory createMemory(Deadline deadline) {
+    return new QueryMemory(memoryLimits, arrayPool, deadline);
   }
 
   private StatementSource openSource(
@@ -245,7 +249,7 @@ public final class QueryEngine implements AutoCloseable {
     return new PlannedQuery(
         query.getAlgebra(),
         query.getQuery(),
-        query.getPlans().getPlan(bindings, isLocal, this::createMemory),
+        query.getPlans().getPlan(bindings, isLocal),
         bindings);
   }
 

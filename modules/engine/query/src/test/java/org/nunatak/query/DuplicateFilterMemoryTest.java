@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nunatak.query.table.MemoryLimits;
-import org.nunatak.runtime.MemoryPool;
 import org.nunatak.runtime.StoreException;
 
 class DuplicateFilterMemoryTest {
@@ -36,8 +35,7 @@ class DuplicateFilterMemoryTest {
         IntStream.range(0, 30)
             .mapToObj(index -> "?v%d :next ?v%d".formatted(index, index + 1))
             .collect(Collectors.joining(" . ", "SELECT DISTINCT ?v0 ?v30 { ", " }"));
-    MemoryLimits limits =
-        new MemoryLimits(new MemoryPool("queries", 64 << 20), 4 << 20, 40 << 20, directory);
+    MemoryLimits limits = new MemoryLimits(4 << 20, 40 << 20, directory);
     try (EngineCluster cluster = new EngineCluster(directory, 1, 32 << 20, 0);
         QueryEngine engine =
             new QueryEngine(

@@ -26,7 +26,7 @@ import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.Futures;
 import org.nunatak.query.table.MemoryLimits;
 import org.nunatak.runtime.Deadline;
-import org.nunatak.runtime.MemoryPool;
+import org.nunatak.runtime.memory.NodeMemory;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.term.TermBatch;
 
@@ -37,22 +37,28 @@ final class EngineCluster implements AutoCloseable {
 
   private final LocalCluster cluster;
   private final List<QueryEngine> engines = new ArrayList<>();
-  private final MemoryPool pool;
+
+  /** Holds the accounts of the test's own requests. Stages use those of their nodes. */
+  private final NodeMemory memory;
+
+  private final List<NodeMemory> memories = new ArrayList<>();
   private final Gateway gateway;
 
   EngineCluster(Path directory, int nodeCount, long heapByteLimit, long spillByteLimit) {
-    this(directory, nodeCount, 1L << 30, heapByteLimit, spillByteLimit);
+    this(directory, nodeCount, 4L << 30, heapByteLimit, spillByteLimit);
   }
 
   EngineCluster(
-      Path directory, int nodeCount, long poolBytes, long heapByteLimit, long spillByteLimit) {
-    pool = new MemoryPool("queries", poolBytes);
+      Path directory, int nodeCount, long heapBytes, long heapByteLimit, long spillByteLimit) {
+    memory = new NodeMemory(heapBytes);
+    memories.add(memory);
     cluster = LocalCluster.start(directory.resolve("nodes"), nodeCount, createSettings(nodeCount));
     for (int index = 0; index < nodeCount; index++) {
+      memories.add(cluster.getGateway(index).getMemory());
       engines.add(
           new QueryEngine(
               cluster.getGateway(index),
-              new MemoryLimits(pool, heapByteLimit, spillByteLimit, directory.resolve("spill")),
+              new MemoryLimits(heapByteLimit, spillByteLimit, directory.resolve("spill")),
               LongUnaryOperator.identity()));
     }
     gateway = cluster.getGateway(nodeCount - 1);
@@ -95,16 +101,20 @@ final class EngineCluster implements AutoCloseable {
   /** Other nodes release the memory of their stages after the query has returned. */
   void waitUntilMemoryIsReleased() {
     long endNanos = System.nanoTime() + TIMEOUT.toNanos();
-    while (pool.getUsedBytes() != 0) {
+    while (sumRequestBytes() != 0) {
       assertThat(System.nanoTime() - endNanos)
-          .as("%d bytes in use", pool.getUsedBytes())
+          .as("%d bytes in use", sumRequestBytes())
           .isNegative();
       Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1));
     }
   }
 
-  MemoryPool getPool() {
-    return pool;
+  long sumRequestBytes() {
+    return memories.stream().mapToLong(NodeMemory::getRequestBytes).sum();
+  }
+
+  Deadline startRequest(Duration timeout) {
+    return Deadline.startRequest(timeout, memory.openRequest("tester"));
   }
 
   void insertQuads(List<Quad> quads) {
@@ -152,14 +162,14 @@ final class EngineCluster implements AutoCloseable {
   }
 
   <T> T runRequest(List<Node> parameters, Function<QueryRequest, T> action) {
-    return runRequest(new Deadline(TIMEOUT), QueryDataset.STORED, parameters, action);
+    return runRequest(startRequest(TIMEOUT), QueryDataset.STORED, parameters, action);
   }
 
   /** Returns the rows of a query, with null for an unbound variable. */
   List<List<Node>> selectRows(String text, QueryDataset dataset) {
     PreparedQuery query = prepareQuery(text);
     return runRequest(
-        new Deadline(TIMEOUT),
+        startRequest(TIMEOUT),
         dataset,
         List.of(),
         request -> {
@@ -193,5 +203,6 @@ final class EngineCluster implements AutoCloseable {
   public void close() {
     engines.forEach(QueryEngine::close);
     cluster.close();
+    assertThat(memories).allMatch(node -> node.getLeakedBytes() == 0, "has no leaked account");
   }
 }

@@ -14,7 +14,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.apache.jena.graph.Node;
 import org.apache.jena.sparql.core.Quad;
 import org.junit.jupiter.api.AfterAll;
@@ -24,12 +23,13 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.query.execution.BatchWriter;
-import org.nunatak.query.table.QueryMemory;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.runtime.memory.NodeMemory;
+import org.nunatak.runtime.memory.RequestAccount;
 
 /** Checks that concurrent queries share one limit for their operators and batches. */
 class OperatorMemoryTest {
-  private static final int POOL_BYTES = 2 << 20;
+  private static final int HEAP_BYTES = 5 << 20;
   private static final int CLIQUE_SIZE = 16;
 
   private static EngineCluster cluster;
@@ -37,7 +37,7 @@ class OperatorMemoryTest {
 
   @BeforeAll
   static void startCluster(@TempDir Path directory) {
-    cluster = new EngineCluster(directory, 1, POOL_BYTES, POOL_BYTES / 2, 1 << 30);
+    cluster = new EngineCluster(directory, 1, HEAP_BYTES, 1 << 20, 1 << 30);
     cluster.insertQuads(SocialGraph.generateQuads());
     List<Node> nodes =
         IntStream.range(0, CLIQUE_SIZE).mapToObj(index -> createIri("node" + index)).toList();
@@ -107,10 +107,10 @@ class OperatorMemoryTest {
             "SELECT DISTINCT ?e { :node0 :knows ?a . " + template.formatted(chain) + " }");
 
     int pathCount = IntMath.pow(CLIQUE_SIZE, 3);
-    // Batches may fill 60% of the limit in the first query, and each further plan takes 5.8%.
+    // The batches of the first query fill the optional memory, and each further plan takes 6%.
     List<IntSummaryStatistics> results =
         runNestedQueries(
-            7, () -> assertThat(countIntermediateRows(query)).isBetween(1L, pathCount / 2L));
+            4, () -> assertThat(countIntermediateRows(query)).isBetween(1L, pathCount / 2L));
     assertThat(results.getFirst().getMax()).isEqualTo(BatchWriter.SMALL_BATCH_ROW_COUNT);
   }
 
@@ -128,7 +128,7 @@ class OperatorMemoryTest {
   @Test
   void refusesQueriesPastTheLimitAndReleasesTheirMemory() {
     assertThatThrownBy(() -> runNestedQueries(60))
-        .hasMessageContaining("operators of the running queries")
+        .hasMessageContaining("other requests hold the node's memory")
         .hasFieldOrPropertyWithValue("code", StoreException.Code.UNAVAILABLE);
     assertThat(runNestedQueries(4)).hasSize(4);
   }
@@ -149,14 +149,13 @@ class OperatorMemoryTest {
                       .executeQuery(query, request, (_, count) -> rowCount.addAndGet(count) > 0);
                   return true;
                 });
-    try (QueryMemory otherMemory = cluster.getEngine().createMemory()) {
-      assertThatThrownBy(() ->
-              LongStream.generate(() -> 1024)
-                  .forEach(otherMemory.getPartitionMemory()::reserveBytes))
-          .hasMessageContaining("the aggregates of the query exceed");
-
+    NodeMemory memory = cluster.startRequest(EngineCluster.TIMEOUT).getMemory().getNode();
+    try (RequestAccount other = memory.openRequest("other")) {
+      // What remains fits the operators, but not the partitions.
+      other.forceReserveBytes(memory.getSharedLimitBytes() - (100 << 10));
       assertThatThrownBy(execution::run)
-          .hasMessageContaining("the aggregates of the running queries fill");
+          .hasMessageContaining("other requests hold the node's memory")
+          .hasStackTraceContaining("GroupStates");
     }
 
     execution.run();

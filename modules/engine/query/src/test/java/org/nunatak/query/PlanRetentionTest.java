@@ -7,7 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.nunatak.runtime.CacheEntry;
+import org.nunatak.runtime.memory.DerivedValues;
+import org.nunatak.runtime.memory.NodeMemory;
 
 class PlanRetentionTest {
   @Test
@@ -24,7 +25,8 @@ class PlanRetentionTest {
         runQuery(cluster, queries.getLast());
       }
 
-      assertThat(measureLiveHeap() - initialBytes).isLessThan(2 * CacheEntry.TOTAL_LIMIT_BYTES);
+      assertThat(measureLiveHeap() - initialBytes)
+          .isLessThan(2 * NodeMemory.getProcessHeapBytes() / DerivedValues.HEAP_DIVISOR);
       assertThat(runQuery(cluster, queries.getFirst())).contains("Path+");
     }
   }

@@ -19,7 +19,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nunatak.query.table.Batch;
-import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
 
 /** Checks plan choice, early termination and the limits on a running query. */
@@ -80,7 +79,7 @@ class QueryControlTest {
     assertThatThrownBy(() -> cluster.analyzeQuery("SELECT * " + CROSS_PRODUCT + " ORDER BY (1)"))
         .isInstanceOf(StoreException.class)
         .hasMessageContaining("spill limit");
-    assertThat(cluster.getPool().getUsedBytes()).isZero();
+    assertThat(cluster.sumRequestBytes()).isZero();
     assertThat(cluster.getEngine().getRunningQueryCount()).isZero();
   }
 
@@ -104,7 +103,7 @@ class QueryControlTest {
     PreparedQuery query = cluster.prepareQuery("SELECT (COUNT(*) AS ?n) " + CROSS_PRODUCT);
     assertThatThrownBy(() ->
             cluster.runRequest(
-                new Deadline(Duration.ofMillis(200)),
+                cluster.startRequest(Duration.ofMillis(200)),
                 QueryDataset.STORED,
                 List.of(),
                 request -> cluster.getEngine().analyzeQuery(query, request)))

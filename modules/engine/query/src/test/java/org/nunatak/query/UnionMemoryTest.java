@@ -44,7 +44,7 @@ class UnionMemoryTest {
                 new UnionStep(
                     Collections.nCopies(branchCount, new Pipeline(List.of(new RecordingStep()))))));
     pipeline.applyDemand(Demand.of(SlotSet.EMPTY, false));
-    try (EngineCluster cluster = new EngineCluster(directory, 1, 1 << 20, 0);
+    try (EngineCluster cluster = new EngineCluster(directory, 1, 5 << 20, 1 << 20, 0);
         QueryScheduler scheduler =
             new QueryScheduler(
                 1, 2 << 20, () -> 1, cluster.getNodes().getGateway(0).getOverloadController())) {
@@ -52,7 +52,7 @@ class UnionMemoryTest {
           List.of(),
           request -> {
             try (RunningQuery query = scheduler.admitQuery(request.terms().getDeadline());
-                QueryMemory memory = cluster.getEngine().createMemory()) {
+                QueryMemory memory = cluster.getEngine().createMemory(query.getDeadline())) {
               Execution execution = WideRowBuffersTest.createExecution(request, 4, query, memory);
               Batch seed = execution.createBatch();
               seed.setColumn(Batch.ROW_NUMBER_SLOT, Batch.ROW_NUMBERS);

@@ -150,7 +150,7 @@ class WideRowBuffersTest {
               try (QueryScheduler scheduler =
                       new QueryScheduler(1, 1L << 30, () -> 1, gateway.getOverloadController());
                   RunningQuery query = scheduler.admitQuery(request.terms().getDeadline());
-                  QueryMemory memory = cluster.getEngine().createMemory();
+                  QueryMemory memory = cluster.getEngine().createMemory(query.getDeadline());
                   StageOutput output =
                       new StageOutput(memory, format, 0, Routing.fromNodes(0), Long.MAX_VALUE)) {
                 Execution execution =

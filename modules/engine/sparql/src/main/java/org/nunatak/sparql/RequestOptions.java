@@ -2,7 +2,6 @@ package org.nunatak.sparql;
 
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.load.parse.ParseBudget;
 import org.nunatak.protocol.Attribution;
@@ -16,8 +15,6 @@ import org.nunatak.runtime.Deadline;
  * @param namedGraphs the protocol's named-graph-uri or using-named-graph-uri values
  * @param unionGraph whether the default graph is the merge of all graphs, if no dataset is given
  * @param baseIri the absolute IRI against which relative IRIs are resolved
- * @param memoryReserver receives the bytes that the request is about to hold; it throws if the node
- *     lacks them
  */
 public record RequestOptions(
     Deadline deadline,
@@ -27,14 +24,9 @@ public record RequestOptions(
     List<String> namedGraphs,
     boolean unionGraph,
     String baseIri,
-    String user,
-    LongConsumer memoryReserver) {
-  /** A text up to this length is parsed at once, so few of their syntax trees exist at a time. */
-  private static final int SHORT_TEXT_LENGTH = 2 << 10;
+    String user) {
 
-  private static final long SYNTAX_BYTES_PER_CHARACTER = 100;
-
-  /** Creates the options of a request without a user, whose memory is not accounted. */
+  /** Creates the options of a request without a user. */
   public RequestOptions(
       Deadline deadline,
       OptionalLong snapshot,
@@ -51,15 +43,7 @@ public record RequestOptions(
         namedGraphs,
         unionGraph,
         baseIri,
-        Attribution.NO_USER,
-        _ -> {});
-  }
-
-  /** Reserves the memory that the full parser needs for {@code text}. */
-  public void reserveSyntaxMemory(String text) {
-    if (text.length() > SHORT_TEXT_LENGTH) {
-      memoryReserver.accept(SYNTAX_BYTES_PER_CHARACTER * (text.length() - SHORT_TEXT_LENGTH));
-    }
+        Attribution.NO_USER);
   }
 
   /** Returns these options for a read at {@code timestamp} under {@code newDeadline}. */
@@ -72,8 +56,7 @@ public record RequestOptions(
         namedGraphs,
         unionGraph,
         baseIri,
-        user,
-        memoryReserver);
+        user);
   }
 
   public boolean hasDataset() {
@@ -81,6 +64,6 @@ public record RequestOptions(
   }
 
   public ParseBudget createParseBudget() {
-    return new ParseBudget(deadline, memoryReserver);
+    return new ParseBudget(deadline, deadline.getMemory()::reserveBytes);
   }
 }

@@ -39,7 +39,9 @@ public final class SparqlService {
     runner = new QueryRunner(gateway, engine, remoteClient);
     queryCache =
         ShapeCache.createForQueries(
-            settings.defaultPrefixes(), syntax -> new QueryShape(syntax, engine));
+            gateway.getMemory(),
+            settings.defaultPrefixes(),
+            syntax -> new QueryShape(syntax, engine));
     updateRunner = new UpdateRunner(runner, bulkWriters, remoteClient, settings.defaultPrefixes());
     graphStore = new GraphStore(runner, updateRunner);
   }
@@ -51,11 +53,9 @@ public final class SparqlService {
 
   /** Parses a query. An error names its line and column. */
   public ParsedQuery parseQuery(String text, RequestOptions options) {
-    options.reserveSyntaxMemory(text);
+
     ShapeCache.Match<QueryShape> match =
-        Nesting.guardStack(() ->
-            queryCache.findShape(
-                text, options.baseIri(), options.memoryReserver(), options.deadline()));
+        Nesting.guardStack(() -> queryCache.findShape(text, options.baseIri(), options.deadline()));
     return new ParsedQuery(match.shape(), match.parameters());
   }
 

@@ -23,7 +23,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.jena.vocabulary.RDF;
@@ -222,22 +221,13 @@ class RemoteAccessTest {
 
   @Test
   void loadsOfOneRequestReserveOneParser() {
-    AtomicLong reservedBytes = new AtomicLong();
+
     RequestOptions base = TestCluster.createOptions();
     cluster.runUpdate(
         "LOAD <%s/good.ttl> INTO GRAPH :reserved;".formatted(getUrl(allowed)).repeat(5)
             + "DROP GRAPH :reserved",
-        new RequestOptions(
-            base.deadline(),
-            base.snapshot(),
-            null,
-            List.of(),
-            List.of(),
-            false,
-            base.baseIri(),
-            base.user(),
-            reservedBytes::addAndGet));
-    assertThat(reservedBytes.get() / ParserMemory.FIXED_BYTES).isOne();
+        base);
+    assertThat(base.deadline().getMemory().getUsedBytes() / ParserMemory.FIXED_BYTES).isOne();
   }
 
   @Test

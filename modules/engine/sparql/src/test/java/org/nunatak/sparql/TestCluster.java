@@ -37,7 +37,6 @@ import org.nunatak.query.text.TextSearch;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.FileDisk;
-import org.nunatak.runtime.MemoryPool;
 import org.nunatak.sparql.syntax.DefaultPrefixes;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
@@ -82,11 +81,9 @@ final class TestCluster implements AutoCloseable {
       engines.add(
           new QueryEngine(
               gateway,
-              MemoryLimits.forPool(new MemoryPool("queries", queryBytes), scratch),
+              new MemoryLimits(queryBytes / 2, 16L << 30, scratch),
               rowCount -> rowCountDistortion.applyAsLong(rowCount)));
-      writers.add(
-          new BulkWriters(
-              gateway, disk.openDirectory("loads"), new MemoryPool("loads", 128 << 20)));
+      writers.add(new BulkWriters(gateway, disk.openDirectory("loads"), 128 << 20));
       services.add(
           new SparqlService(
               gateway,

@@ -16,7 +16,7 @@ import org.nunatak.runtime.CheckedLines;
 import org.nunatak.runtime.Checksums;
 import org.nunatak.runtime.DiskFile;
 import org.nunatak.runtime.FileFormat;
-import org.nunatak.runtime.MemoryBudget;
+import org.nunatak.runtime.memory.SizeLimit;
 import org.nunatak.term.TermBytes;
 
 /** Writes runs from memory or from other segments to one {@link LexiconSegment}. */
@@ -25,8 +25,7 @@ final class SegmentWriter {
   private static final long MIN_COMPRESSED_INPUT_BYTES = 256 << 10;
 
   /** Longer terms are stored raw, because the encoder needs a buffer of twice their length. */
-  private static final int MAX_COMPRESSED_TERM_BYTES =
-      MemoryBudget.divideHeap(256, Integer.MAX_VALUE);
+  private static final int MAX_COMPRESSED_TERM_BYTES = SizeLimit.COMPRESSED_TERM.getValue();
 
   private static final int SAMPLE_TERM_COUNT = 2400;
   private static final int MAX_SAMPLE_LENGTH = 512;

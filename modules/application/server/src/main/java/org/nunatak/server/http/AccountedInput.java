@@ -3,18 +3,19 @@ package org.nunatak.server.http;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import org.nunatak.runtime.memory.MemoryAccount;
 
 /** Reserves what a reader builds from a request body, in proportion to the bytes that it reads. */
 final class AccountedInput extends FilterInputStream {
-  private final Reservation reservation;
+  private final MemoryAccount account;
   private final int bytesPerInputByte;
   private long unreservedBytes;
 
   /** {@code maxHeldBytes} is the most that the reader holds, however long the input is. */
   AccountedInput(
-      InputStream input, Reservation reservation, int bytesPerInputByte, long maxHeldBytes) {
+      InputStream input, MemoryAccount account, int bytesPerInputByte, long maxHeldBytes) {
     super(input);
-    this.reservation = reservation;
+    this.account = account;
     this.bytesPerInputByte = bytesPerInputByte;
     this.unreservedBytes = maxHeldBytes;
   }
@@ -35,7 +36,7 @@ final class AccountedInput extends FilterInputStream {
 
   private void reserveFor(int inputByteCount) {
     long byteCount = Math.min(unreservedBytes, (long) inputByteCount * bytesPerInputByte);
-    reservation.grow(byteCount);
+    account.reserveBytes(byteCount);
     unreservedBytes -= byteCount;
   }
 }

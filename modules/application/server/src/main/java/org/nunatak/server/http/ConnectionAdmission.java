@@ -7,7 +7,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.util.AttributeKey;
 import java.util.concurrent.Semaphore;
 import org.nunatak.runtime.FileDescriptorBudget;
-import org.nunatak.server.http.RequestPool.Tier;
+import org.nunatak.runtime.memory.Priority;
 
 /**
  * The handler of the listening socket. It reserves the file descriptor and the memory of each
@@ -25,14 +25,14 @@ final class ConnectionAdmission extends ChannelInboundHandlerAdapter {
   private static final AttributeKey<Boolean> IS_ADMITTED =
       AttributeKey.valueOf(ConnectionAdmission.class, "isAdmitted");
 
-  private final RequestPool pool;
+  private final ConnectionMemory memory;
   private final int connectionBytes;
   private final Semaphore connectionPermits =
       new Semaphore(FileDescriptorBudget.HTTP_CONNECTION_LIMIT);
   private final Semaphore refusalPermits;
 
-  ConnectionAdmission(RequestPool pool, boolean usesTls) {
-    this.pool = pool;
+  ConnectionAdmission(ConnectionMemory memory, boolean usesTls) {
+    this.memory = memory;
     connectionBytes = usesTls ? TLS_CONNECTION_BYTES : PLAIN_CONNECTION_BYTES;
     refusalPermits =
         new Semaphore(
@@ -61,7 +61,8 @@ final class ConnectionAdmission extends ChannelInboundHandlerAdapter {
     if (!connectionPermits.tryAcquire()) {
       return false;
     }
-    if (!pool.tryReserve(connectionBytes, Tier.CONNECTION)) {
+    if (!memory.connections().tryReserveBytes(connectionBytes, Priority.CONNECTION)) {
+      var _ = memory.node().recordRefusal();
       connectionPermits.release();
       return false;
     }
@@ -70,7 +71,7 @@ final class ConnectionAdmission extends ChannelInboundHandlerAdapter {
         .closeFuture()
         .addListener(_ -> {
           connectionPermits.release();
-          pool.release(connectionBytes);
+          memory.connections().releaseBytes(connectionBytes);
         });
     return true;
   }

@@ -24,8 +24,9 @@ import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.memory.MemoryAccount;
+import org.nunatak.runtime.memory.Priority;
 import org.nunatak.server.http.ConnectionTimeouts.Wait;
-import org.nunatak.server.http.RequestPool.Tier;
 
 /**
  * Reserves the input that one connection holds outside any {@link HttpExchange}, and closes the
@@ -42,6 +43,9 @@ final class ConnectionGuard extends ChannelDuplexHandler {
   private static final int BYTES_PER_INPUT_BYTE = 3;
 
   private static final int MESSAGE_OVERHEAD_BYTES = 512;
+  private static final String REFUSAL_MESSAGE =
+      "other requests hold the node's memory for requests and connections; see the memory setting";
+
   private static final byte[] REFUSAL =
       """
       HTTP/1.1 503 Service Unavailable\r
@@ -53,19 +57,16 @@ final class ConnectionGuard extends ChannelDuplexHandler {
       \r
       %s
       """
-          .formatted(
-              HttpExchange.OVERLOADED_HEADER,
-              Reservation.REFUSAL_MESSAGE.length() + 1,
-              Reservation.REFUSAL_MESSAGE)
+          .formatted(HttpExchange.OVERLOADED_HEADER, REFUSAL_MESSAGE.length() + 1, REFUSAL_MESSAGE)
           .getBytes(StandardCharsets.US_ASCII);
 
   /** What a connection waits for, and counters that change when it makes progress. */
   private record Progress(Wait awaited, long count, long pendingBytes) {}
 
   private final Channel channel;
-  private final RequestPool pool;
+  private final ConnectionMemory memory;
   private final ConnectionTimeouts timeouts;
-  private final Reservation reservation;
+  private final MemoryAccount account;
 
   private long reservedInputBytes;
   private long unparsedBytes;
@@ -85,16 +86,16 @@ final class ConnectionGuard extends ChannelDuplexHandler {
   private long lastProgressNanos;
   private boolean isRefused;
 
-  private ConnectionGuard(Channel channel, RequestPool pool, ConnectionTimeouts timeouts) {
+  private ConnectionGuard(Channel channel, ConnectionMemory memory, ConnectionTimeouts timeouts) {
     this.channel = channel;
-    this.pool = pool;
+    this.memory = memory;
     this.timeouts = timeouts;
-    this.reservation = new Reservation(pool);
+    this.account = memory.input().openChild("one connection");
   }
 
   /** Guards a new connection, or answers it with 503 if it does not fit. */
-  static void install(Channel channel, RequestPool pool, ConnectionTimeouts timeouts) {
-    new ConnectionGuard(channel, pool, timeouts).start();
+  static void install(Channel channel, ConnectionMemory memory, ConnectionTimeouts timeouts) {
+    new ConnectionGuard(channel, memory, timeouts).start();
   }
 
   private void start() {
@@ -113,7 +114,7 @@ final class ConnectionGuard extends ChannelDuplexHandler {
         .addListener(_ -> {
           timer.cancel(false);
           isRefused = true;
-          reservation.shrinkTo(0);
+          account.close();
         });
     if (!isRefused && !ConnectionAdmission.isAdmitted(channel)) {
       refuseConnection();
@@ -198,8 +199,9 @@ final class ConnectionGuard extends ChannelDuplexHandler {
       return;
     }
     if (neededBytes < reservedInputBytes) {
-      reservation.shrinkTo(neededBytes);
-    } else if (!reservation.tryGrow(neededBytes - reservedInputBytes, Tier.MEDIUM)) {
+      account.shrinkTo(neededBytes);
+    } else if (!account.tryReserveBytes(neededBytes - reservedInputBytes, Priority.CLIENT_INPUT)) {
+      var _ = memory.node().recordRefusal();
       // A body in progress, or a head that is already dispatched, is bounded by its exchange.
       if (requestCount - responseCount != 1 || unparsedBytes > lastReadBytes) {
         refuseConnection();
@@ -227,7 +229,9 @@ final class ConnectionGuard extends ChannelDuplexHandler {
       lastProgress = progress;
       lastProgressNanos = nowNanos;
     } else if (timeouts.hasExpired(
-        progress.awaited, Duration.ofNanos(nowNanos - lastProgressNanos), pool.isExhausted())) {
+        progress.awaited,
+        Duration.ofNanos(nowNanos - lastProgressNanos),
+        memory.node().isExhausted())) {
       HttpListener.abortConnection(channel, progress.awaited == Wait.RESPONSE_READ);
     }
   }

@@ -19,7 +19,9 @@ import java.util.function.IntSupplier;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.StoreException;
-import org.nunatak.server.http.RequestPool.Tier;
+import org.nunatak.runtime.memory.NodeMemory;
+import org.nunatak.runtime.memory.Priority;
+import org.nunatak.runtime.memory.RequestAccount;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -58,7 +60,8 @@ public final class HttpDispatcher {
 
   private final AccessPolicy accessPolicy;
   private final int requestCountLimit;
-  private final RequestPool pool;
+  private final NodeMemory memory;
+  private final ConnectionMemory connectionMemory;
   private final ObjIntConsumer<HttpExchange> completionListener;
   private final ThreadFactory threadFactory = Thread.ofVirtual().name("request").factory();
   private final AtomicInteger activeRequestCount = new AtomicInteger();
@@ -77,11 +80,12 @@ public final class HttpDispatcher {
   public HttpDispatcher(
       AccessPolicy accessPolicy,
       int requestCountLimit,
-      RequestPool pool,
+      NodeMemory memory,
       ObjIntConsumer<HttpExchange> completionListener) {
     this.accessPolicy = accessPolicy;
     this.requestCountLimit = requestCountLimit;
-    this.pool = pool;
+    this.memory = memory;
+    this.connectionMemory = ConnectionMemory.openAccounts(memory);
     this.completionListener = completionListener;
   }
 
@@ -99,8 +103,8 @@ public final class HttpDispatcher {
     return activeRequestIds.contains(requestId);
   }
 
-  public RequestPool getPool() {
-    return pool;
+  ConnectionMemory getConnectionMemory() {
+    return connectionMemory;
   }
 
   void dispatchRequest(HttpServerRequest request) {
@@ -167,16 +171,18 @@ public final class HttpDispatcher {
   private void receiveRequest(HttpServerRequest request, Routes.Route route, Principal principal) {
     long contentLength = RequestFraming.getContentLength(request);
     RequestBody body = new RequestBody(HttpListener.getChannel(request), contentLength);
-    Reservation reservation = new Reservation(pool);
-    HttpExchange exchange = new HttpExchange(request, body, principal, reservation);
+    RequestAccount account =
+        memory.openRequest(
+            principal.isAnonymous() ? request.remoteAddress().hostAddress() : principal.name());
+    HttpExchange exchange = new HttpExchange(request, body, principal, account);
     String keyValue = exchange.getIdempotencyKey();
     if (keyValue != null) {
       exchange.setKeyWatch(requireNonNull(routes).watchKey(keyValue));
     }
     long bodyBytes = body.isStreamed() ? RequestBody.STREAMED_BODY_BYTES : contentLength;
     if (bodyBytes > ConnectionGuard.INCLUDED_INPUT_BYTES
-        && !reservation.tryGrow(bodyBytes, Tier.MEDIUM)) {
-      refuseRequest(request, exchange, Reservation.REFUSAL_MESSAGE);
+        && !account.tryReserveBytes(bodyBytes, Priority.CLIENT_INPUT)) {
+      refuseRequest(request, exchange, account.recordRefusal(bodyBytes));
       return;
     }
     Runnable disconnectHandler =
@@ -194,22 +200,18 @@ public final class HttpDispatcher {
       body.markEnded();
       if (!body.isStreamed()) {
         exchange.setSnapshotTicket(requireNonNull(routes).getSnapshotTicket());
-        startHandler(request, route, exchange, reservation);
+        startHandler(request, route, exchange);
       }
     });
     if (body.isStreamed()) {
-      startHandler(request, route, exchange, reservation);
+      startHandler(request, route, exchange);
     }
   }
 
-  private void startHandler(
-      HttpServerRequest request,
-      Routes.Route route,
-      HttpExchange exchange,
-      Reservation reservation) {
+  private void startHandler(HttpServerRequest request, Routes.Route route, HttpExchange exchange) {
     long byteCount = REQUEST_BYTES + (long) HELD_BYTES_PER_URL_BYTE * request.uri().length();
-    if (!reservation.tryGrow(byteCount, Tier.forSize(byteCount))) {
-      refuseRequest(request, exchange, Reservation.REFUSAL_MESSAGE);
+    if (!exchange.getMemory().tryReserveBytes(byteCount, Priority.REQUIRED)) {
+      refuseRequest(request, exchange, exchange.getMemory().recordRefusal(byteCount));
       return;
     }
     if (activeRequestCount.incrementAndGet() > requestCountLimit) {

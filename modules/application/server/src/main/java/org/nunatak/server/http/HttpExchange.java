@@ -19,6 +19,7 @@ import org.nunatak.gateway.snapshot.SnapshotService;
 import org.nunatak.load.parse.Decompression;
 import org.nunatak.runtime.Cancellable;
 import org.nunatak.runtime.Deadline;
+import org.nunatak.runtime.memory.RequestAccount;
 
 /** One request and its response, with blocking methods. One thread at a time may use it. */
 public final class HttpExchange {
@@ -60,7 +61,7 @@ public final class HttpExchange {
   private final RequestBody requestBody;
   private final ResponseBody responseBody;
   private final Principal principal;
-  private final Reservation reservation;
+  private final RequestAccount memory;
   private final long startNanos = System.nanoTime();
   private final CompletableFuture<@Nullable Void> disconnection = new CompletableFuture<>();
   private @Nullable Parameters parameters;
@@ -75,16 +76,16 @@ public final class HttpExchange {
       HttpServerRequest request,
       RequestBody requestBody,
       Principal principal,
-      Reservation reservation) {
+      RequestAccount memory) {
     this.request = request;
-    this.reservation = reservation;
+    this.memory = memory;
     this.requestBody = requestBody;
     this.principal = principal;
     String acceptEncoding = request.getHeader(HttpHeaders.ACCEPT_ENCODING);
     responseBody =
         new ResponseBody(
             request,
-            reservation,
+            memory,
             acceptEncoding != null
                 && Negotiation.selectOffer(acceptEncoding, CONTENT_CODINGS) != null);
   }
@@ -178,7 +179,7 @@ public final class HttpExchange {
   /** Opens the body, decompressed. A truncated body throws rather than ending early. */
   public InputStream openRequestBody() throws IOException {
     RequestFraming.requireBodyLength(request);
-    if (requestBody.isStreamed() && reservation.tryGrowOptionally(RequestBody.LARGE_QUEUE_BYTES)) {
+    if (requestBody.isStreamed() && memory.tryReserveBytes(RequestBody.LARGE_QUEUE_BYTES)) {
       requestBody.enlargeQueue();
     }
     String coding = request.getHeader(HttpHeaders.CONTENT_ENCODING);
@@ -188,7 +189,7 @@ public final class HttpExchange {
     if (!coding.equalsIgnoreCase("gzip")) {
       throw new HttpException(415, "Content-Encoding is '" + coding + "', expected gzip");
     }
-    reservation.grow(DECOMPRESSOR_BYTES);
+    memory.reserveBytes(DECOMPRESSOR_BYTES);
     return Decompression.decompressGzip(requestBody, "the request body");
   }
 
@@ -206,11 +207,11 @@ public final class HttpExchange {
     InputStream body = openRequestBody();
     long decodedLength = getDecodedLength();
     if (decodedLength < 0) {
-      reservation.grow(fixedBytes);
-      return new AccountedInput(body, reservation, bytesPerInputByte, maxHeldBytes);
+      memory.reserveBytes(fixedBytes);
+      return new AccountedInput(body, memory, bytesPerInputByte, maxHeldBytes);
     }
     // Requests that each held a part of what they need could all fail.
-    reservation.grow(
+    memory.reserveBytes(
         fixedBytes
             + (decodedLength < maxHeldBytes / bytesPerInputByte
                 ? decodedLength * bytesPerInputByte
@@ -264,12 +265,16 @@ public final class HttpExchange {
    * memory is not free within a second.
    */
   public void reserveMemory(long byteCount) {
-    reservation.grow(byteCount);
+    memory.reserveBytes(byteCount);
   }
 
   /** Reserves memory that the handler can do without, if the node has plenty. Never blocks. */
   public boolean tryReserveMemory(long byteCount) {
-    return reservation.tryGrowOptionally(byteCount);
+    return memory.tryReserveBytes(byteCount);
+  }
+
+  public RequestAccount getMemory() {
+    return memory;
   }
 
   /** Makes {@code deadline} bound the reads of the request and the writes of the response. */

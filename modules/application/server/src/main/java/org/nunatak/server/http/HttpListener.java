@@ -60,7 +60,7 @@ public final class HttpListener {
                         new FileSystemOptions().setClassPathResolvingEnabled(false)))
             .withTransport(
                 new AcceptorTransport(
-                    new ConnectionAdmission(dispatcher.getPool(), keyManagers != null)))
+                    new ConnectionAdmission(dispatcher.getConnectionMemory(), keyManagers != null)))
             .build();
     HttpServerOptions options =
         new HttpServerOptions()
@@ -89,7 +89,7 @@ public final class HttpListener {
                             .connectionHandler(connection ->
                                 ConnectionGuard.install(
                                     ((ConnectionBase) connection).channel(),
-                                    dispatcher.getPool(),
+                                    dispatcher.getConnectionMemory(),
                                     timeouts))
                             .requestHandler(dispatcher::dispatchRequest)
                             .exceptionHandler(e -> LOGGER.debug("connection failed", e));

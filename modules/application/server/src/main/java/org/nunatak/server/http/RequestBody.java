@@ -150,7 +150,7 @@ final class RequestBody extends InputStream {
           wait();
         } else {
           deadline.checkActive();
-          TimeUnit.NANOSECONDS.timedWait(this, deadline.getRemaining().toNanos());
+          TimeUnit.NANOSECONDS.timedWait(this, Deadline.CHECK_INTERVAL.toNanos());
         }
       } catch (InterruptedException e) {
         Thread.currentThread().interrupt();

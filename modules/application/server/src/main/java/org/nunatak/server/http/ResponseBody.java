@@ -18,6 +18,7 @@ import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.runtime.memory.MemoryAccount;
 
 /**
  * A response body that blocks while the client reads slowly. Nothing is sent until the buffer is
@@ -39,7 +40,7 @@ final class ResponseBody extends OutputStream {
 
   private final HttpServerResponse response;
   private final Channel channel;
-  private final Reservation reservation;
+  private final MemoryAccount memory;
   private final boolean gzipAccepted;
   private final boolean headersOnly;
   private Buffer buffer = Buffer.buffer(0);
@@ -52,8 +53,8 @@ final class ResponseBody extends OutputStream {
   private String endMarker = "";
   private int reservedLength = INCLUDED_BYTES;
 
-  ResponseBody(HttpServerRequest request, Reservation reservation, boolean gzipAccepted) {
-    this.reservation = reservation;
+  ResponseBody(HttpServerRequest request, MemoryAccount memory, boolean gzipAccepted) {
+    this.memory = memory;
     this.response = request.response();
     this.channel = HttpListener.getChannel(request);
     this.headersOnly = request.method().equals(HttpMethod.HEAD);
@@ -99,7 +100,7 @@ final class ResponseBody extends OutputStream {
   private void reserveBuffer(int length) {
     if (length > reservedLength) {
       int newLength = Math.min(CHUNK_BYTES, Math.max(length, 2 * reservedLength));
-      reservation.grow((long) HELD_BYTES_PER_BUFFERED_BYTE * (newLength - reservedLength));
+      memory.reserveBytes((long) HELD_BYTES_PER_BUFFERED_BYTE * (newLength - reservedLength));
       reservedLength = newLength;
     }
   }
@@ -114,7 +115,7 @@ final class ResponseBody extends OutputStream {
       deadline.checkActive();
     }
     if (previousWrite == null) {
-      reservation.grow(
+      memory.reserveBytes(
           STREAMING_BYTES + (gzipAccepted ? ParallelGzip.getHeldBytes(CHUNK_BYTES) : 0));
       response.setChunked(true);
       startCompression();
@@ -172,13 +173,13 @@ final class ResponseBody extends OutputStream {
   /** Releases the reservation of a request whose handler has returned. */
   void releaseAfterLastWrite() {
     if (lastWrite == null) {
-      reservation.shrinkTo(0);
+      memory.close();
       return;
     }
     if (isCommitted()) {
-      reservation.shrinkTo(2L * HELD_BYTES_PER_BUFFERED_BYTE * CHUNK_BYTES);
+      memory.shrinkTo(2L * HELD_BYTES_PER_BUFFERED_BYTE * CHUNK_BYTES);
     }
-    lastWrite.onComplete((_, _) -> reservation.shrinkTo(0));
+    lastWrite.onComplete((_, _) -> memory.close());
   }
 
   private void startCompression() {
@@ -198,17 +199,31 @@ final class ResponseBody extends OutputStream {
         : Buffer.buffer(compressor.compressChunk(chunk.getBytes(), last));
   }
 
+  /** Returns false if {@code write} is still pending when the deadline is due for a check. */
+  private static boolean awaitCompletion(CompletableFuture<Void> write)
+      throws ExecutionException, InterruptedException {
+    try {
+      write.get(Deadline.CHECK_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
+      return true;
+    } catch (TimeoutException _) {
+      return false;
+    }
+  }
+
   private void awaitPreviousWrite() {
     if (previousWrite == null) {
       return;
     }
     try {
-      previousWrite.get(
-          deadline == null ? Long.MAX_VALUE : deadline.getRemaining().toNanos(),
-          TimeUnit.NANOSECONDS);
-    } catch (TimeoutException e) {
-      throw new StoreException(
-          StoreException.Code.TIMEOUT, "the client did not read the response within the timeout");
+      while (!awaitCompletion(previousWrite)) {
+        if (deadline != null && deadline.hasPassed()) {
+          throw new StoreException(
+              StoreException.Code.TIMEOUT,
+              "the client did not read the response within the timeout");
+        } else if (deadline != null) {
+          deadline.checkActive();
+        }
+      }
     } catch (ExecutionException e) {
       throw new StoreException(
           StoreException.Code.CANCELLED, "the client stopped reading the response");

@@ -11,7 +11,6 @@ import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import java.time.Duration;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -21,7 +20,6 @@ import org.nunatak.node.Node;
 import org.nunatak.protocol.ClusterStatus;
 import org.nunatak.protocol.ClusterSummary;
 import org.nunatak.replica.DamageStatistics;
-import org.nunatak.runtime.MemoryBudget;
 import org.nunatak.server.http.HttpDispatcher;
 import org.nunatak.storage.StoreMaintenance;
 
@@ -33,15 +31,13 @@ public final class NodeMetrics implements AutoCloseable {
   private final JvmGcMetrics collectorMetrics = new JvmGcMetrics();
 
   public NodeMetrics(
-      MeterRegistry registry,
-      Node node,
-      StatusService statusService,
-      MemoryBudget budget,
-      HttpDispatcher dispatcher) {
+      MeterRegistry registry, Node node, StatusService statusService, HttpDispatcher dispatcher) {
+
     this.registry = registry;
     List.of(
             collectorMetrics,
             new JvmMemoryMetrics(),
+            new MemoryMetrics(node.getGateway().getMemory()),
             new JvmThreadMetrics(),
             new ProcessorMetrics(),
             new FileDescriptorMetrics(),
@@ -49,16 +45,6 @@ public final class NodeMetrics implements AutoCloseable {
         .forEach(binder -> binder.bindTo(registry));
     addGauge("ready", "1 if this node serves requests", () -> node.isReady() ? 1 : 0);
     addGauge("requests.active", "Requests in progress", dispatcher::getActiveRequestCount);
-    addGauge(
-        "requests.reserved.bytes",
-        "Memory that connections and requests have reserved",
-        dispatcher.getPool()::getUsedBytes);
-    for (MemoryBudget.Share share : MemoryBudget.Share.values()) {
-      Gauge.builder("nunatak.memory.limit.bytes", budget.getPool(share)::getLimitBytes)
-          .description("The part of the memory setting for each use")
-          .tag("use", share.name().toLowerCase(Locale.ROOT))
-          .register(registry);
-    }
 
     addCopyGauges(node.getGateway().getReadCopies());
     addStoreGauges(

@@ -56,12 +56,13 @@ public final class RunningRequests {
   /** Registers a request, and starts a deadline that a disconnect cancels. */
   public Registration registerRequest(HttpExchange exchange, Duration defaultTimeout) {
     Deadline deadline =
-        new Deadline(
+        Deadline.startRequest(
             exchange
                 .getParameters()
                 .getSeconds("timeout")
                 .map(this::capTimeout)
-                .orElse(defaultTimeout));
+                .orElse(defaultTimeout),
+            exchange.getMemory());
     exchange.setDeadline(deadline);
     exchange.onDisconnect(deadline::cancel);
     Registration registration =

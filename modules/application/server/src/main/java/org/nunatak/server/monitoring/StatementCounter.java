@@ -7,12 +7,14 @@ import java.util.List;
 import java.util.OptionalLong;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.runtime.memory.NodeMemory;
+import org.nunatak.runtime.memory.RequestAccount;
 import org.nunatak.sparql.RequestOptions;
 import org.nunatak.sparql.ResultFormat;
 import org.nunatak.sparql.SparqlService;
 
 /** Counts the statements of a small store with a query. */
-public record StatementCounter(SparqlService service) {
+public record StatementCounter(SparqlService service, NodeMemory memory) {
   /** A larger store is not scanned for its status. */
   static final long STATEMENT_LIMIT = 25_000_000;
 
@@ -22,9 +24,10 @@ public record StatementCounter(SparqlService service) {
 
   /** Returns nothing if the query fails or times out. */
   OptionalLong countStatements() {
+    RequestAccount account = memory.openRequest(NodeMemory.INTERNAL_USER);
     RequestOptions options =
         new RequestOptions(
-            new Deadline(TIMEOUT),
+            Deadline.startRequest(TIMEOUT, account),
             OptionalLong.empty(),
             null,
             List.of(),
@@ -32,7 +35,7 @@ public record StatementCounter(SparqlService service) {
             false,
             "urn:count");
     ByteArrayOutputStream table = new ByteArrayOutputStream();
-    try {
+    try (account) {
       service.executeQuery(
           service.parseQuery(QUERY, options),
           options,

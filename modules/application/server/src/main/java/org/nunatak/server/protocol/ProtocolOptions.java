@@ -44,7 +44,6 @@ final class ProtocolOptions {
         namedGraphs,
         unionGraph,
         baseIri,
-        exchange.getPrincipal().name(),
-        exchange::reserveMemory);
+        exchange.getPrincipal().name());
   }
 }

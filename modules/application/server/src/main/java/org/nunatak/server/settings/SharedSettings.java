@@ -16,7 +16,7 @@ import org.nunatak.load.parse.JsonLdContext;
 import org.nunatak.load.write.LoadThrottle;
 import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.query.distributed.DistributionMode;
-import org.nunatak.runtime.MemoryBudget;
+import org.nunatak.runtime.memory.ProcessMemory;
 import org.nunatak.server.files.TextFiles;
 import org.nunatak.server.http.Role;
 import org.nunatak.server.monitoring.Logging;
@@ -388,7 +388,7 @@ public final class SharedSettings {
           "For experiments: delay that is added to each round trip between nodes, so that a local cluster behaves like one across zones.")
   public @Nullable Duration addedRoundTrip;
 
-  public ClusterSettings toClusterSettings(MemoryBudget budget) {
+  public ClusterSettings toClusterSettings(long heapBytes) {
     return new ClusterSettings(
         replicationFactor,
         retention,
@@ -398,7 +398,7 @@ public final class SharedSettings {
         loadTimeout,
         maximumRangeBytes,
         balancingEnabled,
-        Objects.requireNonNullElse(maximumLocalCopyBytes, budget.getHeapBytes() * 8 / 3),
+        Objects.requireNonNullElse(maximumLocalCopyBytes, heapBytes * 8 / 3),
         maximumCopyBytesPerSecond,
         relayThreshold,
         ClusterSettings.DEFAULTS.directRoundSize());
@@ -469,7 +469,7 @@ public final class SharedSettings {
           origin);
     }
     checkArgument(
-        memoryBytes == null || memoryBytes >= MemoryBudget.MIN_TOTAL_BYTES,
+        memoryBytes == null || memoryBytes >= ProcessMemory.MIN_TOTAL_BYTES,
         "memory is %s bytes, expected at least 256m",
         memoryBytes);
     checkArgument(

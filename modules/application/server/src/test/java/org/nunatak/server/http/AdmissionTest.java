@@ -26,31 +26,33 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.nunatak.runtime.Deadline;
+import org.nunatak.runtime.memory.NodeMemory;
+import org.nunatak.runtime.memory.RequestAccount;
 import org.nunatak.server.security.ClusterCredentials;
 import org.nunatak.server.settings.Ports;
 
-/** The memory bound and the timeouts of connections. Every test ends with an empty pool. */
+/** The memory bound and the timeouts of connections. Every test ends with empty accounts. */
 @Timeout(60)
 class AdmissionTest {
   private static final int MEBIBYTE = 1 << 20;
-  private static final int POOL_BYTES = 8 * MEBIBYTE;
+  private static final int SHARED_BYTES = 16 * MEBIBYTE;
   private static final Duration SHORT_TIMEOUT = Duration.ofMillis(200);
   private static final Duration LONG_TIMEOUT = Duration.ofHours(1);
   private static final String HEAD_END = " HTTP/1.1\r\nHost: localhost\r\n";
   private static final String SMALL_REQUEST = "GET /small" + HEAD_END + "\r\n";
 
-  private final RequestPool pool = new RequestPool(POOL_BYTES);
+  private final NodeMemory memory = new NodeMemory(2 * SHARED_BYTES);
   private final Routes routes = new Routes();
   private final List<Socket> sockets = new ArrayList<>();
   private HttpListener listener;
   private int port;
 
   @AfterEach
-  void checkPoolEmpty() throws Exception {
+  void checkAccountsEmpty() throws Exception {
     for (Socket socket : sockets) {
       socket.close();
     }
-    waitUntil(() -> pool.getUsedBytes() == 0);
+    waitUntil(() -> memory.getRequestBytes() == 0);
     listener.stop(Duration.ZERO);
   }
 
@@ -99,11 +101,11 @@ class AdmissionTest {
   void closesAStalledTransfer(String request) throws Exception {
     startListener(LONG_TIMEOUT, SHORT_TIMEOUT);
     Socket socket = openSocket("");
-    waitUntil(() -> pool.getUsedBytes() > 0);
+    waitUntil(() -> memory.getRequestBytes() > 0);
 
     sendText(socket, request);
 
-    waitUntil(() -> pool.getUsedBytes() == 0);
+    waitUntil(() -> memory.getRequestBytes() == 0);
   }
 
   @Test
@@ -166,16 +168,16 @@ class AdmissionTest {
     Socket smallClient = openSocket(SMALL_REQUEST);
     assertThat(readStatus(smallClient)).isEqualTo(200);
 
-    for (int index = 0; index < 150; index++) {
+    for (int index = 0; index < 300; index++) {
       try {
         openSocket(request);
       } catch (SocketException refused) {
         // The node may close a refused connection before the request is written.
       }
     }
-    waitUntil(pool::isExhausted);
+    waitUntil(memory::isExhausted);
 
-    assertThat(pool.getUsedBytes()).isLessThanOrEqualTo(POOL_BYTES);
+    assertThat(memory.getRequestBytes()).isLessThanOrEqualTo(SHARED_BYTES);
     do {
       sendText(smallClient, SMALL_REQUEST);
     } while (readStatus(smallClient) == 503);
@@ -184,10 +186,11 @@ class AdmissionTest {
   @Test
   void answersAConnectionThatDoesNotFitWith503() throws Exception {
     startListener(LONG_TIMEOUT, LONG_TIMEOUT);
-    assertThat(pool.tryReserve(POOL_BYTES, RequestPool.Tier.SMALL)).isTrue();
+    RequestAccount other = memory.openRequest("other");
+    other.forceReserveBytes(SHARED_BYTES);
 
     assertThat(readStatus(openSocket(""))).isEqualTo(503);
-    pool.release(POOL_BYTES);
+    other.close();
     assertThat(readStatus(openSocket(SMALL_REQUEST))).isEqualTo(200);
   }
 
@@ -198,7 +201,7 @@ class AdmissionTest {
     credentials.createCredentials(List.of());
     startListener(LONG_TIMEOUT, LONG_TIMEOUT, credentials.getNodeCredentials().readKeyManagers());
 
-    // The pool has room for 153 connections with TLS, and 128 more may await their refusal.
+    // The node has room for 102 connections with TLS, and 128 more may await their refusal.
     for (int index = 0; index < 400; index++) {
       openSocket("");
     }
@@ -206,7 +209,7 @@ class AdmissionTest {
     // The handshake timeout would close the connection after 10 s.
     sockets.getLast().setSoTimeout(5000);
     assertThat(sockets.getLast().getInputStream().read()).isEqualTo(-1);
-    assertThat(pool.getUsedBytes()).isGreaterThan(POOL_BYTES / 2);
+    assertThat(memory.getRequestBytes()).isGreaterThan(SHARED_BYTES / 4);
   }
 
   @ParameterizedTest
@@ -249,7 +252,7 @@ class AdmissionTest {
         new HttpDispatcher(
             new AccessPolicy(null, Role.ADMIN, Set.of(), Set.of("localhost")),
             Integer.MAX_VALUE,
-            pool,
+            memory,
             (_, _) -> {});
     dispatcher.setRoutes(routes);
     port = Ports.findFreeBasePort(1);

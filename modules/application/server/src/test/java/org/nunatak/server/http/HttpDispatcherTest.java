@@ -31,6 +31,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.runtime.memory.NodeMemory;
 import org.nunatak.server.TestClient;
 import org.nunatak.server.settings.Ports;
 
@@ -50,7 +51,7 @@ class HttpDispatcherTest {
     AccessPolicy policy =
         new AccessPolicy(null, Role.ADMIN, Set.of("https://app.example"), Set.of("localhost"));
     HttpDispatcher dispatcher =
-        new HttpDispatcher(policy, REQUEST_LIMIT, new RequestPool(64 * MEBIBYTE), (_, _) -> {});
+        new HttpDispatcher(policy, REQUEST_LIMIT, new NodeMemory(256 * MEBIBYTE), (_, _) -> {});
     dispatcher.setRoutes(routes);
     listener =
         new HttpListener(

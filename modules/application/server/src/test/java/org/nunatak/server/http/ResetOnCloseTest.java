@@ -17,6 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.nunatak.runtime.memory.NodeMemory;
 import org.nunatak.server.security.ClusterCredentials;
 import org.nunatak.server.security.TrustedCertificates;
 import org.nunatak.server.settings.Ports;
@@ -48,7 +49,7 @@ class ResetOnCloseTest {
         new HttpDispatcher(
             new AccessPolicy(null, Role.READ, Set.of(), Set.of("localhost")),
             4,
-            new RequestPool(64 << 20),
+            new NodeMemory(256 << 20),
             (_, _) -> {});
     dispatcher.setRoutes(routes);
     int port = Ports.findFreeBasePort(1);

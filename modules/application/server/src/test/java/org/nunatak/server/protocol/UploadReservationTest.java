@@ -6,12 +6,12 @@ import java.time.Duration;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.nunatak.runtime.memory.NodeMemory;
 import org.nunatak.server.TestClient;
 import org.nunatak.server.http.AccessPolicy;
 import org.nunatak.server.http.ConnectionTimeouts;
 import org.nunatak.server.http.HttpDispatcher;
 import org.nunatak.server.http.HttpListener;
-import org.nunatak.server.http.RequestPool;
 import org.nunatak.server.http.Role;
 import org.nunatak.server.http.Routes;
 import org.nunatak.server.settings.Ports;
@@ -47,7 +47,7 @@ class UploadReservationTest {
   }
 
   private static long measureReservedBytes(String mediaType, String body) throws Exception {
-    RequestPool pool = new RequestPool(64 * MEBIBYTE);
+    NodeMemory memory = new NodeMemory(256 * MEBIBYTE);
     Routes routes = new Routes();
     routes.add(
         "POST",
@@ -58,10 +58,10 @@ class UploadReservationTest {
               .getFirst()
               .content()
               .readAllBytes();
-          exchange.sendText("text/plain", Long.toString(pool.getUsedBytes()));
+          exchange.sendText("text/plain", Long.toString(memory.getRequestBytes()));
         });
     AccessPolicy policy = new AccessPolicy(null, Role.ADMIN, Set.of(), Set.of("localhost"));
-    HttpDispatcher dispatcher = new HttpDispatcher(policy, 4, pool, (_, _) -> {});
+    HttpDispatcher dispatcher = new HttpDispatcher(policy, 4, memory, (_, _) -> {});
     dispatcher.setRoutes(routes);
     int port = Ports.findFreeBasePort(1);
     ConnectionTimeouts timeouts =

@@ -14,7 +14,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.nunatak.protocol.ClusterSettings;
-import org.nunatak.runtime.MemoryBudget;
 import org.nunatak.server.http.Role;
 import org.nunatak.server.security.RemoteHostPolicy;
 import picocli.CommandLine;
@@ -29,8 +28,7 @@ class SettingsTest {
 
     assertThat(NodeAddresses.resolveAddresses(settings).httpUrl())
         .isEqualTo("http://127.0.0.1:7070");
-    assertThat(settings.shared.toClusterSettings(MemoryBudget.forHeap(3L << 30)))
-        .isEqualTo(ClusterSettings.DEFAULTS);
+    assertThat(settings.shared.toClusterSettings(3L << 30)).isEqualTo(ClusterSettings.DEFAULTS);
     assertThat(settings.shared.allowedOrigins).isEmpty();
     assertThat(settings.shared.allowedRemoteHosts).isEmpty();
     assertThat(settings.shared.anonymousRole).isEqualTo(Role.NONE);

@@ -9,6 +9,8 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.memory.MemoryAccount;
+import org.nunatak.runtime.memory.NodeMemory;
 
 /**
  * A set-associative cache from dense integer keys to short byte strings, with 4 bytes of overhead
@@ -42,11 +44,25 @@ final class BucketCache {
 
   private final Bucket[] buckets;
   private final LongAdder usedBytes = new LongAdder();
+  private final MemoryAccount account;
 
   /** Creates a cache that allocates its {@code capacityBytes} as it receives values. */
-  BucketCache(long capacityBytes) {
+  BucketCache(NodeMemory memory, String name, long capacityBytes) {
     buckets = new Bucket[Math.toIntExact(Math.max(MIN_BUCKET_COUNT, capacityBytes / BUCKET_BYTES))];
     Arrays.setAll(buckets, _ -> new Bucket());
+    account = memory.openCache(name, getCapacityBytes(), this::freeBuckets);
+  }
+
+  /** Releases the reservation of a cache that is no longer used. */
+  void close() {
+    account.close();
+  }
+
+  private void freeBuckets(long byteCount) {
+    long keptBytes = Math.max(0, account.getUsedBytes() - byteCount);
+    for (int index = 0; index < buckets.length && account.getUsedBytes() > keptBytes; index++) {
+      usedBytes.add(-buckets[index].freeMemory(account));
+    }
   }
 
   long getCapacityBytes() {
@@ -81,7 +97,7 @@ final class BucketCache {
         value.length,
         MAX_VALUE_BYTES);
     if (isCacheable(key)) {
-      usedBytes.add(getBucket(key).putValue(getQuotient(key), value));
+      usedBytes.add(getBucket(key).putValue(getQuotient(key), value, account));
     }
   }
 
@@ -128,9 +144,22 @@ final class BucketCache {
       return Arrays.copyOfRange(bytes, end - getLength(index), end);
     }
 
+    /** Removes all entries, and returns their bytes. */
+    synchronized int freeMemory(MemoryAccount account) {
+      int entryBytes = getUsedBytes();
+      account.releaseBytes(bytes.length);
+      bytes = UNALLOCATED;
+      entryCount = 0;
+      valueBytes = 0;
+      return entryBytes;
+    }
+
     /** Returns the change in used bytes. */
-    synchronized int putValue(int quotient, byte[] value) {
+    synchronized int putValue(int quotient, byte[] value, MemoryAccount account) {
       if (bytes.length == 0) {
+        if (!account.tryReserveBytes(BUCKET_BYTES)) {
+          return 0;
+        }
         bytes = new byte[BUCKET_BYTES];
       }
       int entryBytes = HEADER_BYTES + value.length;

@@ -1,6 +1,7 @@
 package org.nunatak.gateway.cache;
 
 import org.nunatak.lexicon.TermCompressor;
+import org.nunatak.runtime.memory.NodeMemory;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBatchBuilder;
 import org.nunatak.term.TermIds;
@@ -22,8 +23,8 @@ public final class CompressedTermCache {
   private final BucketCache entries;
   private final TermCompressor compressor = new TermCompressor();
 
-  public CompressedTermCache(long capacityBytes) {
-    entries = new BucketCache(capacityBytes);
+  public CompressedTermCache(NodeMemory memory, long capacityBytes) {
+    entries = new BucketCache(memory, "compressed terms", capacityBytes);
   }
 
   /** See {@link TermCache#copyTerm}. */

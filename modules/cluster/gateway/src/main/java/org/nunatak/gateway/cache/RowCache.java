@@ -12,6 +12,7 @@ import org.nunatak.protocol.Span;
 import org.nunatak.protocol.SpanSet;
 import org.nunatak.runtime.ByteReader;
 import org.nunatak.runtime.ByteWriter;
+import org.nunatak.runtime.memory.NodeMemory;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
 import org.nunatak.term.TermIds;
@@ -62,10 +63,15 @@ public final class RowCache {
   private volatile State state;
 
   /** Creates a cache that is given the log after {@code position}. */
-  public RowCache(long capacityBytes, long position) {
-    entries = new BucketCache(capacityBytes);
+  public RowCache(NodeMemory memory, long capacityBytes, long position) {
+    entries = new BucketCache(memory, "rows", capacityBytes);
     Arrays.setAll(locks, _ -> new Object());
     state = new State(position, position, List.of());
+  }
+
+  /** Releases the reservation of a cache that is no longer used. */
+  public void close() {
+    entries.close();
   }
 
   /** Returns the rows of {@code node} and {@code predicate} at {@code snapshot}, or null. */

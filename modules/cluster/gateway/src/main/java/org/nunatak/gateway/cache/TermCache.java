@@ -6,6 +6,8 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.memory.MemoryAccount;
+import org.nunatak.runtime.memory.NodeMemory;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBatchBuilder;
 
@@ -24,14 +26,28 @@ public final class TermCache {
   private static final int MAX_STRIPE_BYTES = 32 << 20;
 
   private final Stripe[] stripes;
+  private final MemoryAccount account;
 
   /** Creates a cache that allocates its {@code capacityBytes} when it receives terms. */
-  public TermCache(long capacityBytes) {
+  public TermCache(NodeMemory memory, long capacityBytes) {
 
     stripes =
         new Stripe[(int) Math.max(MIN_STRIPE_COUNT, Math.ceilDiv(capacityBytes, MAX_STRIPE_BYTES))];
     int stripeBytes = (int) Math.max(MIN_STRIPE_BYTES, capacityBytes / stripes.length);
     Arrays.setAll(stripes, _ -> new Stripe(stripeBytes));
+    account = memory.openCache("terms", (long) stripeBytes * stripes.length, this::freeStripes);
+  }
+
+  /** Releases the reservation of a cache that is no longer used. */
+  public void close() {
+    account.close();
+  }
+
+  private void freeStripes(long byteCount) {
+    long keptBytes = Math.max(0, account.getUsedBytes() - byteCount);
+    for (int index = 0; index < stripes.length && account.getUsedBytes() > keptBytes; index++) {
+      stripes[index].freeMemory();
+    }
   }
 
   /**
@@ -64,7 +80,7 @@ public final class TermCache {
    * slot holds an entry's position in the sequence of all appended bytes, and a tag from the hash
    * of its ID.
    */
-  private static final class Stripe {
+  private final class Stripe {
     private static final VarHandle LONGS =
         MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final VarHandle CHARS =
@@ -93,7 +109,7 @@ public final class TermCache {
     }
 
     synchronized int copyTerm(long id, long hash, @Nullable TermBatchBuilder target) {
-      int offset = useEntry(id, hash);
+      int offset = isAllocated ? useEntry(id, hash) : -1;
       if (offset < 0) {
         return -1;
       }
@@ -106,6 +122,9 @@ public final class TermCache {
 
     synchronized void addTerm(long id, long hash, byte[] source, int start, int length) {
       if (!isAllocated) {
+        if (!account.tryReserveBytes(getCapacityBytes())) {
+          return;
+        }
         slots = new long[slotCount];
         ring = new byte[ringBytes];
         isAllocated = true;
@@ -122,6 +141,19 @@ public final class TermCache {
         oldestSlot = slots[slot] < slots[oldestSlot] ? slot : oldestSlot;
       }
       appendEntry(oldestSlot, id, hash, source, start, length);
+    }
+
+    synchronized void freeMemory() {
+      if (isAllocated) {
+        isAllocated = false;
+        slots = new long[0];
+        ring = new byte[0];
+        account.releaseBytes(getCapacityBytes());
+      }
+    }
+
+    private long getCapacityBytes() {
+      return ringBytes + (long) slotCount * Long.BYTES;
     }
 
     /** Returns the offset of the entry of {@code id}, which it renews if it is old, or -1. */

@@ -1,7 +1,5 @@
 package org.nunatak.gateway.dictionary;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -27,6 +25,8 @@ import org.nunatak.protocol.TermShards;
 import org.nunatak.replica.Replica;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.runtime.memory.AccountedCache;
+import org.nunatak.runtime.memory.NodeMemory;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBatchBuilder;
 import org.nunatak.term.TermBytes;
@@ -39,7 +39,7 @@ import org.nunatak.term.TermSource;
  * is not cached.
  */
 final class MintedTermReader {
-  private static final int CACHE_ENTRY_OVERHEAD_BYTES = 150;
+  private static final int CACHE_ENTRY_OVERHEAD_BYTES = 64;
   private static final int EXPECTED_TERM_BYTES = 64;
 
   /** Larger lookups come from loads, which would only displace what queries use. */
@@ -54,7 +54,7 @@ final class MintedTermReader {
 
   private final GatewayContext context;
   private final Lexicon lexicon;
-  private final Cache<ByteBuffer, Long> idsByTerm;
+  private final AccountedCache<ByteBuffer, Long> idsByTerm;
   private final CompressedTermCache storedRowTerms;
   private final TermCache receivedTerms;
   private final ShardedRead<TermBatch, long[]> idRead;
@@ -65,14 +65,15 @@ final class MintedTermReader {
   MintedTermReader(GatewayContext context, RangeReader reader, long cacheBytes) {
     this.context = context;
     lexicon = context.replica().getLexicon();
+    NodeMemory memory = context.environment().getMemory();
     idsByTerm =
-        Caffeine.newBuilder()
-            .executor(Runnable::run)
-            .maximumWeight(cacheBytes / 16)
-            .<ByteBuffer, Long>weigher((term, _) -> term.remaining() + CACHE_ENTRY_OVERHEAD_BYTES)
-            .build();
-    receivedTerms = new TermCache(cacheBytes / 16);
-    storedRowTerms = new CompressedTermCache(cacheBytes - cacheBytes / 8);
+        new AccountedCache<>(
+            memory,
+            "term IDs",
+            cacheBytes / 16,
+            (term, _) -> term.remaining() + CACHE_ENTRY_OVERHEAD_BYTES);
+    receivedTerms = new TermCache(memory, cacheBytes / 16);
+    storedRowTerms = new CompressedTermCache(memory, cacheBytes - cacheBytes / 8);
     idRead =
         new ShardedRead<>(
             context,
@@ -183,13 +184,13 @@ final class MintedTermReader {
 
   /** Returns the cached ID of the term at {@code index}, or 0. */
   long findCachedId(TermBatch terms, int index) {
-    Long id = isCacheable(terms, index) ? idsByTerm.getIfPresent(wrapTerm(terms, index)) : null;
+    Long id = isCacheable(terms, index) ? idsByTerm.findValue(wrapTerm(terms, index)) : null;
     return id == null ? TermIds.UNBOUND : id;
   }
 
   void cacheId(TermBatch terms, int index, long id) {
     if (isCacheable(terms, index)) {
-      idsByTerm.put(ByteBuffer.wrap(terms.copyTerm(index)), id);
+      idsByTerm.putValue(ByteBuffer.wrap(terms.copyTerm(index)), id);
     }
   }
 

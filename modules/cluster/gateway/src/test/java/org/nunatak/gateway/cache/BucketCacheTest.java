@@ -11,11 +11,13 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.nunatak.runtime.memory.NodeMemory;
 
 class BucketCacheTest {
   private static final int CAPACITY_BYTES = 1 << 20;
 
-  private final BucketCache cache = new BucketCache(CAPACITY_BYTES);
+  private final BucketCache cache =
+      new BucketCache(new NodeMemory(1 << 30), "test", CAPACITY_BYTES);
 
   @Test
   void returnsTheLastValueOrNone() {

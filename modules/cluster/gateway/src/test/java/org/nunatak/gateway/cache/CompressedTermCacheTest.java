@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Random;
 import org.apache.jena.graph.NodeFactory;
 import org.junit.jupiter.api.Test;
+import org.nunatak.runtime.memory.NodeMemory;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBatchBuilder;
 import org.nunatak.term.TermBytes;
@@ -17,7 +18,8 @@ import org.nunatak.term.TermIds;
 class CompressedTermCacheTest {
   private static final int CAPACITY_BYTES = 1 << 20;
 
-  private final CompressedTermCache cache = new CompressedTermCache(CAPACITY_BYTES);
+  private final CompressedTermCache cache =
+      new CompressedTermCache(new NodeMemory(1 << 30), CAPACITY_BYTES);
 
   @Test
   void holdsMoreBytesThanItsCapacityAcrossChangesOfSymbolTables() {

@@ -17,6 +17,7 @@ import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.Span;
 import org.nunatak.protocol.TransactionId;
+import org.nunatak.runtime.memory.NodeMemory;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
 
@@ -28,7 +29,7 @@ class RowCacheTest {
   private static final long[] NO_QUADS = {};
   private static final TransactionId ID = TransactionId.createRandom(new Random(1));
 
-  private final RowCache cache = new RowCache(1 << 20, 10);
+  private final RowCache cache = new RowCache(new NodeMemory(1 << 30), 1 << 20, 10);
 
   @Test
   void answersFromTheSnapshotOfTheReadThroughTheAppliedPosition() {

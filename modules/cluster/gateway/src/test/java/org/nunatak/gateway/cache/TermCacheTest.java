@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.nunatak.runtime.memory.NodeMemory;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBatchBuilder;
 
@@ -14,7 +15,7 @@ class TermCacheTest {
 
   @Test
   void returnsTheAddedTermOrNoneWhileEvicting() {
-    TermCache cache = new TermCache(CAPACITY_BYTES);
+    TermCache cache = new TermCache(new NodeMemory(1 << 30), CAPACITY_BYTES);
     Random random = new Random(1);
     int hitCount = 0;
     for (int step = 0; step < 300_000; step++) {
@@ -35,7 +36,7 @@ class TermCacheTest {
 
   @Test
   void keepsATermThatIsInUse() {
-    TermCache cache = new TermCache(CAPACITY_BYTES);
+    TermCache cache = new TermCache(new NodeMemory(1 << 30), CAPACITY_BYTES);
     addTerm(cache, 1, createTerm(1));
     for (long id = 3; id < 100_000; id++) {
       addTerm(cache, id, createTerm(id));
@@ -46,7 +47,7 @@ class TermCacheTest {
 
   @Test
   void storesALongTermAsAnEmptyOne() {
-    TermCache cache = new TermCache(CAPACITY_BYTES);
+    TermCache cache = new TermCache(new NodeMemory(1 << 30), CAPACITY_BYTES);
     addTerm(cache, 1, new byte[TermCache.MAX_TERM_BYTES]);
     addTerm(cache, 2, new byte[TermCache.MAX_TERM_BYTES + 1]);
     assertEquals(TermCache.MAX_TERM_BYTES, cache.copyTerm(1, null));

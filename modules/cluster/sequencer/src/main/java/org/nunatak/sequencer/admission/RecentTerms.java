@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.TermShards;
+import org.nunatak.runtime.memory.SizeLimit;
 import org.nunatak.sequencer.committed.PositionWindow;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermIds;
@@ -18,8 +19,7 @@ final class RecentTerms {
   private static final int SMALL_BATCH_SIZE = 256;
 
   /** On a large node, more terms than all loaders have between their lookups and the log. */
-  private static final long LARGE_BATCH_BYTE_LIMIT =
-      Math.clamp(Runtime.getRuntime().maxMemory() / 32, 24 << 20, 256 << 20);
+  private static final long LARGE_BATCH_BYTE_LIMIT = SizeLimit.RECENT_TERMS.getValue();
 
   /** Several seconds of commits, which is longer than their lookups lag. */
   private static final long RECORD_BYTE_LIMIT = LARGE_BATCH_BYTE_LIMIT / 4;

@@ -41,6 +41,7 @@ import org.nunatak.protocol.Futures;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.runtime.memory.NodeMemory;
 import org.nunatak.storage.key.IndexOrder;
 
 /** One loader: sends files to the nodes of a cluster and commits them atomically. */
@@ -116,7 +117,7 @@ public final class BulkLoad implements AutoCloseable {
     }
     int partLimit =
         Math.clamp(
-            Runtime.getRuntime().maxMemory() / 6 / options.partByteCount(), 2, MAX_PART_COUNT);
+            NodeMemory.getProcessHeapBytes() / 6 / options.partByteCount(), 2, MAX_PART_COUNT);
     sessions =
         new SessionPool(
             preferredNodes, partLimit, options.getLoaderCount(), this::stageEarly, warningListener);

@@ -2,16 +2,16 @@ package org.nunatak.load.parse;
 
 import java.util.concurrent.Semaphore;
 import org.nunatak.runtime.Deadline;
+import org.nunatak.runtime.memory.SizeLimit;
 
 /**
  * The right of one document to buffer more than a few megabytes. A statement near the size limit is
  * copied several times on its way to the lexicon, so the heap fits only a few at once.
  */
 final class LargeBufferPermit implements AutoCloseable {
-  private static final long HEAP_BYTES_PER_PERMIT = 2L << 30;
+
   private static final Semaphore PERMITS =
-      new Semaphore(
-          Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_PERMIT, 1, 16), true);
+      new Semaphore(SizeLimit.OVERSIZED_DOCUMENTS.getValue(), true);
 
   private final long thresholdBytes;
   private final Deadline deadline;

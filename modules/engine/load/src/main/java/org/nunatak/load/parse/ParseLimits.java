@@ -1,13 +1,12 @@
 package org.nunatak.load.parse;
 
-import static org.nunatak.runtime.MemoryBudget.divideHeap;
-
 import org.nunatak.runtime.StoreException;
+import org.nunatak.runtime.memory.SizeLimit;
 
 /** The stated limits on documents. Sizes shrink with the heap, so that no document exhausts it. */
 public final class ParseLimits {
   /** The size of one term in UTF-8. */
-  public static final int MAX_TERM_BYTES = divideHeap(32, 32 << 20);
+  public static final int MAX_TERM_BYTES = SizeLimit.NEW_TERM.getValue();
 
   /** The size of a line, or of the input between two statements. Escapes make it exceed a term. */
   public static final int MAX_STATEMENT_BYTES = 2 * MAX_TERM_BYTES;
@@ -19,13 +18,13 @@ public final class ParseLimits {
   static final int MAX_NAMESPACE_LENGTH = MAX_STATEMENT_BYTES / MAX_NESTING_DEPTH;
 
   /** The size of a JSON-LD document, which is processed in memory as a whole. */
-  public static final int MAX_JSON_LD_BYTES = divideHeap(80, 256 << 20);
+  public static final int MAX_JSON_LD_BYTES = SizeLimit.JSON_LD_DOCUMENT.getValue();
 
   /** The keys and values of such a document. Expansion makes an object with a map of each. */
-  public static final int MAX_JSON_LD_VALUES = divideHeap(1024, Integer.MAX_VALUE);
+  public static final int MAX_JSON_LD_VALUES = SizeLimit.JSON_LD_VALUES.getValue();
 
   /** The bytes by which the IRIs in its contexts may lengthen its keys and strings. */
-  static final int MAX_JSON_LD_EXPANSION_BYTES = divideHeap(8, Integer.MAX_VALUE);
+  static final int MAX_JSON_LD_EXPANSION_BYTES = SizeLimit.JSON_LD_EXPANSION.getValue();
 
   private ParseLimits() {}
 

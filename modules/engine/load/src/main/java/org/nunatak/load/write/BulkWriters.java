@@ -11,8 +11,8 @@ import java.util.function.Consumer;
 import org.apache.jena.sys.JenaSystem;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.runtime.Disk;
-import org.nunatak.runtime.MemoryPool;
 import org.nunatak.runtime.SystemEnvironment;
+import org.nunatak.runtime.memory.MemoryAccount;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.segment.SegmentEncoder;
 
@@ -34,6 +34,7 @@ public final class BulkWriters implements AutoCloseable {
   private final Gateway gateway;
   private final Disk directory;
   private final long memoryByteLimit;
+  private final MemoryAccount account;
   private final DocumentEncoder documentEncoder;
   private final int sorterCount;
   private final int runQuadCount;
@@ -49,13 +50,14 @@ public final class BulkWriters implements AutoCloseable {
 
   /**
    * Empties {@code scratchDirectory}, which it uses exclusively. Sorting takes two thirds of {@code
-   * memoryPool}; the rest is for parsers.
+   * memoryByteLimit}; the rest is for parsers. All of it is reserved while a writer is open.
    */
-  public BulkWriters(Gateway gateway, Disk scratchDirectory, MemoryPool memoryPool) {
+  public BulkWriters(Gateway gateway, Disk scratchDirectory, long memoryByteLimit) {
     this.gateway = gateway;
     directory = scratchDirectory;
     directory.listNames().forEach(directory::delete);
-    memoryByteLimit = memoryPool.getLimitBytes();
+    this.memoryByteLimit = memoryByteLimit;
+    account = gateway.getMemory().openRequest("(loads)");
     throttle = new LoadThrottle(System::nanoTime, gateway.getOverloadController());
     documentEncoder = new DocumentEncoder(gateway, memoryByteLimit / 3);
     int coreCount = Runtime.getRuntime().availableProcessors();
@@ -77,7 +79,7 @@ public final class BulkWriters implements AutoCloseable {
     RunFile file = new RunFile(directory, nextFileNumber.getAndIncrement() + ".runs");
     BulkWriter writer = new BulkWriter(this, file);
     rateShares.put(writer, 1.0);
-    updateThrottle();
+    updateShares();
     return writer;
   }
 
@@ -126,17 +128,18 @@ public final class BulkWriters implements AutoCloseable {
 
   void updateRateShare(BulkWriter writer, double share) {
     rateShares.replace(writer, share);
-    updateThrottle();
+    updateShares();
   }
 
   void releaseWriter(BulkWriter writer) {
     rateShares.remove(writer);
-    updateThrottle();
+    updateShares();
   }
 
-  private synchronized void updateThrottle() {
+  private synchronized void updateShares() {
     double sum = rateShares.values().stream().mapToDouble(Double::doubleValue).sum();
     throttle.setGuaranteedShare(sum == 0 ? 1 : Math.min(1, sum));
+    account.forceSetBytes(rateShares.isEmpty() ? 0 : memoryByteLimit);
   }
 
   @Override

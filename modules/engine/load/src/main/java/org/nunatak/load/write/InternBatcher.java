@@ -8,7 +8,7 @@ import java.util.function.Function;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.Futures;
-import org.nunatak.runtime.MemoryBudget;
+import org.nunatak.runtime.memory.SizeLimit;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBatchBuilder;
 
@@ -19,7 +19,7 @@ import org.nunatak.term.TermBatchBuilder;
 final class InternBatcher {
   private static final int TERMS_PER_NODE = 1000;
   private static final int MAX_TERM_COUNT = 100_000;
-  private static final int MAX_BYTE_COUNT = MemoryBudget.divideHeap(256, 8 << 20);
+  private static final int MAX_BYTE_COUNT = SizeLimit.INTERN_BATCH.getValue();
 
   /** A batch that is not full starts only while fewer than this many run. */
   private static final int MIN_CONCURRENCY = 2;

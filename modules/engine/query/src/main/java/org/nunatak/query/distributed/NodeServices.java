@@ -1,12 +1,13 @@
 package org.nunatak.query.distributed;
 
 import java.util.function.BiFunction;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.QueryTerms;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.query.access.StatementSource;
+import org.nunatak.query.planner.Statistics;
 import org.nunatak.query.schedule.QueryScheduler;
 import org.nunatak.query.table.QueryMemory;
 import org.nunatak.replica.LocalRead;
@@ -22,7 +23,8 @@ public record NodeServices(
     QueryScheduler scheduler,
     ExchangePacer pacer,
     StageCoordinator coordinator,
-    Supplier<QueryMemory> memoryFactory,
+    Statistics statistics,
+    Function<Deadline, QueryMemory> memoryFactory,
     SourceFactory sourceFactory,
     BiFunction<Snapshot, Deadline, QueryTerms> termsFactory) {
   /** Creates the source of a task from the reads of this node's replicas and read copies. */

@@ -77,7 +77,7 @@ record PlanDescription(
     }
   }
 
-  StagedPlan derivePlan(Deadline deadline) {
+  StagedPlan derivePlan(Statistics statistics, Deadline deadline) {
     // The coordinator's metadata may not show yet that this node has restarted with another
     // release.
     if (!planner.equals(ProgramVersion.CURRENT)) {
@@ -87,7 +87,7 @@ record PlanDescription(
     }
     LogicalQuery query = parseAlgebra().translateQuery();
     Plan plan =
-        new PlanCache(query, new Statistics(), LongUnaryOperator.identity(), inputs.heapByteLimit())
+        new PlanCache(query, statistics, LongUnaryOperator.identity(), inputs.heapByteLimit())
             .replayPlan(inputs, deadline);
     List<Fragment> fragments = StagePlanner.planFragments(query, plan, shape);
     if (computeFingerprint(query, fragments) != fingerprint) {

@@ -1,23 +1,24 @@
 package org.nunatak.query.distributed;
 
-import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.ToLongBiFunction;
 import java.util.stream.IntStream;
 import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.RangeMap;
 import org.nunatak.protocol.Span;
 import org.nunatak.query.access.AccessPath;
-import org.nunatak.query.access.Caches;
 import org.nunatak.query.access.ClusterSource;
 import org.nunatak.query.access.Keys;
 import org.nunatak.query.access.Prefixes;
 import org.nunatak.query.access.StatementSource;
 import org.nunatak.query.execution.ScanKeys;
+import org.nunatak.runtime.memory.AccountedCache;
+import org.nunatak.runtime.memory.NodeMemory;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
 import org.nunatak.storage.key.KeyInterval;
@@ -29,7 +30,8 @@ import org.nunatak.storage.key.KeyInterval;
 final class ScanSamples {
   private static final int KEYS_PER_RANGE = 32;
   private static final int MAX_KEY_COUNT = 512;
-  private static final int MAX_CACHED_KEY_COUNT = 65_536;
+  private static final int CACHE_BYTES = 4 << 20;
+  private static final long KEY_BYTES = 48;
   private static final int MAX_SUBJECT_KEY_COUNT = 1024;
   private static final int MIN_SUBJECT_KEYS_PER_RANGE = 3;
   private static final int MAX_SUBJECT_KEYS_PER_RANGE = 9;
@@ -39,49 +41,51 @@ final class ScanSamples {
   /** A sample that is not in index order gives each of 48 nodes its share within about 8%. */
   private static final int VALUE_SAMPLE_SIZE = 8192;
 
-  private static final int MAX_VALUE_SAMPLE_COUNT = 256;
   private static final Duration VALUE_LIFETIME = Duration.ofMinutes(10);
 
   private record Column(ScanKeys keys, int position) {}
 
-  private final Cache<Column, List<Long>> valuesByColumn =
-      Caffeine.newBuilder()
-          .executor(Runnable::run)
-          .expireAfterWrite(VALUE_LIFETIME)
-          .maximumSize(MAX_VALUE_SAMPLE_COUNT)
-          .build();
-
-  private final Cache<ScanKeys, List<Key>> triplesByScan =
-      Caffeine.newBuilder()
-          .executor(Runnable::run)
-          .expireAfterWrite(LIFETIME)
-          .maximumSize(MAX_CACHED_KEY_COUNT / TRIPLE_SAMPLE_SIZE)
-          .build();
-
-  private final Cache<IndexOrder, Long> statementCounts =
-      Caffeine.newBuilder().executor(Runnable::run).expireAfterWrite(LIFETIME).build();
+  private final AccountedCache<Column, List<Long>> valuesByColumn;
+  private final AccountedCache<ScanKeys, List<Key>> triplesByScan;
+  private final AccountedCache<IndexOrder, Long> statementCounts;
 
   /** By the number of ranges, so that a split renews them. */
-  private final Cache<Integer, List<Key>> subjectKeys =
-      Caffeine.newBuilder()
-          .executor(Runnable::run)
-          .expireAfterWrite(LIFETIME)
-          .maximumSize(2)
-          .build();
+  private final AccountedCache<Integer, List<Key>> subjectKeys;
 
-  private final Cache<Span, List<Key>> keysByPrefix =
-      Caffeine.newBuilder()
-          .executor(Runnable::run)
-          .expireAfterWrite(LIFETIME)
-          .maximumWeight(MAX_CACHED_KEY_COUNT)
-          .weigher((Span _, List<Key> keys) -> 4 + keys.size())
-          .build();
+  private final AccountedCache<Span, List<Key>> keysByPrefix;
+
+  ScanSamples(NodeMemory memory) {
+    valuesByColumn =
+        createCache(
+            memory,
+            VALUE_LIFETIME,
+            (column, values) -> estimateBytes(column.keys) + (long) Long.BYTES * values.size());
+    triplesByScan =
+        createCache(
+            memory, LIFETIME, (scan, keys) -> estimateBytes(scan) + KEY_BYTES * keys.size());
+    statementCounts = createCache(memory, LIFETIME, (_, _) -> 0);
+    subjectKeys = createCache(memory, LIFETIME, (_, keys) -> KEY_BYTES * keys.size());
+    keysByPrefix = createCache(memory, LIFETIME, (_, keys) -> KEY_BYTES * (2 + keys.size()));
+  }
+
+  private static <K, V> AccountedCache<K, V> createCache(
+      NodeMemory memory, Duration lifetime, ToLongBiFunction<K, V> sizeEstimator) {
+    return new AccountedCache<>(
+        memory,
+        "scan samples",
+        CACHE_BYTES,
+        sizeEstimator,
+        Caffeine.newBuilder().expireAfterWrite(lifetime));
+  }
+
+  private static long estimateBytes(ScanKeys scan) {
+    return 2 * KEY_BYTES * scan.intervals().size();
+  }
 
   /** Returns the statements of the store, rounded so that plans do not change with each commit. */
   long getStatementCount(StatementSource source) {
     long count =
-        Caches.getCached(
-            statementCounts,
+        statementCounts.getValue(
             IndexOrder.SPO,
             () -> source.estimateRowCount(IndexOrder.SPO, List.of(KeyInterval.ALL)));
     return count & -Long.highestOneBit(count / 2 + 1);
@@ -93,8 +97,7 @@ final class ScanSamples {
     if (intervals.size() >= TRIPLE_SAMPLE_SIZE / 4) {
       return removeGraphs(Lists.transform(intervals, KeyInterval::start));
     }
-    return Caches.getCached(
-        triplesByScan,
+    return triplesByScan.getValue(
         scan,
         () -> removeGraphs(source.sampleKeys(scan.path().order(), intervals, TRIPLE_SAMPLE_SIZE)));
   }
@@ -107,8 +110,8 @@ final class ScanSamples {
    * Returns quantiles of the values that the statements in {@code keys} have at {@code position}.
    */
   List<Long> getValues(StatementSource source, ScanKeys keys, int position) {
-    return Caches.getCached(
-        valuesByColumn, new Column(keys, position), () -> sampleValues(source, keys, position));
+    return valuesByColumn.getValue(
+        new Column(keys, position), () -> sampleValues(source, keys, position));
   }
 
   private static List<Long> sampleValues(StatementSource source, ScanKeys keys, int position) {
@@ -138,8 +141,7 @@ final class ScanSamples {
             MAX_SUBJECT_KEY_COUNT / rangeCount,
             MIN_SUBJECT_KEYS_PER_RANGE,
             MAX_SUBJECT_KEYS_PER_RANGE);
-    return Caches.getCached(
-        subjectKeys,
+    return subjectKeys.getValue(
         rangeCount,
         () ->
             source instanceof ClusterSource cluster
@@ -153,8 +155,7 @@ final class ScanSamples {
     long[] prefix =
         Arrays.copyOf(scan.intervals().getFirst().start().toArray(), path.prefixLength());
     Span span = new Span(Keyspace.of(path.order()), Prefixes.createInterval(prefix));
-    return Caches.getCached(
-        keysByPrefix,
+    return keysByPrefix.getValue(
         span,
         () ->
             source.sampleKeys(

@@ -1,6 +1,5 @@
 package org.nunatak.query.distributed;
 
-import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.MapMaker;
 import java.util.ArrayList;
@@ -31,12 +30,14 @@ import org.nunatak.query.stage.ClusterShape;
 import org.nunatak.query.stage.Fragment;
 import org.nunatak.query.stage.StagePlanner;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.runtime.memory.AccountedCache;
+import org.nunatak.runtime.memory.NodeMemory;
 import org.nunatak.term.TermBatch;
 
 /** Runs the fragments of this node's queries on the cluster. Thread-safe. */
 public final class StageCoordinator {
 
-  private static final long PLAN_CACHE_BYTES = Runtime.getRuntime().maxMemory() / 128;
+  private static final int HEAP_BYTES_PER_PLAN_BYTE = 128;
 
   /** About 40 ms on four cores, which is what the rounds of stages on partitioned data take. */
   private static final double MIN_PARTITIONED_PLAN_NANOS = 160e6;
@@ -60,9 +61,9 @@ public final class StageCoordinator {
 
   private final Gateway gateway;
   private final FragmentRunner runner;
-  private final ScanSamples samples = new ScanSamples();
-  private final Cache<Plan, StagedPlan> ownerPlans = createPlanCache();
-  private final Cache<Plan, StagedPlan> slicedPlans = createPlanCache();
+  private final ScanSamples samples;
+  private final AccountedCache<Plan, StagedPlan> ownerPlans;
+  private final AccountedCache<Plan, StagedPlan> slicedPlans;
   private final Map<Plan, ObservedSize> sizesByPlan = new MapMaker().weakKeys().makeMap();
   private final LongAdder finishedFragmentCount = new LongAdder();
   private final LongAdder slicedFragmentCount = new LongAdder();
@@ -72,16 +73,19 @@ public final class StageCoordinator {
 
   public StageCoordinator(Gateway gateway, ExchangePacer pacer) {
     this.gateway = gateway;
+    this.samples = new ScanSamples(gateway.getMemory());
+    this.ownerPlans = createPlanCache(gateway.getMemory());
+    this.slicedPlans = createPlanCache(gateway.getMemory());
     this.runner = new FragmentRunner(gateway, pacer, samples);
   }
 
-  private static Cache<Plan, StagedPlan> createPlanCache() {
-    return Caffeine.newBuilder()
-        .executor(Runnable::run)
-        .weakKeys()
-        .maximumWeight(PLAN_CACHE_BYTES)
-        .weigher((Plan _, StagedPlan staged) -> staged.estimateRetainedBytes())
-        .build();
+  private static AccountedCache<Plan, StagedPlan> createPlanCache(NodeMemory memory) {
+    return new AccountedCache<>(
+        memory,
+        "stage plans",
+        memory.getHeapBytes() / HEAP_BYTES_PER_PLAN_BYTE,
+        (_, staged) -> staged.estimateRetainedBytes(),
+        Caffeine.newBuilder().weakKeys());
   }
 
   FragmentRunner getRunner() {
@@ -95,8 +99,8 @@ public final class StageCoordinator {
 
   public void setMode(DistributionMode mode) {
     this.mode = mode;
-    ownerPlans.invalidateAll();
-    slicedPlans.invalidateAll();
+    ownerPlans.removeAllValues();
+    slicedPlans.removeAllValues();
   }
 
   /** Returns the number of fragments that have run on the cluster. */
@@ -208,8 +212,8 @@ public final class StageCoordinator {
             samples.getStatementCount(planned.bindings().source()),
             isFullyReplicated,
             basis);
-    Cache<Plan, StagedPlan> stagedPlans = isFullyReplicated ? slicedPlans : ownerPlans;
-    StagedPlan staged = stagedPlans.getIfPresent(plan);
+    AccountedCache<Plan, StagedPlan> stagedPlans = isFullyReplicated ? slicedPlans : ownerPlans;
+    StagedPlan staged = stagedPlans.findValue(plan);
     if (staged == null || !staged.shape().equals(shape)) {
       List<Fragment> fragments = StagePlanner.planFragments(query, plan, shape);
       PlanDescription description =
@@ -224,7 +228,7 @@ public final class StageCoordinator {
               shape,
               description == null ? new byte[0] : PlanDescription.CODEC.encode(description),
               plan.size().planBytes());
-      stagedPlans.put(plan, staged);
+      stagedPlans.putValue(plan, staged);
     }
     return staged;
   }
@@ -281,6 +285,7 @@ public final class StageCoordinator {
     Bindings bindings = execution.getBindings();
     return new SessionContext(
         0,
+        bindings.terms().getDeadline().getMemory().getUser().getName(),
         plan.description(),
         fragmentIndex,
         gateway.getLeaderTracker().getKnownPoint(),

@@ -40,6 +40,7 @@ final class StageMessages {
   /**
    * One attempt at one fragment of a query.
    *
+   * @param userName whose share of each node the stages use
    * @param plan an encoded {@link PlanDescription}
    * @param senderPoint the end of the history that the coordinator knows
    * @param constants the terms of the constant operands, since nodes can disagree on their IDs
@@ -48,6 +49,7 @@ final class StageMessages {
    */
   record SessionContext(
       long sessionId,
+      String userName,
       byte[] plan,
       int fragmentIndex,
       Lineage.Point senderPoint,
@@ -61,6 +63,7 @@ final class StageMessages {
     SessionContext startAttempt(long newSessionId, boolean delegates) {
       return new SessionContext(
           newSessionId,
+          userName,
           plan,
           fragmentIndex,
           senderPoint,

@@ -1,7 +1,5 @@
 package org.nunatak.query.distributed;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -18,6 +16,7 @@ import org.nunatak.rpc.Transport;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.ThreadClass;
+import org.nunatak.runtime.memory.AccountedCache;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
 
@@ -37,13 +36,7 @@ public final class StageServer implements AutoCloseable {
 
   private final NodeServices services;
   private final SessionTable sessions;
-  private final Cache<ByteBuffer, StagedPlan> plans =
-      Caffeine.newBuilder()
-          .executor(Runnable::run)
-          .maximumWeight(PLAN_CACHE_BYTES)
-          .weigher((ByteBuffer _, StagedPlan plan) ->
-              Math.max(MIN_PLAN_BYTES, plan.estimateRetainedBytes()))
-          .build();
+  private final AccountedCache<ByteBuffer, StagedPlan> plans;
   private final ExecutorService taskThreads =
       Executors.newCachedThreadPool(ThreadClass.BACKGROUND.createDaemonFactory("query-stage-"));
   private final ScheduledExecutorService timer =
@@ -52,6 +45,12 @@ public final class StageServer implements AutoCloseable {
 
   public StageServer(NodeServices services) {
     this.services = services;
+    plans =
+        new AccountedCache<>(
+            services.gateway().getMemory(),
+            "received stage plans",
+            PLAN_CACHE_BYTES,
+            (_, plan) -> Math.max(MIN_PLAN_BYTES, plan.estimateRetainedBytes()));
     Transport transport = services.gateway().getTransport();
     sessions = new SessionTable(transport, services.pacer(), System::nanoTime, this::createSession);
     transport.register(StageMessages.POLL_NODE, taskThreads, _ -> handlePoll());
@@ -76,7 +75,8 @@ public final class StageServer implements AutoCloseable {
 
   private StageSession createSession(StageMessages.TaskRequest request) {
     services.gateway().getLeaderTracker().checkSharedHistory(request.context().senderPoint());
-    return new StageSession(services, taskThreads, this::getPlan, request.timeout());
+    return new StageSession(
+        services, taskThreads, this::getPlan, request.context().userName(), request.timeout());
   }
 
   private boolean hasAllStatements() {
@@ -110,9 +110,10 @@ public final class StageServer implements AutoCloseable {
   }
 
   private StagedPlan getPlan(byte[] description, Deadline deadline) {
-    return plans.get(
+    return plans.getValue(
         ByteBuffer.wrap(description),
-        _ -> PlanDescription.CODEC.decode(description).derivePlan(deadline));
+        () ->
+            PlanDescription.CODEC.decode(description).derivePlan(services.statistics(), deadline));
   }
 
   @Override

@@ -68,12 +68,14 @@ final class StageSession implements SessionTable.Session {
       NodeServices services,
       Executor taskThreads,
       BiFunction<byte[], Deadline, StagedPlan> planFactory,
+      String userName,
       Duration timeout) {
     this.services = services;
     this.taskThreads = taskThreads;
     this.planFactory = planFactory;
-    this.deadline = new Deadline(timeout);
-    this.outputMemory = services.memoryFactory().get();
+    this.deadline =
+        Deadline.startRequest(timeout, services.gateway().getMemory().openRequest(userName));
+    this.outputMemory = services.memoryFactory().apply(deadline);
   }
 
   /** Coordinating is little work but must react at once, so it has the priority of a request. */
@@ -89,7 +91,7 @@ final class StageSession implements SessionTable.Session {
     StagedPlan plan = planFactory.apply(context.plan(), deadline);
     addUser();
     try (RunningQuery query = services.scheduler().admitQuery(deadline);
-        QueryMemory memory = services.memoryFactory().get()) {
+        QueryMemory memory = services.memoryFactory().apply(deadline)) {
       query.markLong();
       releaseOutputs(taskId -> request.releasedStages().contains(taskId.stageIndex()));
       Execution execution =
@@ -300,6 +302,7 @@ final class StageSession implements SessionTable.Session {
       // A closed buffer returns no blocks, so a late reader never sees memory that has been reused.
       releaseOutputs(_ -> true);
       outputMemory.close();
+      deadline.getMemory().close();
       Optional.ofNullable(snapshot).ifPresent(Snapshot::close);
     }
   }

@@ -1,15 +1,15 @@
 package org.nunatak.query.execution;
 
 import java.util.Arrays;
-import org.nunatak.query.schedule.OperatorMemory;
 import org.nunatak.query.table.Batch;
+import org.nunatak.runtime.memory.MemoryAccount;
 
 /**
  * Passes on batches in slices for which the receivers' buffers are reserved. A {@link BatchWriter}
  * reserves those of only one receiver.
  */
 public final class BatchSlicer implements Operator {
-  private final OperatorMemory.Account account;
+  private final MemoryAccount account;
   private final int receiverCount;
   private final Operator next;
   private int rowLimit = BatchWriter.SMALL_BATCH_ROW_COUNT;
@@ -26,8 +26,9 @@ public final class BatchSlicer implements Operator {
     int rowCount = batch.getRowCount();
     while (rowLimit < rowCount) {
       int newLimit = Math.min(Math.max(rowCount, Batch.MAX_ROW_COUNT), 4 * rowLimit);
-      if (!account.tryGrowBatch(
-          newLimit, receiverCount * BatchWriter.getReceiverBytes(rowLimit, newLimit))) {
+      if (!account.tryReserveBytes(
+          receiverCount * BatchWriter.getReceiverBytes(rowLimit, newLimit),
+          BatchWriter.getPriority(newLimit))) {
         return pushSlices(batch);
       }
       rowLimit = newLimit;

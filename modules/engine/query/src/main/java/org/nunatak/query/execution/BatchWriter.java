@@ -2,14 +2,18 @@ package org.nunatak.query.execution;
 
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
-import org.nunatak.query.schedule.OperatorMemory;
 import org.nunatak.query.table.Batch;
 import org.nunatak.query.table.Buffers;
+import org.nunatak.runtime.memory.MemoryAccount;
+import org.nunatak.runtime.memory.Priority;
 
 /** Builds an operator's output from pairs of left and right rows, and pushes it on in batches. */
 public final class BatchWriter {
   /** The rows that a batch may have without a reservation of its own. */
   public static final int SMALL_BATCH_ROW_COUNT = 32;
+
+  /** A larger batch gains little on local data. */
+  private static final int MEDIUM_BATCH_ROW_COUNT = 512;
 
   /** The keys, row indexes and matches that the next operator holds for each row. */
   private static final int SCRATCH_BYTES_PER_ROW = 48;
@@ -17,7 +21,7 @@ public final class BatchWriter {
   /** The buffers with which the next operator merges a batch that is not small with an index. */
   private static final int MERGE_BUFFER_BYTES = 40 << 10;
 
-  private final OperatorMemory.Account account;
+  private final MemoryAccount account;
   private final int[] slots;
   private final Operator next;
   private final Batch output;
@@ -129,13 +133,19 @@ public final class BatchWriter {
     return !flushes || flushRows();
   }
 
+  /** Returns the priority of the memory by which a batch grows to {@code rowCount}. */
+  static Priority getPriority(int rowCount) {
+    return rowCount > MEDIUM_BATCH_ROW_COUNT ? Priority.OPTIONAL : Priority.PREFERRED;
+  }
+
   /** Raises {@code rowLimit} to {@code requiredRowCount} or more, as far as the memory allows. */
   private void growRowLimit(int requiredRowCount) {
     long rowBytes = (long) slots.length * Long.BYTES;
     while (rowLimit < requiredRowCount) {
       int newLimit = Math.min(planRowLimit, 4 * rowLimit);
-      if (!account.tryGrowBatch(
-          newLimit, getReceiverBytes(rowLimit, newLimit) + (newLimit - rowLimit) * rowBytes)) {
+      if (!account.tryReserveBytes(
+          getReceiverBytes(rowLimit, newLimit) + (newLimit - rowLimit) * rowBytes,
+          getPriority(newLimit))) {
         flushRowCount = Math.min(flushRowCount, rowLimit);
         return;
       }

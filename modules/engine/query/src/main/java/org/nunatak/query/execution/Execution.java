@@ -51,7 +51,7 @@ public final class Execution {
     this.serviceCallLog = serviceCallLog;
     this.profile = profile;
     this.taskPool = new TaskPool(query::getThreadShare, query::hasIdleCores, query::tryStartHelper);
-    memory.setDeadline(query.getDeadline());
+
     bindings.terms().setMemory(memory);
   }
 

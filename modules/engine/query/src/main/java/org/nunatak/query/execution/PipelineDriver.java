@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.nunatak.query.schedule.OperatorMemory;
 import org.nunatak.query.table.Batch;
+import org.nunatak.runtime.memory.MemoryAccount;
 
 /**
  * One thread's operators for a pipeline run. Every driver of a run creates the same operators in
@@ -23,7 +23,7 @@ public final class PipelineDriver {
 
   private final Worker worker;
   private final int firstBatchRowCount;
-  private final OperatorMemory.Account batchAccount;
+  private final MemoryAccount batchAccount;
 
   /** Null in a nested pipeline, whose caller needs all output before the push returns. */
   private final @Nullable PipelineRun run;
@@ -36,7 +36,7 @@ public final class PipelineDriver {
   PipelineDriver(
       Worker worker,
       int firstBatchRowCount,
-      OperatorMemory.Account batchAccount,
+      MemoryAccount batchAccount,
       @Nullable PipelineRun run) {
     this.worker = worker;
     this.firstBatchRowCount = firstBatchRowCount;
@@ -44,7 +44,7 @@ public final class PipelineDriver {
     this.run = run;
   }
 
-  OperatorMemory.Account getBatchAccount() {
+  MemoryAccount getBatchAccount() {
     return batchAccount;
   }
 

@@ -3,8 +3,8 @@ package org.nunatak.query.execution;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import org.nunatak.query.schedule.OperatorMemory;
 import org.nunatak.query.table.Batch;
+import org.nunatak.runtime.memory.MemoryAccount;
 
 /**
  * One run of a pipeline from a seed batch into terminal operators. It starts on the calling thread.
@@ -23,7 +23,7 @@ public final class PipelineRun {
   private final int firstBatchRowCount;
   private final SharedValues sharedValues = new SharedValues();
   private final TaskScope scope;
-  private final OperatorMemory.Account batchAccount;
+  private final MemoryAccount batchAccount;
   private volatile boolean isStopped;
   private volatile boolean isOrdered;
 

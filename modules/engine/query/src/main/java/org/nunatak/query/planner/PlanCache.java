@@ -25,9 +25,9 @@ import org.nunatak.query.algebra.Patterns;
 import org.nunatak.query.algebra.Restriction;
 import org.nunatak.query.execution.Bindings;
 import org.nunatak.query.execution.Execution;
-import org.nunatak.query.table.QueryMemory;
-import org.nunatak.runtime.CacheEntry;
 import org.nunatak.runtime.Deadline;
+import org.nunatak.runtime.memory.DerivedValues;
+import org.nunatak.runtime.memory.MemoryAccount;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.KeyInterval;
 
@@ -56,7 +56,7 @@ public final class PlanCache {
   /** If a pattern is this small, the plan starts there whatever the range filters select. */
   private static final int SELECTIVE_ROW_COUNT = 64;
 
-  private record Entry(CacheEntry<Plan> plan, long createdNanos) {}
+  private record Entry(DerivedValues.Entry<Plan> plan, long createdNanos) {}
 
   /** The estimates of the patterns without parameters; null for the others and for empty ones. */
   private record FixedEstimates(@Nullable QuadEstimate[] estimates, long createdNanos) {}
@@ -106,9 +106,8 @@ public final class PlanCache {
    * Returns the plan for {@code bindings}.
    *
    * @param isLocal whether the plan is for a node that serves all statements
-   * @param memoryFactory creates the account in which a new plan is made
    */
-  public Plan getPlan(Bindings bindings, boolean isLocal, Supplier<QueryMemory> memoryFactory) {
+  public Plan getPlan(Bindings bindings, boolean isLocal) {
     long now = System.nanoTime();
     QuadEstimate[] estimates = estimateQuads(bindings, now);
     LongArrayList key = new LongArrayList(estimates.length + 3);
@@ -131,15 +130,23 @@ public final class PlanCache {
           new PlanInputs(List.of(estimates), isLocal, heapByteLimit, new ArrayList<>());
       Measurements measurements =
           Measurements.recordValues(statistics, bindings.source(), inputs.measurements());
-      try (QueryMemory memory = memoryFactory.get()) {
-        plan =
-            createPlan(inputs, measurements, bindings.terms().getDeadline(), memory::reserveBytes);
+      Deadline deadline = bindings.terms().getDeadline();
+      try (MemoryAccount memory = deadline.getMemory().openChild("its plan", heapByteLimit)) {
+        plan = createPlan(inputs, measurements, deadline, memory::reserveBytes);
       }
       if (entries.size() >= MAX_PLAN_COUNT
           || entries.size() * plan.size().planBytes() > MAX_CACHED_PLAN_BYTES) {
         entries.remove(entries.keySet().stream().findAny().orElse(key));
       }
-      entries.put(key, new Entry(CacheEntry.of(plan, plan.size().planBytes()), now));
+      entries.put(
+          key,
+          new Entry(
+              deadline
+                  .getMemory()
+                  .getNode()
+                  .getDerivedValues()
+                  .addValue(plan, plan.size().planBytes()),
+              now));
     }
     return plan;
   }

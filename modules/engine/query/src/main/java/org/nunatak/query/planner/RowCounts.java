@@ -1,12 +1,12 @@
 package org.nunatak.query.planner;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.nunatak.query.access.StatementSource;
+import org.nunatak.runtime.memory.AccountedCache;
+import org.nunatak.runtime.memory.NodeMemory;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.KeyInterval;
 
@@ -15,7 +15,8 @@ import org.nunatak.storage.key.KeyInterval;
  * successor is measured, so that no query waits a round trip for it. Thread-safe.
  */
 final class RowCounts {
-  private static final int MAX_ENTRY_COUNT = 65_536;
+  private static final long MAX_CACHE_BYTES = 32 << 20;
+  private static final long INTERVAL_BYTES = 96;
   private static final long LIFETIME_NANOS = Duration.ofSeconds(5).toNanos();
 
   /** A count of this size takes messages to many nodes, and rarely changes its magnitude. */
@@ -31,12 +32,20 @@ final class RowCounts {
 
   private record Entry(long rowCount, long measuredNanos, AtomicLong lastRequestNanos) {}
 
-  private final Cache<KeySet, Entry> entries =
-      Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_ENTRY_COUNT).build();
+  private final AccountedCache<KeySet, Entry> entries;
+
+  RowCounts(NodeMemory memory) {
+    entries =
+        new AccountedCache<>(
+            memory,
+            "row counts",
+            Math.min(MAX_CACHE_BYTES, memory.getHeapBytes() / 64),
+            (keys, _) -> INTERVAL_BYTES * (1 + keys.intervals.size()));
+  }
 
   /** Returns the count, which is incomplete only if it has to come from another node. */
   CompletableFuture<Long> requestRowCount(StatementSource source, KeySet keys, boolean cachesZero) {
-    Entry entry = entries.getIfPresent(keys);
+    Entry entry = entries.findValue(keys);
     long nowNanos = System.nanoTime();
     if (entry == null
         || nowNanos - entry.measuredNanos > (source.isLocal() ? LIFETIME_NANOS : MAX_AGE_NANOS)) {
@@ -59,9 +68,9 @@ final class RowCounts {
         .thenApply(rowCount -> {
           if (rowCount > 0 || cachesZero) {
             long nowNanos = System.nanoTime();
-            entries.put(keys, new Entry(rowCount, nowNanos, new AtomicLong(nowNanos)));
+            entries.putValue(keys, new Entry(rowCount, nowNanos, new AtomicLong(nowNanos)));
           } else {
-            entries.invalidate(keys);
+            entries.removeValue(keys);
           }
           return rowCount;
         });

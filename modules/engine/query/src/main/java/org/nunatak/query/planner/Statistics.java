@@ -1,6 +1,5 @@
 package org.nunatak.query.planner;
 
-import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Expiry;
 import java.time.Duration;
@@ -11,11 +10,12 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import org.nunatak.protocol.Futures;
 import org.nunatak.query.access.AccessPath;
-import org.nunatak.query.access.Caches;
 import org.nunatak.query.access.Keys;
 import org.nunatak.query.access.Prefixes;
 import org.nunatak.query.access.StatementSource;
 import org.nunatak.query.algebra.Pattern;
+import org.nunatak.runtime.memory.AccountedCache;
+import org.nunatak.runtime.memory.NodeMemory;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.KeyInterval;
 
@@ -26,6 +26,7 @@ import org.nunatak.storage.key.KeyInterval;
  */
 public final class Statistics {
   private static final int SAMPLE_SIZE = 64;
+  private static final int COLUMN_BYTES = 96;
 
   private static final int MIN_EFFECTIVE_SAMPLE_SIZE = 16;
 
@@ -42,10 +43,17 @@ public final class Statistics {
 
   private record JoinKey(Column smaller, Column larger) {}
 
-  private final RowCounts rowCounts = new RowCounts();
-  private final Cache<Column, long[]> samples = createCache(4096);
-  private final Cache<JoinKey, Double> selectivities = createCache(32_768);
-  private final Cache<Column, Double> distinctCounts = createCache(8192);
+  private final RowCounts rowCounts;
+  private final AccountedCache<Column, long[]> samples;
+  private final AccountedCache<JoinKey, Double> selectivities;
+  private final AccountedCache<Column, Double> distinctCounts;
+
+  public Statistics(NodeMemory memory) {
+    rowCounts = new RowCounts(memory);
+    samples = createCache(memory, 3 << 20, COLUMN_BYTES + SAMPLE_SIZE * Long.BYTES);
+    selectivities = createCache(memory, 10 << 20, 2 * COLUMN_BYTES);
+    distinctCounts = createCache(memory, 2 << 20, COLUMN_BYTES);
+  }
 
   /** Returns a recent estimate of the statements that match {@code pattern}. */
   long getRowCount(StatementSource source, TriplePattern pattern) {
@@ -125,8 +133,7 @@ public final class Statistics {
     boolean isLeftSmaller = leftCount <= rightCount;
     Column smaller = isLeftSmaller ? leftColumn : rightColumn;
     Column larger = isLeftSmaller ? rightColumn : leftColumn;
-    return Caches.getCached(
-        selectivities,
+    return selectivities.getValue(
         new JoinKey(smaller, larger),
         () -> {
           long[] counts = countMatches(source, getSample(source, smaller), larger);
@@ -159,8 +166,7 @@ public final class Statistics {
   double getDistinctCount(StatementSource source, TriplePattern pattern, int position) {
     long rowCount = getRowCount(source, pattern);
     Column column = new Column(pattern, getSizeClass(rowCount), position);
-    return Caches.getCached(
-        distinctCounts,
+    return distinctCounts.getValue(
         column,
         () -> {
           long[] sample = getSample(source, column);
@@ -182,8 +188,7 @@ public final class Statistics {
 
   /** Returns the sorted values of {@code column} in evenly spaced rows. */
   private long[] getSample(StatementSource source, Column column) {
-    return Caches.getCached(
-        samples,
+    return samples.getValue(
         column,
         () -> {
           IndexOrder order = column.pattern.getPath().order();
@@ -223,16 +228,20 @@ public final class Statistics {
   }
 
   /** Lifetimes are random, so that the queries that measure again do not come all at once. */
-  private static <K, V> Cache<K, V> createCache(int entryLimit) {
-    return Caffeine.newBuilder()
-        .executor(Runnable::run)
-        .expireAfter(
-            Expiry.<K, V>creating((_, _) ->
-                Duration.ofSeconds(
-                    ThreadLocalRandom.current()
-                        .nextLong(
-                            MIN_LIFETIME.toSeconds(), LIFETIME_SPREAD * MIN_LIFETIME.toSeconds()))))
-        .maximumSize(entryLimit)
-        .build();
+  private static <K, V> AccountedCache<K, V> createCache(
+      NodeMemory memory, long limitBytes, int entryBytes) {
+    return new AccountedCache<>(
+        memory,
+        "statistics",
+        limitBytes,
+        (_, _) -> entryBytes,
+        Caffeine.newBuilder()
+            .expireAfter(
+                Expiry.creating((_, _) ->
+                    Duration.ofSeconds(
+                        ThreadLocalRandom.current()
+                            .nextLong(
+                                MIN_LIFETIME.toSeconds(),
+                                LIFETIME_SPREAD * MIN_LIFETIME.toSeconds())))));
   }
 }

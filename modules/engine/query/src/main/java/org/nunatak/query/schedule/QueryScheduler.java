@@ -29,7 +29,7 @@ import org.nunatak.runtime.ThreadClass;
  */
 public final class QueryScheduler implements AutoCloseable {
   private static final int MAX_QUERY_COUNT = 4096;
-  private static final int HELPER_BUFFER_BYTES = 8 << 20;
+  private static final int HEAP_BYTES_PER_HELPER = 40 << 20;
   private static final int MAX_LONG_QUERIES_PER_CORE = 16;
   private static final int MIN_LONG_QUERY_LIMIT = 64;
   private static final long REBALANCE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
@@ -55,7 +55,7 @@ public final class QueryScheduler implements AutoCloseable {
   private final int coreCount;
   private final IntSupplier colocatedNodeCount;
   private final int longQueryLimit;
-  private final OperatorMemory operatorMemory;
+
   private final ExecutorService helpers;
   private final ExecutorService backgroundRunners;
   private final Set<RunningQuery> queries = ConcurrentHashMap.newKeySet();
@@ -75,13 +75,12 @@ public final class QueryScheduler implements AutoCloseable {
   /**
    * Creates a scheduler.
    *
-   * @param memoryBytes the heap for intermediate results, from which the number of helper threads
-   *     and the heap of all operators are derived
+   * @param heapBytes the heap of the node, which bounds the number of helper threads
    * @param colocatedNodeCount gives the number of nodes on this machine, including this one
    */
   public QueryScheduler(
       int coreCount,
-      long memoryBytes,
+      long heapBytes,
       IntSupplier colocatedNodeCount,
       OverloadController overloadController) {
     this.overloadController = overloadController;
@@ -89,12 +88,12 @@ public final class QueryScheduler implements AutoCloseable {
     this.coreCount = coreCount;
     this.coreShare = coreCount;
     this.longQueryLimit = Math.max(MIN_LONG_QUERY_LIMIT, MAX_LONG_QUERIES_PER_CORE * coreCount);
-    this.operatorMemory = new OperatorMemory(memoryBytes / 4 * 5);
+
     this.helpers =
         createPool(
             "query-helper-",
             Math.clamp(
-                memoryBytes / HELPER_BUFFER_BYTES, 1, 4 * (coreCount + REMOTE_THREAD_COUNT)));
+                heapBytes / HEAP_BYTES_PER_HELPER, 1, 4 * (coreCount + REMOTE_THREAD_COUNT)));
     this.backgroundRunners = createPool("query-runner-", longQueryLimit);
   }
 
@@ -122,10 +121,6 @@ public final class QueryScheduler implements AutoCloseable {
 
   public int getQueryCount() {
     return queries.size();
-  }
-
-  OperatorMemory.Account openAccount() {
-    return operatorMemory.new Account();
   }
 
   void admitLongQuery(RunningQuery query) {

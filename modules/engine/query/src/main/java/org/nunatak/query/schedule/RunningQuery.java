@@ -3,6 +3,7 @@ package org.nunatak.query.schedule;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.nunatak.runtime.Deadline;
+import org.nunatak.runtime.memory.MemoryAccount;
 
 /** The scheduling state of one admitted query. Thread-safe. */
 public final class RunningQuery implements AutoCloseable {
@@ -11,7 +12,7 @@ public final class RunningQuery implements AutoCloseable {
 
   private final QueryScheduler scheduler;
   private final Deadline deadline;
-  private final OperatorMemory.Account operatorAccount;
+  private final MemoryAccount operatorAccount;
   private final long startNanos = System.nanoTime();
   private final AtomicLong processedRowCount = new AtomicLong();
   private final AtomicBoolean isLong = new AtomicBoolean();
@@ -21,7 +22,7 @@ public final class RunningQuery implements AutoCloseable {
   RunningQuery(QueryScheduler scheduler, Deadline deadline) {
     this.scheduler = scheduler;
     this.deadline = deadline;
-    this.operatorAccount = scheduler.openAccount();
+    this.operatorAccount = deadline.getMemory().openChild("its operators");
   }
 
   /** Reserves {@code byteCount} of operator memory until the query ends, or fails the query. */
@@ -30,8 +31,8 @@ public final class RunningQuery implements AutoCloseable {
   }
 
   /** Returns an account for growing batches, which the caller must close. */
-  public OperatorMemory.Account openBatchAccount() {
-    return scheduler.openAccount();
+  public MemoryAccount openBatchAccount() {
+    return operatorAccount.openChild("its batches");
   }
 
   public Deadline getDeadline() {

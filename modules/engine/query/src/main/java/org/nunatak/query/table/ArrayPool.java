@@ -6,19 +6,22 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.memory.MemoryAccount;
+import org.nunatak.runtime.memory.MemoryReclaimer;
+import org.nunatak.runtime.memory.NodeMemory;
 
 /**
  * Keeps the large arrays of finished queries for later ones. A new array would be copied by each
  * collection while its query runs, which lengthens the pauses of all other requests. Thread-safe.
  */
-public final class ArrayPool {
-  private final long byteLimit;
-  private final Map<Integer, ArrayDeque<long[]>> arraysByLength = new HashMap<>();
-  private long byteCount;
+public final class ArrayPool implements MemoryReclaimer {
+  private static final int HEAP_DIVISOR = 20;
 
-  /** Creates a pool that keeps at most {@code byteLimit} bytes of unused arrays. */
-  public ArrayPool(long byteLimit) {
-    this.byteLimit = byteLimit;
+  private final Map<Integer, ArrayDeque<long[]>> arraysByLength = new HashMap<>();
+  private final MemoryAccount account;
+
+  public ArrayPool(NodeMemory memory) {
+    account = memory.openCache("idle arrays", memory.getHeapBytes() / HEAP_DIVISOR, this);
   }
 
   /** Rounds {@code length} up to one of two lengths per power of 2. */
@@ -45,11 +48,30 @@ public final class ArrayPool {
 
   /** Takes an array that its user no longer reads. If the pool is full it drops the longest. */
   synchronized void returnArray(long[] array) {
-    arraysByLength.computeIfAbsent(array.length, _ -> new ArrayDeque<>()).push(array);
-    byteCount += (long) array.length * Long.BYTES;
-    while (byteCount > byteLimit) {
-      pollArray(Collections.max(arraysByLength.keySet()));
+    long byteCount = (long) array.length * Long.BYTES;
+    if (byteCount > account.getRemainingBytes() && findMaxLength() > array.length) {
+      pollArray(findMaxLength());
     }
+    if (account.tryReserveBytes(byteCount)) {
+      arraysByLength.computeIfAbsent(array.length, _ -> new ArrayDeque<>()).push(array);
+    }
+  }
+
+  @Override
+  public synchronized void reclaimBytes(long byteCount) {
+    long keptBytes = Math.max(0, account.getUsedBytes() - byteCount);
+    while (account.getUsedBytes() > keptBytes) {
+      pollArray(findMaxLength());
+    }
+  }
+
+  @Override
+  public boolean isIdleMemory() {
+    return true;
+  }
+
+  private int findMaxLength() {
+    return arraysByLength.isEmpty() ? 0 : Collections.max(arraysByLength.keySet());
   }
 
   private synchronized long @Nullable [] pollArray(int length) {
@@ -60,7 +82,7 @@ public final class ArrayPool {
     if (arrays.size() == 1) {
       arraysByLength.remove(length);
     }
-    byteCount -= (long) length * Long.BYTES;
+    account.releaseBytes((long) length * Long.BYTES);
     return arrays.pop();
   }
 }

@@ -19,7 +19,7 @@ public final class DistinctRows implements AutoCloseable {
 
   /** Each table has one store for its rows and one for its buckets. */
   private static final long PARTITION_BYTES =
-      HashPartitioner.PARTITION_COUNT * 2 * PartitionMemory.STORE_BYTES;
+      HashPartitioner.PARTITION_COUNT * 2 * LongStore.RESIDENT_BYTES;
 
   /** {@code holdsAllRows} means that the rows of the initial table were moved to the partitions. */
   private record Partitions(
@@ -145,7 +145,7 @@ public final class DistinctRows implements AutoCloseable {
     if (isPartitionable && inputRowCount >= FREEZE_INPUT_ROW_COUNT) {
       // A later attempt would have to move too many rows.
       isPartitionable = false;
-      if (memory.getPartitionMemory().tryReserveBytes(PARTITION_BYTES)) {
+      if (memory.tryReservePartitions(PARTITION_BYTES)) {
         createPartitions();
       }
     }
@@ -240,7 +240,7 @@ public final class DistinctRows implements AutoCloseable {
     Partitions current = partitions;
     if (current != null && !isClosed) {
       isClosed = true;
-      memory.getPartitionMemory().releaseBytes(PARTITION_BYTES);
+      memory.getResidentAccount().releaseBytes(PARTITION_BYTES);
       current.buffers().close();
       for (RowTable table : current.tables()) {
         table.close();

@@ -10,9 +10,12 @@ import org.jspecify.annotations.Nullable;
 public final class LongStore implements AutoCloseable {
   /**
    * Shorter arrays are not accounted, so that small queries touch no shared counter. See {@link
-   * PartitionMemory}.
+   * QueryMemory#getResidentAccount}.
    */
   static final int MAX_UNACCOUNTED_LENGTH = 1024;
+
+  /** The most heap that a store holds without a reservation, also once it has spilled. */
+  public static final long RESIDENT_BYTES = (long) MAX_UNACCOUNTED_LENGTH * Long.BYTES;
 
   private static final int MAX_HEAP_LENGTH = 1 << 30;
   private static final int WRITES_PER_DEADLINE_CHECK = 16;

@@ -1,22 +1,19 @@
 package org.nunatak.query.table;
 
 import java.nio.file.Path;
-import org.nunatak.runtime.MemoryPool;
+import org.nunatak.runtime.memory.NodeMemory;
 
 /**
  * The limits on the intermediate results of queries.
  *
- * @param pool the heap that all queries of the node share
  * @param heapByteLimit the heap that one query may hold
  * @param spillByteLimit the disk space that one query may hold
  */
-public record MemoryLimits(
-    MemoryPool pool, long heapByteLimit, long spillByteLimit, Path spillDirectory) {
+public record MemoryLimits(long heapByteLimit, long spillByteLimit, Path spillDirectory) {
   private static final long DEFAULT_SPILL_BYTE_LIMIT = 16L << 30;
 
-  /** Returns limits under which a query holds at most half of {@code pool}. */
-  public static MemoryLimits forPool(MemoryPool pool, Path spillDirectory) {
-    return new MemoryLimits(
-        pool, pool.getLimitBytes() / 2, DEFAULT_SPILL_BYTE_LIMIT, spillDirectory);
+  /** Returns limits under which a query holds at most a tenth of the heap. */
+  public static MemoryLimits forNode(NodeMemory memory, Path spillDirectory) {
+    return new MemoryLimits(memory.getHeapBytes() / 10, DEFAULT_SPILL_BYTE_LIMIT, spillDirectory);
   }
 }

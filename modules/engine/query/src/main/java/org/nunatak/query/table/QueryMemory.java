@@ -9,8 +9,9 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.TermMemory;
 import org.nunatak.runtime.Deadline;
-import org.nunatak.runtime.MemoryPool;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.runtime.memory.MemoryAccount;
+import org.nunatak.runtime.memory.Priority;
 
 /** The memory and spill files of one query. Thread-safe. Closing it releases all of them. */
 public final class QueryMemory implements AutoCloseable, TermMemory {
@@ -20,38 +21,46 @@ public final class QueryMemory implements AutoCloseable, TermMemory {
   private static final long MIN_OPTIONAL_PARTITION_BYTES = 2 << 20;
 
   private final MemoryLimits limits;
-  private final PartitionMemory partitionMemory;
-  private final MemoryPool pool;
+  private final Deadline deadline;
+  private final MemoryAccount tableAccount;
+  private final MemoryAccount residentAccount;
   private final List<SpillFile> spillFiles = new ArrayList<>();
   private final ArrayPool arrayPool;
   private @Nullable Set<long[]> arrays;
-  private long heapByteCount;
+
   private long spillByteCount;
   private long peakSpillByteCount;
-  private @Nullable Deadline deadline;
+
   private boolean isClosed;
 
-  public QueryMemory(MemoryLimits limits, ArrayPool arrayPool) {
+  /** Opens accounts below that of {@code deadline}, at which writes to spill files end. */
+  public QueryMemory(MemoryLimits limits, ArrayPool arrayPool, Deadline deadline) {
     this.arrayPool = arrayPool;
     this.limits = limits;
-    this.pool = limits.pool();
-    this.partitionMemory =
-        new PartitionMemory(Math.max(MIN_OPTIONAL_PARTITION_BYTES, limits.heapByteLimit() / 8));
+    this.deadline = deadline;
+    tableAccount =
+        deadline.getMemory().openChild("its intermediate results", limits.heapByteLimit());
+    residentAccount = deadline.getMemory().openChild("its partitions and spill files");
   }
 
-  public PartitionMemory getPartitionMemory() {
-    return partitionMemory;
+  /**
+   * Returns the account for the heap that tables need even after they have spilled: the short
+   * arrays of hash partitions, and the sector versions of spill files. It is outside the query's
+   * heap limit.
+   */
+  public MemoryAccount getResidentAccount() {
+    return residentAccount;
   }
 
-  /** Makes writes to spill files, which can each wait for the disk, end at {@code newDeadline}. */
-  public void setDeadline(Deadline newDeadline) {
-    deadline = newDeadline;
+  /** Reserves resident memory for partitions that only make the query faster. */
+  boolean tryReservePartitions(long byteCount) {
+    long limitBytes = Math.max(MIN_OPTIONAL_PARTITION_BYTES, limits.heapByteLimit() / 8);
+    return residentAccount.getUsedBytes() + byteCount <= limitBytes
+        && residentAccount.tryReserveBytes(byteCount, Priority.PREFERRED);
   }
 
   void checkDeadline() {
-    if (deadline != null) {
-      deadline.checkActive();
-    }
+    deadline.checkActive();
   }
 
   @Override
@@ -67,24 +76,12 @@ public final class QueryMemory implements AutoCloseable, TermMemory {
   }
 
   /** Reserves heap for state that cannot spill, or fails the query. */
-  public synchronized void reserveBytes(long byteCount) {
-    if (heapByteCount + byteCount > limits.heapByteLimit()) {
-      throw new StoreException(
-          StoreException.Code.LIMIT_EXCEEDED,
-          "the query exceeds its memory limit of %d bytes".formatted(limits.heapByteLimit()));
-    }
-    if (!pool.tryReserve(byteCount)) {
-      throw new StoreException(
-          StoreException.Code.UNAVAILABLE, "other queries hold all query memory of this node");
-    }
-    heapByteCount += byteCount;
+  public void reserveBytes(long byteCount) {
+    tableAccount.reserveBytes(byteCount);
   }
 
-  public synchronized void releaseBytes(long byteCount) {
-    if (!isClosed) {
-      heapByteCount -= byteCount;
-      pool.release(byteCount);
-    }
+  public void releaseBytes(long byteCount) {
+    tableAccount.releaseBytes(byteCount);
   }
 
   public long getHeapByteLimit() {
@@ -97,11 +94,8 @@ public final class QueryMemory implements AutoCloseable, TermMemory {
 
   /** Reserves heap for state that can spill, leaving a quarter of the limit for other state. */
   public synchronized boolean tryReserveBytes(long byteCount) {
-    if (heapByteCount + byteCount > limits.heapByteLimit() / 4 * 3 || !pool.tryReserve(byteCount)) {
-      return false;
-    }
-    heapByteCount += byteCount;
-    return true;
+    return tableAccount.getUsedBytes() + byteCount <= limits.heapByteLimit() / 4 * 3
+        && tableAccount.tryReserveBytes(byteCount);
   }
 
   /** Returns {@code prefix} extended to {@code length}, or null if it must spill. */
@@ -131,6 +125,7 @@ public final class QueryMemory implements AutoCloseable, TermMemory {
           "the intermediate results of the query exceed its spill limit of %d bytes"
               .formatted(limits.spillByteLimit()));
     }
+    residentAccount.reserveBytes(SpillFile.computeHeapBytes(byteCount));
     SpillFile file =
         SpillFile.createFile(limits.spillDirectory(), wordCount, this::deleteSpillFile);
     spillFiles.add(file);
@@ -142,6 +137,7 @@ public final class QueryMemory implements AutoCloseable, TermMemory {
   synchronized void deleteSpillFile(SpillFile file) {
     if (spillFiles.remove(file)) {
       spillByteCount -= file.getMemory().byteSize();
+      residentAccount.releaseBytes(SpillFile.computeHeapBytes(file.getMemory().byteSize()));
       deleteFiles(List.of(file), file.getMemory().byteSize());
     }
   }
@@ -161,14 +157,13 @@ public final class QueryMemory implements AutoCloseable, TermMemory {
       deleteFiles(List.copyOf(spillFiles), spillByteCount);
       spillFiles.clear();
     }
+    tableAccount.close();
+    residentAccount.close();
     if (arrays != null) {
       arrays.forEach(arrayPool::returnArray);
       arrays = null;
     }
-    if (heapByteCount != 0) {
-      releaseBytes(heapByteCount);
-    }
-    partitionMemory.close();
+
     isClosed = true;
   }
 }

@@ -18,7 +18,6 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.nunatak.expression.TermMemory;
-import org.nunatak.runtime.MemoryPool;
 import org.nunatak.runtime.StoreException;
 
 /**
@@ -49,10 +48,6 @@ final class SpillFile implements TermMemory.Block {
   /** Other files fill the disk after this one is created, so its growth is checked too. */
   private static final int SECTORS_PER_SPACE_CHECK = 64;
 
-  /** The versions of all files of this process. Queries spill because their own budget is full. */
-  private static final MemoryPool VERSION_MEMORY =
-      new MemoryPool("spill versions", Runtime.getRuntime().maxMemory() / 16);
-
   private final Arena arena;
   private final MemorySegment memory;
   private final char[] versionsBySector;
@@ -70,13 +65,7 @@ final class SpillFile implements TermMemory.Block {
     this.arena = arena;
     this.memory = memory;
     this.releaser = releaser;
-    if (!VERSION_MEMORY.tryReserve(getVersionByteCount())) {
-      arena.close();
-      throw new StoreException(
-          StoreException.Code.LIMIT_EXCEEDED,
-          "the spill files of all queries exceed %d bytes, which is 16 times the heap"
-              .formatted(VERSION_MEMORY.getLimitBytes() / Character.BYTES * SECTOR_BYTES));
-    }
+
     versionsBySector = new char[Math.toIntExact(memory.byteSize() / SECTOR_BYTES)];
     sectorLocks =
         Stream.generate(Object::new).limit(Math.min(LOCK_COUNT, versionsBySector.length)).toArray();
@@ -202,12 +191,13 @@ final class SpillFile implements TermMemory.Block {
 
   /** Returns the disk space. */
   void deleteFile() {
-    VERSION_MEMORY.release(getVersionByteCount());
+
     arena.close();
   }
 
-  private long getVersionByteCount() {
-    return memory.byteSize() / SECTOR_BYTES * Character.BYTES;
+  /** Returns the heap that a file of {@code fileBytes} holds. */
+  static long computeHeapBytes(long fileBytes) {
+    return fileBytes / SECTOR_BYTES * Character.BYTES;
   }
 
   private void initializeSector(int sector) {

@@ -20,12 +20,12 @@ import org.nunatak.query.distributed.StageMessages.SessionContext;
 import org.nunatak.query.distributed.StageMessages.TaskId;
 import org.nunatak.query.distributed.StageMessages.TaskRequest;
 import org.nunatak.query.exchange.Routing;
+import org.nunatak.query.planner.Statistics;
 import org.nunatak.query.schedule.QueryScheduler;
 import org.nunatak.query.stage.ClusterShape;
 import org.nunatak.query.table.ArrayPool;
 import org.nunatak.query.table.MemoryLimits;
 import org.nunatak.query.table.QueryMemory;
-import org.nunatak.runtime.MemoryPool;
 import org.nunatak.term.TermBatch;
 
 class StageSessionTest {
@@ -58,7 +58,8 @@ class StageSessionTest {
                   Histories.endLeadership(tracker, position);
                   return new LocalSource(read);
                 });
-        StageSession session = new StageSession(services, Runnable::run, (_, _) -> PLAN, TIMEOUT);
+        StageSession session =
+            new StageSession(services, Runnable::run, (_, _) -> PLAN, "tester", TIMEOUT);
 
         assertThatThrownBy(() -> session.startTask(createRequest(senderPoint, position)).join())
             .hasMessageContaining("history lacks position");
@@ -96,14 +97,14 @@ class StageSessionTest {
       Path spillDirectory,
       NodeServices.SourceFactory sourceFactory) {
     ExchangePacer pacer = new ExchangePacer(() -> false, System::nanoTime);
-    MemoryLimits limits =
-        MemoryLimits.forPool(new MemoryPool("queries", MEMORY_BYTES), spillDirectory);
+    MemoryLimits limits = MemoryLimits.forNode(gateway.getMemory(), spillDirectory);
     return new NodeServices(
         gateway,
         scheduler,
         pacer,
         new StageCoordinator(gateway, pacer),
-        () -> new QueryMemory(limits, new ArrayPool(0)),
+        new Statistics(gateway.getMemory()),
+        deadline -> new QueryMemory(limits, new ArrayPool(gateway.getMemory()), deadline),
         sourceFactory,
         (_, _) -> fail("the task has started to read terms"));
   }
@@ -112,6 +113,7 @@ class StageSessionTest {
     SessionContext context =
         new SessionContext(
             1,
+            "tester",
             new byte[0],
             0,
             senderPoint,

@@ -275,6 +275,7 @@ class StageSimulationTest {
       SessionContext context =
           new SessionContext(
               1,
+              "tester",
               new byte[0],
               0,
               new Lineage.Point(0, 0, 0),

@@ -8,10 +8,8 @@ import java.util.Arrays;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.nunatak.query.table.ArrayPool;
-import org.nunatak.query.table.MemoryLimits;
 import org.nunatak.query.table.QueryMemory;
-import org.nunatak.runtime.MemoryPool;
+import org.nunatak.query.table.TestMemory;
 
 /** The batches in which collected rows are passed on. */
 class RowBufferTest {
@@ -21,9 +19,8 @@ class RowBufferTest {
     long[][] columns = new long[2000][];
     Arrays.fill(columns, expectedIds);
     LongArrayList ids = new LongArrayList();
-    MemoryPool pool = new MemoryPool("queries", 1L << 30);
-    try (QueryMemory memory =
-            new QueryMemory(MemoryLimits.forPool(pool, directory), new ArrayPool(0));
+
+    try (QueryMemory memory = new TestMemory().createQueryMemory(1 << 29, directory);
         RowBuffer buffer = new RowBuffer(memory, columns.length)) {
       buffer.acceptRows(columns, expectedIds.length);
       buffer.replayRows((batch, rowCount) -> {

@@ -6,13 +6,11 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.nunatak.runtime.MemoryPool;
 
 class DistinctRowsTest {
   @Test
   void partitionsOnlyAsManySetsAsItsMemoryAllows(@TempDir Path directory) {
-    MemoryLimits limits = MemoryLimits.forPool(new MemoryPool("queries", 16 << 20), directory);
-    try (QueryMemory memory = new QueryMemory(limits, new ArrayPool(0))) {
+    try (QueryMemory memory = new TestMemory().createQueryMemory(8 << 20, directory)) {
       DistinctRows first = createFilledSet(memory);
       assertThat(first.isPartitioned()).isTrue();
       assertThat(createFilledSet(memory).isPartitioned()).isTrue();
@@ -35,11 +33,10 @@ class DistinctRowsTest {
 
   @Test
   void keepsWideRowsInOneTableThatSpills(@TempDir Path directory) {
-    MemoryLimits limits = MemoryLimits.forPool(new MemoryPool("queries", 1 << 20), directory);
     long[][] columns = new long[200][];
     Arrays.fill(columns, Batch.ROW_NUMBERS);
     DistinctRows.Selector selector = new DistinctRows.Selector();
-    try (QueryMemory memory = new QueryMemory(limits, new ArrayPool(0));
+    try (QueryMemory memory = new TestMemory().createQueryMemory(1 << 19, directory);
         DistinctRows rows = new DistinctRows(memory, columns.length)) {
       assertThat(rows.addRows(columns, 3000, selector)).isEqualTo(3000);
       assertThat(rows.addRows(columns, 5000, selector)).isEqualTo(2000);

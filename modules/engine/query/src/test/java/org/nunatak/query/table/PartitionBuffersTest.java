@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.nunatak.runtime.MemoryPool;
+import org.nunatak.runtime.memory.NodeMemory;
 
 class PartitionBuffersTest {
   private static final int WRITER_COUNT = 4;
@@ -23,7 +23,7 @@ class PartitionBuffersTest {
   @ParameterizedTest
   @ValueSource(longs = {1024, 2 << 20, 1 << 30})
   void passesEachWritersRowsOnceAndInOrder(long byteLimit) {
-    MemoryPool pool = new MemoryPool("queries", 2 * byteLimit);
+    TestMemory request = new TestMemory();
     long[][] nextValues = new long[USED_PARTITION_COUNT][WRITER_COUNT];
     Arrays.setAll(
         nextValues,
@@ -38,8 +38,7 @@ class PartitionBuffersTest {
           }
         };
 
-    try (QueryMemory memory =
-        new QueryMemory(MemoryLimits.forPool(pool, directory), new ArrayPool(0))) {
+    try (QueryMemory memory = request.createQueryMemory(byteLimit, directory)) {
       PartitionBuffers buffers = new PartitionBuffers(memory, 2);
       IntStream.range(0, WRITER_COUNT)
           .parallel()
@@ -47,7 +46,7 @@ class PartitionBuffersTest {
       IntStream.range(0, HashPartitioner.PARTITION_COUNT)
           .forEach(buffers.createWriter(consumer)::flushPartition);
 
-      assertThat(pool.getUsedBytes()).isZero();
+      assertThat(request.account.getUsedBytes()).isZero();
     }
     for (int partition = 0; partition < USED_PARTITION_COUNT; partition++) {
       assertThat(nextValues[partition])
@@ -57,22 +56,20 @@ class PartitionBuffersTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void keepsNoBlockWithoutAReservation(boolean isPoolFull) {
-    MemoryPool pool = new MemoryPool("queries", 1L << 30);
-    long otherBytes = isPoolFull ? pool.getLimitBytes() : 0;
-    assertThat(pool.tryReserve(otherBytes)).isTrue();
+  void keepsNoBlockWithoutAReservation(boolean isNodeFull) {
+    TestMemory request = new TestMemory();
+    NodeMemory node = request.account.getNode();
+    node.openRequest("other").forceReserveBytes(isNodeFull ? node.getSharedLimitBytes() : 0);
     int[] bufferedRowCount = {HashPartitioner.PARTITION_COUNT};
     long[] hashes = LongStream.range(0, bufferedRowCount[0]).toArray();
-    try (QueryMemory memory =
-            new QueryMemory(MemoryLimits.forPool(pool, directory), new ArrayPool(0));
+    try (QueryMemory memory = request.createQueryMemory(1 << 29, directory);
         PartitionBuffers buffers = new PartitionBuffers(memory, 1)) {
       buffers
           .createWriter((_, _, count) -> bufferedRowCount[0] -= count)
           .addRows(new long[][] {hashes}, hashes, Batch.ALL_ROWS, hashes.length);
 
       // Each row is an array of one long, which takes 24 bytes.
-      assertThat(pool.getUsedBytes() - otherBytes)
-          .isGreaterThanOrEqualTo(24L * bufferedRowCount[0]);
+      assertThat(request.account.getUsedBytes()).isGreaterThanOrEqualTo(24L * bufferedRowCount[0]);
     }
   }
 
@@ -90,9 +87,8 @@ class PartitionBuffersTest {
   @Test
   void flushesWideRowsInSmallChunks(@TempDir Path spillDirectory) {
     int width = 2000;
-    MemoryLimits limits = MemoryLimits.forPool(new MemoryPool("queries", 1L << 30), spillDirectory);
     int[] chunkBytes = {0};
-    try (QueryMemory memory = new QueryMemory(limits, new ArrayPool(0));
+    try (QueryMemory memory = new TestMemory().createQueryMemory(1 << 29, spillDirectory);
         PartitionBuffers buffers = new PartitionBuffers(memory, width)) {
       PartitionBuffers.Writer writer =
           buffers.createWriter(

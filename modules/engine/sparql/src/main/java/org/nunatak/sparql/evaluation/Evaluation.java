@@ -78,9 +78,7 @@ public final class Evaluation {
 
   /** Returns query memory for state outside a plan. The caller closes it. */
   QueryMemory createMemory() {
-    QueryMemory memory = engine.createMemory();
-    memory.setDeadline(terms.getDeadline());
-    return memory;
+    return engine.createMemory(terms.getDeadline());
   }
 
   long[] getParameterIds() {

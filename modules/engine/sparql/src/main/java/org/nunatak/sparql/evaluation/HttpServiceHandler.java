@@ -28,8 +28,8 @@ import org.apache.jena.sparql.engine.binding.Binding;
 import org.nunatak.query.ServiceHandler;
 import org.nunatak.query.execution.ServiceInputs;
 import org.nunatak.runtime.Deadline;
-import org.nunatak.runtime.HeapReservation;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.runtime.memory.HeapReservation;
 import org.nunatak.sparql.ResultFormat;
 import org.nunatak.sparql.syntax.ServiceSource;
 

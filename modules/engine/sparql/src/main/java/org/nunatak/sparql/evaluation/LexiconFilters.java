@@ -1,7 +1,5 @@
 package org.nunatak.sparql.evaluation;
 
-import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.LoadingCache;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -28,6 +26,9 @@ import org.nunatak.rpc.RpcMethod;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.ThreadPools;
+import org.nunatak.runtime.memory.AccountedCache;
+import org.nunatak.runtime.memory.NodeMemory;
+import org.nunatak.runtime.memory.RequestAccount;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermDictionary;
 import org.nunatak.term.TermIds;
@@ -43,19 +44,23 @@ final class LexiconFilters {
   /** A replica cannot see a cancellation, so it leaves a slow filter to the coordinator. */
   private static final Duration REPLICA_TIMEOUT = Duration.ofMillis(500);
 
+  private static final int CACHE_BYTES = 1 << 20;
+  private static final long EXPRESSION_BYTES_PER_CHARACTER = 32;
+
   record Request(PortableFilter filter, long[] ids) {}
 
   private final Gateway gateway;
   private final RangeReader.Operation<Request, byte[]> operation;
-  private final LoadingCache<String, Expression> expressions =
-      Caffeine.newBuilder()
-          .executor(Runnable::run)
-          .maximumWeight(1 << 15)
-          .weigher((String text, Expression _) -> 256 + text.length())
-          .build(PortableFilter::compileText);
+  private final AccountedCache<String, Expression> expressions;
 
   LexiconFilters(Gateway gateway) {
     this.gateway = gateway;
+    expressions =
+        new AccountedCache<>(
+            gateway.getMemory(),
+            "lexicon filters",
+            CACHE_BYTES,
+            (text, _) -> EXPRESSION_BYTES_PER_CHARACTER * (256 + text.length()));
     int threadCount = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2);
     Executor executor =
         ThreadPools.createElasticPool(
@@ -133,10 +138,13 @@ final class LexiconFilters {
 
   /** Returns the outcomes, or none if this replica lacks a term or the filter fails. */
   private byte[] answerRequest(Lexicon lexicon, Request request) {
-    QueryTerms terms =
-        new QueryTerms(new ReplicaDictionary(lexicon), 0, new Deadline(REPLICA_TIMEOUT));
-    try {
-      return request.filter.testTerms(expressions.get(request.filter.text()), request.ids, terms);
+    try (RequestAccount memory = gateway.getMemory().openRequest(NodeMemory.INTERNAL_USER)) {
+      QueryTerms terms =
+          new QueryTerms(
+              new ReplicaDictionary(lexicon), 0, Deadline.startRequest(REPLICA_TIMEOUT, memory));
+      String text = request.filter.text();
+      return request.filter.testTerms(
+          expressions.getValue(text, () -> PortableFilter.compileText(text)), request.ids, terms);
     } catch (StoreException failure) {
       return new byte[0];
     }

@@ -20,7 +20,7 @@ import org.apache.jena.sparql.expr.ExprFunctionOp;
 import org.nunatak.expression.Expression;
 import org.nunatak.expression.QueryTerms;
 import org.nunatak.query.algebra.CompilationDeadline;
-import org.nunatak.runtime.HeapReservation;
+import org.nunatak.runtime.memory.HeapReservation;
 import org.nunatak.sparql.results.TermRows;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBatchBuilder;

@@ -21,8 +21,8 @@ import org.apache.jena.sparql.exec.RowSet;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.BlankNodeLabels;
 import org.nunatak.load.parse.LoadableTerms;
-import org.nunatak.runtime.HeapReservation;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.runtime.memory.HeapReservation;
 
 /** Parses one SERVICE response in parts, and reserves the memory of each as its bytes are read. */
 final class SolutionReader {

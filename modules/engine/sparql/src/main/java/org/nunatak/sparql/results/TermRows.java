@@ -3,7 +3,7 @@ package org.nunatak.sparql.results;
 import com.google.common.primitives.Ints;
 import java.util.function.ObjIntConsumer;
 import org.nunatak.runtime.Deadline;
-import org.nunatak.runtime.HeapReservation;
+import org.nunatak.runtime.memory.HeapReservation;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermIds;
 import org.nunatak.term.TermPartReader;

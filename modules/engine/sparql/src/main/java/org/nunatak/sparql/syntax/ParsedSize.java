@@ -2,6 +2,7 @@ package org.nunatak.sparql.syntax;
 
 import java.util.function.LongConsumer;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.runtime.memory.SizeLimit;
 
 /**
  * Accounts for a part of a parsed request that the length of its text does not bound, since a short
@@ -23,19 +24,20 @@ final class ParsedSize {
 
   /** The request's reservation for its text covers a size of twice {@code textLength}. */
   private ParsedSize(
-      String description, int heapDivisor, int textLength, LongConsumer memoryReserver) {
+      String description, SizeLimit limit, int textLength, LongConsumer memoryReserver) {
     this.description = description;
     this.memoryReserver = memoryReserver;
-    limitBytes = Runtime.getRuntime().maxMemory() / heapDivisor;
+    limitBytes = limit.getValue();
     reservedBytes = 2L * textLength + RESERVATION_STEP_BYTES;
   }
 
   static ParsedSize createForIris(int textLength, LongConsumer memoryReserver) {
-    return new ParsedSize("expanded IRIs", 16, textLength, memoryReserver);
+    return new ParsedSize("expanded IRIs", SizeLimit.EXPANDED_IRIS, textLength, memoryReserver);
   }
 
   static ParsedSize createForStatements(int textLength, LongConsumer memoryReserver) {
-    return new ParsedSize("parsed statements", 8, textLength, memoryReserver);
+    return new ParsedSize(
+        "parsed statements", SizeLimit.PARSED_STATEMENTS, textLength, memoryReserver);
   }
 
   /** Returns whether the size so far is out of proportion to a text of {@code textLength}. */

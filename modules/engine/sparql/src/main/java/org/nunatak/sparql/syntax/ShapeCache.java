@@ -1,19 +1,19 @@
 package org.nunatak.sparql.syntax;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import java.nio.charset.StandardCharsets;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.function.LongConsumer;
 import org.apache.jena.graph.Node;
 import org.apache.jena.vocabulary.RDF;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.query.algebra.CompilationDeadline;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.runtime.memory.AccountedCache;
+import org.nunatak.runtime.memory.MemoryAccount;
+import org.nunatak.runtime.memory.NodeMemory;
 import org.nunatak.term.TermBatch;
 
 /**
@@ -39,30 +39,45 @@ public final class ShapeCache<T extends RequestSyntax, S> {
   /** The longest text for the full parser, whose syntax trees take 100 times its space. */
   static final int LENGTH_LIMIT = 4 << 20;
 
-  private static final long KEY_BYTE_LIMIT = Runtime.getRuntime().maxMemory() / 2000;
-  private static final int MIN_KEY_WEIGHT = 256;
+  private static final int HEAP_BYTES_PER_KEY_BYTE = 2000;
+  private static final int MIN_KEY_BYTES = 256;
+  private static final long SKELETON_BYTES_PER_KEY_BYTE = 4;
+  private static final long SHAPE_BYTES_PER_KEY_BYTE = 32;
+
+  /** The syntax trees and the algebra. */
+  private static final long PARSED_BYTES_PER_TOKEN = 200;
+
+  /** The tokenizer holds each character with its line and column. */
+  private static final long PARSED_BYTES_PER_CHARACTER = 12;
+
+  /** A text up to this length is parsed at once, so few of their syntax trees exist at a time. */
+  private static final int SHORT_TEXT_LENGTH = 2 << 10;
 
   private final Grammar<T> grammar;
   private final Function<T, S> compiler;
-  private final Cache<ByteKey, Skeleton> skeletons = createCache();
-  private final Cache<ByteKey, S> shapes = createCache();
+  private final AccountedCache<ByteKey, Skeleton> skeletons;
+  private final AccountedCache<ByteKey, S> shapes;
 
-  private ShapeCache(Grammar<T> grammar, Function<T, S> compiler) {
+  private ShapeCache(NodeMemory memory, Grammar<T> grammar, Function<T, S> compiler) {
+    skeletons = createCache(memory, SKELETON_BYTES_PER_KEY_BYTE);
+    shapes = createCache(memory, SHAPE_BYTES_PER_KEY_BYTE);
     this.grammar = grammar;
     this.compiler = compiler;
   }
 
   public static <S> ShapeCache<QuerySyntax, S> createForQueries(
-      DefaultPrefixes prefixes, Function<QuerySyntax, S> compiler) {
+      NodeMemory memory, DefaultPrefixes prefixes, Function<QuerySyntax, S> compiler) {
     return new ShapeCache<>(
+        memory,
         (text, baseIri, lifter, iriSize) ->
             QuerySyntax.liftQuery(JenaParser.parseQuery(text, baseIri, prefixes, iriSize), lifter),
         compiler);
   }
 
   public static <S> ShapeCache<UpdateSyntax, S> createForUpdates(
-      DefaultPrefixes prefixes, Function<UpdateSyntax, S> compiler) {
+      NodeMemory memory, DefaultPrefixes prefixes, Function<UpdateSyntax, S> compiler) {
     return new ShapeCache<>(
+        memory,
         (text, baseIri, lifter, iriSize) ->
             UpdateSyntax.liftUpdate(
                 JenaParser.parseUpdate(text, baseIri, prefixes, iriSize), lifter),
@@ -70,30 +85,30 @@ public final class ShapeCache<T extends RequestSyntax, S> {
   }
 
   /**
-   * Returns the shape of a request. A syntax error names its line and column. {@code
-   * memoryReserver} receives the bytes by which names expand to IRIs.
+   * Returns the shape of a request. A syntax error names its line and column. The memory of parsing
+   * stays reserved in the account of {@code deadline}.
    */
-  public Match<S> findShape(
-      String requestText, String baseIri, LongConsumer memoryReserver, Deadline deadline) {
+  public Match<S> findShape(String requestText, String baseIri, Deadline deadline) {
     if (requestText.length() > LENGTH_LIMIT) {
       throw new StoreException(
           StoreException.Code.LIMIT_EXCEEDED,
           "the request exceeds the limit of %d characters".formatted(LENGTH_LIMIT));
     }
-    return matchText(Lexer.stripByteOrderMark(requestText), baseIri, memoryReserver, deadline);
+    return matchText(Lexer.stripByteOrderMark(requestText), baseIri, deadline);
   }
 
-  private Match<S> matchText(
-      String text, String baseIri, LongConsumer memoryReserver, Deadline deadline) {
+  private Match<S> matchText(String text, String baseIri, Deadline deadline) {
     TokenizedRequest tokens = new TokenizedRequest(text, baseIri);
-    ParsedSize iriSize = ParsedSize.createForIris(text.length(), memoryReserver);
+    reserveSyntaxMemory(text.length(), tokens.getTokenCount(), deadline.getMemory());
+    ParsedSize iriSize =
+        ParsedSize.createForIris(text.length(), deadline.getMemory()::reserveBytes);
     Match<S> match =
         tokens.isLiftable() ? findLiftedShape(tokens, baseIri, iriSize, deadline) : null;
     if (match != null) {
       return match;
     }
     ByteKey key = tokens.createKey(_ -> false, false);
-    S shape = shapes.getIfPresent(key);
+    S shape = shapes.findValue(key);
     if (shape == null) {
       shape =
           compileShape(
@@ -103,11 +118,18 @@ public final class ShapeCache<T extends RequestSyntax, S> {
     return new Match<>(shape, TermBatch.EMPTY);
   }
 
+  private static void reserveSyntaxMemory(int textLength, int tokenCount, MemoryAccount account) {
+    if (textLength > SHORT_TEXT_LENGTH) {
+      account.reserveBytes(
+          PARSED_BYTES_PER_TOKEN * tokenCount + PARSED_BYTES_PER_CHARACTER * textLength);
+    }
+  }
+
   /** Returns null if the request must be compiled with its constants in place. */
   private @Nullable Match<S> findLiftedShape(
       TokenizedRequest tokens, String baseIri, ParsedSize iriSize, Deadline deadline) {
     ByteKey skeletonKey = tokens.createKey(_ -> true, true);
-    Skeleton skeleton = skeletons.getIfPresent(skeletonKey);
+    Skeleton skeleton = skeletons.findValue(skeletonKey);
     if (skeleton == null) {
       skeleton = analyzeSkeleton(tokens, baseIri, iriSize, deadline);
       putEntry(skeletons, skeletonKey, skeleton, iriSize);
@@ -118,7 +140,7 @@ public final class ShapeCache<T extends RequestSyntax, S> {
       return null;
     }
     ByteKey key = tokens.createKey(lifted::get, false);
-    S shape = shapes.getIfPresent(key);
+    S shape = shapes.findValue(key);
     if (shape == null) {
       ParameterLifter lifter = new ParameterLifter();
       T syntax =
@@ -206,17 +228,18 @@ public final class ShapeCache<T extends RequestSyntax, S> {
 
   /** An entry weighs as much as its text, so one with far longer IRIs is not cached. */
   private static <V> void putEntry(
-      Cache<ByteKey, V> cache, ByteKey key, V value, ParsedSize iriSize) {
+      AccountedCache<ByteKey, V> cache, ByteKey key, V value, ParsedSize iriSize) {
     if (!iriSize.isFarAbove(key.getSizeInBytes())) {
-      cache.put(key, value);
+      cache.putValue(key, value);
     }
   }
 
-  private static <V> Cache<ByteKey, V> createCache() {
-    return Caffeine.newBuilder()
-        .executor(Runnable::run)
-        .maximumWeight(KEY_BYTE_LIMIT)
-        .weigher((ByteKey key, V _) -> Math.max(MIN_KEY_WEIGHT, key.getSizeInBytes()))
-        .build();
+  private static <V> AccountedCache<ByteKey, V> createCache(
+      NodeMemory memory, long bytesPerKeyByte) {
+    return new AccountedCache<>(
+        memory,
+        "request shapes",
+        memory.getHeapBytes() / HEAP_BYTES_PER_KEY_BYTE * bytesPerKeyByte,
+        (key, _) -> bytesPerKeyByte * Math.max(MIN_KEY_BYTES, key.getSizeInBytes()));
   }
 }

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.runtime.memory.SizeLimit;
 import org.nunatak.sparql.syntax.Lexer.Token;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBatchBuilder;
@@ -16,7 +17,7 @@ final class TokenizedRequest {
   private static final int CONSTANT_LIMIT = 512;
 
   /** A token takes up to 300 bytes in the syntax trees and the plan. */
-  private static final long TOKEN_LIMIT = Runtime.getRuntime().maxMemory() >> 10;
+  private static final long TOKEN_LIMIT = SizeLimit.REQUEST_TOKENS.getValue();
 
   // Bytes that do not occur in UTF-8.
   private static final int IRI_PLACEHOLDER = 0xFD;
@@ -32,12 +33,14 @@ final class TokenizedRequest {
   /** Whether the text has SERVICE, or a prologue that applies to only some of its constants. */
   private boolean needsConstants;
 
+  private int tokenCount;
+
   TokenizedRequest(String text, String baseIri) {
     this.lexer = new Lexer(text);
     this.baseIri = baseIri;
     // The grammar requires certain tokens after these keywords, so they belong to the skeleton.
     int requiredCount = 0;
-    int tokenCount = 0;
+
     for (Token token = lexer.readToken(); token != Token.END; token = lexer.readToken()) {
       if (++tokenCount > TOKEN_LIMIT) {
         throw new StoreException(
@@ -61,6 +64,10 @@ final class TokenizedRequest {
   /** Returns whether the constants are known exactly, and are worth lifting. */
   boolean isLiftable() {
     return !lexer.isIrregular() && !needsConstants && getConstantCount() <= CONSTANT_LIMIT;
+  }
+
+  int getTokenCount() {
+    return tokenCount;
   }
 
   int getConstantCount() {

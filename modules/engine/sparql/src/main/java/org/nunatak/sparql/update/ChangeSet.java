@@ -9,7 +9,6 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.commit.Transaction;
 import org.nunatak.load.write.BulkWriter;
@@ -18,6 +17,8 @@ import org.nunatak.protocol.IdempotencyKey;
 import org.nunatak.protocol.Placeholders;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.runtime.memory.MemoryAccount;
+import org.nunatak.runtime.memory.SizeLimit;
 import org.nunatak.sparql.evaluation.Evaluation;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.term.TermBatch;
@@ -30,8 +31,7 @@ import org.nunatak.term.TermBatchBuilder;
  */
 final class ChangeSet implements AutoCloseable {
   /** The most changes that later operations can depend on. */
-  private static final int RETAINED_LIMIT =
-      (int) Math.min(1_000_000, Runtime.getRuntime().maxMemory() / 512);
+  private static final int RETAINED_LIMIT = SizeLimit.RETAINED_CHANGES.getValue();
 
   /** The most added quads whose new terms get their IDs with the commit. */
   private static final int DEFERRED_LIMIT = 1_000;
@@ -51,7 +51,7 @@ final class ChangeSet implements AutoCloseable {
   }
 
   private final BulkWriters bulkWriters;
-  private final LongConsumer memoryReserver;
+  private final MemoryAccount memory;
 
   /** Each added quad, with the last operation that added it. */
   private final Map<Quad, Integer> adds = new LinkedHashMap<>();
@@ -73,8 +73,8 @@ final class ChangeSet implements AutoCloseable {
   private boolean retainsAdds;
   private boolean retainsRetractions;
 
-  ChangeSet(BulkWriters bulkWriters, LongConsumer memoryReserver) {
-    this.memoryReserver = memoryReserver;
+  ChangeSet(BulkWriters bulkWriters, MemoryAccount memory) {
+    this.memory = memory;
     this.bulkWriters = bulkWriters;
   }
 
@@ -198,7 +198,7 @@ final class ChangeSet implements AutoCloseable {
     }
     boolean spills = !retained && size > Transaction.QUAD_LIMIT;
     if (!spills && size > reservedCount) {
-      memoryReserver.accept((size - reservedCount) * BYTES_PER_CHANGE);
+      memory.reserveBytes((size - reservedCount) * BYTES_PER_CHANGE);
       reservedCount = size;
     }
     return spills;

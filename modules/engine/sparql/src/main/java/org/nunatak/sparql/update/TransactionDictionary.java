@@ -4,7 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.function.BooleanSupplier;
-import org.nunatak.runtime.HeapReservation;
+import org.nunatak.runtime.memory.HeapReservation;
 import org.nunatak.sparql.RequestOptions;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBytes;
@@ -78,7 +78,7 @@ final class TransactionDictionary implements TermDictionary {
     admission.admitTerms(terms);
     long[] ids = dictionary.internTerms(terms);
     if (retainsTerms.getAsBoolean()) {
-      options.memoryReserver().accept(BYTES_PER_TERM * recordIds(terms, ids));
+      options.deadline().getMemory().reserveBytes(BYTES_PER_TERM * recordIds(terms, ids));
     }
     return ids;
   }

@@ -54,6 +54,7 @@ public final class UpdateRunner {
     DocumentLoader loader = new DocumentLoader(remoteClient, bulkWriters.getDocumentEncoder());
     conditionCache =
         ShapeCache.createForQueries(
+            bulkWriters.getGateway().getMemory(),
             prefixes,
             syntax ->
                 runner
@@ -62,7 +63,9 @@ public final class UpdateRunner {
                         new OpSlice(syntax.pattern(), 0, 1), List.of(), syntax.parameters()));
     shapeCache =
         ShapeCache.createForUpdates(
-            prefixes, syntax -> new UpdateShape(syntax, runner.getEngine(), loader));
+            bulkWriters.getGateway().getMemory(),
+            prefixes,
+            syntax -> new UpdateShape(syntax, runner.getEngine(), loader));
   }
 
   /** Evaluates an update request, which blocks, and returns its future commit timestamp. */
@@ -82,7 +85,8 @@ public final class UpdateRunner {
       String text, RequestOptions options, RequestDigest digest) {
     try (UpdateTransaction transaction =
         new UpdateTransaction(runner, bulkWriters, options, digest)) {
-      DataUpdate data = DataUpdate.parseRequest(text, prefixes, options.memoryReserver());
+      DataUpdate data =
+          DataUpdate.parseRequest(text, prefixes, options.deadline().getMemory()::reserveBytes);
       if (data != null && options.unionGraph() && data.deletesFromDefaultGraph()) {
         throw UpdateShape.createUnionDeletionFailure();
       }
@@ -96,10 +100,9 @@ public final class UpdateRunner {
             ? transaction.commitData(data)
             : transaction.commitChanges();
       }
-      options.reserveSyntaxMemory(text);
+
       ShapeCache.Match<UpdateShape> match =
-          shapeCache.findShape(
-              text, options.baseIri(), options.memoryReserver(), options.deadline());
+          shapeCache.findShape(text, options.baseIri(), options.deadline());
       match.shape().applyOperations(transaction, match.parameters());
       return transaction.commitChanges();
     }
@@ -108,13 +111,11 @@ public final class UpdateRunner {
   /** Returns null if the condition is malformed; the full parser then reports the position. */
   private ShapeCache.@Nullable Match<PreparedQuery> findCondition(
       DataUpdate data, RequestOptions options) {
-    options.reserveSyntaxMemory(requireNonNull(data.condition()));
+
     try {
       return conditionCache.findShape(
-          requireNonNull(data.condition()),
-          options.baseIri(),
-          options.memoryReserver(),
-          options.deadline());
+          requireNonNull(data.condition()), options.baseIri(), options.deadline());
+
     } catch (StoreException syntaxError) {
       return null;
     }

@@ -29,7 +29,7 @@ import org.nunatak.protocol.TermShards;
 import org.nunatak.query.PreparedQuery;
 import org.nunatak.query.ResultSink;
 import org.nunatak.runtime.AuditLog;
-import org.nunatak.runtime.HeapReservation;
+import org.nunatak.runtime.memory.HeapReservation;
 import org.nunatak.sparql.RequestOptions;
 import org.nunatak.sparql.evaluation.DatasetClause;
 import org.nunatak.sparql.evaluation.Evaluation;
@@ -74,7 +74,7 @@ final class UpdateTransaction implements AutoCloseable {
     this.digest = digest;
     this.runner = runner;
     this.options = options;
-    changes = new ChangeSet(bulkWriters, options.memoryReserver());
+    changes = new ChangeSet(bulkWriters, options.deadline().getMemory());
     documentEncoder = bulkWriters.getDocumentEncoder();
     termAdmission = new TermAdmission(runner.getGateway(), options.deadline());
     dictionary =
@@ -269,7 +269,7 @@ final class UpdateTransaction implements AutoCloseable {
   /** Documents are parsed one at a time, so only the largest {@code byteCount} stays reserved. */
   void reserveParserMemory(long byteCount) {
     if (byteCount > reservedParserBytes) {
-      options.memoryReserver().accept(byteCount - reservedParserBytes);
+      options.deadline().getMemory().reserveBytes(byteCount - reservedParserBytes);
       reservedParserBytes = byteCount;
     }
   }

@@ -16,13 +16,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.runtime.memory.NodeMemory;
 
 class ShapeCacheTest {
   private static final String BASE = "http://example.org/base/";
   private static final String PREFIX = "PREFIX : <http://example.org/> ";
 
   private final ShapeCache<QuerySyntax, QuerySyntax> cache =
-      ShapeCache.createForQueries(DefaultPrefixes.NONE, syntax -> syntax);
+      ShapeCache.createForQueries(new NodeMemory(1 << 30), DefaultPrefixes.NONE, syntax -> syntax);
 
   @ParameterizedTest
   @ValueSource(
@@ -80,9 +81,8 @@ class ShapeCacheTest {
                           DefaultPrefixes.NONE,
                           ParsedSize.createForIris(text.length(), _ -> {})))));
       String actual =
-          RandomTokens.parseOrNull(() ->
-              substituteParameters(
-                  cache.findShape(text, BASE, _ -> {}, Deadline.createUnlimited())));
+          RandomTokens.parseOrNull(
+              () -> substituteParameters(cache.findShape(text, BASE, Deadline.createUnlimited())));
       assertThat(actual).as(text).isEqualTo(expected);
       validCount += expected == null ? 0 : 1;
     }
@@ -100,10 +100,7 @@ class ShapeCacheTest {
   void reportsPositionOfError(String text, String expectedMessage) {
     assertThatThrownBy(() ->
             cache.findShape(
-                text.replace("\\n", "\n").replace("\\r", "\r"),
-                BASE,
-                _ -> {},
-                Deadline.createUnlimited()))
+                text.replace("\\n", "\n").replace("\\r", "\r"), BASE, Deadline.createUnlimited()))
         .isInstanceOfSatisfying(
             StoreException.class,
             failure -> assertThat(failure.getCode()).isEqualTo(StoreException.Code.INVALID_INPUT))
@@ -117,7 +114,7 @@ class ShapeCacheTest {
   }
 
   private ShapeCache.Match<QuerySyntax> findShape(String text) {
-    return cache.findShape(PREFIX + text, BASE, _ -> {}, Deadline.createUnlimited());
+    return cache.findShape(PREFIX + text, BASE, Deadline.createUnlimited());
   }
 
   private static String substituteParameters(ShapeCache.Match<QuerySyntax> match) {

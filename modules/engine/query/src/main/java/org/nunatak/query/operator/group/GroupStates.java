@@ -12,7 +12,6 @@ import org.nunatak.query.algebra.Pattern;
 import org.nunatak.query.execution.Execution;
 import org.nunatak.query.table.Batch;
 import org.nunatak.query.table.LongStore;
-import org.nunatak.query.table.PartitionMemory;
 import org.nunatak.query.table.RowStore;
 import org.nunatak.term.InlineIntegers;
 
@@ -153,11 +152,11 @@ final class GroupStates implements AutoCloseable {
   private void reserveShortArrays(int groupLimit) {
     long arrayBytes =
         isDeferring
-            ? PartitionMemory.STORE_BYTES
-            : Math.min(PartitionMemory.STORE_BYTES, 2L * Long.BYTES * groupLimit);
+            ? LongStore.RESIDENT_BYTES
+            : Math.min(LongStore.RESIDENT_BYTES, 2L * Long.BYTES * groupLimit);
     long byteCount = (counts.length + 2) * arrayBytes;
     if (byteCount > shortArrayByteCount && (canDefer || byteCount > RESERVATION_BYTES)) {
-      execution.getMemory().getPartitionMemory().reserveBytes(byteCount - shortArrayByteCount);
+      execution.getMemory().getResidentAccount().reserveBytes(byteCount - shortArrayByteCount);
       shortArrayByteCount = byteCount;
     }
   }
@@ -192,7 +191,7 @@ final class GroupStates implements AutoCloseable {
       }
       accumulators[call] = null;
     }
-    execution.getMemory().getPartitionMemory().releaseBytes(shortArrayByteCount);
+    execution.getMemory().getResidentAccount().releaseBytes(shortArrayByteCount);
     shortArrayByteCount = 0;
     if (reservedByteCount > 0) {
       execution.getMemory().releaseBytes(reservedByteCount);
