@@ -102,10 +102,15 @@ public final class SimulatedNode {
     process.pause(duration);
   }
 
-  /** Makes the process's monotonic clock jump forward. Pending timers keep their real delay. */
+  /** Makes the process's two clocks jump forward. Pending timers keep their real delay. */
   public void advanceClock(Duration amount) {
     checkArgument(!amount.isNegative(), "a monotonic clock cannot jump by %s", amount);
     process.advanceClock(amount);
+  }
+
+  /** Sets the process's wall clock forward, or back for a negative {@code amount}. */
+  public void shiftWallClock(Duration amount) {
+    process.shiftWallClock(amount);
   }
 
   /** Sets the delay of tasks on the I/O executor, which stands for the time of an fsync. */

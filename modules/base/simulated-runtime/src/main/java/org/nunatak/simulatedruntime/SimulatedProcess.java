@@ -29,6 +29,7 @@ final class SimulatedProcess implements Environment {
   private final NodeMemory memory = new NodeMemory(/* heapBytes= */ 1L << 30);
   private final ArrayDeque<Runnable> deferredTasks = new ArrayDeque<>();
   private long clockOffsetNanos;
+  private long wallClockShiftMillis;
   private long resumeTimeNanos;
   private boolean isRunning = true;
 
@@ -98,7 +99,7 @@ final class SimulatedProcess implements Environment {
   @Override
   public long getEpochMillis() {
     // The clocks of two processes differ by up to 13 days.
-    return (simulation.getNanoTime() + clockOffsetNanos) / 1_000_000;
+    return (simulation.getNanoTime() + clockOffsetNanos) / 1_000_000 + wallClockShiftMillis;
   }
 
   @Override
@@ -129,6 +130,10 @@ final class SimulatedProcess implements Environment {
 
   void advanceClock(Duration amount) {
     clockOffsetNanos += amount.toNanos();
+  }
+
+  void shiftWallClock(Duration amount) {
+    wallClockShiftMillis += amount.toMillis();
   }
 
   Cancellable runAfter(long delayNanos, Runnable task) {

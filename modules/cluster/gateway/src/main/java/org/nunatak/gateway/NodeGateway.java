@@ -214,7 +214,7 @@ public final class NodeGateway implements Gateway {
 
   @Override
   public CommitHistory getCommitHistory() {
-    return new CommitHistory(context.leader(), snapshots);
+    return new CommitHistory(context.leader());
   }
 
   @Override

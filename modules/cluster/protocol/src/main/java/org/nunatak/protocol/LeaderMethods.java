@@ -21,8 +21,6 @@ public final class LeaderMethods {
   /** The retained entries of a {@link HistoryQuery} up to {@code lastPosition}, in order. */
   public record HistoryPage(List<HistoryEntry> entries, long lastPosition) {}
 
-  /** The arguments of {@link #FIND_SNAPSHOT}. */
-  public record TimeQuery(long epochMillis, long currentSnapshot) {}
 
   /** A cluster version, and the members whose data directories durably require it. */
   public record PreparedVersion(int version, List<Long> nodeIds) {}
@@ -74,9 +72,9 @@ public final class LeaderMethods {
   public static final RpcMethod<HistoryQuery, HistoryPage> READ_HISTORY =
       RpcMethod.ofBulk("leader.readHistory", HistoryQuery.class, HistoryPage.class);
 
-  /** Returns the newest snapshot that has no commit with a later time. */
-  public static final RpcMethod<TimeQuery, Long> FIND_SNAPSHOT =
-      RpcMethod.ofControl("leader.findSnapshot", TimeQuery.class, Long.class);
+  /** Returns the snapshot that a time, in milliseconds since the epoch, names. */
+  public static final RpcMethod<Long, Long> FIND_SNAPSHOT =
+      RpcMethod.ofControl("leader.findSnapshot", Long.class, Long.class);
 
   public static final RpcMethod<long[], Empty> DECOMMISSION =
       RpcMethod.ofControl("leader.decommission", long[].class, Empty.class);

@@ -100,6 +100,10 @@ public sealed interface LogRecord extends LogPayload {
   @Tag(0xC5BD)
   record ExpireKeys(long position) implements VoterRecord {}
 
+  /** Records a change of the cluster's clock, or repeats its state before a checkpoint. */
+  @Tag(0xC10C)
+  record SetClock(ClockState state) implements VoterRecord {}
+
   /** A span, and the nodes that have made all of its staged data durable. */
   record StagedSpan(Span span, List<Long> nodeIds) {}
 

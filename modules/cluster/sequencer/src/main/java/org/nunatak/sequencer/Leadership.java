@@ -31,6 +31,7 @@ import org.nunatak.sequencer.coordination.SlowNodeDetector;
 import org.nunatak.sequencer.coordination.SnapshotCoordinator;
 import org.nunatak.sequencer.coordination.SnapshotHistory;
 import org.nunatak.sequencer.coordination.StatusCollector;
+import org.nunatak.sequencer.coordination.TimeCoordinator;
 import org.nunatak.sequencer.leader.AcknowledgementTracker;
 import org.nunatak.sequencer.leader.LeaderContext;
 import org.slf4j.Logger;
@@ -74,6 +75,7 @@ final class Leadership {
   private final MembershipCoordinator membership;
   private final RangeReconfigurer ranges;
   private final RetentionCoordinator retention;
+  private final TimeCoordinator times;
   private final PlacementRunner placement;
   private final StatusCollector statusCollector;
   private final SnapshotCoordinator snapshots;
@@ -117,6 +119,7 @@ final class Leadership {
     membership = new MembershipCoordinator(context);
     ranges = new RangeReconfigurer(context);
     retention = new RetentionCoordinator(context, history, acknowledgements, lineage);
+    times = new TimeCoordinator(context, acknowledgements);
     placement = new PlacementRunner(context, planningExecutor, this::startActions);
     statusCollector = new StatusCollector(context, acknowledgements, membership);
   }
@@ -127,7 +130,7 @@ final class Leadership {
 
   /** Throws unless this leadership serves requests. */
   void checkActive() {
-    if (isActive()) {
+    if (isActive() && context.voterClocks().hasSampledMajority()) {
       return;
     }
     throw phase == Phase.POLLING && hasPollTimedOut
@@ -154,6 +157,10 @@ final class Leadership {
     return admission;
   }
 
+  TimeCoordinator getTimes() {
+    return times;
+  }
+
   LoadCoordinator getLoads() {
     return loads;
   }
@@ -177,6 +184,7 @@ final class Leadership {
               context.timer().recordPhase(CommitTimer.Phase.LEADER_QUEUE, delayNanos);
               tick();
             });
+    context.voterClocks().requestSamples(context.log().getLatestVoters());
     context.nodes().refresh();
     slowNodes.setStolenFractions(context.nodes().getStolenFractions());
     acknowledgements.expirePending();
@@ -200,7 +208,10 @@ final class Leadership {
       ranges.advanceMoves();
       placement.startRound();
       loads.tick();
-      retention.tick();
+      if (context.voterClocks().hasSampledMajority()) {
+        times.tick();
+        retention.tick();
+      }
       if (slowNodes.tryStartHandover(context.getState(), context.loop().getNanoTime())) {
         LOGGER.warn(
             "handing over the leadership, because this node is slower than the other voters");

@@ -40,6 +40,7 @@ import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.VerifiableFiles;
 import org.nunatak.sequencer.committed.CommittedLog;
 import org.nunatak.sequencer.committed.HistoryServer;
+import org.nunatak.sequencer.committed.TimeIndex;
 import org.nunatak.sequencer.coordination.SnapshotHistory;
 import org.nunatak.sequencer.delivery.LogServer;
 import org.nunatak.sequencer.delivery.LogStreamServer;
@@ -50,6 +51,8 @@ import org.nunatak.sequencer.leader.LogAppender;
 import org.nunatak.sequencer.leader.NodeTracker;
 import org.nunatak.sequencer.relay.TailServer;
 import org.nunatak.sequencer.snapshot.SnapshotDelegate;
+import org.nunatak.sequencer.time.ClusterClock;
+import org.nunatak.sequencer.time.VoterClocks;
 
 /**
  * The log roles of one node: as a voter it holds the log and delivers it to storage nodes, and as
@@ -225,7 +228,13 @@ public final class Sequencer implements AutoCloseable {
     register(LeaderMethods.PREPARE_LOAD, (leader, load) -> leader.getLoads().prepareLoad(load));
     register(LeaderMethods.ABORT_LOAD, (leader, id) -> leader.getLoads().abortLoad(id));
     register(LeaderMethods.READ_HISTORY, (_, query) -> historyServer.readHistory(query));
-    register(LeaderMethods.FIND_SNAPSHOT, (_, query) -> historyServer.findSnapshot(query));
+    register(
+        LeaderMethods.FIND_SNAPSHOT,
+        (leader, epochMillis) -> leader.getTimes().findSnapshot(epochMillis, historyServer));
+    transport.register(
+        VoterClocks.READ_CLOCK,
+        Runnable::run,
+        _ -> CompletableFuture.completedFuture(wallClock.getAsLong()));
     transport.register(LeaderMethods.JOIN, loop, this::join);
     register(LeaderMethods.DECOMMISSION, (leader, id) -> leader.getMembership().decommission(id));
     register(
@@ -315,7 +324,12 @@ public final class Sequencer implements AutoCloseable {
 
     @Override
     public void onLeadershipGained() {
-      LogAppender appender = new LogAppender(log, committedLog, wallClock);
+      VoterClocks voterClocks = new VoterClocks(loop, transport, self.getNodeId(), wallClock);
+      TimeIndex times = committedLog.getTimes();
+      ClusterClock clock =
+          new ClusterClock(
+              voterClocks::estimateTimes, times.getClockState(), times.getLastEpochMillis());
+      LogAppender appender = new LogAppender(log, committedLog, clock);
       if (appender.getState().getNodes().isEmpty()) {
         int version = transport.getClusterVersion().getProgram().newestClusterVersion();
         appender.append(
@@ -330,6 +344,7 @@ public final class Sequencer implements AutoCloseable {
               log,
               committedLog,
               appender,
+              voterClocks,
               nodes,
               placementFactory.get(),
               initialReplication,

@@ -4,6 +4,7 @@ package org.nunatak.clustersimulation;
 record Checkers(
     SnapshotContents snapshotContents,
     MonotonicSnapshots monotonicSnapshots,
+    StableTimes stableTimes,
     UniqueTermIds uniqueTermIds,
     TruthfulOutcomes truthfulOutcomes,
     RetractionConflicts retractionConflicts,
@@ -15,6 +16,7 @@ record Checkers(
     return new Checkers(
         new SnapshotContents(context),
         new MonotonicSnapshots(context.recorder()),
+        new StableTimes(context.recorder()),
         new UniqueTermIds(context.recorder()),
         new TruthfulOutcomes(context),
         new RetractionConflicts(context),

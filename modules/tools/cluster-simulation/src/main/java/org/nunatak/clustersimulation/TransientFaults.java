@@ -59,6 +59,8 @@ final class TransientFaults {
         Duration jump = Choices.drawDuration(random, 120_000);
         trace("clock jump", target, jump);
         machine.advanceClock(jump);
+        // The wall clock goes back instead, stays, or jumps along with the monotonic one.
+        machine.shiftWallClock(jump.multipliedBy(-random.nextInt(3)));
       }
       case 9 -> {
         trace("slow disk", target, duration);

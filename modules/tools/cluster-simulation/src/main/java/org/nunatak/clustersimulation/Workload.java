@@ -49,6 +49,8 @@ final class Workload {
     repeatRequest("query", interval.multipliedBy(2), readers::runQuery);
     repeatRequest("snapshot", interval, readers::requestTimestamp);
     repeatRequest("snapshot burst", interval.multipliedBy(8), readers::requestTimestampBurst);
+    repeatRequest(
+        "time", interval.multipliedBy(4), new TimeReaders(context, checkers)::resolveRandomTime);
     repeatRequest("term batch", interval.multipliedBy(40), vocabulary::internLargeBatch);
     repeatRequest(
         "load",

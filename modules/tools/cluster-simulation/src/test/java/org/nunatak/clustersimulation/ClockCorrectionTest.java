@@ -11,7 +11,7 @@ import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.simulatedruntime.Simulation;
 
-/** Reads by time after a clock that was a year ahead has been corrected. */
+/** Reads by time after the wrong clock of a single node has been corrected. */
 final class ClockCorrectionTest {
   private static final Duration RELEASE_TIME = ClusterSettings.DEFAULTS.retention().multipliedBy(2);
 
@@ -30,8 +30,7 @@ final class ClockCorrectionTest {
     CompletableFuture<Long> snapshot =
         findSnapshotAfterCorrection(/* commitsUnderWrongClock= */ true);
 
-    KnownIssue.expectFailure(() ->
-        assertThat(snapshot).withFailMessage("the current time names no snapshot").isCompleted());
+    assertThat(snapshot).withFailMessage("the current time names no snapshot").isCompleted();
   }
 
   @ParameterizedTest
@@ -43,21 +42,70 @@ final class ClockCorrectionTest {
       commitChange();
     }
 
+    long lastCommitTimestamp = settled.checkers().monotonicSnapshots().getHighestTimestamp();
+    assertThat(findSnapshot(getEpochMillis()).join()).isGreaterThanOrEqualTo(lastCommitTimestamp);
+  }
+
+  @Test
+  void aTimeThatTheWrongClockSkippedIsRefusedAndAnEarlierOneKeepsItsSnapshot() {
+    commitChange();
+    long earlierMillis = getEpochMillis();
+    long expectedSnapshot = findSnapshot(earlierMillis).join();
+    commitUnderWrongClock();
+
+    assertRefused(findSnapshot(earlierMillis + 60_000), StoreException.Code.INVALID_INPUT);
+    assertThat(findSnapshot(earlierMillis)).isCompletedWithValue(expectedSnapshot);
+  }
+
+  @Test
+  void aTimeThatWasResolvedUnderTheWrongClockKeepsItsSnapshot() {
+    member.getMachine().shiftWallClock(Duration.ofMinutes(3));
+    commitChange();
+    long epochMillis = getEpochMillis();
+    long expectedSnapshot = findSnapshot(epochMillis).join();
+
+    member.getMachine().shiftWallClock(Duration.ofMinutes(-3));
+    for (int minute = 0; minute < 4; minute++) {
+      simulation.runFor(Duration.ofMinutes(1));
+      commitChange();
+      assertThat(findSnapshot(epochMillis)).isCompletedWithValue(expectedSnapshot);
+    }
+  }
+
+  @Test
+  void aClosedTimeSurvivesTheReleaseOfItsRecordAndARestart() {
+    member.getMachine().shiftWallClock(Duration.ofDays(365));
+    assertThat(findSnapshot(getEpochMillis())).isCompleted();
+    commitChange();
+    simulation.runFor(RELEASE_TIME);
+
+    correctClock();
+
     assertRefused(findSnapshot(getEpochMillis()), StoreException.Code.INVALID_INPUT);
   }
 
   @Test
-  void theRefusalNamesTheClockAfterTheCommitIsReleased() {
-    assertRefused(
-        findSnapshotAfterCorrection(/* commitsUnderWrongClock= */ true),
-        StoreException.Code.SNAPSHOT_COLLECTED);
+  void aCommitUnderAClockThatIsBehindIsNotInAnEarlierSnapshot() {
+    commitChange();
+    long firstTimestamp = settled.checkers().monotonicSnapshots().getHighestTimestamp();
+    long epochMillis = getEpochMillis();
+    simulation.runFor(Duration.ofSeconds(5));
+    commitChange();
+    long secondTimestamp = settled.checkers().monotonicSnapshots().getHighestTimestamp();
+
+    member.getMachine().shiftWallClock(Duration.ofMinutes(-10));
+    simulation.runFor(Duration.ofSeconds(5));
+    commitChange();
+    member.getMachine().shiftWallClock(Duration.ofMinutes(10));
+
+    assertThat(findSnapshot(epochMillis).join()).isBetween(firstTimestamp, secondTimestamp - 1);
   }
 
   private static void assertRefused(
       CompletableFuture<Long> snapshot, StoreException.Code expectedCode) {
     assertThat(snapshot).isCompletedExceptionally();
     StoreException failure = StoreException.from(snapshot.exceptionNow());
-    assertThat(failure).hasMessageContaining("the cluster's clock then went back");
+    assertThat(failure).hasMessageContaining("the cluster's clock went back");
     assertThat(failure.getCode()).isEqualTo(expectedCode);
   }
 

@@ -8,138 +8,161 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.snapshot.CommitHistory;
 import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.protocol.LeaderMethods.HistoryEntry;
-import org.nunatak.runtime.StoreException;
 import org.nunatak.simulatedruntime.SimulatedNode;
 import org.nunatak.simulatedruntime.Simulation;
 
-/** Reads the history of several leaders, whose simulated wall clocks differ by days. */
+/** Reads the history of three nodes that lead in turn, of which some have wrong clocks. */
 final class CommitHistoryTest {
+  private static final int COMMIT_COUNT = 200;
+
+  /** Later than the initial time of every simulated clock. */
+  private static final long START_MILLIS = Duration.ofDays(1000).toMillis();
+
+  /** Covers the round trip of a sample of another node's clock. */
+  private static final long TOLERANCE_MILLIS = 5;
+
+  private SettledCluster settled;
+  private Simulation simulation;
+  private List<Session> sessions;
+
   @ParameterizedTest
-  @CsvSource({"1, false", "2, false", "3, false", "1, true", "2, true", "3, true"})
-  void findsTheSnapshotBeforeTheFirstLaterCommit(long seed, boolean hasIdleLeaders) {
-    checkTimes(seed, hasIdleLeaders, /* hasEqualClocks= */ false);
+  @CsvSource({"0, 0", "0, 365", "1, 365", "2, 365", "0, -365", "1, -365", "2, -365"})
+  void oneWrongClockDoesNotSetTheTimeOfACommit(int nodeIndex, int errorDays) {
+    startCluster(1);
+    sessions.forEach(session -> setClock(session, getTrueMillis()));
+    simulation.runFor(Duration.ofSeconds(1));
+    setClock(sessions.get(nodeIndex), getTrueMillis() + Duration.ofDays(errorDays).toMillis());
+
+    for (int count = 1; count <= 40; count++) {
+      long startMillis = getTrueMillis();
+      commitChange();
+      long endMillis = getTrueMillis();
+      assertThat(getTime(selectCommits(readEntries()).getLast()))
+          .isBetween(startMillis - TOLERANCE_MILLIS, endMillis + TOLERANCE_MILLIS);
+      if (count % 5 == 0) {
+        changeLeader(Duration.ofSeconds(20));
+      }
+    }
+    checkSnapshots(readEntries());
   }
 
   @Test
-  void refusesNoCommitTimeIfTheClocksAgree() {
-    assertThat(checkTimes(1, /* hasIdleLeaders= */ true, /* hasEqualClocks= */ true))
-        .isGreaterThanOrEqualTo(200);
+  void theFirstThreeClocksCorrectTheClockOfTheFounder() {
+    RunContext context =
+        RunContext.create(Scenario.createLarge(1, 3, ClusterSettings.DEFAULTS), _ -> {});
+    Checkers checkers = Checkers.start(context);
+    Workload workload = new Workload(context, checkers);
+    Recovery recovery = new Recovery(context, checkers, workload);
+    context.cluster().start();
+    context.cluster().listMembers().getFirst().getMachine().shiftWallClock(Duration.ofDays(365));
+    useCluster(new SettledCluster(context, checkers, workload, recovery, recovery.awaitSettled()));
+
+    commitChange();
+
+    assertThat(getTime(readEntries().getLast())).isLessThan(Duration.ofDays(14).toMillis());
   }
 
-  /** Returns the number of times that name a snapshot. */
-  private static int checkTimes(long seed, boolean hasIdleLeaders, boolean hasEqualClocks) {
-    SettledCluster settled =
-        SettledCluster.startCluster(Scenario.createLarge(seed, 3, ClusterSettings.DEFAULTS));
-    RunContext context = settled.context();
-    Simulation simulation = context.simulation();
-    Workload workload = settled.workload();
-    Session session = context.cluster().listSessions().getFirst();
-    if (hasEqualClocks) {
-      List<SimulatedNode> machines =
-          context.cluster().listMembers().stream().map(Member::getMachine).toList();
-      long latestMillis =
-          machines.stream()
-              .mapToLong(machine -> machine.getEnvironment().getEpochMillis())
-              .max()
-              .orElseThrow();
-      machines.forEach(machine ->
-          machine.advanceClock(
-              Duration.ofMillis(latestMillis - machine.getEnvironment().getEpochMillis())));
-      simulation.runFor(Duration.ofSeconds(10));
-    }
-    for (int count = 1; count <= 200; count++) {
-      simulation.await(workload.getWriters().runPlainTransaction(session));
-      if (count % 50 == 25 || (hasIdleLeaders && count % 50 == 0 && count < 200)) {
-        // Of two successive leaders, the first appends a checkpoint but no commit.
-        for (int seconds : count % 50 == 25 ? List.of(20) : List.of(45, 20)) {
-          context.cluster().listSessions().forEach(other -> other.getNode().prepareShutdown());
-          simulation.runFor(Duration.ofSeconds(seconds));
+  @ParameterizedTest
+  @CsvSource({"1, false", "2, false", "3, false", "1, true", "2, true", "3, true"})
+  void findsTheSnapshotBeforeTheFirstLaterRecord(long seed, boolean hasIdleLeaders) {
+    startCluster(seed);
+    for (int count = 1; count <= COMMIT_COUNT; count++) {
+      commitChange();
+      if (count % 25 == 0) {
+        // A closed time rules out a correction, so every recorded time stays valid. The request
+        // fails if the clocks are behind the log, whose last time is then closed already.
+        simulation.await(
+            getHistory().findSnapshot(getTime(readEntries().getLast())).exceptionally(_ -> 0L));
+        for (Session session : sessions) {
+          setClock(
+              session,
+              getTrueMillis() + simulation.getRandom().nextLong(Duration.ofDays(13).toMillis()));
         }
+        if (hasIdleLeaders) {
+          changeLeader(Duration.ofSeconds(45));
+        }
+        changeLeader(Duration.ofSeconds(20));
       }
     }
+    sessions.forEach(
+        session -> setClock(session, getTrueMillis() + Duration.ofDays(14).toMillis()));
+    simulation.runFor(Duration.ofSeconds(1));
 
-    Gateway gateway = session.getNode().getGateway();
-    CommitHistory history = gateway.getCommitHistory();
-    long snapshot = simulation.await(gateway.openSnapshot(Duration.ofSeconds(10))).getTimestamp();
+    List<HistoryEntry> entries = readEntries();
+    assertThat(selectCommits(entries)).hasSize(COMMIT_COUNT);
+    checkSnapshots(entries);
+  }
+
+  /** Checks that the time of each entry names the snapshot before the first later record. */
+  private void checkSnapshots(List<HistoryEntry> entries) {
+    simulation.runFor(Duration.ofSeconds(1));
+    commitChange();
+    List<HistoryEntry> allEntries = readEntries();
+    assertThat(allEntries).map(CommitHistoryTest::getTime).isSorted();
+    for (HistoryEntry entry : entries) {
+      HistoryEntry laterEntry =
+          allEntries.stream()
+              .filter(other -> getTime(other) > getTime(entry))
+              .findFirst()
+              .orElseThrow();
+      assertThat(simulation.await(getHistory().findSnapshot(getTime(entry))))
+          .as("snapshot of %s", entry)
+          .isEqualTo(laterEntry.position() - 1);
+    }
+  }
+
+  private void startCluster(long seed) {
+    useCluster(
+        SettledCluster.startCluster(Scenario.createLarge(seed, 3, ClusterSettings.DEFAULTS)));
+  }
+
+  private void useCluster(SettledCluster cluster) {
+    settled = cluster;
+    simulation = cluster.context().simulation();
+    sessions = cluster.context().cluster().listSessions();
+  }
+
+  private long getTrueMillis() {
+    return START_MILLIS + Duration.ofNanos(simulation.getNanoTime()).toMillis();
+  }
+
+  private static void setClock(Session session, long epochMillis) {
+    SimulatedNode machine = session.getMember().getMachine();
+    machine.shiftWallClock(
+        Duration.ofMillis(epochMillis - machine.getEnvironment().getEpochMillis()));
+  }
+
+  private void changeLeader(Duration idleTime) {
+    sessions.forEach(session -> session.getNode().prepareShutdown());
+    simulation.runFor(idleTime);
+  }
+
+  private void commitChange() {
+    simulation.await(settled.workload().getWriters().runPlainTransaction(sessions.getFirst()));
+  }
+
+  private CommitHistory getHistory() {
+    return sessions.getFirst().getNode().getGateway().getCommitHistory();
+  }
+
+  private List<HistoryEntry> readEntries() {
+    long snapshot =
+        simulation.await(settled.workload().getReaders().requestTimestamp(sessions.getFirst()));
     List<HistoryEntry> entries = new ArrayList<>();
     for (long position = 0; position < snapshot; ) {
-      LeaderMethods.HistoryPage page = simulation.await(history.readPage(position, snapshot));
+      LeaderMethods.HistoryPage page = simulation.await(getHistory().readPage(position, snapshot));
       entries.addAll(page.entries());
       position = page.lastPosition();
     }
-    List<HistoryEntry> commits =
-        entries.stream().filter(entry -> entry.attribution().user().equals("writer")).toList();
-    assertThat(commits).hasSize(200);
-    assertThat(
-            entries.stream()
-                .map(entry -> getTime(entry) / Duration.ofHours(1).toMillis())
-                .distinct())
-        .hasSizeGreaterThan(1);
-
-    long lastCommitMillis = Long.MIN_VALUE;
-    for (HistoryEntry entry : entries) {
-      if (commits.contains(entry)) {
-        lastCommitMillis = Math.max(lastCommitMillis, getTime(entry));
-      } else {
-        assertThat(getTime(entry)).as("time of %s", entry).isGreaterThanOrEqualTo(lastCommitMillis);
-      }
-    }
-
-    int resolvedCount = 0;
-    for (HistoryEntry entry : entries) {
-      long epochMillis = getTime(entry);
-      long expectedSnapshot =
-          commits.stream()
-              .filter(commit -> getTime(commit) > epochMillis)
-              .map(commit -> commit.position() - 1)
-              .findFirst()
-              .orElse(snapshot);
-      Object actual =
-          simulation.await(
-              history
-                  .findSnapshot(epochMillis)
-                  .<Object>handle(
-                      (found, error) -> error == null ? found : StoreException.from(error)));
-      if (epochMillis > getTime(entries.getLast())) {
-        assertRefused(actual, StoreException.Code.INVALID_INPUT, "is in the future");
-      } else if (entries.stream()
-          .noneMatch(other -> !commits.contains(other) && getTime(other) <= epochMillis)) {
-        assertRefused(
-            actual, StoreException.Code.SNAPSHOT_COLLECTED, "is before the retained history");
-      } else if (hasEarlierSuccessor(commits, expectedSnapshot + 1)) {
-        assertRefused(
-            actual,
-            StoreException.Code.INVALID_INPUT,
-            "is ambiguous: commit %d ".formatted(expectedSnapshot + 1));
-      } else {
-        assertThat(actual).as("time %d", epochMillis).isEqualTo(expectedSnapshot);
-        resolvedCount++;
-      }
-    }
-    return resolvedCount;
+    return entries;
   }
 
-  private static void assertRefused(
-      Object actual, StoreException.Code expectedCode, String expectedText) {
-    assertThat(actual)
-        .isInstanceOfSatisfying(
-            StoreException.class,
-            failure -> {
-              assertThat(failure).hasMessageContaining(expectedText);
-              assertThat(failure.getCode()).isEqualTo(expectedCode);
-            });
-  }
-
-  /** Returns whether a commit after the one at {@code position} has an earlier time. */
-  private static boolean hasEarlierSuccessor(List<HistoryEntry> commits, long position) {
-    List<HistoryEntry> suffix =
-        commits.stream().filter(commit -> commit.position() >= position).toList();
-    return suffix.stream().anyMatch(commit -> getTime(commit) < getTime(suffix.getFirst()));
+  private static List<HistoryEntry> selectCommits(List<HistoryEntry> entries) {
+    return entries.stream().filter(entry -> entry.attribution().user().equals("writer")).toList();
   }
 
   private static long getTime(HistoryEntry entry) {

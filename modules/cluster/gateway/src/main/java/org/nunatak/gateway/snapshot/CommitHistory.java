@@ -10,29 +10,18 @@ public final class CommitHistory {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   private final LeaderClient leader;
-  private final SnapshotService snapshots;
 
-  public CommitHistory(LeaderClient leader, SnapshotService snapshots) {
+  public CommitHistory(LeaderClient leader) {
     this.leader = leader;
-    this.snapshots = snapshots;
   }
 
   /**
-   * Returns the newest snapshot that has no commit after {@code epochMillis}. Fails with {@code
-   * SNAPSHOT_COLLECTED} for a time before the retained log, and {@code INVALID_INPUT} for a future
-   * or ambiguous one.
+   * Returns the snapshot with exactly the commits up to {@code epochMillis}, which is the same in
+   * every call. Fails with {@code SNAPSHOT_COLLECTED} for a time before the retained log, and with
+   * {@code INVALID_INPUT} for a future one or one that a wrong cluster clock has invalidated.
    */
   public CompletableFuture<Long> findSnapshot(long epochMillis) {
-    return snapshots
-        .openSnapshot(TIMEOUT)
-        .thenCompose(current -> {
-          try (current) {
-            return leader.call(
-                LeaderMethods.FIND_SNAPSHOT,
-                new LeaderMethods.TimeQuery(epochMillis, current.getTimestamp()),
-                TIMEOUT);
-          }
-        });
+    return leader.call(LeaderMethods.FIND_SNAPSHOT, epochMillis, TIMEOUT);
   }
 
   /** Returns a non-empty prefix of the interval between two issued snapshots. */

@@ -44,9 +44,6 @@ public final class CommittedLog {
         outcomes.forgetThrough(entry.position() - 1);
         releaseBefore(entry.position());
         lineages.skipThrough(entry.position() - 1);
-        times.setHasUnknownCommits(true);
-      } else if (position == 0) {
-        times.setHasUnknownCommits(false);
       }
       position = entry.position();
       if (entry.payload().length == 0) {
@@ -56,9 +53,6 @@ public final class CommittedLog {
       LogPayload payload = LogPayload.CODEC.decode(entry.payload());
       if (payload instanceof LogPayload.AttributedRecord attributed) {
         times.addRecord(attributed, position, deliveredBytes);
-      } else if (payload instanceof LogRecord.Checkpoint) {
-        // Release 0.1.0 and a forced recovery record no times.
-        times.setHasUnknownCommits(true);
       }
       LogRecord record = payload.getRecord();
       state = state.apply(record, position);

@@ -1,5 +1,7 @@
 package org.nunatak.sequencer.committed;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -7,7 +9,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
 import org.nunatak.log.LogEntry;
 import org.nunatak.log.ReplicatedLog;
 import org.nunatak.protocol.Attribution;
@@ -17,7 +19,7 @@ import org.nunatak.protocol.LeaderMethods.HistoryPage;
 import org.nunatak.protocol.LogPayload;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.StoreException;
-import org.nunatak.sequencer.committed.TimeIndex.CommitTime;
+import org.nunatak.sequencer.committed.TimeIndex.Correction;
 
 /**
  * Reports the times and users of commits from the retained log (journal/commit-history.md). Called
@@ -40,114 +42,84 @@ public final class HistoryServer {
 
   public CompletableFuture<HistoryPage> readHistory(LeaderMethods.HistoryQuery query) {
     checkDelivered(query.throughPosition());
+    List<Correction> corrections = committedLog.getTimes().listCorrections();
     return CompletableFuture.supplyAsync(
-        () -> readPage(query.afterPosition(), query.throughPosition()),
-        environment.getIoExecutor());
+        () -> readPage(query, corrections), environment.getIoExecutor());
   }
 
-  public CompletableFuture<Long> findSnapshot(LeaderMethods.TimeQuery query) {
-    checkDelivered(query.currentSnapshot());
-    long nowMillis = environment.getEpochMillis();
-    if (query.epochMillis() > nowMillis) {
-      throw new StoreException(
-          StoreException.Code.INVALID_INPUT,
-          "the time %s is in the future: the cluster's time is %s"
-              .formatted(
-                  Instant.ofEpochMilli(query.epochMillis()), Instant.ofEpochMilli(nowMillis)));
-    }
+  /**
+   * Returns the position before the first record after {@code epochMillis}. That time must be
+   * closed, so that such a record is committed.
+   */
+  public CompletableFuture<Long> findSnapshot(long epochMillis) {
     TimeIndex times = committedLog.getTimes();
-    OptionalLong blockStart = times.findBlockAfter(query.epochMillis());
-    boolean hasEarlierTime = times.hasCheckpointUpTo(query.epochMillis());
-    if (blockStart.isEmpty() && hasEarlierTime) {
-      return CompletableFuture.completedFuture(query.currentSnapshot());
+    OptionalLong earliestMillis = times.findEarliestTime();
+    Supplier<StoreException> collectedFailure =
+        () -> createCollectedFailure(epochMillis, earliestMillis);
+    long blockStart = times.findBlockStart(epochMillis).orElseThrow(collectedFailure);
+    for (Correction correction : times.listCorrections()) {
+      if (correction.invalidatesTime(epochMillis)) {
+        throw new StoreException(
+            StoreException.Code.INVALID_INPUT,
+            ("the time %s names no snapshot, because the cluster's clock went back from %s to %s."
+                    + " Name the snapshot by its timestamp")
+                .formatted(
+                    Instant.ofEpochMilli(epochMillis),
+                    Instant.ofEpochMilli(correction.fromMillis()),
+                    Instant.ofEpochMilli(correction.toMillis())));
+      }
     }
-    long firstPosition = times.getFirstPosition();
-    List<CommitTime> clockRegressions = times.listClockRegressions();
     return CompletableFuture.supplyAsync(
-        () -> {
-          CommitTime commit =
-              hasEarlierTime ? findCommitAfter(query.epochMillis(), blockStart.getAsLong()) : null;
-          if (commit == null) {
-            throw createCollectedFailure(query.epochMillis(), firstPosition, nowMillis);
-          }
-          checkUnambiguous(query.epochMillis(), commit, clockRegressions, nowMillis);
-          return Math.min(commit.position() - 1, query.currentSnapshot());
-        },
+        () -> findRecordAfter(epochMillis, blockStart).orElseThrow(collectedFailure) - 1,
         environment.getIoExecutor());
   }
 
-  /**
-   * Fails if a leader's clock has since shown an earlier time than that of {@code commit}. The
-   * clock may then have been ahead by any amount, so the commit may precede {@code epochMillis}.
-   */
-  private static void checkUnambiguous(
-      long epochMillis, CommitTime commit, List<CommitTime> clockRegressions, long nowMillis) {
-    long minimumSubsequentMillis =
-        clockRegressions.stream()
-            .filter(regression -> regression.position() > commit.position())
-            .mapToLong(CommitTime::epochMillis)
-            .reduce(nowMillis, Math::min);
-    if (minimumSubsequentMillis < commit.epochMillis()) {
-      throw new StoreException(
-          StoreException.Code.INVALID_INPUT,
-          ("the time %s is ambiguous: commit %d has the time %s, and the cluster's clock then went"
-                  + " back to %s. Name the snapshot by its timestamp")
-              .formatted(
-                  Instant.ofEpochMilli(epochMillis),
-                  commit.position(),
-                  Instant.ofEpochMilli(commit.epochMillis()),
-                  Instant.ofEpochMilli(minimumSubsequentMillis)));
-    }
-  }
-
-  /**
-   * Returns the block's first commit after {@code epochMillis}, or null if the block has been
-   * released.
-   */
-  private @Nullable CommitTime findCommitAfter(long epochMillis, long blockStart) {
-    long headPosition = committedLog.getHead().position();
-    for (long position = blockStart - 1; position < headPosition; ) {
-      RecordPage page = readRecords(position, headPosition);
+  /** Returns the position of the first later record, or nothing if the block has been released. */
+  private OptionalLong findRecordAfter(long epochMillis, long blockStart) {
+    for (long position = blockStart - 1; ; ) {
+      RecordPage page = readRecords(position, committedLog.getHead().position());
       if (log.getFirstPosition() > blockStart) {
-        break;
+        return OptionalLong.empty();
       }
       for (Map.Entry<Long, LogPayload.AttributedRecord> entry :
           page.recordsByPosition().entrySet()) {
-        long recordMillis = entry.getValue().attribution().epochMillis();
-        if (TimeIndex.isCommit(entry.getValue()) && recordMillis > epochMillis) {
-          return new CommitTime(entry.getKey(), recordMillis);
+        if (entry.getValue().attribution().epochMillis() > epochMillis) {
+          return OptionalLong.of(entry.getKey());
         }
       }
+      checkState(page.lastPosition() > position, "no record follows the time %s", epochMillis);
       position = page.lastPosition();
     }
-    return null;
   }
 
-  private StoreException createCollectedFailure(
-      long epochMillis, long firstPosition, long nowMillis) {
-    List<HistoryEntry> entries =
-        firstPosition == 0 ? List.of() : readPage(firstPosition - 1, firstPosition).entries();
+  private static StoreException createCollectedFailure(
+      long epochMillis, OptionalLong earliestMillis) {
     String message =
         "the time %s is before the retained history".formatted(Instant.ofEpochMilli(epochMillis));
-    if (!entries.isEmpty()) {
-      Attribution start = entries.getFirst().attribution();
-      message += ", which starts at " + start.formatTime();
-      if (start.epochMillis() > nowMillis) {
-        message +=
-            "; the cluster's clock then went back to %s. Name the snapshot by its timestamp"
-                .formatted(Instant.ofEpochMilli(nowMillis));
-      }
+    if (earliestMillis.isPresent() && earliestMillis.getAsLong() > epochMillis) {
+      message +=
+          ", which starts at "
+              + new Attribution(earliestMillis.getAsLong(), Attribution.NO_USER).formatTime();
     }
     return new StoreException(StoreException.Code.SNAPSHOT_COLLECTED, message);
   }
 
-  private HistoryPage readPage(long afterPosition, long throughPosition) {
-    RecordPage page = readRecords(afterPosition, throughPosition);
+  private HistoryPage readPage(LeaderMethods.HistoryQuery query, List<Correction> corrections) {
+    RecordPage page = readRecords(query.afterPosition(), query.throughPosition());
     return new HistoryPage(
         page.recordsByPosition().entrySet().stream()
-            .map(entry -> new HistoryEntry(entry.getKey(), entry.getValue().attribution()))
+            .map(entry -> createEntry(entry.getKey(), entry.getValue().attribution(), corrections))
             .toList(),
         page.lastPosition());
+  }
+
+  private static HistoryEntry createEntry(
+      long position, Attribution recorded, List<Correction> corrections) {
+    long epochMillis = recorded.epochMillis();
+    for (Correction correction : corrections) {
+      epochMillis = correction.correctTime(position, epochMillis);
+    }
+    return new HistoryEntry(position, new Attribution(epochMillis, recorded.user()));
   }
 
   private RecordPage readRecords(long afterPosition, long throughPosition) {

@@ -3,120 +3,115 @@ package org.nunatak.sequencer.committed;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.protocol.ClockState;
 import org.nunatak.protocol.LogPayload;
 import org.nunatak.protocol.LogRecord;
 
-/**
- * A sparse index of the wall-clock times in the retained log. The times need not increase: a clock
- * may be set back, and each leader has its own.
- */
+/** A sparse index of the times in the retained log. They decrease only at a {@link Correction}. */
 public final class TimeIndex {
   static final int BLOCK_BYTES = 256 << 10;
 
-  /** Consecutive attributed records. */
-  private static final class Block {
-    final long firstPosition;
-    final long byteOffset;
-    long checkpointEpochMillis = Long.MAX_VALUE;
-    long maximumCommitEpochMillis = Long.MIN_VALUE;
+  /** Consecutive attributed records, whose times do not decrease. */
+  private record Block(long firstPosition, long firstEpochMillis, long byteOffset) {}
 
-    Block(long firstPosition, long byteOffset) {
-      this.firstPosition = firstPosition;
-      this.byteOffset = byteOffset;
+  /**
+   * The record at {@code position} has the time {@code toMillis}, after one with the later time
+   * {@code fromMillis}.
+   *
+   * @param closedMillis the closed time at that position
+   * @param jump the corrected jump, or null if a release before 0.4.0 wrote the record
+   */
+  record Correction(
+      long position,
+      long fromMillis,
+      long toMillis,
+      long closedMillis,
+      ClockState.@Nullable Jump jump) {
+    /** Returns whether it is unknown which of the corrected records precede {@code epochMillis}. */
+    boolean invalidatesTime(long epochMillis) {
+      if (epochMillis <= closedMillis || epochMillis >= fromMillis) {
+        return false;
+      }
+      return jump == null
+          || epochMillis >= jump.toMillis()
+          || (epochMillis > jump.fromMillis() && epochMillis < toMillis);
+    }
+
+    /** Returns the time at which a record counts, given its recorded time. */
+    long correctTime(long recordPosition, long epochMillis) {
+      return recordPosition < position && jump != null
+          ? Math.min(epochMillis, toMillis)
+          : epochMillis;
     }
   }
-
-  /** The position of a commit or publication, and its recorded time. */
-  record CommitTime(long position, long epochMillis) {}
 
   private final Deque<Block> blocks = new ArrayDeque<>();
-  private final Deque<CommitTime> clockRegressions = new ArrayDeque<>();
-  private long previousCommitEpochMillis = Long.MIN_VALUE;
-  private long latestCommitEpochMillis = Long.MIN_VALUE;
-
-  /** Whether the next checkpoint follows commits whose times this index has not seen. */
-  private boolean hasUnknownCommits = true;
-
-  void setHasUnknownCommits(boolean hasUnknownCommits) {
-    this.hasUnknownCommits = hasUnknownCommits;
-  }
+  private final Deque<Correction> corrections = new ArrayDeque<>();
+  private ClockState clockState = ClockState.INITIAL;
+  private long lastEpochMillis;
 
   void addRecord(LogPayload.AttributedRecord attributed, long position, long byteOffset) {
-    Block block = blocks.peekLast();
-    // The log is truncated at checkpoints, so a block is retained or released as a whole.
-    if (block == null
-        || byteOffset - block.byteOffset > BLOCK_BYTES
-        || attributed.record() instanceof LogRecord.Checkpoint) {
-      block = new Block(position, byteOffset);
-      blocks.add(block);
-    }
     long epochMillis = attributed.attribution().epochMillis();
-    if (isCommit(attributed)) {
-      block.maximumCommitEpochMillis = Math.max(block.maximumCommitEpochMillis, epochMillis);
-      if (epochMillis < previousCommitEpochMillis) {
-        clockRegressions.add(new CommitTime(position, epochMillis));
-      }
-      previousCommitEpochMillis = epochMillis;
-    } else {
-      block.checkpointEpochMillis = epochMillis;
+    boolean isCorrection = epochMillis < lastEpochMillis;
+    if (isCorrection) {
+      // Without a recorded jump, the clock was wrong from the start.
+      ClockState.Jump jump =
+          attributed.record() instanceof LogRecord.SetClock
+              ? Objects.requireNonNullElse(
+                  clockState.findJump(epochMillis), new ClockState.Jump(0, lastEpochMillis))
+              : null;
+      corrections.add(
+          new Correction(position, lastEpochMillis, epochMillis, clockState.closedMillis(), jump));
     }
-    if (isCommit(attributed) || hasUnknownCommits) {
-      latestCommitEpochMillis = Math.max(latestCommitEpochMillis, epochMillis);
+    // The log is truncated at checkpoints, so a block is retained or released as a whole.
+    if (isCorrection
+        || blocks.isEmpty()
+        || byteOffset - blocks.getLast().byteOffset() > BLOCK_BYTES
+        || attributed.record() instanceof LogRecord.Checkpoint) {
+      blocks.add(new Block(position, epochMillis, byteOffset));
     }
-    hasUnknownCommits &= isCommit(attributed);
-  }
-
-  /** A checkpoint has a time too, but changes no statement. */
-  static boolean isCommit(LogPayload.AttributedRecord attributed) {
-    return !(attributed.record() instanceof LogRecord.Checkpoint);
-  }
-
-  /**
-   * Returns the latest time of any commit or publication, or {@code Long.MIN_VALUE} if there is
-   * none. The checkpoint that follows commits with unknown times stands for them.
-   */
-  public long getLatestCommitEpochMillis() {
-    return latestCommitEpochMillis;
-  }
-
-  /**
-   * Returns the time for a new checkpoint. It depends on {@code nowMillis} only while no commit
-   * time can replace that, because after a restart the time of a checkpoint bounds all later ones.
-   */
-  public long getCheckpointEpochMillis(long nowMillis) {
-    return hasUnknownCommits || latestCommitEpochMillis == Long.MIN_VALUE
-        ? Math.max(nowMillis, latestCommitEpochMillis)
-        : latestCommitEpochMillis;
-  }
-
-  void releaseBefore(long position) {
-    while (!blocks.isEmpty() && blocks.getFirst().firstPosition < position) {
-      blocks.removeFirst();
+    if (attributed.record() instanceof LogRecord.SetClock(ClockState state)) {
+      clockState = state;
     }
-    clockRegressions.removeIf(commit -> commit.position() < position);
+    lastEpochMillis = epochMillis;
   }
 
-  /** Returns the retained commits that have an earlier time than the preceding commit. */
-  List<CommitTime> listClockRegressions() {
-    return List.copyOf(clockRegressions);
+  /** Returns the time of the last attributed record, or 0. */
+  public long getLastEpochMillis() {
+    return lastEpochMillis;
+  }
+
+  public ClockState getClockState() {
+    return clockState;
   }
 
   /** Returns the position of the first attributed record, or 0. */
   public long getFirstPosition() {
-    return blocks.isEmpty() ? 0 : blocks.getFirst().firstPosition;
+    return blocks.isEmpty() ? 0 : blocks.getFirst().firstPosition();
   }
 
-  /** Returns the start of the first block with a commit after {@code epochMillis}. */
-  OptionalLong findBlockAfter(long epochMillis) {
-    return blocks.stream()
-        .filter(block -> block.maximumCommitEpochMillis > epochMillis)
-        .mapToLong(block -> block.firstPosition)
+  void releaseBefore(long position) {
+    blocks.removeIf(block -> block.firstPosition() < position);
+    corrections.removeIf(correction -> correction.position() <= position);
+  }
+
+  List<Correction> listCorrections() {
+    return List.copyOf(corrections);
+  }
+
+  /** Returns the earliest time of a retained record. */
+  OptionalLong findEarliestTime() {
+    return blocks.stream().mapToLong(Block::firstEpochMillis).min();
+  }
+
+  /** Returns the start of the block with the last record at or before {@code epochMillis}. */
+  OptionalLong findBlockStart(long epochMillis) {
+    return blocks.reversed().stream()
+        .filter(block -> block.firstEpochMillis() <= epochMillis)
+        .mapToLong(Block::firstPosition)
         .findFirst();
-  }
-
-  /** Returns whether a checkpoint shows that no released commit is after {@code epochMillis}. */
-  boolean hasCheckpointUpTo(long epochMillis) {
-    return blocks.stream().anyMatch(block -> block.checkpointEpochMillis <= epochMillis);
   }
 }

@@ -9,6 +9,7 @@ import org.nunatak.runtime.CommitTimer;
 import org.nunatak.runtime.EventLoop;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.sequencer.committed.CommittedLog;
+import org.nunatak.sequencer.time.VoterClocks;
 
 /** What the parts of one leadership share. All of them run on {@code loop}. */
 public record LeaderContext(
@@ -17,6 +18,7 @@ public record LeaderContext(
     ReplicatedLog log,
     CommittedLog committedLog,
     LogAppender appender,
+    VoterClocks voterClocks,
     NodeTracker nodes,
     Placement placement,
     InitialReplication initialReplication,

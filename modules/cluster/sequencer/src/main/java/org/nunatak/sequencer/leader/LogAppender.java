@@ -5,10 +5,10 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.log.ReplicatedLog;
 import org.nunatak.protocol.Attribution;
+import org.nunatak.protocol.ClockState;
 import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.LogPayload;
 import org.nunatak.protocol.LogRecord;
@@ -18,7 +18,7 @@ import org.nunatak.protocol.TransactionId;
 import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.sequencer.committed.CommittedLog;
-import org.nunatak.sequencer.committed.TimeIndex;
+import org.nunatak.sequencer.time.ClusterClock;
 
 /** Appends records during one leadership, and tracks the state that they will produce. */
 public final class LogAppender {
@@ -27,21 +27,20 @@ public final class LogAppender {
   private record Uncommitted(long position, int byteCount, @Nullable TransactionId id) {}
 
   private final ReplicatedLog log;
-  private final LongSupplier wallClock;
-  private final TimeIndex times;
+  private final ClusterClock clock;
   private final PositionWaiters commitWaiters = new PositionWaiters();
   private final Deque<Uncommitted> uncommitted = new ArrayDeque<>();
   private final Map<TransactionId, Long> uncommittedPositionsById = new HashMap<>();
   private ClusterState state;
   private long lastPosition;
   private long uncommittedBytes;
-  private long latestCommitEpochMillis;
+  private ClockState appendedClockState;
+  private boolean isClosed;
 
-  public LogAppender(ReplicatedLog log, CommittedLog committedLog, LongSupplier wallClock) {
+  public LogAppender(ReplicatedLog log, CommittedLog committedLog, ClusterClock clock) {
     this.log = log;
-    this.wallClock = wallClock;
-    times = committedLog.getTimes();
-    latestCommitEpochMillis = times.getLatestCommitEpochMillis();
+    this.clock = clock;
+    appendedClockState = clock.getState();
     CommittedLog.Head head = committedLog.getHead();
     state = head.state();
     lastPosition = head.position();
@@ -65,11 +64,18 @@ public final class LogAppender {
 
   /** Appends {@code record} and returns its position. */
   public long append(LogRecord record, @Nullable RequestBinding binding, String user) {
+    // A checkpoint may release the previous record of the clock. The founding one comes first.
+    if (record instanceof LogRecord.Checkpoint && !state.getNodes().isEmpty()) {
+      appendClockState();
+    }
     LogPayload content =
         switch (record) {
-          case LogRecord.Commit _, LogRecord.Publish _, LogRecord.Checkpoint _ ->
+          case LogRecord.Commit _,
+              LogRecord.Publish _,
+              LogRecord.Checkpoint _,
+              LogRecord.SetClock _ ->
               new LogPayload.AttributedRecord(
-                  record, binding, new Attribution(assignTime(record), user));
+                  record, binding, new Attribution(clock.assignTime(), user));
           case LogRecord.Outcome outcome when binding != null ->
               new LogPayload.BoundOutcome(outcome, binding);
           default -> record;
@@ -92,15 +98,21 @@ public final class LogAppender {
     return lastPosition;
   }
 
-  /** A checkpoint's time stands for the commits before it, once the log has released them. */
-  private long assignTime(LogRecord record) {
-    if (record instanceof LogRecord.Checkpoint) {
-      return Math.max(
-          times.getCheckpointEpochMillis(wallClock.getAsLong()), latestCommitEpochMillis);
+  /** Returns the source of the records' times. */
+  public ClusterClock getClock() {
+    return clock;
+  }
+
+  /** Appends the state of the clock, if it has changed since its last record. */
+  public void appendClockChange() {
+    if (!clock.getState().equals(appendedClockState)) {
+      appendClockState();
     }
-    long epochMillis = wallClock.getAsLong();
-    latestCommitEpochMillis = Math.max(latestCommitEpochMillis, epochMillis);
-    return epochMillis;
+  }
+
+  public void appendClockState() {
+    appendedClockState = clock.getState();
+    append(new LogRecord.SetClock(appendedClockState));
   }
 
   /** Completes with {@code position} once it is committed, or fails with the leadership. */
@@ -137,7 +149,12 @@ public final class LogAppender {
     commitWaiters.advanceTo(position);
   }
 
+  public boolean isClosed() {
+    return isClosed;
+  }
+
   public void close(StoreException failure) {
+    isClosed = true;
     commitWaiters.failAll(failure);
   }
 }

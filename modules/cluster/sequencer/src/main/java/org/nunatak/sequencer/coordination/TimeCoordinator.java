@@ -1,0 +1,121 @@
+package org.nunatak.sequencer.coordination;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.nunatak.protocol.ClockState;
+import org.nunatak.protocol.Submission;
+import org.nunatak.runtime.Empty;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.sequencer.committed.HistoryServer;
+import org.nunatak.sequencer.leader.AcknowledgementTracker;
+import org.nunatak.sequencer.leader.LeaderContext;
+import org.nunatak.sequencer.time.ClusterClock;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the state of the {@link ClusterClock} in the log. A time names a snapshot only after a
+ * committed record has closed it, so no later leader or clock can add a commit at or before it.
+ */
+public final class TimeCoordinator {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TimeCoordinator.class);
+
+  /** How far the clock of a client, or the last record, may be ahead of the voters' median. */
+  private static final long SKEW_LIMIT_MILLIS = 1000;
+
+  private final LeaderContext context;
+  private final AcknowledgementTracker acknowledgements;
+  private final ClusterClock clock;
+
+  public TimeCoordinator(LeaderContext context, AcknowledgementTracker acknowledgements) {
+    this.context = context;
+    this.acknowledgements = acknowledgements;
+    clock = context.appender().getClock();
+  }
+
+  /** Records a jump of the voters' median, or its correction. */
+  public void tick() {
+    clock.readMedianMillis();
+    clock.checkRecordedTime().ifPresent(this::correctTime);
+    context.appender().appendClockChange();
+  }
+
+  private void correctTime(long nowMillis) {
+    LOGGER.warn(
+        "the cluster's clock was ahead; commit times return from {} to {}",
+        Instant.ofEpochMilli(clock.getLastRecordMillis()),
+        Instant.ofEpochMilli(nowMillis));
+    // Voters interpret a correction by the preceding state, whose record may be released earlier.
+    context.appender().appendClockState();
+    clock.correctTime(nowMillis);
+    context.appender().appendClockState();
+  }
+
+  /** Returns the snapshot that {@code epochMillis} names, once every new snapshot includes it. */
+  public CompletableFuture<Long> findSnapshot(long epochMillis, HistoryServer history) {
+    return waitForTime(epochMillis)
+        .thenCompose(_ -> closeTime(epochMillis))
+        .thenCompose(_ -> history.findSnapshot(epochMillis))
+        .thenComposeAsync(
+            snapshot ->
+                acknowledgements
+                    .waitForDurability(new Submission.Committed(snapshot, null), List.of())
+                    .thenApply(_ -> snapshot),
+            context.loop());
+  }
+
+  /** Completes once the median has passed {@code epochMillis}, or at once if that is far ahead. */
+  private CompletableFuture<Empty> waitForTime(long epochMillis) {
+    long nowMillis = clock.readMedianMillis();
+    if (epochMillis < nowMillis || epochMillis > nowMillis + SKEW_LIMIT_MILLIS) {
+      return CompletableFuture.completedFuture(Empty.INSTANCE);
+    }
+    CompletableFuture<Empty> future = new CompletableFuture<>();
+    context
+        .loop()
+        .schedule(
+            Duration.ofMillis(epochMillis - nowMillis + 1), () -> future.complete(Empty.INSTANCE));
+    return future;
+  }
+
+  private CompletableFuture<Empty> closeTime(long epochMillis) {
+    long nowMillis = clock.readMedianMillis();
+    boolean isClosed =
+        epochMillis <= context.committedLog().getTimes().getClockState().closedMillis();
+    // Such a time is closed only because a later one is, and precedes commits that are now past.
+    ClockState.Jump jump = clock.getState().findJump(epochMillis);
+    boolean isInUncorrectedJump = jump != null && nowMillis < jump.toMillis();
+    if (clock.getLastRecordMillis() > nowMillis + SKEW_LIMIT_MILLIS
+        && (!isClosed || isInUncorrectedJump)) {
+      throw new StoreException(
+          StoreException.Code.INVALID_INPUT,
+          "the cluster's clock went back from %s to %s. Name the snapshot by its timestamp"
+              .formatted(
+                  Instant.ofEpochMilli(clock.getLastRecordMillis()),
+                  Instant.ofEpochMilli(nowMillis)));
+    }
+    if (isClosed) {
+      return CompletableFuture.completedFuture(Empty.INSTANCE);
+    }
+    if (context.appender().isClosed()) {
+      throw new StoreException(StoreException.Code.WRONG_NODE, "the node is no longer the leader");
+    }
+    if (!context.nodes().isMajorityReachable() || context.appender().isOverloaded()) {
+      throw new StoreException(
+          StoreException.Code.UNAVAILABLE,
+          "the first use of the time %s needs a log record, and the cluster takes no writes"
+              .formatted(Instant.ofEpochMilli(epochMillis)));
+    }
+    if (epochMillis > nowMillis + SKEW_LIMIT_MILLIS) {
+      throw new StoreException(
+          StoreException.Code.INVALID_INPUT,
+          "the time %s is in the future: the cluster's time is %s"
+              .formatted(Instant.ofEpochMilli(epochMillis), Instant.ofEpochMilli(nowMillis)));
+    }
+    clock.closeTime(epochMillis);
+    context.appender().appendClockChange();
+    return context.appender().waitForLastCommit();
+  }
+}

@@ -1,0 +1,98 @@
+package org.nunatak.sequencer.time;
+
+import java.time.Duration;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
+import org.nunatak.protocol.ClockState;
+
+/**
+ * Assigns the times of one leadership's records: the median of the voters' clocks, but at least the
+ * time of the previous record. Only {@link #correctTime} lowers that bound.
+ */
+public final class ClusterClock {
+  /** A smaller error is not corrected: the times of records stand still until it has elapsed. */
+  private static final long MINIMUM_JUMP_MILLIS = Duration.ofMinutes(1).toMillis();
+
+  private final Supplier<long[]> voterTimes;
+  private ClockState state;
+  private long lastRecordMillis;
+  private long lastReadMillis;
+
+  /**
+   * Continues after the last record of the log.
+   *
+   * @param voterTimes see {@link VoterClocks#estimateTimes}
+   * @param lastRecordMillis the time of that record, or 0 if no record has one
+   */
+  public ClusterClock(Supplier<long[]> voterTimes, ClockState state, long lastRecordMillis) {
+    this.voterTimes = voterTimes;
+    this.state = state;
+    this.lastRecordMillis = lastRecordMillis;
+    lastReadMillis = lastRecordMillis;
+  }
+
+  /** Returns the median of the voters' clocks: of two, the one closer to the previous result. */
+  public long readMedianMillis() {
+    long[] times = voterTimes.get();
+    long lowerMillis = times[(times.length - 1) / 2];
+    long upperMillis = times[times.length / 2];
+    long medianMillis =
+        lastReadMillis - lowerMillis <= upperMillis - lastReadMillis ? lowerMillis : upperMillis;
+    long reachedMillis = Math.max(lastReadMillis, lastRecordMillis);
+    if (lastRecordMillis != 0 && medianMillis - reachedMillis > MINIMUM_JUMP_MILLIS) {
+      state = state.withJump(new ClockState.Jump(reachedMillis, medianMillis));
+    }
+    lastReadMillis = medianMillis;
+    return medianMillis;
+  }
+
+  /** Returns the time of a new record. */
+  public long assignTime() {
+    lastRecordMillis = Math.max(lastRecordMillis, readMedianMillis());
+    return lastRecordMillis;
+  }
+
+  public long getLastRecordMillis() {
+    return lastRecordMillis;
+  }
+
+  public ClockState getState() {
+    return state;
+  }
+
+  /**
+   * Gives every further record a time after {@code epochMillis}, which the median has passed. That
+   * binds later leaderships once a record with the new state is committed.
+   */
+  public void closeTime(long epochMillis) {
+    state = state.withClosedTime(epochMillis);
+    lastRecordMillis = Math.max(lastRecordMillis, epochMillis + 1);
+  }
+
+  /**
+   * Returns the current time if it shows that the last record's time is wrong, and that {@link
+   * #correctTime} may replace it. The clocks must have returned into an interval that they had
+   * skipped, or be the first three to be compared with the log. A closed time is never reopened.
+   */
+  public OptionalLong checkRecordedTime() {
+    long[] times = voterTimes.get();
+    // More than half of the clocks are at or before the upper median.
+    long nowMillis = times[times.length / 2];
+    boolean isFirstComparison = !state.isConfirmed() && times.length >= 3;
+    if (isFirstComparison) {
+      state = state.withConfirmation();
+    }
+    return lastRecordMillis - nowMillis > MINIMUM_JUMP_MILLIS
+            && nowMillis > state.closedMillis()
+            && (isFirstComparison || state.findJump(nowMillis) != null)
+        ? OptionalLong.of(nowMillis)
+        : OptionalLong.empty();
+  }
+
+  /** Continues from {@code nowMillis}, a result of {@link #checkRecordedTime}. */
+  public void correctTime(long nowMillis) {
+    state = state.withoutJumpsAfter(nowMillis);
+    lastRecordMillis = nowMillis;
+    lastReadMillis = nowMillis;
+  }
+}

@@ -1,0 +1,113 @@
+package org.nunatak.sequencer.time;
+
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.nunatak.rpc.Peer;
+import org.nunatak.rpc.RpcMethod;
+import org.nunatak.rpc.Transport;
+import org.nunatak.runtime.Empty;
+import org.nunatak.runtime.EventLoop;
+
+/** The leader's estimates of the log voters' wall clocks. Confined to the log's event loop. */
+public final class VoterClocks {
+  /** Returns the node's wall-clock time, in milliseconds since the epoch. */
+  public static final RpcMethod<Empty, Long> READ_CLOCK =
+      RpcMethod.ofControl("log.readClock", Empty.class, Long.class);
+
+  private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(250);
+
+  /** Also limits the extrapolation of a sample, in case the leader's monotonic clock jumps. */
+  private static final Duration SAMPLE_TIMEOUT = Duration.ofSeconds(1);
+
+  /** A voter's clock showed {@code epochMillis} between the two local times. */
+  private record Sample(long epochMillis, long requestNanos, long responseNanos) {}
+
+  private final EventLoop loop;
+  private final Transport transport;
+  private final long localNodeId;
+  private final LongSupplier localClock;
+  private final Map<Long, Sample> samplesByNodeId = new HashMap<>();
+  private long lastRequestNanos;
+  private int voterCount;
+  private boolean hasSampledMajority;
+
+  public VoterClocks(
+      EventLoop loop, Transport transport, long localNodeId, LongSupplier localClock) {
+    this.loop = loop;
+    this.transport = transport;
+    this.localNodeId = localNodeId;
+    this.localClock = localClock;
+  }
+
+  /** Returns whether the clocks of a majority of the voters have been read in this leadership. */
+  public boolean hasSampledMajority() {
+    return hasSampledMajority;
+  }
+
+  /** Reads the clocks of {@code voters}, if that is due. */
+  public void requestSamples(List<Peer> voters) {
+    long requestNanos = loop.getNanoTime();
+    if (hasSampledMajority && requestNanos - lastRequestNanos < SAMPLE_INTERVAL.toNanos()) {
+      return;
+    }
+    lastRequestNanos = requestNanos;
+    voterCount = voters.size();
+    samplesByNodeId.keySet().retainAll(voters.stream().map(Peer::nodeId).toList());
+    hasSampledMajority |= isMajority(samplesByNodeId.size());
+    for (Peer voter : voters) {
+      if (voter.nodeId() != localNodeId) {
+        transport
+            .call(voter, READ_CLOCK, Empty.INSTANCE, SAMPLE_TIMEOUT)
+            .whenCompleteAsync(
+                (epochMillis, failure) -> {
+                  if (failure == null) {
+                    samplesByNodeId.put(
+                        voter.nodeId(), new Sample(epochMillis, requestNanos, loop.getNanoTime()));
+                    hasSampledMajority |= isMajority(samplesByNodeId.size());
+                  } else if (isMajority(samplesByNodeId.size() - 1)) {
+                    // The last samples stay, so that the local clock never decides alone.
+                    samplesByNodeId.remove(voter.nodeId());
+                  }
+                },
+                loop);
+      }
+    }
+  }
+
+  /**
+   * Returns the current times of the local clock and of the sampled clocks, in ascending order. A
+   * clock that agrees with the local one within its sample's round trip counts as equal to it.
+   */
+  public long[] estimateTimes() {
+    long nowNanos = loop.getNanoTime();
+    long localMillis = localClock.getAsLong();
+    long[] times = new long[samplesByNodeId.size() + 1];
+    int index = 0;
+    for (Sample sample : samplesByNodeId.values()) {
+      // The sample and the elapsed time are both rounded down, hence the 2 ms.
+      times[index++] =
+          Math.clamp(
+              localMillis,
+              extrapolateTime(sample, nowNanos - sample.responseNanos()),
+              extrapolateTime(sample, nowNanos - sample.requestNanos()) + 2);
+    }
+    times[index] = localMillis;
+    Arrays.sort(times);
+    return times;
+  }
+
+  private static long extrapolateTime(Sample sample, long elapsedNanos) {
+    return sample.epochMillis()
+        + TimeUnit.NANOSECONDS.toMillis(Math.min(elapsedNanos, SAMPLE_TIMEOUT.toNanos()));
+  }
+
+  /** Returns whether the local clock and {@code sampleCount} others are those of most voters. */
+  private boolean isMajority(int sampleCount) {
+    return 2 * (sampleCount + 1) > voterCount;
+  }
+}

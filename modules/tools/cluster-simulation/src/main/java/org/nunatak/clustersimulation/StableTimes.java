@@ -1,0 +1,56 @@
+package org.nunatak.clustersimulation;
+
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.nunatak.protocol.LeaderMethods.HistoryEntry;
+
+/**
+ * Times do not decrease along the log, and a time that has named a snapshot never names another.
+ */
+final class StableTimes {
+  private final Recorder recorder;
+  private final NavigableMap<Long, Long> snapshotsByTime = new TreeMap<>();
+
+  StableTimes(Recorder recorder) {
+    this.recorder = recorder;
+  }
+
+  List<Long> listResolvedTimes() {
+    return List.copyOf(snapshotsByTime.keySet());
+  }
+
+  void checkSnapshot(long epochMillis, long snapshot) {
+    Map.Entry<Long, Long> earlier = snapshotsByTime.floorEntry(epochMillis);
+    Map.Entry<Long, Long> later = snapshotsByTime.ceilingEntry(epochMillis);
+    recorder.check(
+        this,
+        (earlier == null || earlier.getValue() <= snapshot)
+            && (later == null || snapshot <= later.getValue()),
+        "time %d names snapshot %d, which contradicts the previous answers %s and %s",
+        epochMillis,
+        snapshot,
+        earlier,
+        later);
+    snapshotsByTime.put(epochMillis, snapshot);
+  }
+
+  /** Checks consecutive entries of the history against each other and the named snapshots. */
+  void checkEntries(List<HistoryEntry> entries) {
+    long previousMillis = Long.MIN_VALUE;
+    for (HistoryEntry entry : entries) {
+      long epochMillis = entry.attribution().epochMillis();
+      recorder.check(
+          this, epochMillis >= previousMillis, "%s follows time %d", entry, previousMillis);
+      Map.Entry<Long, Long> later = snapshotsByTime.ceilingEntry(epochMillis);
+      recorder.check(
+          this,
+          later == null || entry.position() <= later.getValue(),
+          "%s is not in the snapshot of the answer %s",
+          entry,
+          later);
+      previousMillis = epochMillis;
+    }
+  }
+}
