@@ -215,7 +215,7 @@ public final class Server implements AutoCloseable {
     closer.register(new NodeMetrics(registry, startedNode, statusService, dispatcher)::close);
     new OperationRoutes(startedNode, statusService, services.getStatementCounter(), registry)
         .addTo(routes);
-    WebPageRoutes.addTo(routes, settings.shared.unionGraph);
+    WebPageRoutes.addTo(routes, settings.shared.unionGraph, settings.shared.retention);
     dispatcher.setRoutes(routes);
     startedNode
         .getDecommissionFuture()

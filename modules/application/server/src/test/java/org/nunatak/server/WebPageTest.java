@@ -43,6 +43,7 @@ class WebPageTest {
   private static final String MARKUP = "<img src=missing.png>";
   private static final String INCREMENT =
       "DELETE { <urn:c> <urn:v> ?v } INSERT { <urn:c> <urn:v> ?w } WHERE { <urn:c> <urn:v> ?v BIND(?v + 1 AS ?w) }";
+  private static final String LOST_RESPONSE = "throw new TypeError('Failed to fetch')";
   private static final int CONTROL_MODIFIER = 2;
   private static final Duration PAGE_TIMEOUT = Duration.ofSeconds(30);
 
@@ -508,6 +509,183 @@ class WebPageTest {
     awaitText("#loads", "5,000 0 ");
   }
 
+  @Test
+  void formattingAndIndentationLeaveLiteralsUnchanged() throws Exception {
+    String literal = "'''a { b . c ; # d\n    indented \\''' \n\n  \n\tlast'''";
+    openPage();
+    setText(
+        "PREFIX u: <urn:#'> # it's\nINSERT DATA {u:s u:a\\'b 1.5, \"x  . {\" ; u:p "
+            + literal
+            + "}");
+    clickElement(".CodeMirror");
+
+    pressKey("a", Keys.CONTROL);
+    pressKey(Keys.TAB);
+    pressKey(Keys.TAB, Keys.SHIFT);
+    pressKey("f", Keys.CONTROL, Keys.SHIFT);
+
+    assertThat(readEditorText())
+        .isEqualTo(
+            "PREFIX u: <urn:#'> # it's\nINSERT DATA {\n  u:s u:a\\'b 1.5, \"x  . {\" ;\n    u:p "
+                + literal
+                + "\n}");
+    clickElement("#run");
+    awaitText("#request-status", "Update committed");
+    finishTest("formatting");
+  }
+
+  @Test
+  void typingIndentsOnlyOutsideLiterals() throws Exception {
+    openPage();
+    setText("");
+    clickElement(".CodeMirror");
+
+    new Actions(browser).sendKeys("ASK {\n?s ?p '''a\n   f(x) [y] {z}\nb''' .\n}").perform();
+
+    assertThat(readEditorText()).isEqualTo("ASK {\n  ?s ?p '''a\n   f(x) [y] {z}\nb''' .\n}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {LOST_RESPONSE, "return new Promise(() => {})"})
+  void keepsTheKeyOfAnUnknownOutcomeAcrossAReload(String responseScript) throws Exception {
+    runIncrementWithoutResponse(responseScript);
+
+    browser.navigate().refresh();
+
+    awaitText("#request-error", "may or may not have been committed");
+    clickElement("#run");
+    awaitText("#request-status", "Update committed");
+    assertThat(readCounter()).isEqualTo("1");
+    clickElement("#run");
+    awaitText("#request-status", "Update committed");
+    assertThat(readCounter()).isEqualTo("2");
+  }
+
+  @Test
+  void keepsTheKeyOfAnUnknownOutcomeAfterAQueryInAnotherTabAndAfterFormatting() throws Exception {
+    runIncrementWithoutResponse(LOST_RESPONSE);
+    awaitText("#request-error", "may or may not have been committed");
+    runText("ASK {}");
+    awaitText("#results", "true");
+    clickElement("#tabs [aria-label^=Close]");
+
+    runText(INCREMENT.replace("{ ", "{\n  "));
+
+    awaitText("#request-error", "already processed");
+    assertThat(readCounter()).isEqualTo("1");
+  }
+
+  @Test
+  void asksBeforeARetryAfterTheRetentionPeriod() throws Exception {
+    runIncrementWithoutResponse(LOST_RESPONSE);
+    awaitText("#request-error", "may or may not have been committed");
+    browser.executeScript("const now = Date.now(); Date.now = () => now + 86_400_000");
+
+    clickElement("#run");
+
+    assertThat(browser.switchTo().alert().getText()).contains("second commit");
+    browser.switchTo().alert().dismiss();
+    awaitText("#request-status", "Not run");
+  }
+
+  @Test
+  void cancelsOnlyTheRequestUnderThePointer() throws Exception {
+    openDashboardWithRequests();
+    Rectangle bounds = findViewportBounds("#requests button");
+    sendMouseEvent("mouseMoved", bounds, 0);
+
+    // A refresh during the click reorders the requests, and adds rows above their table.
+    sendMouseEvent("mousePressed", bounds, 1);
+    browser.executeScript("requestIds.unshift('third'); loadIds.push('a', 'b', 'c')");
+    awaitText("#requests", "third");
+    sendMouseEvent("mouseReleased", bounds, 1);
+    awaitText("#requests", "Cancelled");
+    browser.executeScript("requestIds.push('fourth')");
+    awaitText("#requests", "fourth");
+    for (int clickCount : List.of(2, 1)) {
+      sendMouseEvent("mousePressed", bounds, clickCount);
+      sendMouseEvent("mouseReleased", bounds, clickCount);
+    }
+
+    assertThat(browser.executeScript("return cancelledIds")).isEqualTo(List.of("first"));
+    assertThat(findViewportBounds("#requests button")).isEqualTo(bounds);
+    finishTest("cancel");
+    sendMouseEvent("mouseMoved", findViewportBounds("#nodes"), 0);
+    waitUntil(() -> !readText("#requests").contains("first"));
+  }
+
+  @Test
+  void showsARefusedCancellationInItsRow() throws Exception {
+    openDashboardWithRequests();
+
+    clickElement("#requests tr:nth-child(3) button");
+    browser.executeScript("requestIds.push('third')");
+    awaitText("#requests", "third");
+
+    assertThat(readText("#requests tr:nth-child(3)")).contains("second", "Not cancelled: Refused.");
+  }
+
+  /** Shows two requests, of which only the first can be cancelled. */
+  private void openDashboardWithRequests() throws Exception {
+    openPage();
+    browser.executeScript(
+        """
+        Object.assign(window, { requestIds: ["first", "second"], loadIds: [], cancelledIds: [] });
+        const send = fetch;
+        window.fetch = async (path, options) => {
+          if (path.startsWith("cancel")) {
+            cancelledIds.push(path.split("=")[1]);
+            if (!path.endsWith("first")) return new Response("Refused.", { status: 404 });
+            requestIds = requestIds.filter((id) => id !== "first");
+            return new Response("");
+          }
+          const response = await send(path, options);
+          if (!path.startsWith("status")) return response;
+          return Response.json({
+            ...(await response.json()),
+            queries: requestIds.map((id) => ({ id, node: "n", user: "u", elapsedMillis: 1, text: id })),
+            loads: loadIds.map((id) => ({ id, phase: "parsing", statementCount: 1, elapsedMillis: 1 })),
+          });
+        };\
+        """);
+    browser.findElement(By.linkText("Dashboard")).click();
+    awaitText("#requests", "second");
+    browser.executeScript("document.querySelector('#requests').scrollIntoView()");
+  }
+
+  /** Commits {@link #INCREMENT}, and runs {@code responseScript} in place of the response. */
+  private void runIncrementWithoutResponse(String responseScript) throws Exception {
+    client.sendUpdate("INSERT DATA { <urn:c> <urn:v> 0 }");
+    openPage();
+    browser.executeScript(
+        """
+        const send = fetch;
+        window.fetch = async (path, options) => {
+          if (!options?.body?.has("update")) return send(path, options);
+          window.fetch = send;
+          await send(path, options);
+          %s;
+        };\
+        """
+            .formatted(responseScript));
+    runText(INCREMENT);
+    waitUntil(() -> readCounter().equals("1"));
+  }
+
+  private void pressKey(CharSequence key, Keys... modifiers) {
+    Actions actions = new Actions(browser);
+    List.of(modifiers).forEach(actions::keyDown);
+    actions.sendKeys(key);
+    List.of(modifiers).forEach(actions::keyUp);
+    actions.perform();
+  }
+
+  private String readEditorText() {
+    return String.valueOf(
+        browser.executeScript(
+            "return document.querySelector('.CodeMirror').CodeMirror.getValue()"));
+  }
+
   private static String joinNumbers(int count, String format) {
     return IntStream.range(0, count).mapToObj(format::formatted).collect(Collectors.joining(" "));
   }
@@ -523,22 +701,32 @@ class WebPageTest {
 
   /** {@code clickCount} is 2 for the second click of a double click. */
   private void sendClick(String selector, int clickCount) {
+    Rectangle bounds = findViewportBounds(selector);
+    sendMouseEvent("mousePressed", bounds, clickCount);
+    sendMouseEvent("mouseReleased", bounds, clickCount);
+  }
+
+  private Rectangle findViewportBounds(String selector) {
     Rectangle bounds = browser.findElement(By.cssSelector(selector)).getRect();
-    for (String type : List.of("mousePressed", "mouseReleased")) {
-      browser.executeCdpCommand(
-          "Input.dispatchMouseEvent",
-          Map.of(
-              "type",
-              type,
-              "button",
-              "left",
-              "clickCount",
-              clickCount,
-              "x",
-              bounds.x + bounds.width / 2,
-              "y",
-              bounds.y + bounds.height / 2));
-    }
+    int scrollY =
+        Integer.parseInt(String.valueOf(browser.executeScript("return Math.round(scrollY)")));
+    return new Rectangle(bounds.getPoint().moveBy(0, -scrollY), bounds.getDimension());
+  }
+
+  private void sendMouseEvent(String type, Rectangle bounds, int clickCount) {
+    browser.executeCdpCommand(
+        "Input.dispatchMouseEvent",
+        Map.of(
+            "type",
+            type,
+            "button",
+            clickCount == 0 ? "none" : "left",
+            "clickCount",
+            clickCount,
+            "x",
+            bounds.x + bounds.width / 2,
+            "y",
+            bounds.y + bounds.height / 2));
   }
 
   private void sortFirstColumn() throws Exception {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.io.Resources;
 import java.io.IOException;
 import java.net.URL;
+import java.time.Duration;
 import java.util.Map;
 import org.nunatak.server.http.HttpException;
 import org.nunatak.server.http.HttpExchange;
@@ -27,11 +28,16 @@ public final class WebPageRoutes {
 
   private WebPageRoutes() {}
 
-  /** What the page shows about its user, and the initial state of its union checkbox. */
-  record Session(String user, String role, boolean anonymous, boolean unionGraph) {}
+  /**
+   * What the page shows about its user, the initial state of its union checkbox, and how long an
+   * idempotency key lasts.
+   */
+  record Session(
+      String user, String role, boolean anonymous, boolean unionGraph, long retentionMillis) {}
 
-  public static void addTo(Routes routes, boolean unionGraph) {
-    routes.add("GET", "/session", Role.READ, exchange -> sendSession(exchange, unionGraph));
+  public static void addTo(Routes routes, boolean unionGraph, Duration retention) {
+    routes.add(
+        "GET", "/session", Role.READ, exchange -> sendSession(exchange, unionGraph, retention));
     routes.add(
         "GET", "/", Role.NONE, exchange -> sendFile(exchange, "index.html"), Routes.ANY_PARAMETER);
     routes.add(
@@ -42,12 +48,17 @@ public final class WebPageRoutes {
         Routes.ANY_PARAMETER);
   }
 
-  private static void sendSession(HttpExchange exchange, boolean unionGraph) throws IOException {
+  private static void sendSession(HttpExchange exchange, boolean unionGraph, Duration retention)
+      throws IOException {
     Principal principal = exchange.getPrincipal();
     exchange.setHeader("Cache-Control", "no-store");
     exchange.sendJson(
         new Session(
-            principal.name(), principal.role().toString(), principal.isAnonymous(), unionGraph));
+            principal.name(),
+            principal.role().toString(),
+            principal.isAnonymous(),
+            unionGraph,
+            retention.toMillis()));
   }
 
   private static void sendFile(HttpExchange exchange, String name) throws IOException {

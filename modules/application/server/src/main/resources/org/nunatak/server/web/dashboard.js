@@ -1,5 +1,6 @@
 import { createElement, sendRequest, showMessage } from "./elements.js";
 import { LatencyChart } from "./latency-chart.js";
+import { showRequests } from "./request-table.js";
 
 const UNKNOWN = "?";
 
@@ -124,17 +125,6 @@ function showRanges(ranges) {
   document.querySelector("#ranges").replaceChildren(...rows);
 }
 
-function createCancelButton(request) {
-  if (!request.text) return "";
-  const button = createElement("button", { type: "button" }, "Cancel");
-  button.addEventListener("click", () =>
-    sendRequest(`cancel?id=${request.id}`, { method: "POST" }).then(refreshDashboard, (error) =>
-      showError(error.message),
-    ),
-  );
-  return button;
-}
-
 function showStatus(status) {
   showSummary(status);
   const nodeSetKey = status.nodes.filter((node) => node.reachable).map((node) => node.id).join();
@@ -163,13 +153,7 @@ function showStatus(status) {
     Elapsed: (load) => formatSeconds(load.elapsedMillis),
   });
   previousLoads = status.loads;
-  showTable("#requests", status.queries, {
-    Node: (request) => request.node,
-    User: (request) => request.user,
-    Elapsed: (request) => formatSeconds(request.elapsedMillis),
-    Text: (request) => createElement("code", { title: request.text }, request.text || request.operation),
-    "": createCancelButton,
-  });
+  showRequests(status.queries, formatSeconds);
 }
 
 async function fetchStatus() {

@@ -1,5 +1,7 @@
 import { createElement, onFirstClick, sendRequest, showMessage } from "./elements.js";
 import { EXAMPLES } from "./examples.js";
+import { FORMATTING_OPTIONS } from "./formatting.js";
+import { createPendingUpdate, findPendingUpdate, removePendingUpdate, savePendingUpdate } from "./pending-updates.js";
 import { QueryTabs } from "./query-tabs.js";
 import { readTable, showTable, sortTable } from "./result-table.js";
 
@@ -14,6 +16,11 @@ const STORE_CONTENT_QUERY = `SELECT ?default ?named {
 
 const UNKNOWN_OUTCOME = "The update may or may not have been committed.";
 const RETRY_ADVICE = "Run it again unchanged: within the retention period, that commits it at most once.";
+const UNSAVED_KEY_WARNING = "Do not reload the page before that: the browser cannot store the update's key.";
+const EXPIRED_KEY_QUESTION =
+  "An earlier run of this update may have been committed, and its retention period is over. Run it, and risk a second commit?";
+const CHANGED_RETRY_ERROR =
+  "Not run: the node has already processed this update with other white space or settings. Check the data before you run it again.";
 
 /** An update's first keyword, after any comments and prologue. */
 const UPDATE_START =
@@ -23,6 +30,7 @@ const unionCheckbox = document.querySelector("#union-graph");
 let yasqe;
 let tabs;
 let unionDefault = false;
+let retentionMillis = 0;
 
 /** The last outcome of each tab, by tab. Results stay out of the browser's storage. */
 const outcomes = new WeakMap();
@@ -96,8 +104,13 @@ function showButtons() {
   document.querySelector("#stop").disabled = !isRunning && !planController;
 }
 
+/** Returns the outcome of a tab that has run nothing since the page was loaded. */
+function createInitialOutcome({ text }) {
+  return UPDATE_START.test(text) && findPendingUpdate(text) ? { error: `${UNKNOWN_OUTCOME} ${RETRY_ADVICE}` } : {};
+}
+
 function showOutcome() {
-  const outcome = outcomes.get(tabs.getActiveTab()) ?? {};
+  const outcome = outcomes.get(tabs.getActiveTab()) ?? createInitialOutcome(tabs.getActiveTab());
   showButtons();
   showMessage("#request-error", outcome.error);
   showMessage("#request-status", outcome.status);
@@ -153,30 +166,37 @@ async function sendQuery(text, signal) {
   }
 }
 
-/** `crypto.randomUUID` would need HTTPS. */
-function createIdempotencyKey() {
-  return crypto.getRandomValues(new Uint32Array(4)).join("-");
-}
-
 /**
  * A browser silently repeats a request whose connection closes, so every update has a key.
  * `unknownUpdate` is the tab's previous request if its outcome is unknown; a retry keeps its key.
  */
 async function sendUpdate(text, signal, unknownUpdate) {
   const body = createParameters({ update: text });
-  const isRetry = String(unknownUpdate?.body) === String(body);
-  const key = isRetry ? unknownUpdate.key : createIdempotencyKey();
+  const earlierUpdate = findPendingUpdate(text, unknownUpdate);
+  const isRetry = Boolean(earlierUpdate);
+  if (isRetry && Date.now() - earlierUpdate.startMillis >= retentionMillis && !confirm(EXPIRED_KEY_QUESTION)) {
+    return { status: "Not run.", unknownUpdate: earlierUpdate };
+  }
+  const update = earlierUpdate ?? createPendingUpdate(text);
+  // The page may be closed before the response arrives.
+  savePendingUpdate(update);
   runningUpdateCount++;
   try {
-    const response = await sendRequest("sparql", { method: "POST", headers: { "Idempotency-Key": key }, body, signal });
+    const headers = { "Idempotency-Key": update.idempotencyKey };
+    const response = await sendRequest("sparql", { method: "POST", headers, body, signal });
     const snapshot = response.headers.get("Nunatak-Snapshot");
     if (!snapshot) throw new Error("The response is incomplete.");
-    return { status: `Update committed at snapshot ${snapshot}.` };
+    removePendingUpdate(update);
+    return { status: `Update committed at snapshot ${snapshot}${isRetry ? ", once for this run and the earlier one" : ""}.` };
   } catch (error) {
     // Even a 503 may answer the browser's repetition of a request that has committed.
-    const isRefused = isRetry ? error.status === 400 || error.status === 409 : error.status < 500;
-    if (isRefused) return describeFailure(error, signal, "");
-    return { ...describeFailure(error, signal, ` ${UNKNOWN_OUTCOME} ${RETRY_ADVICE}`), unknownUpdate: { body, key } };
+    const isRefused = isRetry ? [400, 409, 422].includes(error.status) : error.status < 500;
+    if (isRefused) {
+      removePendingUpdate(update);
+      return isRetry && error.status === 422 ? { error: CHANGED_RETRY_ERROR } : describeFailure(error, signal, "");
+    }
+    const advice = savePendingUpdate(update) ? RETRY_ADVICE : `${RETRY_ADVICE} ${UNSAVED_KEY_WARNING}`;
+    return { ...describeFailure(error, signal, ` ${UNKNOWN_OUTCOME} ${advice}`), unknownUpdate: update };
   } finally {
     runningUpdateCount--;
   }
@@ -286,7 +306,8 @@ function startEditor() {
     consumeShareLink: null,
     // The node knows prefixes and syntax that the editor's grammar lacks.
     syntaxErrorCheck: false,
-    extraKeys: { "Ctrl-Enter": runRequest, "Cmd-Enter": runRequest },
+    ...FORMATTING_OPTIONS,
+    extraKeys: { ...FORMATTING_OPTIONS.extraKeys, "Ctrl-Enter": runRequest, "Cmd-Enter": runRequest },
   });
   const defaultTab = { name: "Query", text: Object.values(EXAMPLES)[0] };
   tabs = new QueryTabs(document.querySelector("#tabs"), defaultTab, showTab, closeTab);
@@ -327,6 +348,7 @@ function startEditor() {
 /** Shows the editor, whose container must be visible, and opens the query of a shared link. */
 export function showEditor(session) {
   unionDefault = session?.unionGraph ?? false;
+  retentionMillis = session?.retentionMillis ?? 0;
   if (!yasqe) startEditor();
   const link = new URLSearchParams(location.hash.slice(1));
   if (link.get("query")) {

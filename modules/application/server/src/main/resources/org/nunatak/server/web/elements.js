@@ -13,7 +13,7 @@ export function createElement(tag, attributes, ...children) {
 /** Calls `action` once for a click, and once for a double click. */
 export function onFirstClick(element, action) {
   element.addEventListener("click", (event) => {
-    if (event.detail <= 1) action();
+    if (event.detail <= 1) action(event);
   });
 }
 

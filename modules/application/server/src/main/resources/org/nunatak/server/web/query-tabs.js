@@ -1,19 +1,11 @@
 import { createElement, onFirstClick, showMessage } from "./elements.js";
+import { readValue, removeValue, tryStorage, writeValue } from "./storage.js";
 
 const KEY_PREFIX = "nunatak.tab.";
 const ACTIVE_KEY = "nunatak.active-tab";
 
 /** The prefix of the keys under which version 0.1.0 stored queries, and their results. */
 const OLD_KEY_PREFIX = "yagui_";
-
-/** Returns the result of `action`, or undefined if the storage is full, forbidden or damaged. */
-function tryStorage(action) {
-  try {
-    return action();
-  } catch {
-    return undefined;
-  }
-}
 
 /** Keys sort in the order of their creation. */
 function createKey() {
@@ -25,15 +17,8 @@ function listKeys(prefix) {
   return (tryStorage(() => Object.keys(localStorage)) ?? []).filter((key) => key.startsWith(prefix)).sort();
 }
 
-function readValue(key) {
-  return tryStorage(() => JSON.parse(localStorage.getItem(key)));
-}
-
 function saveTab({ key, ...content }) {
-  const isSaved = tryStorage(() => {
-    localStorage.setItem(key, JSON.stringify(content));
-    return true;
-  });
+  const isSaved = writeValue(key, content);
   const warning = `The browser cannot store the text of “${content.name}”. A reload loses its changes.`;
   showMessage("#storage-warning", isSaved ? "" : warning);
 }
@@ -121,7 +106,7 @@ export class QueryTabs {
   #closeTab(tab) {
     this.#closeListener(tab);
     this.#tabs = this.#tabs.filter((each) => each !== tab);
-    tryStorage(() => localStorage.removeItem(tab.key));
+    removeValue(tab.key);
     const nextTab = tab === this.#activeTab ? this.#tabs.at(-1) : this.#activeTab;
     this.#selectTab(nextTab ?? this.#createTab(this.#defaultTab));
   }
