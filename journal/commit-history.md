@@ -33,7 +33,7 @@ watermark, so that a slow reader of the feed finds the entries of its pinned sna
 - **Times are not forced to increase.** With `max(previous, clock)`, one leader with a clock a year ahead
   would give all later commits that time. Instead, a time names the snapshot before the *first* later
   commit, so it never includes a commit with a later time. `CommitHistoryTest` checks this with leaders
-  whose clocks differ by days.
+  whose clocks differ by days. [A monotonic clock](commit-times.md) has since replaced this rule.
 - **An update's base snapshot stays a number.** It is part of the request digest of an idempotency key,
   and decides aborts.
 - **A backup's time and user are in a file of their own**, from response headers. A new frame or manifest

@@ -38,3 +38,5 @@ So a time before the retained log, but after all released commits, now names its
 In the other, B's time is right, and the clock then falls a year behind. Both leave the same log and the same clock, and in the second a snapshot with B is the third error.
 So no rule that forgets B's time is safe. Taking each time from a majority of the voters' clocks would prevent it for one wrong clock; that was not built.
 The expected failure is `ClockCorrectionTest.aCommitUnderTheWrongClockDoesNotPreventReadsByTime`.
+
+**Later.** [A clock for commit times](../commit-times.md) replaced these rules, and that test passes.

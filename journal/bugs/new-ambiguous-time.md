@@ -24,3 +24,5 @@ A commit under a clock that was behind counts at its recorded time, so a time be
 
 **Tests.** `ClockCorrectionTest.aTimeAfterTheCorrectionDoesNotNameAnOlderSnapshot` and `theRefusalNamesTheClockAfterTheCommitIsReleased` failed without the fix, as did a scenario with `libfaketime` on a real node.
 `CommitHistoryTest`, whose leaders' clocks differ by days, expected a snapshot for ambiguous times. It now expects 400 for exactly those.
+
+**Later.** [A clock for commit times](../commit-times.md) replaced this check.

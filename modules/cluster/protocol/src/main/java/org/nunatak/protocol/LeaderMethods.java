@@ -21,7 +21,6 @@ public final class LeaderMethods {
   /** The retained entries of a {@link HistoryQuery} up to {@code lastPosition}, in order. */
   public record HistoryPage(List<HistoryEntry> entries, long lastPosition) {}
 
-
   /** A cluster version, and the members whose data directories durably require it. */
   public record PreparedVersion(int version, List<Long> nodeIds) {}
 

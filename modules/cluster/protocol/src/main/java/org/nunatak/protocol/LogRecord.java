@@ -101,6 +101,7 @@ public sealed interface LogRecord extends LogPayload {
   record ExpireKeys(long position) implements VoterRecord {}
 
   /** Records a change of the cluster's clock, or repeats its state before a checkpoint. */
+  @Since(4)
   @Tag(0xC10C)
   record SetClock(ClockState state) implements VoterRecord {}
 

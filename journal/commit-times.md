@@ -1,0 +1,57 @@
+# A clock for commit times
+
+## Problem
+
+Each commit had its leader's wall-clock time. Four patches ([bug 14](bugs/14-checkpoint-time.md), [ambiguous times](bugs/new-ambiguous-time.md)) guessed afterwards which
+times were wrong, and one commit under a clock that was a year ahead still blocked reads by time for a year. Reading the code showed a fault that needs no wrong clock:
+a time after the last committed record named the current snapshot, although a commit in flight could have an earlier time. The same time later named another snapshot.
+
+## Decision
+
+| Rule | Gains by itself |
+|---|---|
+| The time is the median of the voters' clocks (`VoterClocks`) | One wrong clock of three has no effect |
+| It is at least that of the previous record (`ClusterClock`) | A time names a prefix of the log. A commit under a clock that is behind does not enter old snapshots |
+| A time resolves only after a committed `SetClock` record has closed it (`TimeCoordinator`) | No commit in flight, later leader or correction changes the answer |
+
+A time names the position before the first later record of any kind, so the timestamp is stable too, and not only the data.
+
+**Samples.** The leader asks each voter for its clock every 300 ms, and extrapolates with its monotonic clock, for at most a second in case that jumps too. A sample
+gives an interval as wide as its round trip. The leader takes the point of it that is closest to its own clock, so synchronized clocks lose no precision.
+A commit needs no message. A new leader takes writes once a majority has answered, in parallel with its poll of the nodes.
+
+**Two clocks.** With one voter of three down, the median is one of two values. The lower one would let a clock that is behind stop the time.
+"The lower unless it is behind the log" would choose a clock that is a year ahead if the missing voter had been two seconds ahead. The one closer to the previous reading has neither fault.
+
+**Corrections.** A single node has no majority, and with strict monotonicity its one commit a year ahead would fix all times for a year. Bug 14 argued that a
+corrected clock and one that falls behind leave the same log. They differ once the log records forward jumps: a corrected clock returns into the interval that it skipped,
+and one that falls behind into an interval that it has passed. Only the former lowers the time, and never to a closed one. The feed then shows the time of the correction
+for the affected commits. Their true times are unknown, so the times in between are refused. The last 8 jumps of over a minute are repeated before each checkpoint.
+
+The first version overlooked that every cluster starts with one voter, whose clock then bounded all later times. So the first comparison with three clocks may correct the log too.
+That also repairs a log of an earlier release.
+
+## Not chosen
+
+None of these was built.
+
+| Option | Why not |
+|---|---|
+| Clocks in the responses to each append | The time is part of the entry, so it is needed before those responses |
+| Ignore jumps, and count elapsed time | A resumed laptop or virtual machine has a legitimate jump |
+| Close times with periodic records | Writes on an idle cluster, and a wait for each read of a recent time. It would also close the times of a wrong clock that nobody has used |
+| Accept every step back as a correction | A clock that is behind would move right commits into the past: the third error of bug 14 |
+
+## Evidence
+
+`StableTimes` checks the simulation, whose wall clocks differ by up to 13 days, change at each restart, and jump both ways. 60 of 60 seeds passed, with 2,122 resolved times.
+
+| Planted fault | Seeds of 20 that `StableTimes` fails |
+|---|---|
+| A record's time is the median, without the previous time as a bound | 20 |
+| A correction ignores the closed time | 13 |
+
+## What remains
+
+If a request names a time while a single node's or a majority's clock is ahead, that time is closed. Later commits keep it until the corrected clock gets there:
+any earlier time for them would change its snapshot or break the order. The same holds for a cluster of one or two nodes whose clock was ahead from its founding, or under an earlier release.
