@@ -71,6 +71,7 @@ An entry describes the code as it was at the time; [docs/](../README.md#document
 - [Replacing a graph by its difference, and undo](replacement.md)
 - [Backup, check and change feed](backup.md)
 - [Incremental backups that no cluster has verified](backup-verification.md)
+- [Timestamps after a restore or a recovery](timelines.md)
 
 ## Server process
 

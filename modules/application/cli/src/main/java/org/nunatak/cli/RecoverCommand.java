@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -18,6 +19,7 @@ import org.nunatak.node.RecoveryPlan;
 import org.nunatak.node.SurvivorDirectory;
 import org.nunatak.node.SurvivorReport;
 import org.nunatak.protocol.NodeInfo;
+import org.nunatak.protocol.Timeline;
 import org.nunatak.runtime.FileDisk;
 import org.nunatak.server.files.DataDirectory;
 import picocli.CommandLine.Command;
@@ -76,9 +78,11 @@ final class RecoverCommand implements Callable<Integer> {
       }
       printPlan(recovery.getPlan());
       if (appliesPlan) {
-        recovery.applyPlan(member ->
-            System.out.printf(
-                "Recovered %s. Start its node, and add nodes to replicate.%n", member));
+        recovery.applyPlan(
+            new SecureRandom(),
+            member ->
+                System.out.printf(
+                    "Recovered %s. Start its node, and add nodes to replicate.%n", member));
       } else {
         System.out.println("Nothing was changed. Add --apply to carry out this plan.");
       }
@@ -99,6 +103,7 @@ final class RecoverCommand implements Callable<Integer> {
   }
 
   private static void printPlan(RecoveryPlan plan) {
+    Timeline timeline = plan.metadata().getTimeline();
     System.out.printf(
         """
         New cluster: %x
@@ -109,23 +114,24 @@ final class RecoverCommand implements Callable<Integer> {
         plan.clusterId(),
         formatNodes(plan.listMembers()),
         formatNodes(plan.listRemovedNodes()),
-        plan.commitPosition());
+        timeline.toTimestamp(plan.commitPosition()));
     if (plan.lastPosition() > plan.commitPosition()) {
       System.out.printf(
-          "Unconfirmed: the surviving log's entries %d to %d are kept too, but other commits may have been acknowledged with those timestamps.%n",
-          plan.commitPosition() + 1, plan.lastPosition());
+          "Unconfirmed: the surviving log's entries %d to %d are kept too, under new timestamps, since other commits may have been acknowledged with those.%n",
+          timeline.toTimestamp(plan.commitPosition() + 1),
+          timeline.toTimestamp(plan.lastPosition()));
     }
     System.out.println(
-        "Lost: any later commit, even if acknowledged, and open loads. Later timestamps will be reused.");
+        "Lost: any later commit, even if acknowledged, and open loads. Their timestamps will be refused.");
     for (RecoveryPlan.Survivor survivor : plan.survivors()) {
       if (!survivor.isMember()) {
         System.out.printf(
             "Unusable: node %d, at timestamp %d. Empty its directory to let it join again.%n",
-            survivor.nodeId(), survivor.commitPosition());
+            survivor.nodeId(), timeline.toTimestamp(survivor.commitPosition()));
       } else if (survivor.commitPosition() > plan.commitPosition()) {
         System.out.printf(
             "Rewound: node %d, from timestamp %d, at which the survivors lack some ranges. If there are other survivors, add them first.%n",
-            survivor.nodeId(), survivor.commitPosition());
+            survivor.nodeId(), timeline.toTimestamp(survivor.commitPosition()));
       }
     }
   }

@@ -47,7 +47,7 @@ final class RestoreCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     BackupDirectory directory = BackupCommand.openExistingDirectory(directoryPath);
     int number = backupNumber == null ? directory.getBackupCount() : backupNumber;
-    directory.checkPresent(number);
+    long backupTimestamp = directory.readManifest(number).snapshot();
     NodeClient client = endpoint.createClient();
     // A refusal during the upload would surface only as a broken connection.
     graphs.addParameters(client.createRequest("GET", "/restore")).sendForText();
@@ -64,6 +64,7 @@ final class RestoreCommand implements Callable<Integer> {
       NodeClient.Request request =
           graphs
               .addParameters(client.createRequest("POST", "/restore"))
+              .addParameter("backup-timestamp", Long.toString(backupTimestamp))
               .setBody(
                   "application/octet-stream",
                   output -> directory.writeRestoreStream(number, output, showProgress));

@@ -17,7 +17,9 @@ import org.nunatak.admin.RestoreReport;
 import org.nunatak.admin.UndoReport;
 import org.nunatak.admin.UndoService;
 import org.nunatak.gateway.snapshot.Snapshot;
+import org.nunatak.gateway.snapshot.TimelineService;
 import org.nunatak.protocol.Attribution;
+import org.nunatak.protocol.Futures;
 import org.nunatak.runtime.AuditLog;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.server.http.HttpException;
@@ -34,6 +36,7 @@ record AdminRoutes(
     UndoService undoService,
     GraphExporter graphExporter,
     SnapshotTimeResolver timeResolver,
+    TimelineService timelines,
     RunningRequests runningRequests) {
   private static final List<String> SNAPSHOT_PARAMETERS = List.of("after", "to", "snapshot");
   private static final Duration DEFAULT_REPLICA_TIMEOUT = Duration.ofSeconds(30);
@@ -89,6 +92,7 @@ record AdminRoutes(
         "/restore",
         Role.ADMIN,
         createHandler("restore", BULK_OPERATION_BYTES, this::restoreBackup),
+        "backup-timestamp",
         "graph",
         "default");
     routes.add(
@@ -182,7 +186,7 @@ record AdminRoutes(
       CountingOutputStream body =
           new CountingOutputStream(exchange.openResponseBody("application/octet-stream"));
       service.writeBackup(snapshot, base, body);
-      startAuditEvent(exchange, "backup", snapshot.getTimestamp())
+      startAuditEvent(exchange, "backup", timelines.toTimestamp(snapshot.getTimestamp()))
           .addKeyValue("bytes", body.getCount())
           .log();
     }
@@ -204,7 +208,11 @@ record AdminRoutes(
     String user = exchange.getPrincipal().name();
     RestoreReport report =
         graphs == null
-            ? service.restoreBackup(exchange.openRequestBody(), user, deadline)
+            ? service.restoreBackup(
+                exchange.openRequestBody(),
+                exchange.getParameters().getLong("backup-timestamp").orElse(0),
+                user,
+                deadline)
             : undoService.restoreGraphs(graphs, exchange.openRequestBody(), user, deadline);
     startAuditEvent(exchange, "restore", report.timestamp())
         .addKeyValue("statements", report.statementCount())
@@ -224,7 +232,7 @@ record AdminRoutes(
     long targetSnapshot = exchange.getParameters().getRequiredLong("to");
     UndoReport report =
         undoService.revertToSnapshot(
-            targetSnapshot, graphs, exchange.getPrincipal().name(), deadline);
+            findPosition(targetSnapshot), graphs, exchange.getPrincipal().name(), deadline);
     startAuditEvent(exchange, "revert", report.timestamp())
         .addKeyValue("to", targetSnapshot)
         .addKeyValue("added", report.addedCount())
@@ -243,12 +251,13 @@ record AdminRoutes(
 
   private void sendChanges(HttpExchange exchange) {
     long afterTimestamp = exchange.getParameters().getRequiredLong("after");
-    try (Snapshot after = service.openSnapshot(OptionalLong.of(afterTimestamp));
+    try (Snapshot after = service.openSnapshot(OptionalLong.of(findPosition(afterTimestamp)));
         Snapshot through = openSnapshot(exchange)) {
-      if (through.getTimestamp() < afterTimestamp) {
+      if (through.getTimestamp() < after.getTimestamp()) {
         throw new HttpException(
             400,
-            "snapshot=%d is before after=%d".formatted(through.getTimestamp(), afterTimestamp));
+            "snapshot=%d is before after=%d"
+                .formatted(timelines.toTimestamp(through.getTimestamp()), afterTimestamp));
       }
       service.writeChanges(
           after,
@@ -271,9 +280,14 @@ record AdminRoutes(
             .strip();
   }
 
+  private long findPosition(long timestamp) {
+    return Futures.await(timelines.findPosition(timestamp, RunningRequests.TRANSFER_TIMEOUT));
+  }
+
   private Snapshot openSnapshot(HttpExchange exchange) {
-    Snapshot snapshot = service.openSnapshot(exchange.getParameters().getLong("snapshot"));
-    exchange.setSnapshot(snapshot.getTimestamp());
+    OptionalLong timestamp = exchange.getParameters().getLong("snapshot");
+    Snapshot snapshot = service.openSnapshot(timestamp.stream().map(this::findPosition).findAny());
+    exchange.setSnapshot(timelines.toTimestamp(snapshot.getTimestamp()));
     exchange.setHeader("Cache-Control", "no-store");
     return snapshot;
   }

@@ -107,12 +107,14 @@ final class DataServices implements AutoCloseable {
             Math.min(
                 settings.maximumRequestBytes,
                 gateway.getMemory().getHeapBytes() / HEAP_BYTES_PER_BODY_BYTE);
-    SnapshotTimeResolver timeResolver = new SnapshotTimeResolver(gateway.getCommitHistory());
+    SnapshotTimeResolver timeResolver =
+        new SnapshotTimeResolver(gateway.getCommitHistory(), gateway.getTimelines());
     routes.setTicketSource(gateway::getSnapshotTicket);
     routes.setKeyWatcher(gateway::watchKey);
     new SparqlRoutes(
             sparqlService,
             timeResolver,
+            gateway.getTimelines(),
             runningRequests,
             settings,
             bodyByteLimit,
@@ -128,11 +130,13 @@ final class DataServices implements AutoCloseable {
             adminService.createUndoService(graphScanner),
             new GraphExporter(gateway, graphScanner),
             timeResolver,
+            gateway.getTimelines(),
             runningRequests);
     adminRoutes.addTo(routes);
     new GraphStoreRoutes(
             sparqlService.getGraphStore(),
             timeResolver,
+            gateway.getTimelines(),
             runningRequests,
             settings,
             bodyByteLimit,

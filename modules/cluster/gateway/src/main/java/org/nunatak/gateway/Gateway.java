@@ -10,6 +10,7 @@ import org.nunatak.gateway.dictionary.TermResolver;
 import org.nunatak.gateway.read.RangeReader;
 import org.nunatak.gateway.snapshot.CommitHistory;
 import org.nunatak.gateway.snapshot.Snapshot;
+import org.nunatak.gateway.snapshot.TimelineService;
 import org.nunatak.lexicon.Lexicon;
 import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.IdempotencyKey;
@@ -96,6 +97,9 @@ public interface Gateway {
   BulkCommits getBulkCommits();
 
   CommitHistory getCommitHistory();
+
+  /** Returns the conversion between the timestamps of clients and those of this interface. */
+  TimelineService getTimelines();
 
   /** Returns the latest cluster state that this node has applied. */
   ClusterState getClusterState();

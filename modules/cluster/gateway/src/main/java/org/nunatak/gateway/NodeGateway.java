@@ -20,6 +20,7 @@ import org.nunatak.gateway.read.RoutingRangeReader;
 import org.nunatak.gateway.snapshot.CommitHistory;
 import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.gateway.snapshot.SnapshotService;
+import org.nunatak.gateway.snapshot.TimelineService;
 import org.nunatak.lexicon.Lexicon;
 import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.IdempotencyKey;
@@ -43,6 +44,7 @@ public final class NodeGateway implements Gateway {
   private final GatewayContext context;
   private final long clusterId;
   private final SnapshotService snapshots;
+  private final TimelineService timelines;
   private final RangeReader reader;
   private final ReadCopies copies;
   private final ClusterTermResolver resolver;
@@ -80,6 +82,7 @@ public final class NodeGateway implements Gateway {
             replica,
             this::getReadCopies);
     snapshots = new SnapshotService(context, maximumQueryAge);
+    timelines = new TimelineService(context, snapshots);
     reader = new RoutingRangeReader(context);
     copies = copyFactory.apply(reader);
     resolver = new ClusterTermResolver(context, reader, termCacheBytes);
@@ -215,6 +218,11 @@ public final class NodeGateway implements Gateway {
   @Override
   public CommitHistory getCommitHistory() {
     return new CommitHistory(context.leader());
+  }
+
+  @Override
+  public TimelineService getTimelines() {
+    return timelines;
   }
 
   @Override

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 
 /** The recovery of the survivors on one machine. An interrupted one continues with its plan. */
 public final class ForcedRecovery {
@@ -48,11 +49,11 @@ public final class ForcedRecovery {
   }
 
   /** Carries out the plan, and passes each member to {@code listener} once it can start. */
-  public void applyPlan(Consumer<SurvivorDirectory> listener) {
+  public void applyPlan(RandomGenerator random, Consumer<SurvivorDirectory> listener) {
     storePlan();
     for (SurvivorDirectory member : members) {
       if (!member.isRecoveredBy(plan)) {
-        member.applyPlan(plan);
+        member.applyPlan(plan, random);
       }
       listener.accept(member);
     }

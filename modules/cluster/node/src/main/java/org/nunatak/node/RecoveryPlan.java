@@ -73,10 +73,17 @@ public record RecoveryPlan(
         .anyMatch(survivor -> survivor.nodeId() == nodeId && survivor.isMember());
   }
 
-  /** Returns the records that continue the log after {@code lastPosition}. */
-  List<LogRecord> createRecords() {
+  /**
+   * Returns the records that continue the log after {@code lastPosition}.
+   *
+   * @param randomBits not part of the plan, because copies of the survivors have the same plan
+   */
+  List<LogRecord> createRecords(long randomBits) {
     List<LogRecord> records = new ArrayList<>();
     records.add(new LogRecord.Checkpoint(metadata, 0));
+    // The old cluster may have acknowledged other commits in place of the unconfirmed entries.
+    records.add(
+        new LogRecord.SetTimeline(metadata.getTimeline().forkAt(commitPosition, randomBits)));
     // Only this record makes a replica change the keys that it stores.
     records.add(new LogRecord.ReplaceRanges(metadata.ranges()));
     for (NodeInfo node : listRemovedNodes()) {

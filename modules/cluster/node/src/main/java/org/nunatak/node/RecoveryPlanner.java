@@ -221,7 +221,8 @@ final class RecoveryPlanner {
             ranges,
             List.of(),
             Math.min(watermark, lastPosition),
-            metadata.finalizedVersion()),
+            metadata.finalizedVersion(),
+            metadata.forks()),
         reports.stream()
             .map(report ->
                 new RecoveryPlan.Survivor(

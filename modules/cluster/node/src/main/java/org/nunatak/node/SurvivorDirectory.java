@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.log.OfflineLog;
 import org.nunatak.log.StoredLog;
@@ -102,7 +103,7 @@ public final class SurvivorDirectory {
   }
 
   /** Makes the node a member of the cluster of its stored {@code plan}. Can be repeated. */
-  void applyPlan(RecoveryPlan plan) {
+  void applyPlan(RecoveryPlan plan, RandomGenerator random) {
     // Other survivors may lack this node's ranges. The marker goes once the cluster shows copies.
     UnreplicatedMarker.writeMarker(disk);
     // Raises the version of the identity, which keeps earlier releases from the changed files.
@@ -110,7 +111,7 @@ public final class SurvivorDirectory {
     long nodeId = identity.nodeId();
     Disk store = disk.openDirectory(identity.getStoreDirectoryName());
     plan.createRewind(nodeId).applyTo(store, nodeId);
-    continueLog(store, plan);
+    continueLog(store, plan, random);
     DivergenceMarker.deleteMarker(disk);
     List<Peer> peers =
         plan.listMembers().stream()
@@ -120,7 +121,7 @@ public final class SurvivorDirectory {
     new NodeIdentity(plan.clusterId(), nodeId, false, peers).write(disk);
   }
 
-  private void continueLog(Disk store, RecoveryPlan plan) {
+  private void continueLog(Disk store, RecoveryPlan plan, RandomGenerator random) {
     boolean isSource = identity.nodeId() == plan.sourceId();
     if (!isSource || !plan.keepsLog()) {
       store.delete(ClusterNode.LOG_DIRECTORY_NAME);
@@ -135,7 +136,7 @@ public final class SurvivorDirectory {
       try (OfflineLog log = new OfflineLog(store.openDirectory(ClusterNode.LOG_DIRECTORY_NAME))) {
         log.forceEntries(
             plan.lastPosition(),
-            plan.createRecords().stream().map(LogRecord.CODEC::encode).toList(),
+            plan.createRecords(random.nextLong()).stream().map(LogRecord.CODEC::encode).toList(),
             self);
       }
     }

@@ -82,7 +82,8 @@ final class ModelCluster implements ClusterObservation {
                 ranges,
                 List.of(),
                 0,
-                0));
+                0,
+                List.of()));
     for (int index = 1; index < nodeCount; index++) {
       addNode("zone" + index % zoneCount);
     }

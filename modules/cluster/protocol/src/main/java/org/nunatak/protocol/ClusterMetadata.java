@@ -12,6 +12,7 @@ import org.nunatak.runtime.Since;
  * @param watermark the oldest snapshot that can be read
  * @param finalizedVersion the cluster version, or 0 if a release before 0.4.0 created the cluster
  *     and no later upgrade was finalized
+ * @param forks those of the {@link Timeline}
  */
 public record ClusterMetadata(
     int replicationFactor,
@@ -20,7 +21,17 @@ public record ClusterMetadata(
     List<Range> ranges,
     List<OpenLoad> loads,
     long watermark,
-    @Since(4) int finalizedVersion) {
+    @Since(4) int finalizedVersion,
+    @Since(4) List<Timeline.Fork> forks) {
+
+  public Timeline getTimeline() {
+    return new Timeline(forks);
+  }
+
+  /** Returns the watermark as clients see it. */
+  public long getOldestTimestamp() {
+    return getTimeline().toTimestamp(watermark);
+  }
 
   /** Returns the version for which the following log records are encoded. */
   public int getClusterVersion() {

@@ -13,7 +13,7 @@ import org.nunatak.runtime.StoreException;
 public final class ClusterState {
   /** The state before the first record, which has no nodes and no ranges. */
   public static final ClusterState EMPTY =
-      of(new ClusterMetadata(0, List.of(), List.of(), List.of(), List.of(), 0, 0));
+      of(new ClusterMetadata(0, List.of(), List.of(), List.of(), List.of(), 0, 0, List.of()));
 
   private final ClusterMetadata metadata;
   private final RangeMap rangeMap;
@@ -37,6 +37,7 @@ public final class ClusterState {
     List<Long> logVoters = metadata.logVoters();
     List<OpenLoad> loads = metadata.loads();
     RangeMap ranges = rangeMap;
+    List<Timeline.Fork> forks = metadata.forks();
     long watermark = metadata.watermark();
     int finalizedVersion = metadata.finalizedVersion();
     switch (record) {
@@ -64,6 +65,7 @@ public final class ClusterState {
           loads = put(loads, new OpenLoad(loadId, true), OpenLoad::loadId);
       case LogRecord.AbortLoad(long loadId) -> loads = remove(loads, loadId, OpenLoad::loadId);
       case LogRecord.Publish publish -> loads = remove(loads, publish.loadId(), OpenLoad::loadId);
+      case LogRecord.SetTimeline(Timeline timeline) -> forks = timeline.forks();
       case LogRecord.SetWatermark(long timestamp) -> watermark = timestamp;
       case LogRecord.SetClusterVersion(int version) -> finalizedVersion = version;
     }
@@ -75,7 +77,8 @@ public final class ClusterState {
             ranges.getRanges(),
             loads,
             watermark,
-            finalizedVersion),
+            finalizedVersion,
+            forks),
         ranges);
   }
 
@@ -139,7 +142,8 @@ public final class ClusterState {
       throw new StoreException(
           StoreException.Code.SNAPSHOT_COLLECTED,
           "snapshot %d has been garbage collected; the oldest readable one is %d"
-              .formatted(snapshot, getWatermark()));
+              .formatted(
+                  metadata.getTimeline().toTimestamp(snapshot), metadata.getOldestTimestamp()));
     }
   }
 

@@ -11,6 +11,7 @@ import org.nunatak.rpc.Peer;
  * @param term distinguishes successive leaderships of one node
  * @param lineage the last leaderships of the log, which end with this one
  * @param snapshot a timestamp that the leader could issue as a snapshot
+ * @param timeline the one at {@code committedPosition}
  * @param expiredKeyPosition a position after which the log has a record of every idempotency key of
  *     the retention period
  * @param keyHorizon a position after which the leader remembers every key, also expired ones
@@ -29,6 +30,7 @@ public record Heartbeat(
     Lineage lineage,
     long committedPosition,
     long snapshot,
+    Timeline timeline,
     long expiredKeyPosition,
     long keyHorizon,
     List<Suspect> suspects,
@@ -61,6 +63,7 @@ public record Heartbeat(
         lineage,
         committedPosition,
         snapshot,
+        timeline,
         expiredKeyPosition,
         keyHorizon,
         suspects,

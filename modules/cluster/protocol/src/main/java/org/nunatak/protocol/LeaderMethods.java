@@ -24,6 +24,9 @@ public final class LeaderMethods {
   /** A cluster version, and the members whose data directories durably require it. */
   public record PreparedVersion(int version, List<Long> nodeIds) {}
 
+  /** The arguments of {@link #BEGIN_TIMELINE}. */
+  public record TimelineRequest(long backupTimestamp, long randomBits) {}
+
   /** The reports that a relay has received since its last message. */
   public record GroupProgress(List<ProgressReport> reports) {}
 
@@ -49,6 +52,10 @@ public final class LeaderMethods {
 
   /** The answer to {@link #INTERN_BULK} while too many large batches wait. */
   public static final long NOT_ORDERED = -1;
+
+  /** Returns a committed position whose {@link Timeline} follows the backup of a restore. */
+  public static final RpcMethod<TimelineRequest, Long> BEGIN_TIMELINE =
+      RpcMethod.ofControl("leader.beginTimeline", TimelineRequest.class, Long.class);
 
   /** Returns the ID of a new load. */
   public static final RpcMethod<Empty, Long> BEGIN_LOAD =

@@ -114,6 +114,10 @@ public final class LeaderTracker {
     return heartbeat != null && heartbeat.snapshot() > 0 && getLeader() != null;
   }
 
+  public @Nullable Heartbeat getLastHeartbeat() {
+    return lastHeartbeat;
+  }
+
   /** Returns the term in the last heartbeat, or 0. */
   public long getTerm() {
     Heartbeat heartbeat = lastHeartbeat;

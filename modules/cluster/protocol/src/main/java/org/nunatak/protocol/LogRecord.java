@@ -160,6 +160,11 @@ public sealed interface LogRecord extends LogPayload {
     }
   }
 
+  /** Replaces the mapping of positions to the timestamps that clients see. */
+  @Tag(0x71E1)
+  @Since(4)
+  record SetTimeline(Timeline timeline) implements LogRecord {}
+
   /** Advances the oldest readable snapshot. */
   @Tag(0x7B7E)
   record SetWatermark(long timestamp) implements LogRecord {}

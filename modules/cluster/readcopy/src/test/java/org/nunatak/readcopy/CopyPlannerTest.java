@@ -112,7 +112,8 @@ class CopyPlannerTest {
   void cutsZonesIntoCellsThatTheirMembersAgreeOn() {
     List<NodeInfo> nodes = IntStream.range(0, 42).mapToObj(CopyPlannerTest::createNode).toList();
     ClusterState state =
-        ClusterState.of(new ClusterMetadata(3, nodes, List.of(), List.of(), List.of(), 0, 0));
+        ClusterState.of(
+            new ClusterMetadata(3, nodes, List.of(), List.of(), List.of(), 0, 0, List.of()));
     for (NodeInfo node : nodes) {
       Cell cell = Cell.findCell(state, node.getNodeId());
       assertThat(cell.members())

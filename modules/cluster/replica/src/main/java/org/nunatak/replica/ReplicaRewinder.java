@@ -102,7 +102,8 @@ final class ReplicaRewinder {
             metadata.ranges(),
             metadata.loads(),
             Math.min(metadata.watermark(), position),
-            metadata.finalizedVersion()),
+            metadata.finalizedVersion(),
+            metadata.forks()),
         state.coverage().stored().subtract(keptSpans).getSpans().stream()
             .map(span -> new Gap(span, 0, position))
             .toList(),

@@ -36,7 +36,14 @@ final class InitialMetadata {
       ranges.add(Range.of(Span.of(keyspace, start, Key.MAX), 0, nodeIds));
     }
     return new ClusterMetadata(
-        replicationFactor, List.of(founder), nodeIds, ranges, List.of(), 0, clusterVersion);
+        replicationFactor,
+        List.of(founder),
+        nodeIds,
+        ranges,
+        List.of(),
+        0,
+        clusterVersion,
+        List.of());
   }
 
   private static List<Key> getBoundaries(Keyspace keyspace) {

@@ -223,6 +223,9 @@ public final class Sequencer implements AutoCloseable {
     register(
         LeaderMethods.INTERN_BULK,
         (leader, terms) -> leader.getAdmission().getTerms().internBulk(terms));
+    register(
+        LeaderMethods.BEGIN_TIMELINE,
+        (leader, request) -> leader.getLoads().beginTimeline(request));
     register(LeaderMethods.BEGIN_LOAD, (leader, _) -> leader.getLoads().beginLoad());
     register(LeaderMethods.KEEP_LOAD_ALIVE, (leader, id) -> leader.getLoads().keepLoadAlive(id));
     register(LeaderMethods.PREPARE_LOAD, (leader, load) -> leader.getLoads().prepareLoad(load));

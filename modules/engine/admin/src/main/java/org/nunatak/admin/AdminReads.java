@@ -46,6 +46,11 @@ final class AdminReads implements AutoCloseable {
     this.gateway = gateway;
   }
 
+  /** Returns the timestamp by which clients know {@code position}. */
+  long toTimestamp(long position) {
+    return gateway.getTimelines().toTimestamp(position);
+  }
+
   Gateway getGateway() {
     return gateway;
   }

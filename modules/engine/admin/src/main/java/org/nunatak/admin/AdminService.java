@@ -22,6 +22,7 @@ import org.nunatak.runtime.UnsupportedFormatException;
 /**
  * The administrative operations of a node. Every node creates one, because it also answers the
  * reads of the others. Methods block and are thread-safe. They need their snapshots to stay open.
+ * Snapshots are opened by log position; reports and streams have the timestamps that clients see.
  */
 public final class AdminService implements AutoCloseable {
   /** About 20 MB of heap. */
@@ -105,12 +106,17 @@ public final class AdminService implements AutoCloseable {
     new BackupRestorer(reads, statementReader).checkEmpty();
   }
 
-  /** Restores a stream of {@link BackupDirectory#writeRestoreStream}, all or nothing. */
-  public RestoreReport restoreBackup(InputStream input, String user, Deadline deadline)
-      throws IOException {
+  /**
+   * Restores a stream of {@link BackupDirectory#writeRestoreStream}, all or nothing.
+   *
+   * @param backupTimestamp the snapshot in the manifest, which comes last in the stream; 0 if
+   *     unknown
+   */
+  public RestoreReport restoreBackup(
+      InputStream input, long backupTimestamp, String user, Deadline deadline) throws IOException {
     try (BulkWriter writer = bulkWriters.createWriter()) {
       return new BackupRestorer(reads, statementReader)
-          .restoreBackup(input, writer, user, deadline);
+          .restoreBackup(input, backupTimestamp, writer, user, deadline);
     } catch (CorruptDataException | UnsupportedFormatException failure) {
       throw createInputError(failure);
     }

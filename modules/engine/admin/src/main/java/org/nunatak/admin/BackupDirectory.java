@@ -89,17 +89,13 @@ public final class BackupDirectory {
         .orElse(0);
   }
 
-  private BackupManifest readManifest(int number) {
+  /** Fails unless backup {@code number} has a valid manifest and a data file. */
+  public BackupManifest readManifest(int number) {
     byte[] payload = MANIFEST_FORMAT.readFile(disk, number + MANIFEST_SUFFIX);
     if (payload == null || !Files.exists(getDataPath(number))) {
       throw new CorruptDataException("backup %d is missing from %s".formatted(number, path));
     }
     return MANIFEST_CODEC.decode(payload);
-  }
-
-  /** Fails unless backup {@code number} has a valid manifest and a data file. */
-  public void checkPresent(int number) {
-    readManifest(number);
   }
 
   public Backup readBackup(int number) throws IOException {

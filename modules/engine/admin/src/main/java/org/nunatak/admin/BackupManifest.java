@@ -8,6 +8,7 @@ import org.nunatak.term.TermIds;
  * The contents of one snapshot, which a backup holds together with the earlier ones that it
  * extends.
  *
+ * @param snapshot the timestamp as clients see it
  * @param termCounts the length of each lexicon shard
  * @param segmentHashes the content hashes of the statement segments
  */

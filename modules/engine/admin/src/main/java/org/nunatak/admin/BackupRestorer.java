@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.apache.commons.io.input.ProxyInputStream;
 import org.nunatak.gateway.snapshot.Snapshot;
+import org.nunatak.gateway.snapshot.TimelineService;
 import org.nunatak.load.write.BulkWriter;
 import org.nunatak.load.write.ReplicaDiskSpace;
 import org.nunatak.protocol.Keyspace;
@@ -57,9 +58,12 @@ final class BackupRestorer {
     this.statementReader = statementReader;
   }
 
-  RestoreReport restoreBackup(InputStream input, BulkWriter writer, String user, Deadline deadline)
+  RestoreReport restoreBackup(
+      InputStream input, long backupTimestamp, BulkWriter writer, String user, Deadline deadline)
       throws IOException {
     long baseSnapshot = checkEmpty();
+    TimelineService timelines = reads.getGateway().getTimelines();
+    AdminReads.waitFor(timelines.beginTimeline(backupTimestamp));
     BackupContents contents =
         RestoreStream.readContents(
             new ProxyInputStream(input) {
@@ -77,8 +81,11 @@ final class BackupRestorer {
             });
     pendingMints.forEach(mint -> AdminReads.waitFor(mint.result()));
     checkEmpty();
+    if (contents.manifest().snapshot() > backupTimestamp) {
+      AdminReads.waitFor(timelines.beginTimeline(contents.manifest().snapshot()));
+    }
     return new RestoreReport(
-        writer.commit(baseSnapshot, null, user, deadline),
+        timelines.toTimestamp(writer.commit(baseSnapshot, null, user, deadline)),
         statementCount,
         contents.manifest().getTermCount());
   }

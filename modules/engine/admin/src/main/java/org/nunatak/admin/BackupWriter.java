@@ -84,7 +84,10 @@ final class BackupWriter {
     sink.accept(
         new BackupFrame.End(
             new BackupManifest(
-                reads.getGateway().getClusterId(), snapshot, termCounts, List.copyOf(hashes))));
+                reads.getGateway().getClusterId(),
+                reads.toTimestamp(snapshot),
+                termCounts,
+                List.copyOf(hashes))));
   }
 
   /** Writes a non-empty prefix of the terms [firstIndex, endIndex), and returns its length. */

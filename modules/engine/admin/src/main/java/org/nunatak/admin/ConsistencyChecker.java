@@ -87,7 +87,7 @@ final class ConsistencyChecker {
         }
       }
       return new CheckReport(
-          snapshot,
+          reads.toTimestamp(snapshot),
           subjectDigest.count(),
           Arrays.stream(termCounts).sum(),
           cluster.getRangeMap().getRanges().size(),

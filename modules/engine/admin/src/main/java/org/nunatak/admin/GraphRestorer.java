@@ -63,7 +63,7 @@ final class GraphRestorer {
             writer.retractQuads(quads, quads.length / WIDTH);
           });
       return new RestoreReport(
-          writer.commit(base.getTimestamp(), null, user, deadline),
+          reads.toTimestamp(writer.commit(base.getTimestamp(), null, user, deadline)),
           Arrays.stream(statementCounts).sum(),
           contents.manifest().getTermCount());
     }

@@ -9,6 +9,7 @@ import org.apache.jena.graph.Node;
 import org.apache.jena.graph.NodeFactory;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.protocol.Attribution;
+import org.nunatak.protocol.Timeline;
 import org.nunatak.term.TermBatch;
 
 /** Writes changes as RDF Patch: per commit, its headers and one transaction. */
@@ -17,11 +18,13 @@ final class PatchWriter {
 
   private final QuadWriter writer;
   private final AttributionReader attributions;
+  private final Timeline timeline;
   private final List<ChangeFeed.Change> batch = new ArrayList<>();
-  private long openTimestamp;
+  private long openPosition;
 
   PatchWriter(Gateway gateway, AttributionReader attributions, OutputStream output) {
     this.attributions = attributions;
+    timeline = gateway.getTimelines().getTimeline();
     // Jena's reader drops the first character of a label that is not in angle brackets.
     writer = new QuadWriter(gateway, output, /* bracketsBlankNodes= */ true);
   }
@@ -49,11 +52,11 @@ final class PatchWriter {
 
   private void writePrefix(int index) {
     ChangeFeed.Change change = batch.get(index);
-    if (change.timestamp() != openTimestamp) {
+    if (change.timestamp() != openPosition) {
       endTransaction();
-      openTimestamp = change.timestamp();
-      writer.writeAscii("H timestamp " + openTimestamp + " .\n");
-      Attribution attribution = attributions.findAttribution(openTimestamp);
+      openPosition = change.timestamp();
+      writer.writeAscii("H timestamp " + timeline.toTimestamp(openPosition) + " .\n");
+      Attribution attribution = attributions.findAttribution(openPosition);
       if (attribution != null) {
         writeHeader(
             "time", NodeFactory.createLiteralDT(attribution.formatTime(), XSDDatatype.XSDdateTime));
@@ -71,7 +74,7 @@ final class PatchWriter {
   }
 
   private void endTransaction() {
-    if (openTimestamp != 0) {
+    if (openPosition != 0) {
       writer.writeAscii("TC .\n");
     }
   }

@@ -58,7 +58,8 @@ final class SnapshotReverter {
         });
     boolean isUnchanged = addCount.sum() + retractionCount.sum() == 0;
     return new UndoReport(
-        isUnchanged ? baseSnapshot : writer.commit(baseSnapshot, null, user, deadline),
+        reads.toTimestamp(
+            isUnchanged ? baseSnapshot : writer.commit(baseSnapshot, null, user, deadline)),
         addCount.sum(),
         retractionCount.sum());
   }

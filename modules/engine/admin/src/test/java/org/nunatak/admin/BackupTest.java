@@ -59,6 +59,7 @@ class BackupTest {
       assertThatThrownBy(() ->
               service.restoreBackup(
                   new ByteArrayInputStream(stream, 0, stream.length - 1),
+                  0,
                   "admin",
                   Deadline.createUnlimited()))
           .hasMessageContaining("truncated");
@@ -67,7 +68,7 @@ class BackupTest {
       assertThat(
               service
                   .restoreBackup(
-                      new ByteArrayInputStream(stream), "admin", Deadline.createUnlimited())
+                      new ByteArrayInputStream(stream), 0, "admin", Deadline.createUnlimited())
                   .statementCount())
           .isEqualTo(4 * 20_007);
       assertThat(AdminCluster.parseQuads(target.exportText(OptionalLong.empty())))
@@ -77,7 +78,7 @@ class BackupTest {
 
       assertThatThrownBy(() ->
               service.restoreBackup(
-                  new ByteArrayInputStream(stream), "admin", Deadline.createUnlimited()))
+                  new ByteArrayInputStream(stream), 0, "admin", Deadline.createUnlimited()))
           .hasMessageContaining("has statements");
       assertThatThrownBy(() -> target.addBackup(backups)).hasMessageContaining("another directory");
       assertThat(backups.getBackupCount()).isEqualTo(3);
@@ -100,6 +101,7 @@ class BackupTest {
                   .getService()
                   .restoreBackup(
                       new ByteArrayInputStream(output.toByteArray()),
+                      0,
                       "admin",
                       Deadline.createUnlimited()))
           .hasMessageContaining("other terms");
@@ -145,6 +147,7 @@ class BackupTest {
                   .getService()
                   .restoreBackup(
                       new ByteArrayInputStream(output.toByteArray()),
+                      0,
                       "admin",
                       Deadline.createUnlimited()))
           .hasMessageContaining("free disk space");
@@ -361,7 +364,10 @@ class BackupTest {
       target
           .getService()
           .restoreBackup(
-              new ByteArrayInputStream(output.toByteArray()), "admin", Deadline.createUnlimited());
+              new ByteArrayInputStream(output.toByteArray()),
+              0,
+              "admin",
+              Deadline.createUnlimited());
       assertThat(AdminCluster.parseQuads(target.exportText(OptionalLong.empty())))
           .isEqualTo(AdminCluster.parseQuads(expectedText));
       assertThat(target.checkConsistency().problems()).isEmpty();

@@ -52,7 +52,8 @@ class CancellationTest {
                   graphs, new ByteArrayInputStream(stream), "admin", deadline));
       cancelAtEachStep(
           cluster,
-          deadline -> service.restoreBackup(new ByteArrayInputStream(stream), "admin", deadline));
+          deadline ->
+              service.restoreBackup(new ByteArrayInputStream(stream), 0, "admin", deadline));
     }
   }
 

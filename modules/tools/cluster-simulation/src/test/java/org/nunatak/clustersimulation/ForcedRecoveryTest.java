@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -131,7 +132,7 @@ final class ForcedRecoveryTest {
         .safeReconfiguration()
         .addLostNodes(
             forcedRecovery.getPlan().listRemovedNodes().stream().map(NodeInfo::getNodeId).toList());
-    forcedRecovery.applyPlan(_ -> {});
+    forcedRecovery.applyPlan(new SplittableRandom(0), _ -> {});
     for (Member survivor : survivors) {
       survivor.getMachine().crash();
       cluster.startMember(survivor);

@@ -2,6 +2,7 @@ package org.nunatak.clustersimulation;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.time.Duration;
@@ -211,13 +212,13 @@ final class RandomRecoveryTest {
       Member victim = Choices.pick(random, survivors);
       victim.getMachine().getDisk().schedulePowerLoss(random.nextInt(80));
       try {
-        Survivors.openRecovery(survivors).applyPlan(_ -> {});
+        Survivors.openRecovery(survivors).applyPlan(new SplittableRandom(0), _ -> {});
       } catch (PowerLossError _) {
         context.recorder().countEvent("interrupted recovery");
       }
       survivors.forEach(member -> member.getMachine().getDisk().crash());
     }
-    Survivors.openRecovery(survivors).applyPlan(_ -> {});
+    Survivors.openRecovery(survivors).applyPlan(new SplittableRandom(0), _ -> {});
     survivors.forEach(member -> member.getMachine().getDisk().crash());
     assertThat(Survivors.openRecovery(survivors).getPlan())
         .usingRecursiveComparison()
@@ -261,7 +262,7 @@ final class RandomRecoveryTest {
       }
     }
 
-    // The new cluster reuses the lost timestamps, load IDs and term IDs.
+    // The new cluster reuses the lost positions, load IDs and term IDs.
     for (int count = 0; count < 60; count++) {
       Session session = Choices.pick(random, cluster.listSessions());
       simulation.await(workload.getWriters().runPlainTransaction(session));
@@ -272,9 +273,37 @@ final class RandomRecoveryTest {
     }
     status = recovery.awaitSettled();
     checkKeptSnapshot(status, position);
+    checkTimestamps(position);
     checkOrdersAgree(status);
     simulation.runFor(Duration.ofSeconds(2));
     checkLexiconsAgree(recovery.awaitSettled());
+  }
+
+  /** The timestamps of the old cluster were its positions. */
+  private void checkTimestamps(long keptPosition) {
+    for (Session session : cluster.listSessions()) {
+      assertThat(findPosition(session, keptPosition)).isEqualTo(keptPosition);
+      for (long lostTimestamp : List.of(keptPosition + 1, context.history().getPosition() + 1)) {
+        assertThatThrownBy(() -> findPosition(session, lostTimestamp))
+            .hasMessageContaining("abandoned");
+      }
+      long newTimestamp =
+          cluster
+              .listSessions()
+              .getFirst()
+              .getNode()
+              .getGateway()
+              .getTimelines()
+              .toTimestamp(keptPosition + 1);
+      assertThat(findPosition(session, newTimestamp)).isEqualTo(keptPosition + 1);
+    }
+  }
+
+  private long findPosition(Session session, long timestamp) {
+    return simulation.await(
+        session.call(
+            "timestamp",
+            gateway -> gateway.getTimelines().findPosition(timestamp, Readers.TIMEOUT)));
   }
 
   private void checkKeptSnapshot(ClusterStatus status, long position) {

@@ -21,6 +21,7 @@ import org.nunatak.protocol.Lineage;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.RelayMethods;
 import org.nunatak.protocol.Retrier;
+import org.nunatak.protocol.Timeline;
 import org.nunatak.protocol.TransactionId;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.Transport;
@@ -89,6 +90,7 @@ final class ResubmissionTest {
                   Lineage.EMPTY,
                   1,
                   1,
+                  new Timeline(List.of()),
                   0,
                   0,
                   List.of(),

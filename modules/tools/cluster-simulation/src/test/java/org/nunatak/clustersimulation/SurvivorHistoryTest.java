@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -86,7 +87,7 @@ final class SurvivorHistoryTest {
     commitChanges(member, 5);
     simulation.runFor(Duration.ofSeconds(1));
     stopCluster(survivors);
-    Survivors.openRecovery(survivors).applyPlan(_ -> {});
+    Survivors.openRecovery(survivors).applyPlan(new SplittableRandom(0), _ -> {});
     SimulatedDisk disk = member.getMachine().getDisk();
     disk.deletePath(member.getStorePath() + "/statements/manifest");
     List<Throwable> haltCauses = new ArrayList<>();
@@ -191,7 +192,7 @@ final class SurvivorHistoryTest {
     List<Member> survivors = cluster.listMembers();
     stopCluster(survivors);
     ForcedRecovery forcedRecovery = Survivors.openRecovery(survivors);
-    forcedRecovery.applyPlan(_ -> {});
+    forcedRecovery.applyPlan(new SplittableRandom(0), _ -> {});
     Member source = requireNonNull(cluster.findMember(forcedRecovery.getPlan().sourceId()));
     for (Member survivor : Stream.concat(listOthers(source).stream(), Stream.of(source)).toList()) {
       cluster.retireMember(survivor);
@@ -379,7 +380,7 @@ final class SurvivorHistoryTest {
       try {
         ForcedRecovery forcedRecovery = Survivors.openRecovery(survivors);
         assertThat(forcedRecovery.getPlan()).isEqualTo(plan);
-        forcedRecovery.applyPlan(_ -> {});
+        forcedRecovery.applyPlan(new SplittableRandom(0), _ -> {});
         isInterrupted = false;
       } catch (PowerLossError _) {
         disk.crash();
@@ -398,7 +399,8 @@ final class SurvivorHistoryTest {
     Member survivor = findLeader();
     stopCluster(List.of(survivor));
     survivor.getMachine().getDisk().schedulePowerLoss(20);
-    assertThatThrownBy(() -> Survivors.openRecovery(List.of(survivor)).applyPlan(_ -> {}))
+    assertThatThrownBy(() ->
+            Survivors.openRecovery(List.of(survivor)).applyPlan(new SplittableRandom(0), _ -> {}))
         .isInstanceOf(PowerLossError.class);
     survivor.getMachine().getDisk().crash();
     List<Throwable> haltCauses = new ArrayList<>();
@@ -558,7 +560,7 @@ final class SurvivorHistoryTest {
   private RecoveryPlan recoverCluster(List<Member> survivors) {
     stopCluster(survivors);
     ForcedRecovery forcedRecovery = Survivors.openRecovery(survivors);
-    forcedRecovery.applyPlan(_ -> {});
+    forcedRecovery.applyPlan(new SplittableRandom(0), _ -> {});
     createWorkload();
     survivors.forEach(cluster::startMember);
     status = recovery.awaitSettled();

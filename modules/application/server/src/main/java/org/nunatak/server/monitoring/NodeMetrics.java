@@ -86,12 +86,12 @@ public final class NodeMetrics implements AutoCloseable {
         status,
         "cluster.snapshot",
         "The timestamp that a new query reads",
-        ClusterStatus::snapshot);
+        cluster -> cluster.metadata().getTimeline().toTimestamp(cluster.snapshot()));
     addGauge(
         status,
         "cluster.oldest.snapshot",
         "The oldest timestamp that can be read",
-        cluster -> cluster.metadata().watermark());
+        cluster -> cluster.metadata().getOldestTimestamp());
     addGauge(
         status,
         "cluster.log.bytes",

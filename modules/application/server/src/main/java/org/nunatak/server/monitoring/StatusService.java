@@ -125,8 +125,8 @@ public final class StatusService {
             .findAny()
             .orElse(null),
         status.isSettled(),
-        status.snapshot(),
-        status.metadata().watermark(),
+        status.metadata().getTimeline().toTimestamp(status.snapshot()),
+        status.metadata().getOldestTimestamp(),
         status.metadata().replicationFactor(),
         status.metadata().getClusterVersion(),
         status.retainedLogBytes(),

@@ -13,6 +13,7 @@ import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.gateway.snapshot.TimelineService;
 import org.nunatak.load.parse.ParserMemory;
 import org.nunatak.load.parse.RdfFormat;
 import org.nunatak.server.http.HttpException;
@@ -33,6 +34,7 @@ import org.nunatak.sparql.RequestOptions;
 public record GraphStoreRoutes(
     GraphStore store,
     SnapshotTimeResolver timeResolver,
+    TimelineService timelines,
     RunningRequests runningRequests,
     SharedSettings settings,
     int bodyByteLimit,
@@ -86,6 +88,7 @@ public record GraphStoreRoutes(
           exchange,
           graphIri,
           ProtocolOptions.createOptions(
+              timelines,
               exchange,
               registration.getDeadline(),
               List.of(),
@@ -124,7 +127,8 @@ public record GraphStoreRoutes(
   }
 
   private void readGraph(HttpExchange exchange, @Nullable String graphIri, RequestOptions options) {
-    ResultResponse response = new ResultResponse(exchange, QueryForm.CONSTRUCT);
+    ResultResponse response =
+        new ResultResponse(exchange, QueryForm.CONSTRUCT, timelines::toTimestamp);
     if (!store.readGraph(graphIri, options, response.getFormat(), response)) {
       throw createMissingGraphException(graphIri);
     }
@@ -136,7 +140,7 @@ public record GraphStoreRoutes(
     if (!change.existed() && graphIri != null) {
       throw createMissingGraphException(graphIri);
     }
-    exchange.setSnapshot(change.timestamp());
+    exchange.setSnapshot(timelines.toTimestamp(change.timestamp()));
     exchange.setStatus(204);
   }
 
@@ -160,9 +164,8 @@ public record GraphStoreRoutes(
             : store.appendGraph(graphIri, documents, options));
   }
 
-  private static void reportChange(
-      HttpExchange exchange, @Nullable String graphIri, GraphChange change) {
-    exchange.setSnapshot(change.timestamp());
+  private void reportChange(HttpExchange exchange, @Nullable String graphIri, GraphChange change) {
+    exchange.setSnapshot(timelines.toTimestamp(change.timestamp()));
     exchange.setStatus(change.existed() || graphIri == null ? 204 : 201);
   }
 

@@ -2,6 +2,9 @@ package org.nunatak.server.protocol;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
+import org.nunatak.gateway.snapshot.TimelineService;
+import org.nunatak.protocol.Futures;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.server.http.HttpException;
 import org.nunatak.server.http.HttpExchange;
@@ -16,6 +19,7 @@ final class ProtocolOptions {
   private ProtocolOptions() {}
 
   static RequestOptions createOptions(
+      TimelineService timelines,
       HttpExchange exchange,
       Deadline deadline,
       List<String> defaultGraphs,
@@ -36,9 +40,16 @@ final class ProtocolOptions {
     if (parameters.get("snapshot") == null) {
       exchange.setOwnSnapshotLifetime(maximumQueryAge);
     }
+    OptionalLong timestamp = parameters.getLong("snapshot");
+    OptionalLong position =
+        timestamp.isEmpty()
+            ? timestamp
+            : OptionalLong.of(
+                Futures.await(
+                    timelines.findPosition(timestamp.getAsLong(), deadline.getRemaining())));
     return new RequestOptions(
         deadline,
-        parameters.getLong("snapshot"),
+        position,
         exchange.getIdempotencyKey(),
         defaultGraphs,
         namedGraphs,

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.server.http.HttpException;
 import org.nunatak.server.http.HttpExchange;
@@ -64,12 +65,14 @@ final class ResultResponse implements ResponseSink {
       (4L + Runtime.getRuntime().availableProcessors()) * (256 << 10);
 
   private final HttpExchange exchange;
+  private final LongUnaryOperator positionToTimestamp;
   private final ResultFormat format;
   private final OutputStream body;
   private final boolean isDownload;
   private long writtenBytes;
 
-  ResultResponse(HttpExchange exchange, QueryForm form) {
+  ResultResponse(HttpExchange exchange, QueryForm form, LongUnaryOperator positionToTimestamp) {
+    this.positionToTimestamp = positionToTimestamp;
     ImmutableMap<String, ResultFormat> offers = requireNonNull(OFFERS.get(form));
     this.exchange = exchange;
     ResultFormat namedFormat = findNamedFormat(exchange.getParameters(), form, offers);
@@ -140,7 +143,7 @@ final class ResultResponse implements ResponseSink {
 
   @Override
   public void setSnapshot(long snapshot) {
-    exchange.setSnapshot(snapshot);
+    exchange.setSnapshot(positionToTimestamp.applyAsLong(snapshot));
   }
 
   @Override

@@ -1,6 +1,7 @@
 package org.nunatak.server.protocol;
 
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import org.apache.jena.rdf.model.Model;
 import org.apache.jena.rdf.model.ModelFactory;
 import org.apache.jena.rdf.model.Property;
@@ -18,7 +19,10 @@ final class ServiceDescription {
   private ServiceDescription() {}
 
   static void sendDescription(HttpExchange exchange) {
-    String mediaType = new ResultResponse(exchange, QueryForm.DESCRIBE).getFormat().getMediaType();
+    String mediaType =
+        new ResultResponse(exchange, QueryForm.DESCRIBE, LongUnaryOperator.identity())
+            .getFormat()
+            .getMediaType();
     Model model =
         ModelFactory.createDefaultModel()
             .setNsPrefix("sd", NAMESPACE)

@@ -4,11 +4,12 @@ import com.google.common.primitives.Longs;
 import java.time.DateTimeException;
 import java.time.OffsetDateTime;
 import org.nunatak.gateway.snapshot.CommitHistory;
+import org.nunatak.gateway.snapshot.TimelineService;
 import org.nunatak.protocol.Futures;
 import org.nunatak.server.http.Parameters;
 
 /** Lets a request name a snapshot by a wall-clock time. */
-public record SnapshotTimeResolver(CommitHistory history) {
+public record SnapshotTimeResolver(CommitHistory history, TimelineService timelines) {
   /** Replaces a time in the parameter {@code name} by the timestamp of its snapshot. Blocks. */
   public void resolveParameter(Parameters parameters, String name) {
     String value = parameters.get(name);
@@ -25,6 +26,7 @@ public record SnapshotTimeResolver(CommitHistory history) {
           value,
           "a non-negative integer, or a time with its zone such as 2027-01-31T09:30:00Z");
     }
-    parameters.setValue(name, Futures.await(history.findSnapshot(epochMillis)).toString());
+    long position = Futures.await(history.findSnapshot(epochMillis));
+    parameters.setValue(name, Long.toString(timelines.toTimestamp(position)));
   }
 }

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.nunatak.gateway.snapshot.TimelineService;
 import org.nunatak.load.parse.RdfSource;
 import org.nunatak.protocol.Futures;
 import org.nunatak.runtime.Deadline;
@@ -29,6 +30,7 @@ import org.nunatak.sparql.Speculation;
 public record SparqlRoutes(
     SparqlService service,
     SnapshotTimeResolver timeResolver,
+    TimelineService timelines,
     RunningRequests runningRequests,
     SharedSettings settings,
     int bodyByteLimit,
@@ -156,7 +158,7 @@ public record SparqlRoutes(
           "text/plain", service.explainQuery(query, options, explain.equals("analyze")));
       return CompletableFuture.completedFuture(null);
     }
-    ResultResponse response = new ResultResponse(exchange, query.getForm());
+    ResultResponse response = new ResultResponse(exchange, query.getForm(), timelines::toTimestamp);
 
     Speculation speculation =
         service.executeSpeculatively(
@@ -201,7 +203,7 @@ public record SparqlRoutes(
         commit,
         _ -> {
           try (registration) {
-            exchange.setSnapshot(Futures.await(commit));
+            exchange.setSnapshot(timelines.toTimestamp(Futures.await(commit)));
             recordLatency(exchange, registration.getDeadline());
             exchange.setStatus(204);
           }
@@ -220,6 +222,7 @@ public record SparqlRoutes(
       String defaultGraphParameter,
       String namedGraphParameter) {
     return ProtocolOptions.createOptions(
+        timelines,
         exchange,
         registration.getDeadline(),
         readGraphIris(exchange, defaultGraphParameter),

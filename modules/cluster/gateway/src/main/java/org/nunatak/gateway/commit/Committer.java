@@ -227,7 +227,13 @@ public final class Committer {
         .thenCompose(terms -> {
           String message =
               "the retracted statement %s was changed after snapshot %d"
-                  .formatted(formatStatement(terms, termCount), request.baseSnapshot());
+                  .formatted(
+                      formatStatement(terms, termCount),
+                      context
+                          .getState()
+                          .getMetadata()
+                          .getTimeline()
+                          .toTimestamp(request.baseSnapshot()));
           if (!id.isClientKey()) {
             throw new StoreException(StoreException.Code.CONFLICT, message);
           }

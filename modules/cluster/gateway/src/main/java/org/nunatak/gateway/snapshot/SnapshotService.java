@@ -43,13 +43,17 @@ public final class SnapshotService {
     }
     return requestTimestamp(NO_TICKET, timeout)
         .thenCompose(current -> {
-          if (timestamp > current) {
-            throw new StoreException(
-                StoreException.Code.INVALID_INPUT,
-                "snapshot %d is newer than the current snapshot %d".formatted(timestamp, current));
-          }
+          checkIssued(timestamp, current);
           return pinSnapshot(timestamp);
         });
+  }
+
+  static void checkIssued(long timestamp, long current) {
+    if (timestamp > current) {
+      throw new StoreException(
+          StoreException.Code.INVALID_INPUT,
+          "snapshot %d is newer than the current snapshot %d".formatted(timestamp, current));
+    }
   }
 
   /** Returns the oldest snapshot of a request below the maximum age, or {@code Long.MAX_VALUE}. */

@@ -91,6 +91,7 @@ public final class HeartbeatSender {
             lineage.getRecentLineage(),
             position,
             snapshot,
+            context.committedLog().getHead().state().getMetadata().getTimeline(),
             context.committedLog().getOutcomes().getExpiredPosition(),
             context.committedLog().getOutcomes().getKeyHorizon(),
             suspectedIds.stream()

@@ -11,6 +11,7 @@ import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.OpenLoad;
+import org.nunatak.protocol.Timeline;
 import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.sequencer.leader.LeaderContext;
@@ -90,6 +91,15 @@ public final class LoadCoordinator {
     preparationsByLoad
         .entrySet()
         .removeIf(entry -> tryFinishPreparation(entry.getKey(), entry.getValue(), nowNanos));
+  }
+
+  /** See {@link LeaderMethods#BEGIN_TIMELINE}. A repeated restore keeps its first timeline. */
+  public CompletableFuture<Long> beginTimeline(LeaderMethods.TimelineRequest request) {
+    if (!context.getState().getMetadata().getTimeline().isAfter(request.backupTimestamp())) {
+      Timeline timeline = Timeline.startAfter(request.backupTimestamp(), request.randomBits());
+      context.appender().append(new LogRecord.SetTimeline(timeline));
+    }
+    return context.appender().waitForCommit(context.appender().getLastPosition());
   }
 
   public void close(StoreException failure) {

@@ -96,6 +96,7 @@ final class RelayPlannerTest {
         ranges.add(Range.of(span, 0, List.of(nodeId - 2, nodeId - 1, nodeId)));
       }
     }
-    return ClusterState.of(new ClusterMetadata(3, nodes, LOG_VOTERS, ranges, List.of(), 0, 0));
+    return ClusterState.of(
+        new ClusterMetadata(3, nodes, LOG_VOTERS, ranges, List.of(), 0, 0, List.of()));
   }
 }

@@ -17,6 +17,7 @@ import org.nunatak.gateway.bulk.BulkCommit;
 import org.nunatak.gateway.bulk.BulkCommits;
 import org.nunatak.gateway.bulk.BulkCommits.Receipt;
 import org.nunatak.gateway.bulk.BulkCommits.RetractionCheck;
+import org.nunatak.gateway.snapshot.TimelineService;
 import org.nunatak.load.protocol.LoadMethods.Failure;
 import org.nunatak.load.protocol.LoadMethods.GroupLoad;
 import org.nunatak.load.protocol.LoadMethods.GroupState;
@@ -41,6 +42,7 @@ final class LoadGroup {
   private static final Duration CONTACT_TIMEOUT = POLL_TIMEOUT.multipliedBy(2);
 
   private final BulkCommits commits;
+  private final TimelineService timelines;
   private final SnapshotPins baseSnapshots;
   private final Duration memberTimeout;
   private final int memberCount;
@@ -73,6 +75,7 @@ final class LoadGroup {
   /** The load is attributed to {@code user}, who runs the first loader to arrive. */
   LoadGroup(Gateway gateway, int memberCount, Duration memberTimeout, String user) {
     this.user = user;
+    timelines = gateway.getTimelines();
     commits = gateway.getBulkCommits();
     baseSnapshots = new SnapshotPins(gateway);
     this.memberCount = memberCount;
@@ -291,7 +294,7 @@ final class LoadGroup {
     isEnding = true;
     baseSnapshots.releaseSnapshots();
     if (error == null) {
-      timestamp = requireNonNull(commitTimestamp);
+      timestamp = timelines.toTimestamp(requireNonNull(commitTimestamp));
       logPublication();
     } else {
       StoreException cause = StoreException.from(error);

@@ -110,7 +110,9 @@ public final class LoadService implements AutoCloseable {
     bind(LoadMethods.GET_SNAPSHOT, (_, _, _) -> requestTimestamp());
     bind(
         LoadMethods.COUNT_RETRACTIONS,
-        (timestamp, _, _) -> retractionCounter.countRetractions(timestamp));
+        (timestamp, _, _) ->
+            retractionCounter.countRetractions(
+                gateway.getTimelines().getTimeline().toPosition(timestamp)));
     bind(LoadMethods.SORT_SESSION, (sessionId, _, _) -> getSession(sessionId).sort());
     bind(
         LoadMethods.STAGE_SESSION,

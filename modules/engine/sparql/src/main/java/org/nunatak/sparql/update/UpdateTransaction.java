@@ -329,7 +329,7 @@ final class UpdateTransaction implements AutoCloseable {
             .distinct()
             .collect(Collectors.joining(" "));
     AuditLog.startEvent("update", options.user())
-        .addKeyValue("snapshot", timestamp)
+        .addKeyValue("snapshot", runner.getGateway().getTimelines().toTimestamp(timestamp))
         .addKeyValue("added", changes.getAddedCount())
         .addKeyValue("retracted", changes.getRetractedCount())
         .addKeyValue("cleared_graphs", graphNames)

@@ -1,0 +1,112 @@
+package org.nunatak.gateway.snapshot;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.nunatak.gateway.context.GatewayContext;
+import org.nunatak.protocol.ClusterStatus;
+import org.nunatak.protocol.Heartbeat;
+import org.nunatak.protocol.LeaderMethods;
+import org.nunatak.protocol.NodeInfo;
+import org.nunatak.protocol.RetryPolicy;
+import org.nunatak.protocol.Timeline;
+import org.nunatak.runtime.Empty;
+import org.nunatak.runtime.StoreException;
+
+/**
+ * Converts between the timestamps of clients and log positions, which all other parts of a node
+ * take as timestamps. Thread-safe.
+ *
+ * <p>A node may serve positions that it has not applied, and still has their {@link Timeline}: it
+ * serves nothing before its first heartbeat, which covers a recovery, and a restore waits until
+ * every member has applied the new one.
+ */
+public final class TimelineService {
+  private static final Duration TIMEOUT = Duration.ofSeconds(20);
+
+  private final GatewayContext context;
+  private final SnapshotService snapshots;
+
+  public TimelineService(GatewayContext context, SnapshotService snapshots) {
+    this.context = context;
+    this.snapshots = snapshots;
+  }
+
+  /** Returns the timeline of the local replica or of the last heartbeat, whichever is later. */
+  public Timeline getTimeline() {
+    Heartbeat heartbeat = context.leaderTracker().getLastHeartbeat();
+    return heartbeat != null
+            && heartbeat.committedPosition() > context.replica().getAppliedPosition()
+        ? heartbeat.timeline()
+        : context.getState().getMetadata().getTimeline();
+  }
+
+  public long toTimestamp(long position) {
+    return getTimeline().toTimestamp(position);
+  }
+
+  /**
+   * Returns the position of a client's {@code timestamp}. Fails with {@code INVALID_INPUT} for a
+   * future one, whose position a restore could still change, and with {@code SNAPSHOT_COLLECTED}
+   * for one of another history.
+   */
+  public CompletableFuture<Long> findPosition(long timestamp, Duration timeout) {
+    if (context.leaderTracker().getLastHeartbeat() != null) {
+      long knownPosition = context.leaderTracker().getKnownSnapshot();
+      Timeline timeline = getTimeline();
+      if (timestamp <= timeline.toTimestamp(knownPosition)) {
+        return CompletableFuture.completedFuture(timestamp).thenApply(timeline::toPosition);
+      }
+    }
+    return snapshots
+        .requestTimestamp(SnapshotService.NO_TICKET, timeout)
+        .thenApply(currentPosition -> {
+          Timeline timeline = getTimeline();
+          SnapshotService.checkIssued(timestamp, timeline.toTimestamp(currentPosition));
+          return timeline.toPosition(timestamp);
+        });
+  }
+
+  /**
+   * Moves all timestamps beyond those of the history that has {@code backupTimestamp}, unless they
+   * already are. Completes once every member has made that durable.
+   */
+  public CompletableFuture<Void> beginTimeline(long backupTimestamp) {
+    LeaderMethods.TimelineRequest request =
+        new LeaderMethods.TimelineRequest(
+            backupTimestamp, context.environment().getRandom().nextLong());
+    return context
+        .leader()
+        .call(LeaderMethods.BEGIN_TIMELINE, request, TIMEOUT)
+        .thenCompose(this::awaitAllMembers);
+  }
+
+  private CompletableFuture<Void> awaitAllMembers(long position) {
+    return context
+        .retrier()
+        .retryAsync(
+            RetryPolicy.BULK.withOutageTimeout(TIMEOUT),
+            () ->
+                context
+                    .leader()
+                    .call(LeaderMethods.GET_STATUS, Empty.INSTANCE, TIMEOUT)
+                    .thenAccept(status -> checkDurable(status, position)));
+  }
+
+  private static void checkDurable(ClusterStatus status, long position) {
+    // Another node has taken the address of a lost one, so that one serves no request.
+    List<String> laggingUrls =
+        status.nodes().stream()
+            .filter(member -> member.node().state() != NodeInfo.State.LOST)
+            .filter(member ->
+                member.progress() == null || member.progress().durablePosition() < position)
+            .map(member -> member.node().httpUrl())
+            .toList();
+    if (!laggingUrls.isEmpty()) {
+      throw new StoreException(
+          StoreException.Code.UNAVAILABLE,
+          "a restore begins only when every node has confirmed the new timestamps; start or decommission "
+              + String.join(", ", laggingUrls));
+    }
+  }
+}
