@@ -19,6 +19,7 @@ An entry describes the code as it was at the time; [docs/](../README.md#document
 - [The Raft implementation](raft-library.md)
 - [When a voter may trust its files](voter-files.md)
 - [Commit protocol](commit-protocol.md)
+- [A key commits at most once](idempotency-keys.md)
 - [One trip through the log per commit](one-trip-commits.md)
 - [Commit throughput and tail latency](commit-throughput.md)
 - [Times and users of commits](commit-history.md)

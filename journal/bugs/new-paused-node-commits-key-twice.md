@@ -3,6 +3,8 @@
 Found by an independent tester of the core (a model), as a remainder of [bug 27](27-slow-retry-commits-twice.md). Keyed updates went to a paused follower, and their
 retries committed on another node 2 s later. The follower resumed after `retention`, read the first attempts, and committed 37 to 50 of 50 again. 0.2.0 does the same.
 
+The fix below was later [replaced](../idempotency-keys.md), which closed what remained.
+
 ## Cause
 
 A watch began at the expiry position of the last heartbeat, when the process read the request. After a pause, a current heartbeat can be read before an old request.

@@ -110,7 +110,9 @@ final class DataServices implements AutoCloseable {
     SnapshotTimeResolver timeResolver =
         new SnapshotTimeResolver(gateway.getCommitHistory(), gateway.getTimelines());
     routes.setTicketSource(gateway::getSnapshotTicket);
-    routes.setKeyWatcher(gateway::watchKey);
+    routes.setKeyWatcher(
+        () -> gateway.getLeaderTracker().getExpiredKeyPosition().orElse(Routes.NO_POSITION),
+        gateway::watchKey);
     new SparqlRoutes(
             sparqlService,
             timeResolver,

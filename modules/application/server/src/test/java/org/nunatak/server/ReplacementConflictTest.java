@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.nunatak.protocol.LeaderTracker;
+import org.nunatak.gateway.snapshot.CommitHistory;
 
 /** A replacement conflicts alike whether it fits a log record or is committed like a load. */
 @Timeout(180)
@@ -63,8 +63,10 @@ class ReplacementConflictTest {
   void abortsAfterTheLogHasReleasedItAndTheNodeHasRestarted() throws Exception {
     long base = putGraph("urn:released", LARGE_COUNT);
     long replaced = putGraph("urn:released", LARGE_COUNT);
-    LeaderTracker tracker = CLUSTER.getCluster().getNode(0).getGateway().getLeaderTracker();
-    for (int index = 0; tracker.getExpiredKeyPosition().orElse(0) < replaced; index++) {
+    CommitHistory commits = CLUSTER.getCluster().getNode(0).getGateway().getCommitHistory();
+    for (int index = 0;
+        !commits.readPage(replaced - 1, replaced).join().entries().isEmpty();
+        index++) {
       // A much longer term would bypass the log.
       CLUSTER
           .createClient(0)

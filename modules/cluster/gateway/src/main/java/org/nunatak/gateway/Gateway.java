@@ -67,10 +67,14 @@ public interface Gateway {
   CompletableFuture<Long> commit(Transaction transaction, Deadline deadline);
 
   /**
-   * Keeps an idempotency key from expiring for this node, until the result is cancelled. A request
-   * that calls it on arrival commits only if the key was unused or expired then. Does not block.
+   * Keeps an idempotency key from expiring for this node, until the result is cancelled. Meanwhile
+   * the key commits only if it provably has no outcome after {@code expiredKeyPosition}. Does not
+   * block.
+   *
+   * @param expiredKeyPosition at most a {@link LeaderTracker#getExpiredKeyPosition} that was read
+   *     before the request reached this machine
    */
-  Cancellable watchKey(String keyValue);
+  Cancellable watchKey(String keyValue, long expiredKeyPosition);
 
   /** Returns whether an idempotency key is used. Fails with {@code TIMEOUT} if that is unknown. */
   CompletableFuture<Boolean> hasOutcome(String keyValue, Duration timeout);

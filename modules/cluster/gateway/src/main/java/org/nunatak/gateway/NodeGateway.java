@@ -98,16 +98,6 @@ public final class NodeGateway implements Gateway {
     return context.leader();
   }
 
-  /** See {@link Committer#detectPause}. */
-  public void detectPause() {
-    committer.detectPause();
-  }
-
-  /** See {@link Committer#mayRefuseNewKeys}. */
-  public boolean mayRefuseNewKeys() {
-    return committer.mayRefuseNewKeys();
-  }
-
   @Override
   public LeaderTracker getLeaderTracker() {
     return context.leaderTracker();
@@ -175,8 +165,8 @@ public final class NodeGateway implements Gateway {
   }
 
   @Override
-  public Cancellable watchKey(String keyValue) {
-    return committer.watchKey(keyValue);
+  public Cancellable watchKey(String keyValue, long expiredKeyPosition) {
+    return committer.watchKey(keyValue, expiredKeyPosition);
   }
 
   @Override

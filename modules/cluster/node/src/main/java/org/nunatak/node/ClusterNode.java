@@ -250,7 +250,6 @@ final class ClusterNode implements Node {
     return leaderTracker.hasServingLeader()
         && !gateway.getLeaderClient().isLeaderUnreachable()
         && !environment.isDiskStalled()
-        && !gateway.mayRefuseNewKeys()
         && replica.getClusterState().findNode(gateway.getNodeId()) != null
         && initialReplication.isComplete(replica.getClusterState())
         && leaderTracker.getCommittedPosition() - replica.getAppliedPosition() < READY_LAG_LIMIT;

@@ -8,6 +8,8 @@ import org.nunatak.log.OfflineLog;
 import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.replica.ReplicaSummary;
+import org.nunatak.sequencer.committed.OutcomeTable;
+import org.nunatak.sequencer.committed.ReplacementIndex;
 
 /** Derives a {@link LogSummary} from the entries of a log. */
 final class LogScanner {
@@ -18,7 +20,8 @@ final class LogScanner {
   private final ReplicaSummary replica;
   private final long[] lastHashes;
   private final List<LogSummary.Event> events = new ArrayList<>();
-  private final RecentOutcomes.Builder outcomes = new RecentOutcomes.Builder();
+  private final OutcomeTable outcomes = new OutcomeTable();
+  private final ReplacementIndex replacements = new ReplacementIndex();
   private ClusterState state = ClusterState.EMPTY;
   private long commitPosition;
   private boolean isReplicaConfirmed;
@@ -39,6 +42,7 @@ final class LogScanner {
    */
   @Nullable LogSummary summarizeLog(boolean isDiverged) {
     addHash(log.getFirstPosition() - 1, log.getBaseHash());
+    outcomes.skipThrough(log.getFirstPosition() - 1);
     log.visitEntries(this::addEntry);
     boolean mustBeConfirmed =
         isDiverged
@@ -55,7 +59,7 @@ final class LogScanner {
         lastHashes,
         state.getMetadata(),
         events,
-        outcomes.buildOutcomes());
+        RecentOutcomes.collectOutcomes(outcomes, replacements));
   }
 
   private void addEntry(LogEntry entry) {
@@ -66,7 +70,8 @@ final class LogScanner {
     }
     LogRecord record = LogRecord.decode(entry.payload());
     state = state.apply(record, position);
-    outcomes.addRecord(record, position);
+    outcomes.applyRecord(record, position);
+    replacements.applyRecord(record, position);
     // An entry before the replica's position is committed, or else the replica refutes it.
     boolean mayBeUncommitted =
         position > commitPosition

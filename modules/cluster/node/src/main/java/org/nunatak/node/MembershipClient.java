@@ -103,7 +103,6 @@ final class MembershipClient {
   }
 
   void tick() {
-    gateway.detectPause();
     ClusterState state = gateway.getClusterState();
     NodeInfo recorded = state.findNode(self.getNodeId());
     if (state.isDecommissioned(self.getNodeId())) {

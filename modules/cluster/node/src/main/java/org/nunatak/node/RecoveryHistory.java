@@ -1,7 +1,6 @@
 package org.nunatak.node;
 
 import com.google.common.collect.Lists;
-import com.google.common.primitives.Longs;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -9,7 +8,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.ClusterMetadata;
@@ -19,7 +17,7 @@ import org.nunatak.protocol.Range;
 import org.nunatak.protocol.Span;
 import org.nunatak.protocol.SpanSet;
 import org.nunatak.replica.ReplicaSummary;
-import org.nunatak.sequencer.committed.OutcomeIndex;
+import org.nunatak.sequencer.committed.OutcomeTable;
 import org.nunatak.storage.read.GraphReplacement;
 
 /**
@@ -106,18 +104,15 @@ record RecoveryHistory(
     long expiredPosition =
         listOutcomes().mapToLong(RecentOutcomes::expiredPosition).max().orElse(0);
     LongSet keyHashes = new LongLinkedOpenHashSet();
-    listOutcomes()
-        .flatMapToLong(outcomes ->
-            log != null
-                ? outcomes.listRepeatedKeys(keptPosition, expiredPosition)
-                : LongStream.concat(
-                    outcomes.listRepeatedKeys(0, expiredPosition),
-                    outcomes.listOutcomeKeys(expiredPosition, keptPosition)))
+    listLogs()
+        .flatMapToLong(summary ->
+            summary
+                .outcomes()
+                .listOutcomeKeys(
+                    expiredPosition,
+                    Math.max(summary.firstPosition() - 1, log == null ? keptPosition : 0)))
         .forEach(keyHashes::add);
-    return Lists.partition(new LongArrayList(keyHashes), OutcomeIndex.CLIENT_GENERATION_SIZE)
-        .stream()
-        .map(part -> new LogRecord.RetainKeys(Longs.toArray(part), keptPosition))
-        .toList();
+    return OutcomeTable.createKeyRecords(new LongArrayList(keyHashes), keptPosition);
   }
 
   /** Returns the replacements in (watermark, keptPosition], once for each log that has them. */
@@ -129,12 +124,15 @@ record RecoveryHistory(
         .toList();
   }
 
-  /** The history of a replica takes the outcomes of all surviving logs. */
   private Stream<RecentOutcomes> listOutcomes() {
+    return listLogs().map(LogSummary::outcomes);
+  }
+
+  /** The history of a replica takes the outcomes of all surviving logs. */
+  private Stream<LogSummary> listLogs() {
     return (log != null ? Stream.of(source) : survivors.stream())
         .map(SurvivorReport::log)
-        .filter(Objects::nonNull)
-        .map(LogSummary::outcomes);
+        .filter(Objects::nonNull);
   }
 
   /** A rewound replica has used up its staged data, and has the range map of a later position. */

@@ -22,7 +22,7 @@ public record SurvivorReport(
     ReplicaSummary replica,
     @Nullable LogSummary log) {
   private static final Codec<SurvivorReport> CODEC = Codecs.of(SurvivorReport.class);
-  private static final FileFormat FORMAT = new FileFormat("survivor-report", 2);
+  private static final FileFormat FORMAT = new FileFormat("survivor-report", 3);
 
   /** Returns the report in the file {@code name}, or null if that is absent. */
   public static @Nullable SurvivorReport readFile(Disk disk, String name) {

@@ -1,5 +1,6 @@
 package org.nunatak.protocol;
 
+import com.google.common.collect.Comparators;
 import java.time.Duration;
 
 /**
@@ -7,7 +8,7 @@ import java.time.Duration;
  *
  * @param replicationFactor the number of voting replicas per range, fixed when the cluster is
  *     created
- * @param retention how long snapshots stay readable and idempotency keys are remembered
+ * @param retention how long snapshots stay readable
  * @param maximumQueryAge how long a request can hold its snapshot
  * @param logByteLimit the log size above which records are not kept for a lagging minority
  * @param repairDelay how long a node is unreachable before its replicas are replaced
@@ -21,6 +22,7 @@ import java.time.Duration;
  *     not urgent; 0 is no limit. Each node applies its own value
  * @param relayThreshold the node count above which the cluster uses relays
  * @param directRoundSize the log entries per round above which commits travel through the relays
+ * @param keyLifetime how long an idempotency key stays used; at most {@code retention}
  */
 public record ClusterSettings(
     int replicationFactor,
@@ -34,13 +36,19 @@ public record ClusterSettings(
     long localCopyByteLimit,
     long copyBytesPerSecond,
     int relayThreshold,
-    int directRoundSize) {
+    int directRoundSize,
+    Duration keyLifetime) {
   private static final long DEFAULT_LOCAL_COPY_BYTE_LIMIT = 8L << 30;
   private static final long DEFAULT_COPY_BYTES_PER_SECOND = 32L << 20;
   private static final int DEFAULT_RELAY_THRESHOLD = 16;
 
   /** A commit with new terms takes two entries. */
   private static final int DEFAULT_DIRECT_ROUND_SIZE = 32;
+
+  private static final Duration DEFAULT_KEY_LIFETIME = Duration.ofMinutes(10);
+
+  /** Longer than an election, during which a request learns no newer position. */
+  private static final Duration MIN_KEY_GRACE_PERIOD = Duration.ofSeconds(5);
 
   public static final ClusterSettings DEFAULTS =
       new ClusterSettings(
@@ -53,7 +61,7 @@ public record ClusterSettings(
           256L << 20,
           true);
 
-  /** Creates settings with the defaults for local copies, copy rate and relays. */
+  /** Creates settings with the defaults for local copies, copy rate, relays and keys. */
   public ClusterSettings(
       int replicationFactor,
       Duration retention,
@@ -76,5 +84,47 @@ public record ClusterSettings(
         DEFAULT_COPY_BYTES_PER_SECOND,
         DEFAULT_RELAY_THRESHOLD,
         DEFAULT_DIRECT_ROUND_SIZE);
+  }
+
+  /** Creates settings with the default key lifetime. */
+  public ClusterSettings(
+      int replicationFactor,
+      Duration retention,
+      Duration maximumQueryAge,
+      long logByteLimit,
+      Duration repairDelay,
+      Duration loadTimeout,
+      long rangeByteLimit,
+      boolean isBalancingEnabled,
+      long localCopyByteLimit,
+      long copyBytesPerSecond,
+      int relayThreshold,
+      int directRoundSize) {
+    this(
+        replicationFactor,
+        retention,
+        maximumQueryAge,
+        logByteLimit,
+        repairDelay,
+        loadTimeout,
+        rangeByteLimit,
+        isBalancingEnabled,
+        localCopyByteLimit,
+        copyBytesPerSecond,
+        relayThreshold,
+        directRoundSize,
+        getDefaultKeyLifetime(retention));
+  }
+
+  public static Duration getDefaultKeyLifetime(Duration retention) {
+    return Comparators.min(DEFAULT_KEY_LIFETIME, retention);
+  }
+
+  /**
+   * Returns how long the log keeps an expired key, so that a restarted leader can prove a request
+   * of that age new. Safety does not depend on it. The default exceeds the default idle timeout.
+   */
+  public Duration getKeyGracePeriod() {
+    return Comparators.max(MIN_KEY_GRACE_PERIOD, keyLifetime.dividedBy(4));
   }
 }

@@ -12,9 +12,7 @@ import org.nunatak.rpc.Peer;
  * @param lineage the last leaderships of the log, which end with this one
  * @param snapshot a timestamp that the leader could issue as a snapshot
  * @param timeline the one at {@code committedPosition}
- * @param expiredKeyPosition a position after which the log has a record of every idempotency key of
- *     the retention period
- * @param keyHorizon a position after which the leader remembers every key, also expired ones
+ * @param expiredKeyPosition a position through which all idempotency keys have expired
  * @param suspects the nodes that have missed several heartbeats
  * @param slowDiskNodeIds the nodes with a slow disk that no range needs for its majority
  * @param lowDiskSpaceNodeIds the nodes that last reported less than {@link #RESERVED_DISK_BYTES}
@@ -32,7 +30,6 @@ public record Heartbeat(
     long snapshot,
     Timeline timeline,
     long expiredKeyPosition,
-    long keyHorizon,
     List<Suspect> suspects,
     List<Long> slowDiskNodeIds,
     List<Long> lowDiskSpaceNodeIds,
@@ -65,7 +62,6 @@ public record Heartbeat(
         snapshot,
         timeline,
         expiredKeyPosition,
-        keyHorizon,
         suspects,
         slowDiskNodeIds,
         lowDiskSpaceNodeIds,

@@ -170,12 +170,6 @@ public final class LeaderTracker {
         : OptionalLong.of(heartbeat.expiredKeyPosition());
   }
 
-  /** Returns {@link Heartbeat#keyHorizon} of the last heartbeat, or 0. */
-  public long getKeyHorizon() {
-    Heartbeat heartbeat = lastHeartbeat;
-    return heartbeat == null ? 0 : heartbeat.keyHorizon();
-  }
-
   /** Returns whether this node has had no leader for longer than an election takes. */
   public boolean isPartitioned() {
     return getSilenceNanos() > PARTITION_TIMEOUT.toNanos();

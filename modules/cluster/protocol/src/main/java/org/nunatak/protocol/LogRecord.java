@@ -87,8 +87,7 @@ public sealed interface LogRecord extends LogPayload {
   record RetainReplacement(GraphReplacement replacement) implements VoterRecord {}
 
   /**
-   * Repeats that idempotency keys are used, before the log releases their previous records within
-   * the retention period.
+   * Repeats that idempotency keys are used, before the log releases their previous records.
    *
    * @param keyHashes the {@link TransactionId#low} of each key
    * @param lastOutcomePosition a position at or after the outcome of each key
@@ -96,7 +95,7 @@ public sealed interface LogRecord extends LogPayload {
   @Tag(0xCEAB)
   record RetainKeys(long[] keyHashes, long lastOutcomePosition) implements VoterRecord {}
 
-  /** Says that the keys through {@code position} have expired, while the watermark is held back. */
+  /** Says that the keys through {@code position} have expired, and are no longer repeated. */
   @Tag(0xC5BD)
   record ExpireKeys(long position) implements VoterRecord {}
 

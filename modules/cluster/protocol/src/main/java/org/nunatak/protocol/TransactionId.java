@@ -8,7 +8,7 @@ import java.util.random.RandomGenerator;
 /**
  * Identifies a submission across retries, so that it is ordered at most once.
  *
- * @param isClientKey whether a client chose it, and so may retry for the whole retention period
+ * @param isClientKey whether a client chose it, and so may retry for the whole key lifetime
  */
 public record TransactionId(long high, long low, boolean isClientKey) {
   public static TransactionId createRandom(RandomGenerator random) {

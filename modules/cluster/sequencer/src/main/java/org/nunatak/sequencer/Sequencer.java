@@ -46,6 +46,7 @@ import org.nunatak.sequencer.delivery.LogServer;
 import org.nunatak.sequencer.delivery.LogStreamServer;
 import org.nunatak.sequencer.delivery.ServedLog;
 import org.nunatak.sequencer.delivery.VoterLog;
+import org.nunatak.sequencer.leader.KeyExpiry;
 import org.nunatak.sequencer.leader.LeaderContext;
 import org.nunatak.sequencer.leader.LogAppender;
 import org.nunatak.sequencer.leader.NodeTracker;
@@ -71,6 +72,7 @@ public final class Sequencer implements AutoCloseable {
   private final Executor planningExecutor;
   private final CommittedLog committedLog = new CommittedLog();
   private final SnapshotHistory history;
+  private final KeyExpiry keyExpiry;
   private final ReplicatedLog log;
   private final LogServer logServer;
   private final SnapshotDelegate snapshotDelegate;
@@ -120,6 +122,7 @@ public final class Sequencer implements AutoCloseable {
     random = environment.getRandom();
     wallClock = environment::getEpochMillis;
     isDiskStalled = environment::isDiskStalled;
+    keyExpiry = new KeyExpiry(settings, committedLog.getOutcomes(), loop.getNanoTime());
     history = new SnapshotHistory(settings.retention());
 
     log =
@@ -146,7 +149,7 @@ public final class Sequencer implements AutoCloseable {
       log.clearUnverifiedHistory();
     }
     history.addSample(loop.getNanoTime(), heartbeat.snapshot());
-    committedLog.getOutcomes().expireThrough(history.getExpiredSnapshot());
+    keyExpiry.addSample(loop.getNanoTime(), heartbeat.snapshot());
   }
 
   public VerifiableFiles getLogFiles() {
@@ -351,6 +354,7 @@ public final class Sequencer implements AutoCloseable {
               nodes,
               placementFactory.get(),
               initialReplication,
+              keyExpiry,
               timer);
       leadership =
           new Leadership(

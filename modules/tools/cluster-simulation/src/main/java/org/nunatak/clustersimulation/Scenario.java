@@ -41,10 +41,12 @@ record Scenario(
     RandomGenerator random = new SplittableRandom(seed);
     int nodeCount = Choices.pick(random, List.of(1, 3, 3, 3, 4, 5, 5, 5, 6, 7, 10, 13));
     boolean collects = random.nextInt(3) > 0;
+    int replicationFactor = nodeCount >= 5 && random.nextInt(4) == 0 ? 5 : 3;
+    Duration retention = collects ? Duration.ofMillis(random.nextInt(1000, 6000)) : LONG_RETENTION;
     ClusterSettings settings =
         new ClusterSettings(
-            nodeCount >= 5 && random.nextInt(4) == 0 ? 5 : 3,
-            collects ? Duration.ofMillis(random.nextInt(1000, 6000)) : LONG_RETENTION,
+            replicationFactor,
+            retention,
             Duration.ofSeconds(10),
             collects && random.nextBoolean() ? 256 << 10 : LARGE_LOG_BYTES,
             Duration.ofMillis(random.nextInt(4) == 0 ? 15_000 : random.nextInt(1000, 8000)),
@@ -54,7 +56,8 @@ record Scenario(
             Choices.pick(random, List.of(0L, 8L << 10, 128L << 10, 1L << 30, 1L << 30)),
             Choices.pick(random, List.of(0L, 64L << 10, 1L << 20)),
             SMALL_RELAY_THRESHOLD,
-            SMALL_DIRECT_ROUND_SIZE);
+            SMALL_DIRECT_ROUND_SIZE,
+            retention);
     return new Scenario(
         seed,
         nodeCount,

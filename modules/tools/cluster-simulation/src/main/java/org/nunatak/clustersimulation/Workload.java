@@ -46,6 +46,8 @@ final class Workload {
     Duration interval = context.scenario().requestInterval();
     repeatRequest(
         "transaction", interval, session -> writers.runTransaction(session, random.nextInt(3)));
+    repeatRequest(
+        "duplicated transaction", interval.multipliedBy(10), writers::runDuplicatedTransaction);
     repeatRequest("query", interval.multipliedBy(2), readers::runQuery);
     repeatRequest("snapshot", interval, readers::requestTimestamp);
     repeatRequest("snapshot burst", interval.multipliedBy(8), readers::requestTimestampBurst);

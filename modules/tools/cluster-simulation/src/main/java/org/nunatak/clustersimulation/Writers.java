@@ -3,6 +3,7 @@ package org.nunatak.clustersimulation;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -19,6 +20,7 @@ import org.nunatak.storage.key.Key;
 /** Clients that commit transactions, and the steps that loads share with them. */
 final class Writers {
   private static final int MAX_RETRY_COUNT = 3;
+  private static final int MAX_READ_DELAY_MILLIS = 15_000;
 
   private final RunContext context;
   private final Checkers checkers;
@@ -48,6 +50,29 @@ final class Writers {
   CompletableFuture<Long> runPlainTransaction(Session session) {
     return createChange(session, 4, 0)
         .thenCompose(change -> commitChange(session, change, Readers.TIMEOUT));
+  }
+
+  /** Sends a keyed commit to two nodes, of which one may read it only after the key has expired. */
+  CompletableFuture<Void> runDuplicatedTransaction(Session session) {
+    return createChange(session, 1, 0)
+        .thenCompose(change -> {
+          context.history().registerCommit(change);
+          Session other = Objects.requireNonNullElse(context.cluster().pickSession(), session);
+          return CompletableFuture.allOf(
+              sendAttempt(session, change, Duration.ZERO),
+              sendAttempt(other, change, Duration.ofMillis(random.nextInt(MAX_READ_DELAY_MILLIS))));
+        });
+  }
+
+  private CompletableFuture<Long> sendAttempt(Session session, Change change, Duration readDelay) {
+    ClientConnection connection = new ClientConnection(session);
+    IdempotencyKey key = change.createKey();
+    Transaction transaction = new Transaction(key, 0, Quads.flatten(change.adds()), new long[0]);
+    return context
+        .delay(readDelay)
+        .thenCompose(_ ->
+            connection.deliverRequest(key, gateway -> gateway.commit(transaction, Readers.TIMEOUT)))
+        .whenComplete((timestamp, error) -> checkAnswer(change, timestamp, error, false));
   }
 
   CompletableFuture<Change> createChange(Session session, int newQuadCount, int retractionCount) {

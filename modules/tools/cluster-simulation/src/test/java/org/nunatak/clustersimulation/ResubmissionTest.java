@@ -92,7 +92,6 @@ final class ResubmissionTest {
                   1,
                   new Timeline(List.of()),
                   0,
-                  0,
                   List.of(),
                   List.of(),
                   List.of(),

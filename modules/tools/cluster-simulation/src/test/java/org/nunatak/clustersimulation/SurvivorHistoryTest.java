@@ -18,6 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.gateway.bulk.BulkCommits;
 import org.nunatak.gateway.commit.Transaction;
+import org.nunatak.gateway.snapshot.CommitHistory;
 import org.nunatak.lexicon.Lexicon;
 import org.nunatak.lexicon.LexiconStore;
 import org.nunatak.node.ForcedRecovery;
@@ -28,7 +29,6 @@ import org.nunatak.protocol.ChangeScope;
 import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.ClusterStatus;
 import org.nunatak.protocol.Keyspace;
-import org.nunatak.protocol.LeaderTracker;
 import org.nunatak.protocol.Placeholders;
 import org.nunatak.protocol.Span;
 import org.nunatak.runtime.CorruptDataException;
@@ -286,8 +286,12 @@ final class SurvivorHistoryTest {
         .getTransport()
         .setCallDelay(TappedTransport.COPY_PREFIX, CompletableFuture::new);
     long loadTimestamp = commitChanges(leader, 1);
-    LeaderTracker tracker = leader.getSession().getNode().getGateway().getLeaderTracker();
-    while (tracker.getExpiredKeyPosition().orElseThrow() < (keepsLog ? timestamp : loadTimestamp)) {
+    CommitHistory commits = leader.getSession().getNode().getGateway().getCommitHistory();
+    long releasedPosition = keepsLog ? timestamp : loadTimestamp;
+    while (!simulation
+        .await(commits.readPage(releasedPosition - 1, releasedPosition))
+        .entries()
+        .isEmpty()) {
       commitChanges(leader, 1);
       simulation.runFor(Duration.ofMillis(20));
     }

@@ -29,6 +29,8 @@ import org.nunatak.term.TermBatch;
 /** Commits that may have been applied are neither reported as refused nor applied again. */
 final class UncertainOutcomeTest {
   private static final long LOG_BYTE_LIMIT = 16 << 10;
+  private static final Duration KEY_STORAGE_DURATION =
+      ClusterSettings.DEFAULTS.keyLifetime().plus(ClusterSettings.DEFAULTS.getKeyGracePeriod());
 
   private SettledCluster settled;
   private Simulation simulation;
@@ -140,7 +142,9 @@ final class UncertainOutcomeTest {
     }
     Gateway gateway = client.getNode().getGateway();
     IdempotencyKey key = change.createKey();
-    Cancellable requestWatch = gateway.watchKey(key.value());
+    Cancellable requestWatch =
+        gateway.watchKey(
+            key.value(), gateway.getLeaderTracker().getExpiredKeyPosition().orElseThrow());
     if (outlivesRequestAndKey) {
       simulation.runFor(ClusterSettings.DEFAULTS.retention().plusMinutes(2));
     }
@@ -162,8 +166,8 @@ final class UncertainOutcomeTest {
   void expiredKeysStayExpiredAfterARestartWhileAQueryHoldsTheLog() {
     startCluster(ClusterSettings.DEFAULTS.logByteLimit());
     simulation.await(client.call("pin", gateway -> gateway.openSnapshot(Readers.TIMEOUT)));
-    long timestamp = simulation.await(settled.workload().getWriters().runPlainTransaction(client));
-    simulation.runFor(ClusterSettings.DEFAULTS.retention().plusMinutes(1));
+    long timestamp = (Long) commitWithKey(createRegisteredChange());
+    simulation.runFor(KEY_STORAGE_DURATION.plusMinutes(1));
 
     restartCluster();
 
@@ -184,6 +188,7 @@ final class UncertainOutcomeTest {
       simulation.runFor(Duration.ofSeconds(2));
     }
     Session paused = member.getSession();
+    ClientConnection connection = new ClientConnection(paused);
     Duration pauseDuration = ClusterSettings.DEFAULTS.retention().plusMinutes(2);
     member.getMachine().pause(pauseDuration);
     client = leader;
@@ -200,7 +205,7 @@ final class UncertainOutcomeTest {
     // The resumed node reads a current heartbeat before the request.
     waitForExpiredPosition(timestamp);
 
-    assertThat(commitWithKey(change)).isEqualTo(StoreException.Code.TIMEOUT);
+    assertThat(commitWithKey(connection, change)).isEqualTo(StoreException.Code.TIMEOUT);
     settled.context().history().registerCommit(other);
     assertThat(commitWithKey(other)).isInstanceOf(Long.class);
     simulation.runFor(Duration.ofSeconds(10));
@@ -213,40 +218,62 @@ final class UncertainOutcomeTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aResumedNodeRefusesNewKeysOnlyAfterALongPauseWithARestartOfTheLeader(boolean isLongPause) {
+  void aResumedNodeCommitsNewKeysAfterARestartOfTheLeader(boolean isLongPause) {
     startCluster(LOG_BYTE_LIMIT);
     Session paused = client;
-    Writers writers = settled.workload().getWriters();
-    Change change = simulation.await(writers.createChange(client, 1, 0));
-    Change other = simulation.await(writers.createChange(client, 1, 0));
-    Duration restartDelay =
-        isLongPause ? ClusterSettings.DEFAULTS.retention().plusMinutes(2) : Duration.ZERO;
+    Change change = createRegisteredChange();
+    Change buffered = createRegisteredChange();
+    Change other = createRegisteredChange();
+    ClientConnection connection = new ClientConnection(paused);
+    ClientConnection secondConnection = new ClientConnection(paused);
+    Duration restartDelay = isLongPause ? KEY_STORAGE_DURATION.plusMinutes(2) : Duration.ZERO;
     paused.getMember().getMachine().pause(restartDelay.plusSeconds(25));
     client = leader;
-    settled.context().history().registerCommit(change);
-    long timestamp = (Long) commitWithKey(change);
+    assertThat(commitWithKey(change)).isInstanceOf(Long.class);
     simulation.runFor(restartDelay);
     exceedLogByteLimit();
     simulation.runFor(Duration.ofSeconds(10));
-    settled.context().cluster().listSessions().stream()
-        .filter(session -> !session.equals(paused))
-        .map(Session::getMember)
-        .forEach(settled.context().cluster()::startMember);
+    restartOtherMembers(paused.getMember());
     client = paused;
+    waitForCurrentHeartbeat();
 
-    waitForExpiredPosition(timestamp);
-
-    assertThat(client.getNode().getGateway().getLeaderTracker().getKeyHorizon())
-        .isGreaterThan(timestamp);
-    assertThat(commitWithKey(change)).isEqualTo(StoreException.Code.TIMEOUT);
-    settled.context().history().registerCommit(other);
-    if (isLongPause) {
-      assertThat(commitWithKey(other)).isEqualTo(StoreException.Code.TIMEOUT);
-      assertThat(client.getNode().isReady()).isFalse();
-      simulation.runFor(Duration.ofSeconds(10));
-    }
     assertThat(client.getNode().isReady()).isTrue();
     assertThat(commitWithKey(other)).isInstanceOf(Long.class);
+    assertThat(commitWithKey(connection, change)).isEqualTo(StoreException.Code.TIMEOUT);
+    if (isLongPause) {
+      assertThat(commitWithKey(secondConnection, buffered)).isEqualTo(StoreException.Code.TIMEOUT);
+    }
+    assertThat(commitWithKey(secondConnection, buffered)).isInstanceOf(Long.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {25, 120, 600})
+  void anAttemptFromTheLastSecondsOfTheLifetimeDoesNotCommitAgain(int readDelaySeconds) {
+    startCluster(LOG_BYTE_LIMIT);
+    Change change = createRegisteredChange();
+    assertThat(commitWithKey(change)).isInstanceOf(Long.class);
+    simulation.runFor(ClusterSettings.DEFAULTS.keyLifetime().minusSeconds(2));
+    ClientConnection connection = new ClientConnection(client);
+    simulation.runFor(Duration.ofSeconds(readDelaySeconds));
+    exceedLogByteLimit();
+    restartOtherMembers(client.getMember());
+    simulation.runFor(Duration.ofSeconds(20));
+
+    assertThat(commitWithKey(connection, change)).isEqualTo(StoreException.Code.TIMEOUT);
+    assertThat(commitWithKey(connection, createRegisteredChange())).isInstanceOf(Long.class);
+  }
+
+  @Test
+  void keysExpireLongBeforeTheSnapshotsOfALongRetention() {
+    startCluster(ClusterSettings.DEFAULTS.logByteLimit(), Duration.ofDays(1));
+    long timestamp = (Long) commitWithKey(createRegisteredChange());
+    simulation.runFor(KEY_STORAGE_DURATION.plusMinutes(1));
+    restartCluster();
+
+    Gateway gateway = client.getNode().getGateway();
+    assertThat(gateway.getLeaderTracker().getExpiredKeyPosition().orElseThrow())
+        .isGreaterThanOrEqualTo(timestamp);
+    assertThat(gateway.getClusterState().getWatermark()).isLessThan(timestamp);
   }
 
   @Test
@@ -255,29 +282,31 @@ final class UncertainOutcomeTest {
     Member member = client.getMember();
     Member oldLeader = leader.getMember();
     Change change = simulation.await(settled.workload().getWriters().createChange(client, 1, 0));
+    ClientConnection connection = new ClientConnection(client);
     member.getMachine().pause(Duration.ofSeconds(25));
     client = leader;
     exceedLogByteLimit();
     simulation.runFor(Duration.ofSeconds(10));
     restartOtherMembers(member, oldLeader);
     client = member.getSession();
-    waitForExpiredPosition(
-        leader.getNode().getGateway().getLeaderTracker().getExpiredKeyPosition().orElseThrow());
+    waitForCurrentHeartbeat();
     settled.context().history().registerCommit(change);
 
     oldLeader.getMachine().kill();
 
-    assertThat(commitWithKey(change)).isInstanceOf(Long.class);
+    assertThat(commitWithKey(connection, change)).isInstanceOf(Long.class);
   }
 
-  @Test
-  void aNodeThatWasPausedBeforeItsFirstHeartbeatDoesNotDenyAForgottenKey() {
+  @ParameterizedTest
+  @ValueSource(ints = {2, 10})
+  void aNodeThatWasPausedBeforeItsFirstHeartbeatDoesNotDenyAForgottenKey(int expiredMinutes) {
     startCluster(LOG_BYTE_LIMIT);
     Member member = client.getMember();
     simulation.getNetwork().partition(List.of(member.getMachine()));
     settled.context().cluster().startMember(member);
     simulation.runFor(Duration.ofSeconds(2));
-    Duration pauseDuration = ClusterSettings.DEFAULTS.retention().plusMinutes(2);
+    ClientConnection connection = new ClientConnection(member.getSession());
+    Duration pauseDuration = ClusterSettings.DEFAULTS.retention().plusMinutes(expiredMinutes);
     member.getMachine().pause(pauseDuration);
     client = leader;
     Change change = simulation.await(settled.workload().getWriters().createChange(client, 1, 0));
@@ -293,13 +322,14 @@ final class UncertainOutcomeTest {
     waitForExpiredPosition(timestamp);
 
     CompletableFuture<Optional<Submission.Committed>> outcome =
-        client.call("lookup", gateway -> gateway.findOutcome(change.createKey(), Readers.TIMEOUT));
+        connection.deliverRequest(
+            change.createKey(),
+            gateway -> gateway.findOutcome(change.createKey(), Readers.TIMEOUT));
     simulation.runUntil(outcome::isDone, Duration.ofMinutes(1));
 
-    KnownIssue.expectFailure(() ->
-        assertThat(outcome.handle((found, _) -> Optional.empty().equals(found)).join())
-            .withFailMessage("the key counts as unused")
-            .isFalse());
+    assertThat(outcome.handle((found, _) -> Optional.empty().equals(found)).join())
+        .withFailMessage("the key counts as unused")
+        .isFalse();
   }
 
   @Test
@@ -307,7 +337,7 @@ final class UncertainOutcomeTest {
     startCluster(LOG_BYTE_LIMIT);
     Member member = client.getMember();
     Change change = simulation.await(settled.workload().getWriters().createChange(client, 1, 0));
-    long position = client.getNode().getGateway().getLeaderTracker().getCommittedPosition();
+    ClientConnection connection = new ClientConnection(client);
     simulation.getNetwork().partition(List.of(member.getMachine()));
     client = leader;
     exceedLogByteLimit();
@@ -315,10 +345,10 @@ final class UncertainOutcomeTest {
     restartOtherMembers(member);
     simulation.getNetwork().heal();
     client = member.getSession();
-    waitForExpiredPosition(position + 1);
+    waitForCurrentHeartbeat();
     settled.context().history().registerCommit(change);
 
-    assertThat(commitWithKey(change)).isInstanceOf(Long.class);
+    assertThat(commitWithKey(connection, change)).isInstanceOf(Long.class);
   }
 
   private void restartOtherMembers(Member... keptMembers) {
@@ -343,6 +373,13 @@ final class UncertainOutcomeTest {
     simulation.runFor(Duration.ofSeconds(2));
   }
 
+  private void waitForCurrentHeartbeat() {
+    LeaderTracker tracker = client.getNode().getGateway().getLeaderTracker();
+    long position = settled.context().history().getPosition();
+    simulation.runUntil(() -> tracker.getCommittedPosition() >= position, Duration.ofMinutes(1));
+    simulation.runFor(Duration.ofSeconds(2));
+  }
+
   private void restartCluster() {
     List<Member> members =
         settled.context().cluster().listSessions().stream().map(Session::getMember).toList();
@@ -353,11 +390,22 @@ final class UncertainOutcomeTest {
     client = settled.context().cluster().listSessions().getFirst();
   }
 
+  private Change createRegisteredChange() {
+    Change change = simulation.await(settled.workload().getWriters().createChange(client, 1, 0));
+    settled.context().history().registerCommit(change);
+    return change;
+  }
+
   private Object commitWithKey(Change change) {
+    return commitWithKey(new ClientConnection(client), change);
+  }
+
+  private Object commitWithKey(ClientConnection connection, Change change) {
     Transaction transaction =
         new Transaction(change.createKey(), 0, Quads.flatten(change.adds()), new long[0]);
     return awaitResult(
-        client.call("commit", gateway -> gateway.commit(transaction, Readers.TIMEOUT)));
+        connection.deliverRequest(
+            change.createKey(), gateway -> gateway.commit(transaction, Readers.TIMEOUT)));
   }
 
   /** Returns the timestamp of {@code commit}, or the code of its failure. */
@@ -379,11 +427,15 @@ final class UncertainOutcomeTest {
   }
 
   private void startCluster(long logByteLimit) {
+    startCluster(logByteLimit, ClusterSettings.DEFAULTS.retention());
+  }
+
+  private void startCluster(long logByteLimit, Duration retention) {
     ClusterSettings defaults = ClusterSettings.DEFAULTS;
     ClusterSettings settings =
         new ClusterSettings(
             3,
-            defaults.retention(),
+            retention,
             defaults.maximumQueryAge(),
             logByteLimit,
             defaults.repairDelay(),

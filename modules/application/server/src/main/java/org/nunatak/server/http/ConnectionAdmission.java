@@ -6,6 +6,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.util.AttributeKey;
 import java.util.concurrent.Semaphore;
+import java.util.function.LongSupplier;
 import org.nunatak.runtime.FileDescriptorBudget;
 import org.nunatak.runtime.memory.Priority;
 
@@ -26,13 +27,15 @@ final class ConnectionAdmission extends ChannelInboundHandlerAdapter {
       AttributeKey.valueOf(ConnectionAdmission.class, "isAdmitted");
 
   private final ConnectionMemory memory;
+  private final LongSupplier positionSource;
   private final int connectionBytes;
   private final Semaphore connectionPermits =
       new Semaphore(FileDescriptorBudget.HTTP_CONNECTION_LIMIT);
   private final Semaphore refusalPermits;
 
-  ConnectionAdmission(ConnectionMemory memory, boolean usesTls) {
+  ConnectionAdmission(ConnectionMemory memory, boolean usesTls, LongSupplier positionSource) {
     this.memory = memory;
+    this.positionSource = positionSource;
     connectionBytes = usesTls ? TLS_CONNECTION_BYTES : PLAIN_CONNECTION_BYTES;
     refusalPermits =
         new Semaphore(
@@ -47,9 +50,16 @@ final class ConnectionAdmission extends ChannelInboundHandlerAdapter {
   }
 
   @Override
+  public void channelActive(ChannelHandlerContext context) {
+    ArrivalPosition.attachToListener(context.channel(), positionSource);
+    context.fireChannelActive();
+  }
+
+  @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     Channel connection = (Channel) message;
     if (tryAdmit(connection) || tryKeepForRefusal(connection)) {
+      ArrivalPosition.attachToConnection(connection);
       context.fireChannelRead(connection);
     } else {
       // The channel has no event loop yet, which close() would need.

@@ -86,6 +86,11 @@ final class ConnectionGuard extends ChannelDuplexHandler {
   private long lastProgressNanos;
   private boolean isRefused;
 
+  /** During a read, the decoders may hold a whole request that {@link #requestCount} lacks. */
+  private boolean isReading;
+
+  private boolean isAdvanceDue;
+
   private ConnectionGuard(Channel channel, ConnectionMemory memory, ConnectionTimeouts timeouts) {
     this.channel = channel;
     this.memory = memory;
@@ -103,6 +108,7 @@ final class ConnectionGuard extends ChannelDuplexHandler {
     ((ByteToMessageDecoder) pipeline.get(DECODER_NAME)).setCumulator(ConnectionGuard::appendOnHeap);
     pipeline.addBefore(DECODER_NAME, null, new InputCounter());
     pipeline.addAfter("httpEncoder", null, this);
+    ArrivalPosition.getInstance(channel).acquireFirstPosition(this::isIdle);
     long intervalNanos = timeouts.getCheckInterval().toNanos();
     Future<?> timer =
         channel
@@ -124,11 +130,21 @@ final class ConnectionGuard extends ChannelDuplexHandler {
   /** Sees the bytes before the HTTP decoder does. */
   private final class InputCounter extends ChannelInboundHandlerAdapter {
     @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+      isReading = false;
+      if (isAdvanceDue) {
+        advanceArrivalPosition();
+      }
+      context.fireChannelReadComplete();
+    }
+
+    @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
       if (isRefused) {
         ReferenceCountUtil.release(message);
         return;
       }
+      isReading = true;
       readCount++;
       lastReadBytes = ((ByteBuf) message).readableBytes();
       unparsedBytes += lastReadBytes;
@@ -167,11 +183,27 @@ final class ConnectionGuard extends ChannelDuplexHandler {
         && !(message instanceof HttpResponse response
             && response.status().codeClass() == HttpStatusClass.INFORMATIONAL)) {
       responseCount++;
+      advanceArrivalPosition();
       if (pipelinedBytes > 0) {
         pipelinedBytes -= pipelinedBytes / Math.max(1, requestCount - responseCount);
       }
     }
     context.write(message, promise);
+  }
+
+  private boolean isIdle() {
+    return responseCount == requestCount && !isReading;
+  }
+
+  /**
+   * Follows a response. An idle connection keeps this position, which therefore also precedes a
+   * request that TCP retransmits to a resumed machine.
+   */
+  private void advanceArrivalPosition() {
+    isAdvanceDue = isReading;
+    if (isIdle()) {
+      ArrivalPosition.getInstance(channel).tryAdvance();
+    }
   }
 
   /** Unfinished input stays out of the direct buffers, which messages between nodes need. */

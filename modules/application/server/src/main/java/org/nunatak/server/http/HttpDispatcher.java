@@ -107,6 +107,11 @@ public final class HttpDispatcher {
     return connectionMemory;
   }
 
+  long getExpiredKeyPosition() {
+    Routes currentRoutes = routes;
+    return currentRoutes == null ? Routes.NO_POSITION : currentRoutes.getExpiredKeyPosition();
+  }
+
   void dispatchRequest(HttpServerRequest request) {
     request
         .response()
@@ -177,7 +182,8 @@ public final class HttpDispatcher {
     HttpExchange exchange = new HttpExchange(request, body, principal, account);
     String keyValue = exchange.getIdempotencyKey();
     if (keyValue != null) {
-      exchange.setKeyWatch(requireNonNull(routes).watchKey(keyValue));
+      long position = ArrivalPosition.getInstance(HttpListener.getChannel(request)).getPosition();
+      exchange.setKeyWatch(requireNonNull(routes).watchKey(keyValue, position));
     }
     long bodyBytes = body.isStreamed() ? RequestBody.STREAMED_BODY_BYTES : contentLength;
     if (bodyBytes > ConnectionGuard.INCLUDED_INPUT_BYTES

@@ -60,7 +60,10 @@ public final class HttpListener {
                         new FileSystemOptions().setClassPathResolvingEnabled(false)))
             .withTransport(
                 new AcceptorTransport(
-                    new ConnectionAdmission(dispatcher.getConnectionMemory(), keyManagers != null)))
+                    new ConnectionAdmission(
+                        dispatcher.getConnectionMemory(),
+                        keyManagers != null,
+                        dispatcher::getExpiredKeyPosition)))
             .build();
     HttpServerOptions options =
         new HttpServerOptions()

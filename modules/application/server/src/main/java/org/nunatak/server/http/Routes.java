@@ -7,7 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
 import org.nunatak.gateway.snapshot.SnapshotService;
 import org.nunatak.runtime.Cancellable;
@@ -30,9 +30,13 @@ public final class Routes {
   /** The parameter name of a route whose response no parameter could be meant to change. */
   public static final String ANY_PARAMETER = "*";
 
+  /** The expired key position of a node that has not yet heard from a leader. */
+  public static final long NO_POSITION = -1;
+
   private final Map<String, Map<String, Route>> routesByPath = new LinkedHashMap<>();
   private LongSupplier ticketSource = () -> SnapshotService.NO_TICKET;
-  private Function<String, Cancellable> keyWatcher = _ -> () -> {};
+  private LongSupplier expiredKeySource = () -> NO_POSITION;
+  private BiFunction<String, Long, Cancellable> keyWatcher = (_, _) -> () -> {};
 
   /**
    * Adds a route.
@@ -58,13 +62,24 @@ public final class Routes {
     return ticketSource.getAsLong();
   }
 
-  /** Sets what keeps an idempotency key from expiring during its request. It must not block. */
-  public void setKeyWatcher(Function<String, Cancellable> newKeyWatcher) {
+  /**
+   * Sets what keeps an idempotency key from expiring during its request. Neither part may block.
+   *
+   * @param newExpiredKeySource supplies the position through which keys have expired
+   * @param newKeyWatcher takes a key, and a position that was supplied before its request arrived
+   */
+  public void setKeyWatcher(
+      LongSupplier newExpiredKeySource, BiFunction<String, Long, Cancellable> newKeyWatcher) {
+    expiredKeySource = newExpiredKeySource;
     keyWatcher = newKeyWatcher;
   }
 
-  Cancellable watchKey(String keyValue) {
-    return keyWatcher.apply(keyValue);
+  long getExpiredKeyPosition() {
+    return expiredKeySource.getAsLong();
+  }
+
+  Cancellable watchKey(String keyValue, long expiredKeyPosition) {
+    return keyWatcher.apply(keyValue, expiredKeyPosition);
   }
 
   Set<String> getPaths() {

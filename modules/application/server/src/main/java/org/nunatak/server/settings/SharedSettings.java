@@ -250,8 +250,16 @@ public final class SharedSettings {
       paramLabel = "DURATION",
       defaultValue = "10m",
       converter = Units.DurationConverter.class,
-      description = "How long snapshots stay readable and idempotency keys are remembered.")
+      description = "How long snapshots stay readable.")
   public Duration retention = Duration.ZERO;
+
+  @Option(
+      names = "--key-lifetime",
+      paramLabel = "DURATION",
+      converter = Units.DurationConverter.class,
+      description =
+          "How long an idempotency key stays used; at most retention. Default: 10m, or retention if that is shorter.")
+  public @Nullable Duration keyLifetime;
 
   @Option(
       names = "--max-query-age",
@@ -401,7 +409,8 @@ public final class SharedSettings {
         Objects.requireNonNullElse(maximumLocalCopyBytes, heapBytes * 8 / 3),
         maximumCopyBytesPerSecond,
         relayThreshold,
-        ClusterSettings.DEFAULTS.directRoundSize());
+        ClusterSettings.DEFAULTS.directRoundSize(),
+        Objects.requireNonNullElse(keyLifetime, ClusterSettings.getDefaultKeyLifetime(retention)));
   }
 
   /** Reads the files that {@code jsonld-contexts} lists, which are relative to it. */
@@ -491,6 +500,11 @@ public final class SharedSettings {
         maximumCopyBytesPerSecond == 0 || maximumCopyBytesPerSecond >= 64 << 10,
         "max-copy-rate is %s bytes per second, expected 0 or at least 64k",
         maximumCopyBytesPerSecond);
+    checkArgument(
+        keyLifetime == null || (keyLifetime.isPositive() && keyLifetime.compareTo(retention) <= 0),
+        "key-lifetime is %s, expected a positive duration of at most retention (%s)",
+        keyLifetime,
+        retention);
     checkArgument(
         List.of(1, 3, 5).contains(replicationFactor),
         "replication-factor is %s, expected 1, 3 or 5",

@@ -7,9 +7,11 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.bulk.BulkCommits.Receipt;
 import org.nunatak.gateway.bulk.BulkCommits.RetractionCheck;
 import org.nunatak.gateway.commit.CollisionFinder;
+import org.nunatak.gateway.commit.CommitAttempt;
 import org.nunatak.gateway.commit.Committer;
 import org.nunatak.gateway.context.GatewayContext;
 import org.nunatak.gateway.read.RangeReader;
+import org.nunatak.protocol.Attribution;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.IdempotencyKey;
 import org.nunatak.protocol.KeySample;
@@ -103,17 +105,16 @@ final class LoadRequests {
               .getCopies()
               .announceLoad(record)
               .thenCompose(_ ->
-                  committer.commit(
-                      new Committer.Request(
-                          record,
-                          key == null ? null : key.binding(),
-                          user,
-                          check == null ? 0 : check.baseSnapshot(),
-                          check == null ? null : check.scope(),
-                          check == null ? new long[0] : check.replacedGraphIds(),
-                          (after, through, replacements) ->
-                              findCollisions(record, after, through, replacements)),
-                      PUBLISH_TIMEOUT));
+                  committer
+                      .startAttempt(record.id(), key, user, context.startDeadline(PUBLISH_TIMEOUT))
+                      .commitRecord(
+                          new CommitAttempt.Request(
+                              record,
+                              check == null ? 0 : check.baseSnapshot(),
+                              check == null ? null : check.scope(),
+                              check == null ? new long[0] : check.replacedGraphIds(),
+                              (after, through, replacements) ->
+                                  findCollisions(record, after, through, replacements))));
         });
   }
 
@@ -125,6 +126,9 @@ final class LoadRequests {
   CompletableFuture<Long> findOutcome(
       long loadId, @Nullable IdempotencyKey key, long earliestPosition, long closedPosition) {
     TransactionId id = getTransactionId(loadId, key);
+    CommitAttempt attempt =
+        committer.startAttempt(
+            id, key, Attribution.NO_USER, context.startDeadline(CONTROL_TIMEOUT));
     return context
         .leader()
         .call(
@@ -136,7 +140,7 @@ final class LoadRequests {
             throw new StoreException(
                 StoreException.Code.CANCELLED, "load %d was aborted".formatted(loadId));
           }
-          return committer.getTimestamp(id, key == null ? null : key.binding(), result);
+          return attempt.getCommit(result).timestamp();
         });
   }
 

@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -23,48 +22,33 @@ final class KeyWatches {
   private static final Duration FIRST_LOOKUP_DELAY = Duration.ofSeconds(2);
   private static final Duration MAX_LOOKUP_INTERVAL = Duration.ofSeconds(30);
 
-  /** A longer gap between heartbeats is not an election, and may be a pause of this process. */
-  private static final Duration MAX_HEARTBEAT_GAP = Duration.ofSeconds(3);
-
-  /** After a longer pause, all keys are refused if the leader has forgotten any since it began. */
-  private static final Duration LONG_PAUSE = Duration.ofSeconds(30);
-
-  /** The time in which a resumed process reads the requests that its sockets have buffered. */
-  private static final Duration SOCKET_DRAIN_DURATION = Duration.ofSeconds(10);
-
   private final GatewayContext context;
+
+  /** The watermark that an earlier process stored, so its keys expired before any request. */
+  private final long initialExpiredPosition;
 
   // Guarded by this, like the fields of each watch.
   private final Map<TransactionId, Watch> watchesById = new LinkedHashMap<>();
-  private long lastHeartbeatNanos;
-  private long drainEndNanos;
-  private long lastPauseCheckNanos;
-  private boolean hasPausedSinceHeartbeat;
-  private boolean followsLongPause;
-
-  /** The first {@link Watch#getAbsentPosition} of a new watch. Empty before the first heartbeat. */
-  private OptionalLong startPosition = OptionalLong.empty();
-
-  /** How far the key horizon of a later leader may raise {@link #startPosition}. */
-  private long startPositionLimit;
 
   KeyWatches(GatewayContext context) {
     this.context = context;
-    lastHeartbeatNanos = context.loop().getNanoTime();
-    drainEndNanos = lastHeartbeatNanos;
-    lastPauseCheckNanos = lastHeartbeatNanos;
-    context
-        .leaderTracker()
-        .addListener(_ -> {
-          updateStartPosition();
-          startDueLookups();
-        });
+    initialExpiredPosition = context.getState().getWatermark();
+    context.leaderTracker().addListener(_ -> startDueLookups());
   }
 
-  /** Starts to follow {@code id}, or shares the watch of an earlier request. */
-  synchronized Cancellable openWatch(TransactionId id) {
+  /** Like the other form, for a request that originates now. */
+  Cancellable openWatch(TransactionId id) {
+    return openWatch(id, getExpiredPosition());
+  }
+
+  /**
+   * Starts to follow {@code id}, or shares the watch of another request.
+   *
+   * @param expiredPosition a position through which keys had expired before the request arrived
+   */
+  synchronized Cancellable openWatch(TransactionId id, long expiredPosition) {
     Watch watch = watchesById.computeIfAbsent(id, Watch::new);
-    watch.referenceCount++;
+    watch.addRequest(expiredPosition);
     AtomicBoolean isOpen = new AtomicBoolean(true);
     return () -> {
       if (isOpen.getAndSet(false)) {
@@ -84,45 +68,15 @@ final class KeyWatches {
    */
   synchronized Watch getWatch(TransactionId id) {
     Watch watch = watchesById.get(id);
-    return watch != null ? watch : new Watch(id);
-  }
-
-  /**
-   * After a pause, a current heartbeat may be read before a request that is as old as the pause.
-   */
-  private synchronized void updateStartPosition() {
-    detectPause();
-    long nowNanos = context.loop().getNanoTime();
-    long gapNanos = nowNanos - lastHeartbeatNanos;
-    lastHeartbeatNanos = nowNanos;
-    if (gapNanos > MAX_HEARTBEAT_GAP.toNanos()) {
-      drainEndNanos = nowNanos + SOCKET_DRAIN_DURATION.toNanos();
-      followsLongPause |= startPosition.isPresent() && hasPausedSinceHeartbeat;
+    if (watch == null) {
+      watch = new Watch(id);
+      watch.addRequest(getExpiredPosition());
     }
-    hasPausedSinceHeartbeat = false;
-    if (nowNanos - drainEndNanos >= 0) {
-      followsLongPause = false;
-      startPosition = context.leaderTracker().getExpiredKeyPosition();
-    } else if (!followsLongPause) {
-      startPosition =
-          OptionalLong.of(
-              Math.max(startPosition.orElse(0), context.leaderTracker().getKeyHorizon()));
-    }
-    startPositionLimit =
-        followsLongPause ? 0 : context.leaderTracker().getExpiredKeyPosition().orElse(0);
+    return watch;
   }
 
-  /** Returns whether this or a later leader may be unable to vouch for a key that is new. */
-  synchronized boolean mayRefuseNewKeys() {
-    return followsLongPause
-        && startPosition.orElse(0) < context.leaderTracker().getExpiredKeyPosition().orElse(0);
-  }
-
-  /** A process that only lacks a leader reads its sockets, so no request ages in them. */
-  synchronized void detectPause() {
-    long nowNanos = context.loop().getNanoTime();
-    hasPausedSinceHeartbeat |= nowNanos - lastPauseCheckNanos > LONG_PAUSE.toNanos();
-    lastPauseCheckNanos = nowNanos;
+  private long getExpiredPosition() {
+    return context.leaderTracker().getExpiredKeyPosition().orElse(0);
   }
 
   private void startDueLookups() {
@@ -143,25 +97,29 @@ final class KeyWatches {
     private boolean isOutcomeLost;
     private Submission.@Nullable Outcome outcome;
 
-    /** Empty until this node has heard from a leader. */
-    private OptionalLong absentPosition = startPosition;
+    /** The lowest expired position of the requests that have shared this watch. */
+    private long startPosition = Long.MAX_VALUE;
 
-    private long horizonLimit = startPositionLimit;
+    /** The key has no outcome in (startPosition, absentPosition]. */
+    private long absentPosition;
 
     private Watch(TransactionId id) {
       this.id = id;
     }
 
+    private void addRequest(long expiredPosition) {
+      referenceCount++;
+      long position = Math.max(expiredPosition, initialExpiredPosition);
+      if (position < startPosition) {
+        startPosition = position;
+        absentPosition = position;
+      }
+    }
+
     /** Returns a position up to which the key has no record, unless it had already expired. */
     long getAbsentPosition() {
       synchronized (KeyWatches.this) {
-        if (absentPosition.isEmpty()) {
-          absentPosition = startPosition;
-          horizonLimit = startPositionLimit;
-        }
-        long horizon = context.leaderTracker().getKeyHorizon();
-        // The first heartbeat can start a call before it reaches the listener of this class.
-        return Math.max(absentPosition.orElse(horizon), Math.min(horizon, horizonLimit));
+        return absentPosition;
       }
     }
 
@@ -173,13 +131,14 @@ final class KeyWatches {
         }
         isLookupRunning = true;
       }
+      long afterPosition = getAbsentPosition();
       return context
           .leader()
-          .callWith(
+          .call(
               LeaderMethods.FIND_OUTCOME,
-              () -> new LeaderMethods.OutcomeQuery(id, getAbsentPosition()),
+              new LeaderMethods.OutcomeQuery(id, afterPosition),
               timeout)
-          .whenComplete((result, _) -> recordLookup(result))
+          .whenComplete((result, _) -> recordLookup(afterPosition, result))
           .thenApply(result -> result instanceof Submission.Unknown ? getKeptOutcome() : result);
     }
 
@@ -203,13 +162,14 @@ final class KeyWatches {
       }
     }
 
-    private void recordLookup(Submission.@Nullable Result result) {
+    private void recordLookup(long afterPosition, Submission.@Nullable Result result) {
       synchronized (KeyWatches.this) {
         isLookupRunning = false;
         if (result instanceof Submission.Outcome found) {
           outcome = found;
-        } else if (result instanceof Submission.Absent(long position)) {
-          absentPosition = OptionalLong.of(Math.max(getAbsentPosition(), position));
+        } else if (result instanceof Submission.Absent(long position)
+            && afterPosition <= absentPosition) {
+          absentPosition = Math.max(absentPosition, position);
         }
       }
     }
@@ -217,7 +177,7 @@ final class KeyWatches {
     /** Returns whether a lookup is due. Their interval grows with the age of the request. */
     private boolean tryScheduleLookup() {
       long nowNanos = context.loop().getNanoTime();
-      if (isLookupRunning || (absentPosition.isPresent() && nowNanos - nextLookupNanos < 0)) {
+      if (isLookupRunning || nowNanos - nextLookupNanos < 0) {
         return false;
       }
       nextLookupNanos =

@@ -6,9 +6,7 @@ import static com.google.common.base.Preconditions.checkState;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.context.GatewayContext;
-import org.nunatak.gateway.context.SubmissionAttempts;
 import org.nunatak.gateway.dictionary.ClusterTermResolver;
 import org.nunatak.gateway.dictionary.NewTermFinder;
 import org.nunatak.gateway.dictionary.PartialEncoding;
@@ -21,7 +19,6 @@ import org.nunatak.protocol.IdempotencyKey;
 import org.nunatak.protocol.LeaderTracker;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.Placeholders;
-import org.nunatak.protocol.RequestBinding;
 import org.nunatak.protocol.Submission;
 import org.nunatak.protocol.TransactionId;
 import org.nunatak.runtime.CommitTimer;
@@ -104,11 +101,9 @@ public final class TransactionService {
             encoding -> new RunningCommit(transaction, encoding, startNanos, deadline).start());
   }
 
-  /** The attempts of one transaction. */
+  /** Resolves the new terms of one transaction for each submission. */
   private final class RunningCommit {
     private final TransactionId id;
-    private final @Nullable RequestBinding binding;
-    private final String user;
     private final long baseSnapshot;
 
     /** The terms for which {@link #adds} and {@link #retractions} hold placeholders. */
@@ -117,20 +112,18 @@ public final class TransactionService {
     private final long[] adds;
     private final long[] retractions;
     private final long startNanos;
-    private final SubmissionAttempts attempts;
+    private final CommitAttempt attempt;
 
     RunningCommit(
         Transaction transaction, PartialEncoding encoding, long startNanos, Deadline deadline) {
       IdempotencyKey key = transaction.idempotencyKey();
       id = context.createTransactionId(key);
-      binding = key == null ? null : key.binding();
-      user = transaction.user();
       baseSnapshot = transaction.baseSnapshot();
       unknownTerms = encoding.unknownTerms();
       adds = Placeholders.resolve(transaction.adds(), encoding.ids());
       retractions = Placeholders.resolve(transaction.retractions(), encoding.ids());
       this.startNanos = startNanos;
-      attempts = committer.createAttempts(id, binding, deadline);
+      attempt = committer.startAttempt(id, key, transaction.user(), deadline);
     }
 
     CompletableFuture<Long> start() {
@@ -142,7 +135,7 @@ public final class TransactionService {
             timer.recordPhase(CommitTimer.Phase.LOOKUP, submissionNanos - startNanos);
             return submitRecord(lookup)
                 .exceptionally(failure -> {
-                  throw attempts.interpretFailure(StoreException.from(failure));
+                  throw attempt.interpretFailure(StoreException.from(failure));
                 })
                 .whenComplete((_, _) ->
                     timer.recordPhase(
@@ -164,15 +157,8 @@ public final class TransactionService {
                   context.leaderTracker().getKnownSnapshot(),
                   context.replica().getAppliedPosition())
               : baseSnapshot;
-      return context
-          .leader()
-          .submit(
-              createRecord(lookup.ids()),
-              binding,
-              user,
-              validatedPosition,
-              lookup.newTerms(),
-              attempts)
+      return attempt
+          .submitRecord(createRecord(lookup.ids()), validatedPosition, lookup.newTerms())
           .thenCompose(result ->
               switch (result) {
                 case Submission.LookupRequired(long position) -> repeatLookup(position);
@@ -185,8 +171,7 @@ public final class TransactionService {
                               validation.position());
                           return validateRecord(createRecord(found.ids()), validation);
                         });
-                default ->
-                    CompletableFuture.completedFuture(committer.getTimestamp(id, binding, result));
+                default -> CompletableFuture.completedFuture(attempt.getCommit(result).timestamp());
               });
     }
 
@@ -205,15 +190,13 @@ public final class TransactionService {
 
     private CompletableFuture<Long> validateRecord(
         LogRecord.Commit record, long afterTimestamp, Submission.ValidationRequired validation) {
-      Committer.Validator validator =
+      CommitAttempt.Validator validator =
           (after, through, replacements) ->
               collisionFinder.findCollisions(
                   record.retractions(), after, through, replacements, getRemainingTime());
-      return committer.validateAndCommit(
-          new Committer.Request(
-              record, binding, user, afterTimestamp, null, new long[0], validator),
-          validation,
-          attempts);
+      return attempt.validateAndCommit(
+          new CommitAttempt.Request(record, afterTimestamp, null, new long[0], validator),
+          validation);
     }
 
     private CompletableFuture<NewTermFinder.Result> lookUpTerms(long position) {
@@ -227,7 +210,7 @@ public final class TransactionService {
     }
 
     private Duration getRemainingTime() {
-      return attempts.getDeadline().getRemaining();
+      return attempt.getDeadline().getRemaining();
     }
   }
 }

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.Backoff;
 import org.nunatak.protocol.LeaderMethods;
@@ -78,24 +77,9 @@ public final class LeaderClient {
   /** Like the other form, for a request that the leader may hold for {@code attemptTimeout}. */
   public <Q, R> CompletableFuture<R> call(
       RpcMethod<Q, R> method, Q request, Duration timeout, Duration attemptTimeout) {
-    return startCall(method, () -> request, timeout, attemptTimeout);
-  }
-
-  /** Like {@link #call}, for a request that is created once a leader is known. */
-  public <Q, R> CompletableFuture<R> callWith(
-      RpcMethod<Q, R> method, Supplier<Q> requestFactory, Duration timeout) {
-    return startCall(method, requestFactory, timeout, ATTEMPT_TIMEOUT);
-  }
-
-  private <Q, R> CompletableFuture<R> startCall(
-      RpcMethod<Q, R> method,
-      Supplier<Q> requestFactory,
-      Duration timeout,
-      Duration attemptTimeout) {
     SubmissionAttempts attempts =
         new SubmissionAttempts(new Deadline(timeout, loop::getNanoTime), null);
-    return start(
-        new Call<>(method, null, _ -> requestFactory.get(), false, attempts, attemptTimeout));
+    return start(new Call<>(method, null, _ -> request, false, attempts, attemptTimeout));
   }
 
   /**

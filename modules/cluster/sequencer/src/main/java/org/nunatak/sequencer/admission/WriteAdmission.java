@@ -22,6 +22,7 @@ import org.nunatak.protocol.RequestBinding;
 import org.nunatak.protocol.Submission;
 import org.nunatak.protocol.TransactionId;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.sequencer.committed.OutcomeTable;
 import org.nunatak.sequencer.leader.AcknowledgementTracker;
 import org.nunatak.sequencer.leader.LeaderContext;
 import org.nunatak.storage.key.IndexOrder;
@@ -95,9 +96,9 @@ public final class WriteAdmission {
           .waitForCommit(uncommittedPosition)
           .thenCompose(_ -> findOutcomeOrElse(id, binding, firstAttemptPosition, ifAbsent));
     }
-    long position = context.committedLog().getOutcomes().findPosition(id);
+    long position = context.committedLog().getOutcomes().findOutcome(id, firstAttemptPosition);
     LogPayload first =
-        position == 0
+        position == OutcomeTable.ABSENT || position == OutcomeTable.UNKNOWN
             ? null
             : LogPayload.CODEC.decode(context.log().read(position, 0).getFirst().payload());
     if (first != null
@@ -107,7 +108,7 @@ public final class WriteAdmission {
       result.checkBinding(binding);
       return awaitOutcome(outcome, result);
     }
-    if (!context.committedLog().getOutcomes().mayHaveLostOutcome(id, firstAttemptPosition)) {
+    if (position == OutcomeTable.ABSENT) {
       return ifAbsent.get();
     }
     if (id.isClientKey()) {
@@ -120,9 +121,10 @@ public final class WriteAdmission {
 
   private CompletableFuture<Submission.Result> admit(Submission submission) {
     LogRecord.Outcome record = submission.record();
-    if (submission.binding() != null && context.committedLog().getOutcomes().isFull()) {
+    if (submission.binding() != null
+        && context.committedLog().getOutcomes().isFull(context.keyExpiry().getExpiredPosition())) {
       throw WriteGuard.createRefusal(
-          "the cluster is at its limit of idempotency keys per retention period");
+          "the cluster is at its limit of idempotency keys per key-lifetime");
     }
     if (submission.condition() instanceof Submission.NewTerms newTerms) {
       return terms.admitNewTerms(

@@ -21,7 +21,7 @@ public final class CommittedLog {
   /** The last committed entry and the state after it. */
   public record Head(long position, long hash, ClusterState state, Lineage lineage) {}
 
-  private final OutcomeIndex outcomes = new OutcomeIndex();
+  private final OutcomeTable outcomes = new OutcomeTable();
   private final ReplacementIndex replacements = new ReplacementIndex();
   private final LineageTracker lineages = new LineageTracker();
   private final TimeIndex times = new TimeIndex();
@@ -41,7 +41,7 @@ public final class CommittedLog {
     long position = head.position();
     for (LogEntry entry : entries) {
       if (entry.position() != position + 1) {
-        outcomes.forgetThrough(entry.position() - 1);
+        outcomes.skipThrough(entry.position() - 1);
         releaseBefore(entry.position());
         lineages.skipThrough(entry.position() - 1);
       }
@@ -60,15 +60,9 @@ public final class CommittedLog {
       replacements.applyRecord(record, position);
       lineages.applyRecord(record, position);
       lastPublishPosition = record instanceof LogRecord.Publish ? position : lastPublishPosition;
-      if (record instanceof LogRecord.Outcome outcome) {
+      outcomes.applyRecord(record, position);
+      if (record instanceof LogRecord.Outcome) {
         lastChangePosition = position;
-        outcomes.add(outcome.id(), position);
-      } else if (record instanceof LogRecord.RetainKeys keys) {
-        outcomes.addRetainedKeys(keys, position);
-      } else if (record instanceof LogRecord.ExpireKeys(long expiredPosition)) {
-        outcomes.expireThrough(expiredPosition);
-      } else if (record instanceof LogRecord.SetWatermark(long watermark)) {
-        outcomes.expireThrough(watermark);
       } else if (record instanceof LogRecord.Checkpoint checkpoint) {
         byteOffsetsByCheckpoint.put(position, deliveredBytes);
         // A follower's log may have taken this start from the leader before the checkpoint arrived.
@@ -120,7 +114,7 @@ public final class CommittedLog {
     return replacements;
   }
 
-  public OutcomeIndex getOutcomes() {
+  public OutcomeTable getOutcomes() {
     return outcomes;
   }
 

@@ -60,18 +60,31 @@ public final class PositionWindow {
     return 0;
   }
 
-  /** Passes on each hash whose latest position is in (afterPosition, throughPosition]. */
-  void forEachLatest(long afterPosition, long throughPosition, LongLongBiConsumer consumer) {
+  /** Returns whether {@code hash} is recorded at or before {@code throughPosition}. */
+  boolean containsThrough(long hash, long throughPosition) {
+    for (Generation generation : generations) {
+      if (generation.firstPosition <= throughPosition) {
+        long position = generation.positionsByHash.get(hash);
+        if (position != 0 && position <= throughPosition) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Passes on each hash with its recorded position in (afterPosition, throughPosition]. */
+  void visitInterval(long afterPosition, long throughPosition, LongLongBiConsumer visitor) {
     for (Generation generation : generations.reversed()) {
-      if (generation.lastPosition > afterPosition && generation.firstPosition <= throughPosition) {
+      if (Math.max(afterPosition, generation.firstPosition - 1)
+          < Math.min(throughPosition, generation.lastPosition)) {
         generation
             .positionsByHash
             .long2LongEntrySet()
             .fastForEach(entry -> {
               long position = entry.getLongValue();
-              if (position <= throughPosition
-                  && position == getAfter(entry.getLongKey(), afterPosition)) {
-                consumer.accept(entry.getLongKey(), position);
+              if (position > afterPosition && position <= throughPosition) {
+                visitor.accept(entry.getLongKey(), position);
               }
             });
       }

@@ -92,8 +92,7 @@ public final class HeartbeatSender {
             position,
             snapshot,
             context.committedLog().getHead().state().getMetadata().getTimeline(),
-            context.committedLog().getOutcomes().getExpiredPosition(),
-            context.committedLog().getOutcomes().getKeyHorizon(),
+            context.keyExpiry().getExpiredPosition(),
             suspectedIds.stream()
                 .map(nodeId ->
                     new Heartbeat.Suspect(

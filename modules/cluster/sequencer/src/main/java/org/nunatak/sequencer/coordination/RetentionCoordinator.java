@@ -40,6 +40,7 @@ public final class RetentionCoordinator {
 
   public void tick() {
     long nowNanos = context.loop().getNanoTime();
+    context.keyExpiry().appendDueRecord(context.appender(), nowNanos);
     ClusterSettings settings = context.settings();
     boolean isDue =
         nowNanos - lastStepNanos > settings.retention().toNanos() / STEP_COUNT
@@ -59,10 +60,6 @@ public final class RetentionCoordinator {
             .limitWatermark(Math.min(history.getExpiredSnapshot(), findOldestPin()));
     if (watermark > context.getState().getWatermark()) {
       context.appender().append(new LogRecord.SetWatermark(watermark));
-    }
-    // After a restart, only the log says which of its keys no longer count toward their limit.
-    if (history.getExpiredSnapshot() > context.getState().getWatermark()) {
-      context.appender().append(new LogRecord.ExpireKeys(history.getExpiredSnapshot()));
     }
     long firstRetainedPosition = findFirstNeededPosition();
     appendRetainingRecords(firstRetainedPosition - 1);
@@ -90,12 +87,12 @@ public final class RetentionCoordinator {
         && findFirstNeededPosition() > committedLog.getFirstCheckpoint();
   }
 
-  /** Repeats what voters still need of the entries that the byte limit releases. */
+  /** Repeats what voters still need of the entries that a checkpoint releases. */
   private void appendRetainingRecords(long lastReleasedPosition) {
     CommittedLog committedLog = context.committedLog();
     committedLog
         .getOutcomes()
-        .createRetainingRecords(lastReleasedPosition, history.getExpiredSnapshot())
+        .createRetainingRecords(lastReleasedPosition)
         .forEach(context.appender()::append);
     committedLog
         .getReplacements()

@@ -22,6 +22,7 @@ public record LeaderContext(
     NodeTracker nodes,
     Placement placement,
     InitialReplication initialReplication,
+    KeyExpiry keyExpiry,
     CommitTimer timer) {
 
   /** Returns the state after all appended records. */

@@ -30,9 +30,9 @@ class CommittedLogTest {
             createEntry(3, new LogRecord.Checkpoint(ClusterState.EMPTY.getMetadata(), 2))),
         log);
 
-    assertThat(committedLog.getOutcomes().findPosition(RELEASED_ID)).isZero();
-    assertThat(committedLog.getOutcomes().mayHaveLostOutcome(RELEASED_ID, 0)).isTrue();
-    assertThat(committedLog.getOutcomes().findPosition(RETAINED_ID)).isEqualTo(2);
+    assertThat(committedLog.getOutcomes().findOutcome(RELEASED_ID, 0))
+        .isEqualTo(OutcomeTable.UNKNOWN);
+    assertThat(committedLog.getOutcomes().findOutcome(RETAINED_ID, 0)).isEqualTo(2);
   }
 
   private static ReplicatedLog createLog(long firstPosition) {
