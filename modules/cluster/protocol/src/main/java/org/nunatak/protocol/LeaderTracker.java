@@ -86,8 +86,16 @@ public final class LeaderTracker {
         .getKnownPoint(getFollowedLineage(), Math.max(getKnownSnapshot(), snapshot));
   }
 
+  /** Returns whether {@code point} names a leadership of which this node has not learned. */
+  public boolean lacksLeadership(Lineage.Point point) {
+    long leadershipId = point.leadershipId();
+    return leadershipId > Lineage.NO_LEADERSHIP
+        && !getFollowedLineage().containsLeadership(leadershipId)
+        && !appliedHistory.get().lineage().containsLeadership(leadershipId);
+  }
+
   /**
-   * Refuses a request for data unless this node is known to share the history of its sender.
+   * Refuses a request or a reply unless this node is known to share the history of its sender.
    *
    * @param senderPoint the sender's {@link #getKnownPoint}
    */
@@ -95,7 +103,7 @@ public final class LeaderTracker {
     if (!appliedHistory.get().containsPoint(getFollowedLineage(), senderPoint)) {
       throw new StoreException(
           StoreException.Code.WRONG_NODE,
-          "the node's history lacks position %d in leadership %d of the requesting node"
+          "the node's history lacks position %d in leadership %d of its peer"
               .formatted(senderPoint.position(), senderPoint.leadershipId()));
     }
   }

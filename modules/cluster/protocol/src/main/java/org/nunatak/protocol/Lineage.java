@@ -2,6 +2,7 @@ package org.nunatak.protocol;
 
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The leaderships that have written a log, oldest first. Each wrote one linear part of it, so this
@@ -13,7 +14,10 @@ public record Lineage(List<Mark> marks) {
   /** The leadership ID of a node that has applied only entries from before the first mark. */
   public static final long NO_LEADERSHIP = 0;
 
-  /** The leadership ID of a node that has skipped entries and not applied a lineage since. */
+  /**
+   * The leadership ID of a point that needs no check against the lineage: a forced recovery has
+   * chosen it as the start of the cluster, or the same server has just delivered it.
+   */
   public static final long UNKNOWN_LEADERSHIP = -1;
 
   /** The lineage of a node with {@link #UNKNOWN_LEADERSHIP}. */
@@ -62,6 +66,33 @@ public record Lineage(List<Mark> marks) {
       }
     }
     return 0;
+  }
+
+  /**
+   * Returns whether {@code point} precedes the first mark and needs a check. Only the log hash can
+   * then confirm it.
+   */
+  public boolean startsAfter(Point point) {
+    return point.position() > 0
+        && point.leadershipId() != UNKNOWN_LEADERSHIP
+        && checkPoint(point) == Verdict.UNKNOWN;
+  }
+
+  /** Returns the last leadership that begins at or before {@code position}, or null. */
+  public @Nullable Mark findMark(long position) {
+    return marks.reversed().stream()
+        .filter(mark -> mark.firstPosition() <= position)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns the lineage of the log that ends with the record at {@code position}. */
+  public Lineage selectThrough(long position) {
+    return new Lineage(marks.stream().takeWhile(mark -> mark.firstPosition() <= position).toList());
+  }
+
+  public boolean containsLeadership(long leadershipId) {
+    return leadershipId == getLastLeadershipId() || findEnd(leadershipId) > 0;
   }
 
   public long getLastLeadershipId() {

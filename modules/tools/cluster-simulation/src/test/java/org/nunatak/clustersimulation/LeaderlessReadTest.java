@@ -37,7 +37,7 @@ final class LeaderlessReadTest {
   void readsFromAReplicaThatMissedAnElection() {
     CompletableFuture<?> read = readWithoutLeader(replica, 1, false);
 
-    KnownIssue.expectFailure(() -> assertThat(read).isCompleted());
+    assertThat(read).isCompleted();
   }
 
   /** {@code lagging} learns of the elections neither from a heartbeat nor from the log. */

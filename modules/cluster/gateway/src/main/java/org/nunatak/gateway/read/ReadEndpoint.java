@@ -10,8 +10,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.context.GatewayContext;
 import org.nunatak.protocol.Futures;
+import org.nunatak.protocol.LeaderTracker;
+import org.nunatak.protocol.Lineage;
 import org.nunatak.protocol.Span;
 import org.nunatak.protocol.SpanSet;
 import org.nunatak.replica.LocalRead;
@@ -86,22 +89,25 @@ final class ReadEndpoint<Q, R> {
                 "node %d covered %s instead of %s"
                     .formatted(peer.nodeId(), reply.unpackSpans(), spans));
           }
+          if (reply.senderPoint() != null) {
+            context.leaderTracker().checkSharedHistory(reply.senderPoint());
+          }
           return method.responseCodec().decode(reply.payload());
         });
   }
 
   private CompletableFuture<ReadEnvelope> handleRequest(ReadEnvelope request) {
-    context.leaderTracker().checkSharedHistory(request.senderPoint());
+    checkReader(request);
     List<Span> spans = request.unpackSpans();
     return serve(
         request.snapshot(),
         spans,
         read -> {
-          // The wait for the snapshot may have revealed the end of the sender's leadership.
-          context.leaderTracker().checkSharedHistory(request.senderPoint());
           R response = handler.handle(read, spans, method.requestCodec().decode(request.payload()));
+          // The wait for the snapshot may have revealed the end of the reader's leadership, and
+          // this node's point must cover all that it has read.
           return new ReadEnvelope(
-              request.senderPoint(),
+              checkReader(request),
               request.snapshot(),
               request.packedSpans(),
               encodePayload(method.responseCodec(), response));
@@ -111,6 +117,17 @@ final class ReadEndpoint<Q, R> {
   private <T> byte[] encodePayload(Codec<T> codec, T value) {
     int version = context.transport().getClusterVersion().getActiveVersion();
     return codec.encodeChunks(value, version).toByteArray();
+  }
+
+  /** Checks the reader's history and returns null, or returns this node's point if it cannot. */
+  private Lineage.@Nullable Point checkReader(ReadEnvelope request) {
+    LeaderTracker tracker = context.leaderTracker();
+    Lineage.Point readerPoint = requireNonNull(request.senderPoint());
+    if (tracker.lacksLeadership(readerPoint)) {
+      return tracker.getKnownPoint();
+    }
+    tracker.checkSharedHistory(readerPoint);
+    return null;
   }
 
   private <T> CompletableFuture<T> serve(

@@ -3,6 +3,7 @@ package org.nunatak.gateway.read;
 import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.Lineage;
 import org.nunatak.protocol.Span;
@@ -12,10 +13,13 @@ import org.nunatak.storage.key.Key;
 /**
  * A routed read or its reply on the wire. The spans travel as one array, which is cheap to compare.
  *
- * @param senderPoint the end of the history that the reading node knows
+ * @param senderPoint the end of the history that the sender knows. Whichever node knows more
+ *     leaderships checks the other, so it is null in a reply if the replica has confirmed the
+ *     reader's
  * @param packedSpans the spans that the request asks for, or that the reply covers
  */
-record ReadEnvelope(Lineage.Point senderPoint, long snapshot, long[] packedSpans, byte[] payload) {
+record ReadEnvelope(
+    Lineage.@Nullable Point senderPoint, long snapshot, long[] packedSpans, byte[] payload) {
   private static final Keyspace[] KEYSPACES = Keyspace.values();
   private static final int LONGS_PER_SPAN = 1 + 2 * IndexOrder.COLUMN_COUNT;
 
