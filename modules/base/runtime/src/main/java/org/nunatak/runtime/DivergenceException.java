@@ -5,11 +5,24 @@ public final class DivergenceException extends RuntimeException {
   private static final long serialVersionUID = 1L;
 
   public DivergenceException(String evidence) {
+    this(
+        "holds",
+        "(%s), because other nodes were restored or recovered from older data".formatted(evidence));
+  }
+
+  private DivergenceException(String verb, String reason) {
     super(
-        ("this node holds commits that the cluster lacks (%s), because other nodes were restored or"
-                + " recovered from older data. Its files are kept. To read them, recover a copy of"
-                + " the data directory as a cluster of its own; to discard them and rejoin, empty"
-                + " the directory")
-            .formatted(evidence));
+        ("this node %s commits that the cluster lacks %s. Its files are kept. To read them, recover"
+                + " a copy of the data directory as a cluster of its own; to discard them and"
+                + " rejoin, empty the directory")
+            .formatted(verb, reason));
+  }
+
+  /** For a node whose last entry, at {@code position}, the cluster can no longer compare. */
+  public static DivergenceException createUnverifiable(long position) {
+    return new DivergenceException(
+        "may hold",
+        "(it ends at position %d, of which an earlier release has kept no record)"
+            .formatted(position));
   }
 }

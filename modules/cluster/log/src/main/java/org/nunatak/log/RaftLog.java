@@ -199,6 +199,12 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
+  public boolean isLastReleased(long position, long hash) {
+    LogBase base = store.getState().base();
+    return base.lastId().position() == position && base.lastHash() == hash;
+  }
+
+  @Override
   public List<LogEntry> read(long position, int byteLimit) {
     long lastPosition = Math.min(store.getDeliveredPosition(), store.getCommitPosition());
     if (position < getFirstPosition() || position > lastPosition) {

@@ -114,6 +114,9 @@ public interface ReplicatedLog extends AutoCloseable, VerifiableFiles {
   /** Returns the first retained position. Thread-safe. */
   long getFirstPosition();
 
+  /** Returns whether the entry before the first retained one has these values. Thread-safe. */
+  boolean isLastReleased(long position, long hash);
+
   /**
    * Reads delivered entries from {@code position}: at least one if there is one, then up to {@code
    * byteLimit}. Returns none if {@code position} is not retained. Recent entries come from memory.

@@ -43,6 +43,7 @@ public final class ClusterState {
     switch (record) {
       case LogRecord.Commit _,
           LogRecord.Abort _,
+          LogRecord.BeginLeadership _,
           LogRecord.SetLineage _,
           LogRecord.Intern _,
           LogRecord.SkipStagedTerms _,

@@ -100,8 +100,8 @@ public final class LeaderMethods {
       RpcMethod.ofControl("leader.confirmSettled", Empty.class, Boolean.class);
 
   /** Returns whether a node has applied a prefix of the leader's log. */
-  public static final RpcMethod<Lineage.Point, Lineage.Verdict> CHECK_HISTORY =
-      RpcMethod.ofControl("leader.checkHistory", Lineage.Point.class, Lineage.Verdict.class);
+  public static final RpcMethod<HistoryCheck, HistoryCheck.Result> CHECK_HISTORY =
+      RpcMethod.ofControl("leader.checkHistory", HistoryCheck.class, HistoryCheck.Result.class);
 
   public static final RpcMethod<ProgressReport, Empty> REPORT_PROGRESS =
       RpcMethod.ofControl("leader.progress", ProgressReport.class, Empty.class);

@@ -70,7 +70,7 @@ public record LogFetch(
   @Tag(0xABBC)
   public record Reset(ClusterMetadata metadata, long position, long hash) implements Advance {}
 
-  /** A reset to the end of the log, which no {@link LogRecord.SetLineage} follows soon. */
+  /** A reset with the lineage at its position. Only older write-ahead logs hold one without. */
   @Tag(0x6848)
   public record LineageReset(Reset reset, Lineage lineage) implements Advance {
     @Override

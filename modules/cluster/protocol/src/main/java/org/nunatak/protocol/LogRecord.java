@@ -144,8 +144,16 @@ public sealed interface LogRecord extends LogPayload {
   record ReplaceRanges(List<Range> ranges) implements LogRecord {}
 
   /**
-   * Begins a leadership, whose mark {@code lineage} then still lacks, or repeats the lineage after
-   * a checkpoint.
+   * Begins a leadership in a log that retains a {@link SetLineage}.
+   *
+   * @param predictedMark the mark of the leadership in its first heartbeats
+   */
+  @Tag(0x4B1E)
+  record BeginLeadership(Lineage.Mark predictedMark) implements LogRecord {}
+
+  /**
+   * Begins a leadership, whose mark {@code lineage} then still lacks, or repeats the lineage before
+   * the log releases its previous copy.
    *
    * @param predictedMark the mark of the leadership in its first heartbeats
    */

@@ -3,8 +3,10 @@ package org.nunatak.replica;
 import java.time.Duration;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.Heartbeat;
+import org.nunatak.protocol.HistoryCheck;
 import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.protocol.Lineage;
+import org.nunatak.rpc.Peer;
 import org.nunatak.runtime.DivergenceException;
 
 /**
@@ -26,7 +28,8 @@ final class HistoryGuard {
 
   /** Returns whether to follow the sender. If the heartbeat does not show that, asks the sender. */
   boolean acceptHeartbeat(Heartbeat heartbeat) {
-    Lineage.Point point = context.getState().getPoint();
+    AppliedState state = context.getState();
+    Lineage.Point point = state.getPoint();
     long leadershipId = heartbeat.lineage().getLastLeadershipId();
     boolean isConfirmed =
         switch (heartbeat.lineage().checkPoint(point)) {
@@ -36,25 +39,31 @@ final class HistoryGuard {
         };
     if (isConfirmed) {
       confirmedLeadershipId = leadershipId;
-    } else if (!isAsking) {
-      askLeader(heartbeat, point);
+    }
+    // A point before the lineage stays verifiable only until the log releases it.
+    boolean precedesLineage = point.position() > 0 && point.leadershipId() == Lineage.NO_LEADERSHIP;
+    if ((!isConfirmed || precedesLineage) && !isAsking) {
+      askLeader(
+          heartbeat.leader(),
+          new HistoryCheck(
+              leadershipId, point, state.lineage().findMark(heartbeat.committedPosition())));
     }
     return isConfirmed;
   }
 
-  private void askLeader(Heartbeat heartbeat, Lineage.Point point) {
+  private void askLeader(Peer leader, HistoryCheck check) {
     isAsking = true;
     Futures.onCompletion(
-        context
-            .transport()
-            .call(heartbeat.leader(), LeaderMethods.CHECK_HISTORY, point, CALL_TIMEOUT),
+        context.transport().call(leader, LeaderMethods.CHECK_HISTORY, check, CALL_TIMEOUT),
         context.loop(),
-        verdict -> {
+        result -> {
           isAsking = false;
-          if (verdict == Lineage.Verdict.CONFIRMED) {
-            confirmedLeadershipId = heartbeat.lineage().getLastLeadershipId();
-          } else if (verdict == Lineage.Verdict.CONTRADICTED) {
-            throw createDivergence(point);
+          switch (result) {
+            case CONFIRMED -> confirmedLeadershipId = check.leadershipId();
+            case DIVERGED -> throw createDivergence(check.point());
+            case UNVERIFIABLE ->
+                throw DivergenceException.createUnverifiable(check.point().position());
+            case LEADER_INCOMPLETE, NOT_LEADER -> {}
           }
         },
         _ -> isAsking = false);

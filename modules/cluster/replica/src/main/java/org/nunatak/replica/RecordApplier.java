@@ -102,13 +102,15 @@ final class RecordApplier {
           applyRecord(record, entry.position());
           if (record instanceof LogRecord.SetLineage setLineage) {
             lineage = setLineage.predictLineage();
+          } else if (record instanceof LogRecord.BeginLeadership(Lineage.Mark mark)) {
+            lineage = lineage.appendMark(mark);
           }
         }
         flushVersions();
       }
       case LogFetch.Reset reset -> {
         applyReset(reset);
-        lineage = Lineage.UNKNOWN;
+        lineage = Lineage.EMPTY;
       }
       case LogFetch.LineageReset reset -> {
         applyReset(reset.reset());

@@ -18,10 +18,10 @@ import org.nunatak.placement.Placement;
 import org.nunatak.protocol.ClusterMetadata;
 import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.Heartbeat;
+import org.nunatak.protocol.HistoryCheck;
 import org.nunatak.protocol.InitialReplication;
 import org.nunatak.protocol.JoinRequest;
 import org.nunatak.protocol.LeaderMethods;
-import org.nunatak.protocol.Lineage;
 import org.nunatak.protocol.LogFetch;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.LogStream;
@@ -141,7 +141,7 @@ public final class Sequencer implements AutoCloseable {
    */
   public void onHeartbeat(Heartbeat heartbeat) {
     if (leadership != null && isDiskStalled.getAsBoolean()) {
-      leadership.startHandover(isDiskStalled);
+      leadership.getHandover().startHandover(isDiskStalled);
     }
 
     lastSuspects = heartbeat.suspects();
@@ -189,7 +189,7 @@ public final class Sequencer implements AutoCloseable {
 
   private CompletableFuture<TermProbe> answerProbe() {
     Leadership current = leadership;
-    return current != null && current.isActive()
+    return current != null && current.getService().isActive()
         ? current.createOffer().thenApply(this::createProbe)
         : CompletableFuture.completedFuture(createProbe(snapshotDelegate.getOffer()));
   }
@@ -251,9 +251,11 @@ public final class Sequencer implements AutoCloseable {
     transport.register(
         LeaderMethods.CHECK_HISTORY,
         loop,
-        point ->
+        check ->
             CompletableFuture.completedFuture(
-                leadership == null ? Lineage.Verdict.UNKNOWN : leadership.checkHistory(point)));
+                leadership == null
+                    ? HistoryCheck.Result.NOT_LEADER
+                    : leadership.checkHistory(check)));
     registerReport(LeaderMethods.REPORT_PROGRESS, Leadership::addProgress);
     registerReport(LeaderMethods.REPORT_GROUP_PROGRESS, Leadership::addGroupProgress);
     registerReport(LeaderMethods.REPORT_STATISTICS, Leadership::addStatistics);
@@ -261,12 +263,12 @@ public final class Sequencer implements AutoCloseable {
 
   private CompletableFuture<Boolean> join(JoinRequest request) {
     Peer peer = request.node().peer();
-    getLeadership().checkJoinable(peer);
+    getLeadership().getService().checkJoinable(peer);
     return joinGuard
         .checkJoin(peer, committedLog.getHead().state())
         .thenComposeAsync(
             _ -> {
-              getLeadership().checkJoinable(peer);
+              getLeadership().getService().checkJoinable(peer);
               return getLeadership().getMembership().join(request);
             },
             loop);
@@ -274,7 +276,7 @@ public final class Sequencer implements AutoCloseable {
 
   private Leadership getActiveLeadership() {
     Leadership current = getLeadership();
-    current.checkActive();
+    current.getService().checkActive();
     return current;
   }
 

@@ -16,9 +16,12 @@ import org.nunatak.gateway.commit.Transaction;
 import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.ClusterStatus;
+import org.nunatak.protocol.HistoryCheck;
 import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.protocol.LeaderTracker;
+import org.nunatak.protocol.Lineage;
+import org.nunatak.protocol.LogFetch;
 import org.nunatak.protocol.Span;
 import org.nunatak.runtime.DivergenceException;
 import org.nunatak.runtime.Empty;
@@ -126,7 +129,7 @@ final class DivergedNodeTest {
   }
 
   @Test
-  void stopsAfterMoreLeadershipsThanTheLineageHolds() {
+  void stopsAfterAThousandLeaderships() {
     // The fourth node is no log voter, whose log would reveal the divergence.
     divergeNode(4, 2 * LOST_COMMIT_COUNT, false);
     for (int count = 0; count < 1030; count++) {
@@ -138,8 +141,91 @@ final class DivergedNodeTest {
     cluster.startMember(diverged);
     simulation.runFor(TIMEOUT);
 
-    KnownIssue.expectFailure(
-        () -> assertThat(haltedMembers).as("the diverged node stops").containsExactly(diverged));
+    assertThat(haltedMembers).as("the diverged node stops").containsExactly(diverged);
+    assertThat(Throwables.getRootCause(haltCauses.getFirst()))
+        .hasMessageContaining("this node holds commits");
+  }
+
+  @Test
+  void anIntactNodeResumesAfterAThousandLeadershipsAndARestartOfAllVoters() {
+    startCluster(4);
+    commitQuads(diverged, 1);
+    diverged.getMachine().kill();
+    for (int count = 0; count < 1030; count++) {
+      replaceLeader();
+    }
+    commitQuads(others.getFirst(), 4000);
+    others.forEach(cluster::startMember);
+    simulation.runFor(TIMEOUT);
+
+    cluster.startMember(diverged);
+    simulation.runFor(TIMEOUT);
+
+    assertThat(haltedMembers).isEmpty();
+    assertThat(diverged.getSession().getNode().isReady()).isTrue();
+  }
+
+  /** The founding checkpoint precedes the lineage, as every entry of release 0.2.0 does. */
+  @Test
+  void aReleasedPointBeforeTheLineageIsNotConfirmed() {
+    startCluster(4);
+    commitQuads(diverged, 4000);
+    Lineage.Point point = new Lineage.Point(Lineage.NO_LEADERSHIP, 2, 1);
+    LeaderTracker tracker = getTracker(diverged);
+    TappedTransport leader =
+        cluster.findMember(tracker.getLeader().nodeId()).getSession().getTransport();
+    HistoryCheck check = new HistoryCheck(tracker.getKnownPoint().leadershipId(), point, null);
+    LogFetch fetch =
+        new LogFetch(
+            diverged.getNodeId(),
+            point.position(),
+            point.hash(),
+            point.leadershipId(),
+            LogFetch.UNFILTERED,
+            null);
+
+    assertThat(simulation.await(leader.callHandler(LeaderMethods.CHECK_HISTORY, check)))
+        .isEqualTo(HistoryCheck.Result.UNVERIFIABLE);
+    assertThat(simulation.await(leader.callHandler(LogFetch.METHOD, fetch)))
+        .isInstanceOf(LogFetch.Unavailable.class);
+  }
+
+  @Test
+  void stopsIfItIsAheadInALeadershipThatTheClusterHasLost() {
+    startCluster(4);
+    List<Runnable> rollbacks = takeDeviceSnapshots();
+    commitQuads(diverged, LOST_COMMIT_COUNT);
+    replaceLeader();
+    rollBackOthers(rollbacks, 5, false);
+
+    cluster.startMember(diverged);
+    simulation.runFor(Duration.ofSeconds(2));
+
+    assertThat(haltedMembers).containsExactly(diverged);
+    commitQuads(others.getFirst(), 1);
+  }
+
+  /** The new leader's own entries cover the position of one commit, but not those of 20. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 20})
+  void theClusterRefusesServiceIfTheCommitsReturnBeforeItsNextWrite(int lostCommitCount) {
+    startCluster(4);
+    List<Runnable> rollbacks = takeDeviceSnapshots();
+    commitQuads(diverged, lostCommitCount);
+    rollBackOthers(rollbacks, 0, false);
+
+    cluster.startMember(diverged);
+    simulation.runFor(Duration.ofSeconds(1));
+
+    // The attempts span several handovers.
+    List<CompletableFuture<Long>> commits = new ArrayList<>();
+    for (int count = 0; count < 600; count++) {
+      commits.add(commitQuad(others.get(count % others.size())));
+      simulation.runFor(Duration.ofMillis(100));
+    }
+    simulation.runFor(TIMEOUT);
+    assertThat(commits).allMatch(CompletableFuture::isCompletedExceptionally);
+    assertThat(haltedMembers).isEmpty();
   }
 
   private void replaceLeader() {
@@ -157,6 +243,13 @@ final class DivergedNodeTest {
   }
 
   private void divergeNode(int nodeCount, int laterCommitCount, boolean isPartitioned) {
+    startCluster(nodeCount);
+    List<Runnable> rollbacks = takeDeviceSnapshots();
+    commitQuads(diverged, LOST_COMMIT_COUNT);
+    rollBackOthers(rollbacks, laterCommitCount, isPartitioned);
+  }
+
+  private void startCluster(int nodeCount) {
     context =
         RunContext.create(
             Scenario.createLarge(
@@ -189,10 +282,16 @@ final class DivergedNodeTest {
             .findFirst()
             .orElseGet(() -> cluster.findMember(status.leaderId()));
     others = cluster.listMembers().stream().filter(member -> member != diverged).toList();
-    List<Runnable> rollbacks =
-        others.stream().map(member -> member.getMachine().getDisk().takeDeviceSnapshot()).toList();
+  }
 
-    commitQuads(diverged, LOST_COMMIT_COUNT);
+  private List<Runnable> takeDeviceSnapshots() {
+    return others.stream()
+        .map(member -> member.getMachine().getDisk().takeDeviceSnapshot())
+        .toList();
+  }
+
+  private void rollBackOthers(
+      List<Runnable> rollbacks, int laterCommitCount, boolean isPartitioned) {
     simulation.runFor(Duration.ofSeconds(1));
 
     if (isPartitioned) {

@@ -18,8 +18,12 @@ import org.nunatak.protocol.LogRecord;
  * #getHead} and {@link #getRecord}.
  */
 public final class CommittedLog {
-  /** The last committed entry and the state after it. */
-  public record Head(long position, long hash, ClusterState state, Lineage lineage) {}
+  /**
+   * The last committed entry and the state after it.
+   *
+   * @param lineage null until the replay of the retained log has reached its copy of the lineage
+   */
+  public record Head(long position, long hash, ClusterState state, @Nullable Lineage lineage) {}
 
   private final OutcomeTable outcomes = new OutcomeTable();
   private final ReplacementIndex replacements = new ReplacementIndex();
@@ -33,7 +37,7 @@ public final class CommittedLog {
   private long deliveredBytes;
   private long lastChangePosition;
   private long lastPublishPosition;
-  private volatile Head head = new Head(0, 0, ClusterState.EMPTY, Lineage.EMPTY);
+  private volatile Head head = new Head(0, 0, ClusterState.EMPTY, null);
 
   /** Applies {@code entries} and releases the part of {@code log} that they make obsolete. */
   public void apply(List<LogEntry> entries, ReplicatedLog log) {
@@ -79,7 +83,12 @@ public final class CommittedLog {
       }
     }
     if (!entries.isEmpty()) {
-      head = new Head(position, entries.getLast().hash(), state, lineages.getLineage());
+      head =
+          new Head(
+              position,
+              entries.getLast().hash(),
+              state,
+              lineages.isComplete() ? lineages.getLineage() : null);
     }
   }
 

@@ -5,19 +5,31 @@ import org.nunatak.log.LogEntry;
 import org.nunatak.protocol.Lineage;
 import org.nunatak.protocol.LogRecord;
 
-/** Derives the {@link Lineage} of the committed log. Only {@link #getLineage} is thread-safe. */
+/**
+ * Derives the {@link Lineage} of the committed log, which forgets no leadership: the retained log
+ * holds one copy of it, and a mark for each later leadership. See journal/lineage.md.
+ */
 public final class LineageTracker {
-  /** Each checkpoint repeats the marks, which take about 30 bytes each. */
-  private static final int MARK_LIMIT = 1024;
-
   /** The hashes of the entries after the last record, which have no payload. */
   private final LongArrayList trailingHashes = new LongArrayList();
 
   private long lastPosition;
-  private volatile Lineage lineage = Lineage.EMPTY;
+  private Lineage lineage = Lineage.EMPTY;
+  private long copyPosition;
 
+  /** Returns the lineage, of which only the end is known until {@link #isComplete}. */
   public Lineage getLineage() {
     return lineage;
+  }
+
+  /** Returns whether a copy of the lineage has been applied since the last skip. */
+  public boolean isComplete() {
+    return copyPosition > 0;
+  }
+
+  /** Returns the position of the last record with the whole lineage, or 0. */
+  public long getCopyPosition() {
+    return copyPosition;
   }
 
   /** Returns the lineage that results if the next entry is the first record of a leadership. */
@@ -28,6 +40,7 @@ public final class LineageTracker {
   /** Forgets everything, because the entries through {@code position} are skipped. */
   void skipThrough(long position) {
     lineage = Lineage.EMPTY;
+    copyPosition = 0;
     trailingHashes.clear();
     lastPosition = position;
   }
@@ -44,6 +57,9 @@ public final class LineageTracker {
           recorded.getLastLeadershipId() == leadershipId
               ? recorded
               : appendMark(recorded, leadershipId);
+      copyPosition = position;
+    } else if (record instanceof LogRecord.BeginLeadership(Lineage.Mark predictedMark)) {
+      lineage = appendMark(lineage, predictedMark.leadershipId());
     }
     trailingHashes.clear();
     lastPosition = position;
@@ -53,6 +69,6 @@ public final class LineageTracker {
     Lineage.Mark mark =
         new Lineage.Mark(
             leadershipId, lastPosition + 1 - trailingHashes.size(), trailingHashes.toLongArray());
-    return earlier.appendMark(mark).selectLast(MARK_LIMIT);
+    return earlier.appendMark(mark);
   }
 }

@@ -2,6 +2,7 @@ package org.nunatak.sequencer.coordination;
 
 import java.util.List;
 import org.nunatak.log.LogEntry;
+import org.nunatak.protocol.HistoryCheck;
 import org.nunatak.protocol.Lineage;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.sequencer.committed.CommittedLog;
@@ -21,7 +22,11 @@ public final class LineageCoordinator {
     this.context = context;
     this.leadershipId = leadershipId;
     predictedLineage = context.committedLog().getLineages().predictLineage(leadershipId);
-    appendLineage();
+    if (context.committedLog().getLineages().isComplete()) {
+      context.appender().append(new LogRecord.BeginLeadership(predictedLineage.marks().getLast()));
+    } else {
+      appendLineage();
+    }
   }
 
   /** Returns whether the first record of this leadership is committed. */
@@ -29,8 +34,16 @@ public final class LineageCoordinator {
     return getLineage().getLastLeadershipId() == leadershipId;
   }
 
-  /** Follows each checkpoint, at which the retained log may start. Needs {@link #isRecorded}. */
-  void appendLineage() {
+  /**
+   * Repeats the lineage if the log is about to release its last copy. Needs {@link #isRecorded}.
+   */
+  void retainLineage(long firstRetainedPosition) {
+    if (context.committedLog().getLineages().getCopyPosition() < firstRetainedPosition) {
+      appendLineage();
+    }
+  }
+
+  private void appendLineage() {
     context
         .appender()
         .append(new LogRecord.SetLineage(predictedLineage.marks().getLast(), getLineage()));
@@ -41,27 +54,64 @@ public final class LineageCoordinator {
     return (isRecorded() ? getLineage() : predictedLineage).selectLast(HEARTBEAT_MARK_COUNT);
   }
 
-  /**
-   * Returns whether a node has applied a prefix of this log. The verdict is unknown if the node is
-   * ahead, unless the cluster has gone on without those entries: else this log is the one that is
-   * incomplete, or this leader is deposed.
-   */
-  public Lineage.Verdict checkHistory(Lineage.Point point) {
-    CommittedLog committedLog = context.committedLog();
-    if (point.position() > committedLog.getHead().position()) {
-      long forkPosition = getLineage().findEnd(point.leadershipId());
-      long usedPosition =
-          Math.max(committedLog.getLastChangePosition(), context.log().getFirstPosition());
-      return forkPosition > 0 && usedPosition > forkPosition
-          ? Lineage.Verdict.CONTRADICTED
-          : Lineage.Verdict.UNKNOWN;
+  /** Returns whether a node has applied a prefix of this log. Only evidence confirms that. */
+  public HistoryCheck.Result checkHistory(HistoryCheck check) {
+    if (check.leadershipId() != leadershipId) {
+      return HistoryCheck.Result.NOT_LEADER;
     }
+    Lineage.Point point = check.point();
+    CommittedLog committedLog = context.committedLog();
+    boolean isAhead = point.position() > committedLog.getHead().position();
+    HistoryCheck.Result result =
+        isAhead ? HistoryCheck.Result.LEADER_INCOMPLETE : checkCommittedPoint(point);
+    long forkPosition = findForkPosition(check);
+    if (result == HistoryCheck.Result.CONFIRMED
+        || result == HistoryCheck.Result.UNVERIFIABLE
+        || forkPosition == 0) {
+      return result;
+    }
+    // The leaders' own records may have covered the node's positions, but they can be given up.
+    long usedPosition =
+        Math.max(committedLog.getLastChangePosition(), context.log().getFirstPosition());
+    return usedPosition > forkPosition
+        ? HistoryCheck.Result.DIVERGED
+        : HistoryCheck.Result.LEADER_INCOMPLETE;
+  }
+
+  private HistoryCheck.Result checkCommittedPoint(Lineage.Point point) {
     List<LogEntry> entries = context.log().read(point.position(), 0);
-    boolean isContradicted =
-        entries.isEmpty()
-            ? getLineage().checkPoint(point) == Lineage.Verdict.CONTRADICTED
-            : entries.getFirst().hash() != point.hash();
-    return isContradicted ? Lineage.Verdict.CONTRADICTED : Lineage.Verdict.CONFIRMED;
+    boolean isContradicted;
+    if (!entries.isEmpty()) {
+      isContradicted = entries.getFirst().hash() != point.hash();
+    } else if (context.log().isLastReleased(point.position(), point.hash())) {
+      isContradicted = false;
+    } else if (getLineage().startsAfter(point)) {
+      return HistoryCheck.Result.UNVERIFIABLE;
+    } else {
+      isContradicted = getLineage().checkPoint(point) == Lineage.Verdict.CONTRADICTED;
+    }
+    return isContradicted ? HistoryCheck.Result.DIVERGED : HistoryCheck.Result.CONFIRMED;
+  }
+
+  /**
+   * Returns a position from which this log has other leaderships than the node, or 0 if none is
+   * known, as when the node has followed the successor of this leader.
+   */
+  private long findForkPosition(HistoryCheck check) {
+    Lineage lineage = getLineage();
+    Lineage.Mark mark = check.headMark();
+    if (mark == null) {
+      // The node has applied nothing since before the first mark.
+      return check.point().leadershipId() == Lineage.NO_LEADERSHIP && !lineage.marks().isEmpty()
+          ? lineage.marks().getFirst().firstPosition()
+          : 0;
+    }
+    if (mark.leadershipId() == lineage.getLastLeadershipId()
+        || mark.leadershipId() == leadershipId) {
+      return 0;
+    }
+    long endPosition = lineage.findEnd(mark.leadershipId());
+    return endPosition > 0 ? endPosition : mark.firstPosition();
   }
 
   private Lineage getLineage() {

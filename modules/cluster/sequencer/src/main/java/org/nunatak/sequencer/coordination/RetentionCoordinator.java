@@ -63,12 +63,12 @@ public final class RetentionCoordinator {
     }
     long firstRetainedPosition = findFirstNeededPosition();
     appendRetainingRecords(firstRetainedPosition - 1);
+    lineage.retainLineage(firstRetainedPosition);
     long position =
         context
             .appender()
             .append(
                 new LogRecord.Checkpoint(context.getState().getMetadata(), firstRetainedPosition));
-    lineage.appendLineage();
     isCheckpointPending = true;
     context
         .appender()

@@ -35,6 +35,10 @@ public final class VoterLog implements ServedLog {
   @Override
   public LogFetch.@Nullable Response findAlternativeResponse(LogFetch request) {
     CommittedLog.Head head = committedLog.getHead();
+    Lineage lineage = head.lineage();
+    if (lineage == null) {
+      return new LogFetch.Unavailable();
+    }
     // A new node has no use for the history, unless it is one of the replicas that must have it.
     if (request.afterPosition() == 0
         && head.position() >= log.getFirstPosition()
@@ -42,19 +46,22 @@ public final class VoterLog implements ServedLog {
             .noneMatch(range -> range.voters().contains(request.nodeId()))) {
       LogFetch.Reset reset =
           new LogFetch.Reset(head.state().getMetadata(), head.position(), head.hash());
-      return head.lineage().marks().isEmpty()
-          ? reset
-          : new LogFetch.LineageReset(reset, head.lineage());
+      return new LogFetch.LineageReset(reset, lineage);
     }
-    Lineage lineage = committedLog.getLineages().getLineage();
-    if (lineage.checkPoint(request.getPoint()) == Lineage.Verdict.CONTRADICTED) {
+    Lineage.Point point = request.getPoint();
+    if (log.isLastReleased(point.position(), point.hash())) {
+      return null;
+    }
+    if (lineage.checkPoint(point) == Lineage.Verdict.CONTRADICTED) {
       return new LogFetch.Diverged();
     }
-    // The lineage follows the checkpoint at which this voter's log has just been restarted.
-    if (lineage.marks().isEmpty() && request.afterLeadershipId() > 0) {
+    if (lineage.startsAfter(point)) {
+      // The node learns the reason from the leader.
       return new LogFetch.Unavailable();
     }
-    return request.afterPosition() + 1 < log.getFirstPosition() ? createReset() : null;
+    return request.afterPosition() + 1 < log.getFirstPosition()
+        ? createReset(lineage, head.position())
+        : null;
   }
 
   @Override
@@ -71,11 +78,14 @@ public final class VoterLog implements ServedLog {
    * Skips only the released entries, which a majority of each range has. A later record may publish
    * a load or terms that count as durable because this node has staged them.
    */
-  private LogFetch.Response createReset() {
+  private LogFetch.Response createReset(Lineage lineage, long lineagePosition) {
     for (LogEntry entry : log.read(log.getFirstPosition(), BATCH_BYTE_LIMIT)) {
       if (entry.payload().length > 0
+          && entry.position() <= lineagePosition
           && LogRecord.decode(entry.payload()) instanceof LogRecord.Checkpoint checkpoint) {
-        return new LogFetch.Reset(checkpoint.metadata(), entry.position(), entry.hash());
+        return new LogFetch.LineageReset(
+            new LogFetch.Reset(checkpoint.metadata(), entry.position(), entry.hash()),
+            lineage.selectThrough(entry.position()));
       }
     }
     return new LogFetch.Unavailable();

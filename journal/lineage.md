@@ -1,0 +1,39 @@
+# Recognizing a diverged node however long it was away
+
+## Problem
+
+The [first lineage](bugs/23-diverged-node-rejoins.md) kept 1,024 leaderships, because the record of each election and of each checkpoint repeated all of them, for every node. A node
+whose position was before the first one, and released from the log, counted as intact. So a node with lost commits rejoined if it had been away for 1,024 elections, or since before 0.3.0.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A summary of constant size, such as a hash over all leaderships | An absent node cannot get the proof that its leadership is part of it, unless the cluster keeps them all |
+| Keep the leaderships that some member's reported position needs | Not built. A removed node, or one that returns on an old copy, is behind every reported position |
+| Keep the limit, and stop each node before it | Safe, but stops intact nodes after a day of unstable elections |
+| Let such a node discard its data and copy it again | Deletes what may be the only copy of lost commits |
+| Forget no leadership, and stop repeating them | Chosen |
+
+## Design
+
+- An election appends `BeginLeadership`, with one mark of about 30 bytes.
+- The whole lineage is appended only before the log releases its previous copy: about once per retention period, instead of 16 times and at each election. It precedes the
+  checkpoint that releases that copy, so no prefix of the log lacks both.
+- Every reset carries the lineage. A node used to have none from a reset until the next record, and was not checked in that state. A voter that has not yet replayed the copy sends no reset.
+- Only evidence confirms a node: the hash of a retained entry or of the last released one, or a mark. Without any, the node stops and keeps its files.
+
+The lineage grows by 30 bytes per election, so 3 MB after 100,000 of them. That size was not tested.
+
+A node can lack evidence only if its position is from 0.2.0 or earlier, or among the leaderships that 0.3.0 had dropped, and the log has released it. The cluster keeps the log for an absent member up to
+`max-log-size`. Beyond that it holds nothing about the position, so an intact node and a diverged one look alike, and both stop. The survivors of `recover` need no evidence, because the
+plan has compared their histories. They share that state with a node whose last checkpoint 0.3.0 wrote between a reset and the next record, which is therefore not checked either.
+
+## A lost leadership
+
+Reading the check showed another gap. A node that was ahead, in a leadership that the cluster had lost entirely, looked like a follower of the leader's successor. It was never told to stop,
+and the leader refused service although it had committed since. The node now also names its leadership at the leader's committed position, from which the leader finds the fork.
+
+## Tests
+
+`DivergedNodeTest` returns a diverged and an intact node after 1,030 elections, the second also after a restart of all voters. PLANTED

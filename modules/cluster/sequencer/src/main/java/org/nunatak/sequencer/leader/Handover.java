@@ -1,0 +1,58 @@
+package org.nunatak.sequencer.leader;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.nunatak.protocol.LogRecord;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Hands the leadership to another voter when this node's disk is slow or stalled. */
+public final class Handover {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Handover.class);
+
+  /** Lets a healthy disk finish a large entry that the other voters have synced first. */
+  private static final Duration SYNC_BACKLOG_TIMEOUT = Duration.ofSeconds(2);
+
+  private final LeaderContext context;
+  private CompletableFuture<?> attempt = CompletableFuture.completedFuture(null);
+  private long syncBacklogSinceNanos;
+
+  public Handover(LeaderContext context) {
+    this.context = context;
+    syncBacklogSinceNanos = context.loop().getNanoTime();
+  }
+
+  /** Hands over before the entries that wait for this node's disk alone make it refuse writes. */
+  public void checkSyncBacklog() {
+    long nowNanos = context.loop().getNanoTime();
+    if (!context.appender().hasSyncBacklog()) {
+      syncBacklogSinceNanos = nowNanos;
+    } else if (nowNanos - syncBacklogSinceNanos > SYNC_BACKLOG_TIMEOUT.toNanos()) {
+      syncBacklogSinceNanos = nowNanos;
+      LOGGER.warn(
+          "handing over the leadership, because this node's disk is behind those of the other voters");
+      startHandover(context.appender()::hasSyncBacklog);
+    }
+  }
+
+  /**
+   * Hands over once a new record is committed, if {@code isNeeded} still holds. Only that shows
+   * that a majority can fsync, as an election needs. Without a successor, queries would stop too.
+   */
+  public void startHandover(BooleanSupplier isNeeded) {
+    if (!attempt.isDone()) {
+      return;
+    }
+    long position =
+        context.appender().append(new LogRecord.SetLogVoters(context.getState().getLogVoters()));
+    attempt =
+        context
+            .appender()
+            .waitForCommit(position)
+            .thenCompose(_ ->
+                isNeeded.getAsBoolean()
+                    ? context.log().transferLeadership()
+                    : CompletableFuture.completedFuture(null));
+  }
+}
