@@ -625,6 +625,83 @@ class WebPageTest {
     assertThat(readText("#requests tr:nth-child(3)")).contains("second", "Not cancelled: Refused.");
   }
 
+  @Test
+  void followsAPredicateOrAGraphAndGoesBack() throws Exception {
+    client.sendUpdate("INSERT DATA { GRAPH <urn:g> { <urn:s> <urn:p> 'value' } }");
+    openPage();
+    runText("SELECT ?p ?g { GRAPH ?g { ?s ?p ?o } }");
+
+    for (String iri : List.of("urn:p", "urn:g")) {
+      awaitText("#results", "urn:p urn:g");
+      browser.findElement(By.id("results")).findElement(By.linkText(iri)).click();
+      awaitText("#results", "value");
+      browser.navigate().back();
+    }
+    finishTest("back");
+  }
+
+  @Test
+  void keepsTheUndoHistoryOfATabAndReopensAClosedOne() throws Exception {
+    openPage();
+    setText("ASK { ?first }");
+    setText("ASK { ?second }");
+    clickElement("#tabs > button");
+    setText("ASK { ?closed }");
+    clickElement("#tabs [aria-current] [aria-label^=Close]");
+
+    clickElement(".CodeMirror");
+    pressKey("z", Keys.CONTROL);
+    assertThat(readEditorText()).isEqualTo("ASK { ?first }");
+    clickElement("#reopen");
+    assertThat(readEditorText()).isEqualTo("ASK { ?closed }");
+  }
+
+  @Test
+  void explainsAPartialSortAnUnknownWordAndAFailureWithoutAMessage() throws Exception {
+    openPage();
+    awaitText("#store-hint", "--endpoint " + client.url() + " FILE");
+    runText("SELECT ?v { VALUES ?v { '' %s } }".formatted(joinNumbers(1000, "%d")));
+    awaitText("#request-status", "first 1,000 rows");
+    sortFirstColumn();
+    awaitText("#sort-warning", "Only the rows shown");
+    assertThat(downloadCsv()).hasSize(1002).contains("\"\"").doesNotContain("");
+
+    runText("SELCT * {}");
+    awaitText("#request-error", "SELCT is neither a keyword");
+    browser.executeScript("window.fetch = async () => new Response('', { status: 502 })");
+    clickElement("#run");
+    awaitText("#request-error", "status 502");
+    browser.executeScript("window.fetch = async () => { " + LOST_RESPONSE + " }");
+    clickElement("#run");
+    awaitText("#request-error", "the node is down");
+  }
+
+  @Test
+  void showsARunningQueryWithoutItsPrefixes() throws Exception {
+    openPage();
+    runText(joinNumbers(50, "PREFIX p%d: <http://example.org/>") + HttpInterfaceTest.ENDLESS_QUERY);
+
+    browser.findElement(By.linkText("Dashboard")).click();
+
+    awaitText("#requests", "SELECT (SUM");
+  }
+
+  @Test
+  void asksForCredentialsAgainOnlyOnRequest() throws Exception {
+    openPage();
+    browser.executeScript(
+        "window.send = fetch; window.fetch = async () => new Response('Who?', { status: 401 })");
+    browser.findElement(By.linkText("Dashboard")).click();
+    awaitText("#dashboard-error", "Who?");
+    browser.executeScript("window.fetch = send");
+
+    // This timer expires after the page's next refresh is due.
+    browser.executeAsyncScript("setTimeout(arguments[0], 2500)");
+    assertThat(readText("#dashboard-error")).contains("Who?");
+    clickElement("#sign-in");
+    awaitText("#summary", "3 of 3");
+  }
+
   /** Shows two requests, of which only the first can be cancelled. */
   private void openDashboardWithRequests() throws Exception {
     openPage();

@@ -27,7 +27,8 @@ public final class RequestMetrics {
   private static final Logger SLOW_QUERY_LOGGER = LoggerFactory.getLogger("org.nunatak.slow-query");
   private static final int LOGGED_TEXT_LENGTH_LIMIT = 8000;
   private static final double[] BOUNDS_MILLIS = {
-    0.25, 0.5, 1, 2, 3, 5, 10, 15, 25, 50, 100, 250, 500, 1000, 2500, 10_000, 60_000, 3_600_000
+    0.25, 0.5, 1, 2, 3, 5, 10, 15, 25, 50, 100, 250, 500, 1000, 2500, 5000, 10_000, 20_000, 30_000,
+    60_000, 120_000, 180_000, 300_000, 600_000, 1_200_000, 3_600_000
   };
 
   private record Outcome(String operation, int status) {}
@@ -70,7 +71,7 @@ public final class RequestMetrics {
     CountAtBucket[] buckets =
         requireNonNull(timers.get(operation)).takeSnapshot().histogramCounts();
     long[] counts = Stream.of(buckets).mapToLong(bucket -> (long) bucket.count()).toArray();
-    return new LatencyHistogram(BOUNDS_MILLIS, counts);
+    return new LatencyHistogram(BOUNDS_MILLIS, counts, 1);
   }
 
   private Timer createTimer(String operation) {

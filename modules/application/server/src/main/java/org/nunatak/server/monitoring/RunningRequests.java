@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.server.http.HttpExchange;
@@ -20,6 +22,9 @@ public final class RunningRequests {
   public static final Duration TRANSFER_TIMEOUT = Duration.ofDays(7);
 
   private static final int TEXT_LENGTH_LIMIT = 1000;
+  private static final Pattern DECLARATION =
+      Pattern.compile(
+          "\\s*+(?:PREFIX\\s++[^\\s:]*+:|BASE)\\s*+<[^>]*+>\\s*+", Pattern.CASE_INSENSITIVE);
   private static final int LISTED_REQUEST_LIMIT = 50;
 
   /** The registration of one request, which lasts until it is closed. */
@@ -85,10 +90,19 @@ public final class RunningRequests {
                 request.exchange.getPrincipal().name(),
                 request.exchange.getOperation(),
                 request.exchange.getElapsedNanos() / 1_000_000,
-                Ascii.truncate(request.exchange.getDescription(), TEXT_LENGTH_LIMIT, "...")))
+                abbreviateText(request.exchange.getDescription())))
         .sorted(Comparator.comparingLong(RequestReport::elapsedMillis).reversed())
         .limit(LISTED_REQUEST_LIMIT)
         .toList();
+  }
+
+  /** Omits the leading declarations of {@code text}, which many requests share. */
+  private static String abbreviateText(String text) {
+    Matcher declaration = DECLARATION.matcher(text);
+    while (declaration.lookingAt() && declaration.end() < text.length()) {
+      declaration.region(declaration.end(), text.length());
+    }
+    return Ascii.truncate(text.substring(declaration.regionStart()), TEXT_LENGTH_LIMIT, "...");
   }
 
   /**

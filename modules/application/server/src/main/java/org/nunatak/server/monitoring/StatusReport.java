@@ -97,12 +97,13 @@ public record StatusReport(
    * Request counts since the nodes started.
    *
    * @param counts for each bound, the requests that took at most that long
+   * @param nodeCount the number of nodes whose counts are included
    */
-  public record LatencyHistogram(double[] boundsMillis, long[] counts) {
+  public record LatencyHistogram(double[] boundsMillis, long[] counts, int nodeCount) {
     LatencyHistogram addHistogram(LatencyHistogram other) {
       long[] sums = counts.clone();
       Arrays.setAll(sums, index -> counts[index] + other.counts[index]);
-      return new LatencyHistogram(boundsMillis, sums);
+      return new LatencyHistogram(boundsMillis, sums, nodeCount + other.nodeCount);
     }
   }
 }

@@ -1,6 +1,7 @@
 import { createElement, sendRequest, showMessage } from "./elements.js";
 import { LatencyChart } from "./latency-chart.js";
 import { showRequests } from "./request-table.js";
+import { refreshSession } from "./session.js";
 
 const UNKNOWN = "?";
 
@@ -14,6 +15,7 @@ const charts = {
   query: new LatencyChart(document.querySelector("#query-chart")),
   update: new LatencyChart(document.querySelector("#update-chart")),
 };
+const signInButton = document.querySelector("#sign-in");
 let refreshing = false;
 let lastCount = { timeMillis: -Infinity };
 let previousLoads = [];
@@ -127,9 +129,10 @@ function showRanges(ranges) {
 
 function showStatus(status) {
   showSummary(status);
-  const nodeSetKey = status.nodes.filter((node) => node.reachable).map((node) => node.id).join();
+  const reachableIds = status.nodes.filter((node) => node.reachable).map((node) => node.id);
   for (const [operation, histogram] of Object.entries(status.latencies)) {
-    charts[operation].addHistogram(histogram, nodeSetKey);
+    // The sum lacks the counts of a node that has not answered in time.
+    if (histogram.nodeCount === reachableIds.length) charts[operation].addHistogram(histogram, reachableIds.join());
   }
   // A node has a lag exactly if the leader has its reports.
   const ifReported = (node, text) => (node.replicaLag === null ? UNKNOWN : text);
@@ -164,6 +167,13 @@ async function fetchStatus() {
   return status;
 }
 
+/** Returns whether a refresh would make the browser ask for credentials again. */
+export function needsCredentials() {
+  return !signInButton.hidden;
+}
+
+signInButton.addEventListener("click", refreshDashboard);
+
 export async function refreshDashboard() {
   const view = document.querySelector("#dashboard-view");
   if (refreshing) return;
@@ -171,11 +181,14 @@ export async function refreshDashboard() {
   try {
     showStatus(await fetchStatus());
     showError("");
+    if (view.classList.contains("stale")) refreshSession();
+    signInButton.hidden = true;
     view.classList.remove("stale");
   } catch (error) {
     showFigures({ State: createAlert("Unknown") });
     showError(`Cannot read the status: ${error.name === "TimeoutError" ? "this node does not answer." : error.message}`);
     view.classList.add("stale");
+    signInButton.hidden = error.status !== 401;
   } finally {
     refreshing = false;
   }

@@ -4,6 +4,7 @@ import { FORMATTING_OPTIONS } from "./formatting.js";
 import { createPendingUpdate, findPendingUpdate, removePendingUpdate, savePendingUpdate } from "./pending-updates.js";
 import { QueryTabs } from "./query-tabs.js";
 import { readTable, showTable, sortTable } from "./result-table.js";
+import { getSession, refreshSession } from "./session.js";
 
 const TABLE_MEDIA_TYPES = "text/tab-separated-values, application/n-triples";
 const TABLE_DOWNLOADS = { CSV: "csv", TSV: "tsv", JSON: "json" };
@@ -14,6 +15,7 @@ const DOWNLOAD_URL_LENGTH_LIMIT = 4000;
 const STORE_CONTENT_QUERY = `SELECT ?default ?named {
   BIND(EXISTS { ?s ?p ?o } AS ?default) BIND(EXISTS { GRAPH ?g { ?s ?p ?o } } AS ?named) }`;
 
+const PARTIAL_SORT_WARNING = "Only the rows shown are sorted. Use ORDER BY to sort the whole result.";
 const UNKNOWN_OUTCOME = "The update may or may not have been committed.";
 const RETRY_ADVICE = "Run it again unchanged: within the retention period, that commits it at most once.";
 const UNSAVED_KEY_WARNING = "Do not reload the page before that: the browser cannot store the update's key.";
@@ -29,11 +31,11 @@ const UPDATE_START =
 const unionCheckbox = document.querySelector("#union-graph");
 let yasqe;
 let tabs;
-let unionDefault = false;
-let retentionMillis = 0;
+let shownTab;
 
 /** The last outcome of each tab, by tab. Results stay out of the browser's storage. */
 const outcomes = new WeakMap();
+const undoHistories = new WeakMap();
 
 /** Exists while a plan is being requested. */
 let planController;
@@ -48,22 +50,35 @@ function createLink(query, unionGraph) {
   return `#${new URLSearchParams({ query, "union-graph": unionGraph })}`;
 }
 
-/** The resource's own statements, which leave ?subject unbound, come first. */
+/**
+ * The resource's own statements, which leave ?subject unbound, come first. A predicate or a graph may
+ * have most statements of the store, which are too many to sort.
+ */
 function createStatementsQuery(iri) {
   const patterns = `{ ${iri} ?predicate ?object } UNION { ?subject ?predicate ${iri} }`;
-  return `SELECT ?subject ?predicate ?object ?graph WHERE {
+  return `# ${iri}
+SELECT ?subject ?predicate ?object ?graph WHERE {
   ${patterns}
   UNION { GRAPH ?graph { ${patterns} } }
+  # At most 10,000 statements that use it as their predicate or graph.
+  UNION { SELECT * {
+    { ?subject ${iri} ?object } UNION { GRAPH ?graph { ?subject ${iri} ?object } }
+    UNION { GRAPH ${iri} { ?subject ?predicate ?object } }
+  } LIMIT 10000 }
 } ORDER BY BOUND(?subject)`;
 }
 
 function createIriLink(iri, text) {
   const query = createStatementsQuery(iri);
-  const link = createElement("a", { href: createLink(query, false), title: "Show its statements" }, text);
+  const link = createElement("a", { href: createLink(query, false), title: "Show its statements", draggable: false }, text);
   link.addEventListener("click", (event) => {
     if (event.ctrlKey || event.metaKey || event.shiftKey) return;
     event.preventDefault();
+    // The click ends a selection of the IRI.
+    if (!getSelection().isCollapsed && getSelection().containsNode(link, true)) return;
+    history.replaceState({ tabKey: tabs.getActiveTab().key }, "");
     tabs.addTab({ name: text.replace(/.*[/#](?=.)/, ""), text: query, unionGraph: false });
+    history.pushState({ tabKey: tabs.getActiveTab().key }, "");
     runRequest();
   });
   return link;
@@ -114,6 +129,7 @@ function showOutcome() {
   showButtons();
   showMessage("#request-error", outcome.error);
   showMessage("#request-status", outcome.status);
+  showMessage("#sort-warning", outcome.table?.isTruncated && outcome.table.sortOrder ? PARTIAL_SORT_WARNING : "");
   document.querySelector("#downloads").replaceChildren(...(outcome.table ? createDownloadLinks(outcome) : []));
   showTable(document.querySelector("#results"), outcome.table, createIriLink, sortResult);
 }
@@ -133,7 +149,8 @@ async function showStoreHint() {
   const [hasDefault, hasNamed] = ["default", "named"].map((name) => results.bindings[0][name].value === "true");
   let hint = "";
   if (!hasDefault && !hasNamed) {
-    hint = "The store is empty. Add data with “nunatak load FILE”, or run an INSERT DATA update here.";
+    const endpoint = location.origin + location.pathname.replace(/\/$/, "");
+    hint = `The store is empty. Add data with “nunatak load --endpoint ${endpoint} FILE”, or run an INSERT DATA update here.`;
   } else if (!hasDefault && !unionCheckbox.checked) {
     hint = "All statements are in named graphs. Use GRAPH, or select “Union of all graphs”.";
   }
@@ -174,7 +191,7 @@ async function sendUpdate(text, signal, unknownUpdate) {
   const body = createParameters({ update: text });
   const earlierUpdate = findPendingUpdate(text, unknownUpdate);
   const isRetry = Boolean(earlierUpdate);
-  if (isRetry && Date.now() - earlierUpdate.startMillis >= retentionMillis && !confirm(EXPIRED_KEY_QUESTION)) {
+  if (isRetry && Date.now() - earlierUpdate.startMillis >= getSession().retentionMillis && !confirm(EXPIRED_KEY_QUESTION)) {
     return { status: "Not run.", unknownUpdate: earlierUpdate };
   }
   const update = earlierUpdate ?? createPendingUpdate(text);
@@ -221,7 +238,10 @@ async function runRequest() {
   const outcome = await (isUpdate ? sendUpdate(text, signal, previous?.unknownUpdate) : sendQuery(text, signal));
   outcomes.set(tab, outcome);
   showOutcome();
-  if (!outcome.error) refreshStoreHint();
+  if (outcome.error) return;
+  refreshStoreHint();
+  // The browser may have asked for other credentials.
+  refreshSession();
 }
 
 function stopRequests() {
@@ -284,12 +304,16 @@ function showLink() {
 function showTab(tab) {
   hideLink();
   closePlan();
-  unionCheckbox.checked = tab.unionGraph ?? unionDefault;
-  if (yasqe.getValue() !== tab.text) {
+  unionCheckbox.checked = tab.unionGraph ?? getSession().unionGraph;
+  if (tab !== shownTab) {
+    if (shownTab) undoHistories.set(shownTab, yasqe.getHistory());
+    shownTab = tab;
     yasqe.setValue(tab.text);
     // Otherwise an undo would bring another tab's text into this one.
     yasqe.clearHistory();
+    if (undoHistories.has(tab)) yasqe.setHistory(undoHistories.get(tab));
   }
+  document.querySelector("#reopen").hidden = !tabs.hasClosedTab();
   showOutcome();
 }
 
@@ -316,6 +340,7 @@ function startEditor() {
     hideLink();
     tabs.updateActiveTab({ text: yasqe.getValue() });
   });
+  addEventListener("popstate", ({ state }) => tabs.selectTabByKey(state?.tabKey));
   addEventListener("keydown", ignoreRepeatedRun, { capture: true });
   addEventListener("beforeunload", (event) => {
     if (runningUpdateCount > 0) event.preventDefault();
@@ -339,6 +364,7 @@ function startEditor() {
     "#analyze": () => showPlan("analyze"),
     "#close-plan": closePlan,
     "#share": showLink,
+    "#reopen": () => tabs.reopenTab(),
   };
   for (const [selector, action] of Object.entries(actions)) {
     onFirstClick(document.querySelector(selector), action);
@@ -346,9 +372,7 @@ function startEditor() {
 }
 
 /** Shows the editor, whose container must be visible, and opens the query of a shared link. */
-export function showEditor(session) {
-  unionDefault = session?.unionGraph ?? false;
-  retentionMillis = session?.retentionMillis ?? 0;
+export function showEditor() {
   if (!yasqe) startEditor();
   const link = new URLSearchParams(location.hash.slice(1));
   if (link.get("query")) {

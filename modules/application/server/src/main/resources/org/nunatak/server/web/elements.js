@@ -19,8 +19,14 @@ export function onFirstClick(element, action) {
 
 /** Returns the response to a request to this node, or throws the node's error message. */
 export async function sendRequest(path, options) {
-  const response = await fetch(path, options);
-  if (!response.ok) throw Object.assign(new Error(await response.text()), { status: response.status });
+  const response = await fetch(path, options).catch((error) => {
+    // Other errors report an aborted signal.
+    throw error instanceof TypeError ? new Error(`No response from ${location.host}: the node is down, or the connection failed.`) : error;
+  });
+  if (!response.ok) {
+    const message = (await response.text()).trim() || `The node or a proxy answered with status ${response.status} and no message.`;
+    throw Object.assign(new Error(message), { status: response.status });
+  }
   return response;
 }
 

@@ -9,8 +9,9 @@ export const EXAMPLES = {
   "Predicates by use": `SELECT ?predicate (COUNT(*) AS ?statements) WHERE {
   ?subject ?predicate ?object
 } GROUP BY ?predicate ORDER BY DESC(?statements) LIMIT 100`,
-  "Named graphs": `SELECT ?graph (COUNT(*) AS ?statements) WHERE {
-  GRAPH ?graph { ?subject ?predicate ?object }
+  "Named graphs": `# The row without a graph counts the default graph.
+SELECT ?graph (COUNT(*) AS ?statements) WHERE {
+  { GRAPH ?graph { ?subject ?predicate ?object } } UNION { ?subject ?predicate ?object }
 } GROUP BY ?graph ORDER BY DESC(?statements) LIMIT 100`,
   "Search labels": `PREFIX rdfs: <http://www.w3.org/2000/01/rdf-schema#>
 SELECT ?resource ?label WHERE {

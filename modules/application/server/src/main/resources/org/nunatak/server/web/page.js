@@ -1,6 +1,6 @@
-import { refreshDashboard } from "./dashboard.js";
+import { needsCredentials, refreshDashboard } from "./dashboard.js";
 import { showEditor } from "./editor.js";
-import { sendRequest, showMessage } from "./elements.js";
+import { refreshSession } from "./session.js";
 
 const REFRESH_INTERVAL_MILLIS = 2000;
 
@@ -8,19 +8,7 @@ function getViewName() {
   return location.hash === "#dashboard" ? "dashboard" : "query";
 }
 
-/** Shows who is signed in, and returns the session, or nothing if the node refuses. */
-async function fetchSession() {
-  try {
-    const session = await (await sendRequest("session")).json();
-    showMessage("#user", `${session.anonymous ? "Not signed in" : `Signed in as ${session.user}`} · ${session.role} role`);
-    return session;
-  } catch (error) {
-    showMessage("#user", error.message);
-    return undefined;
-  }
-}
-
-function showView(session) {
+function showView() {
   for (const link of document.querySelectorAll("body > header a")) {
     const selected = link.hash === `#${getViewName()}`;
     link.ariaCurrent = selected ? "page" : null;
@@ -29,13 +17,13 @@ function showView(session) {
   if (getViewName() === "dashboard") {
     refreshDashboard();
   } else {
-    showEditor(session);
+    showEditor();
   }
 }
 
-const session = await fetchSession();
-addEventListener("hashchange", () => showView(session));
-showView(session);
+await refreshSession();
+addEventListener("hashchange", showView);
+showView();
 setInterval(() => {
-  if (getViewName() === "dashboard" && !document.hidden) refreshDashboard();
+  if (getViewName() === "dashboard" && !document.hidden && !needsCredentials()) refreshDashboard();
 }, REFRESH_INTERVAL_MILLIS);

@@ -43,6 +43,7 @@ export class QueryTabs {
   #closeListener;
   #tabs;
   #activeTab;
+  #closedTabs = [];
 
   constructor(container, defaultTab, selectListener, closeListener) {
     this.#container = container;
@@ -64,6 +65,19 @@ export class QueryTabs {
 
   addTab(content) {
     this.#selectTab(this.#createTab(content));
+  }
+
+  selectTabByKey(key) {
+    const tab = this.#tabs.find((each) => each.key === key);
+    if (tab) this.#selectTab(tab);
+  }
+
+  hasClosedTab() {
+    return this.#closedTabs.length > 0;
+  }
+
+  reopenTab() {
+    this.addTab(this.#closedTabs.pop());
   }
 
   updateActiveTab(changes) {
@@ -105,6 +119,7 @@ export class QueryTabs {
 
   #closeTab(tab) {
     this.#closeListener(tab);
+    this.#closedTabs.push(tab);
     this.#tabs = this.#tabs.filter((each) => each !== tab);
     removeValue(tab.key);
     const nextTab = tab === this.#activeTab ? this.#tabs.at(-1) : this.#activeTab;

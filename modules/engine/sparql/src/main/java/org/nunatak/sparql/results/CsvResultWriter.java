@@ -35,7 +35,8 @@ final class CsvResultWriter extends RowWriter {
       } else if (escapesFormulas && FORMULA_START.matcher(cursor.decodeText()).lookingAt()) {
         output.writeByte('"').writeByte('\'');
         cursor.writeText(Escapes.CSV).writeByte('"');
-      } else if (cursor.needsEscapes(Escapes.CSV)) {
+      } else if (cursor.needsEscapes(Escapes.CSV) || (columnCount == 1 && cursor.hasEmptyText())) {
+        // Readers of CSV skip an empty line.
         output.writeByte('"');
         cursor.writeText(Escapes.CSV).writeByte('"');
       } else {

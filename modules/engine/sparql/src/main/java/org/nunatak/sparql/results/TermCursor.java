@@ -31,6 +31,10 @@ final class TermCursor {
     return terms.data()[start];
   }
 
+  boolean hasEmptyText() {
+    return textEnd == start + 1;
+  }
+
   boolean needsEscapes(Escapes escapes) {
     return escapes.findEscaped(terms.data(), start + 1, textEnd) < textEnd;
   }

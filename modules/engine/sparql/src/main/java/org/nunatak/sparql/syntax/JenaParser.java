@@ -46,6 +46,7 @@ import org.nunatak.term.XsdType;
 final class JenaParser extends SPARQLParser11 {
   private static final int MESSAGE_LIMIT = 300;
   private static final Pattern POSITION = Pattern.compile("at line (\\d+), column (\\d+)");
+  private static final Pattern INVALID_WORD = Pattern.compile("after prefix \"(\\w+)\"$");
   private static final Pattern LONG_ESCAPE = Pattern.compile("\\\\U(\\p{XDigit}{8})");
 
   static {
@@ -326,7 +327,7 @@ final class JenaParser extends SPARQLParser11 {
           ? createError(
               Integer.parseInt(position.group(1)),
               Integer.parseInt(position.group(2)),
-              "invalid token" + message.substring(position.end()))
+              describeInvalidToken(message.substring(position.end())))
           : createError(token.endLine, token.endColumn, "invalid token");
     } catch (QueryParseException exception) {
       String message = String.valueOf(exception.getMessage()).replaceFirst("^Line .*?: ", "");
@@ -339,6 +340,13 @@ final class JenaParser extends SPARQLParser11 {
       // The generated character stream reports a malformed escape as a plain Error.
       throw createError(token.endLine, token.endColumn, String.valueOf(exception.getMessage()));
     }
+  }
+
+  private static String describeInvalidToken(String detail) {
+    Matcher word = INVALID_WORD.matcher(detail);
+    return word.find()
+        ? "invalid token: %s is neither a keyword nor a prefixed name".formatted(word.group(1))
+        : "invalid token" + detail;
   }
 
   private static StoreException createError(int line, int column, String message) {
