@@ -249,3 +249,7 @@ One file per bug. Those that are still open, wholly or in part, are in the [know
 - [New bug: An exchange or a hash join of thousands of columns ends a node](new-wide-exchange-and-probe.md)
 - [New bug: A `SERVICE` or `GROUP BY` with 9,000 variables ends a node](new-wide-service-and-grouping.md)
 - [Wide sorts and long bases ended a node](new-wide-sorts-and-long-bases.md)
+
+## Found during the work on 0.4.0
+
+- [The web page changed literals, repeated updates and cancelled other users' queries](new-web-page-changes-data.md)
