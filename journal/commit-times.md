@@ -51,6 +51,14 @@ None of these was built.
 | A record's time is the median, without the previous time as a bound | 20 |
 | A correction ignores the closed time | 13 |
 
+A commit gains a sort of at most five numbers. Three alternating runs of `bench --streams commits --commit-rate 0 --warmup 15 --duration 8`, with 3 nodes,
+100,000 triples and the driver on 11 cores of an overloaded machine, show no difference beyond their large noise:
+
+| | Commits/s | p99, ms |
+|---|---|---|
+| Release 0.3.0 | 4,490, 7,096, 6,056 | 77, 47, 54 |
+| With this clock | 6,121, 6,788, 5,831 | 89, 44, 80 |
+
 ## What remains
 
 If a request names a time while a single node's or a majority's clock is ahead, that time is closed. Later commits keep it until the corrected clock gets there:
