@@ -18,6 +18,8 @@ An entry describes the code as it was at the time; [docs/](../README.md#document
 
 - [The Raft implementation](raft-library.md)
 - [When a voter may trust its files](voter-files.md)
+- [What a restarted voter asks the other nodes](witness-poll.md)
+- [Recognizing a diverged node however long it was away](lineage.md)
 - [Commit protocol](commit-protocol.md)
 - [A key commits at most once](idempotency-keys.md)
 - [One trip through the log per commit](one-trip-commits.md)

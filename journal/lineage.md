@@ -36,4 +36,8 @@ and the leader refused service although it had committed since. The node now als
 
 ## Tests
 
-`DivergedNodeTest` returns a diverged and an intact node after 1,030 elections, the second also after a restart of all voters. PLANTED
+`DivergedNodeTest` returns a diverged and an intact node after 1,030 elections, the second also after a restart of all voters. Three processes of 0.2.0 were upgraded with one behind: it resumed if the log had its position, and
+otherwise stopped with the reason.
+
+As a planted fault, the leader did not repeat the lineage. The random simulation missed that in 70 of 70 seeds, so it got the checker `RecognizedHistories`, which asks
+the last leader about a position from the start of the run. The fault then failed 10 of 20 seeds.

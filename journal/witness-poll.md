@@ -56,7 +56,10 @@ takes part 2 s later than before. A failover without a restart sends no such req
 ## Tests
 
 `WitnessPollTest` aims the fault at 4, 9 and 20 simulated nodes, and `test_rolled_back_voter` at four processes on loop devices. The random simulation rolls back one voter of a bare majority
-while the other holders are suspended. PLANTED
+while the other holders are suspended. With a planted fault, a poll of the voters alone, 5 of 50 seeds fail; without it, 100 of 100 pass.
+On 0.3.0 the four processes count 1 of 2 acknowledged commits.
+
+When all three voters of four nodes were rolled back, `recover` planned to drop the commits, since the fourth node lacks some ranges.
 
 ## A split vote that the new messages exposed
 

@@ -18,7 +18,7 @@ run on a copy, while the leader A was paused. B and C elected a leader and count
 
 **Fix.** See [what the peers know](../voter-files.md#what-the-peers-know). In both cases C now reports a later version of B, so B waits for A.
 
-**What remains, and why no fix exists.** Let the snapshot be taken after C has gone down. Compare two runs. In one, A and B commit,
+**What remains, and why no fix exists.** Let the snapshot be taken after C has gone down, and [no other node answer](../witness-poll.md). Compare two runs. In one, A and B commit,
 and B is rolled back. In the other, B loses power at the moment of the snapshot, and A fails. B and C then have the same disks in both,
 and receive the same messages. The second run has two intact voters of three, which must serve; so they serve in the first. The same holds for a snapshot
 up to about a second before C went down, which is how long a version takes to reach C's disk. Closing that second would take an

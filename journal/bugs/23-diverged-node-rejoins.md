@@ -42,10 +42,8 @@ current leader would delay all reads after each election. The chosen check costs
 
 ## What remains
 
-- The lineage has the last 1,024 leaderships, and begins with this release. A node whose position is before it
-  is checked only by the log hash and by the digests.
-  `DivergedNodeTest.stopsAfterMoreLeadershipsThanTheLineageHolds` is the expected failure, with 1,030 leaderships. In two earlier drafts the node
-  stopped as it should: it was a log voter, or the log still had its position.
+- This lineage had the last 1,024 leaderships, and trusted a node whose position was before them. [Both have changed](../lineage.md).
+  In two drafts of the test for that, the node stopped as it should: it was a log voter, or the log still had its position.
 - A wrongly predicted term ID from any other cause still halts the replicas: applying it would give wrong answers.
 
 ## Cost

@@ -12,10 +12,11 @@
 The tester suggested accepting every leadership of the lineage. That would answer a node whose leadership is an ancestor, but which has applied commits of it that the cluster has lost. The old check
 had that flaw for the leadership before the current one.
 
-**What remains.** A replica that has learned of the reader's leadership neither from a heartbeat nor from a voter's log refuses it, because it cannot tell whether its own last commits were lost.
-`LeaderlessReadTest.readsFromAReplicaThatMissedAnElection` is the expected failure. Letting the reader check the replica's position instead was not tried.
+**The opposite case.** A replica that has learned of the reader's leadership neither from a heartbeat nor from a voter's log cannot tell whether its own last commits were lost, and 0.3.0 refused the read.
+The reader can tell. So the replica now answers with its own point, taken after the read, and the reader checks that. The first draft left every doubtful case to the reader; `DivergedReaderTest` showed that the replica must still
+refuse a reader that is past the end of a leadership that it knows. `LeaderlessReadTest.readsFromAReplicaThatMissedAnElection` is the test.
 
-A tester saw such a replica answer, and real processes repeated that with read copies off. It is no flaw: in the simulation the replica had first fetched the new leadership's records from the reader,
+A tester saw such a replica answer in 0.3.0, and real processes repeated that with read copies off. It is no flaw: in the simulation the replica had first fetched the new leadership's records from the reader,
 which was a log voter, and that fetch compares the log hashes. So the test's reader is no voter.
 
 **Cost.** 16 more bytes per request, and up to about 30 kB in a checkpoint.

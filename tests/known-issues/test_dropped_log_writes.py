@@ -1,4 +1,4 @@
-"""A voter whose device loses confirmed writes votes as if intact, if no running peer saw them."""
+"""A voter whose device loses confirmed writes votes as if intact, if no reachable node saw them."""
 
 import signal
 import time

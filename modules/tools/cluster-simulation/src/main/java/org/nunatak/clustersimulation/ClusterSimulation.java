@@ -49,6 +49,8 @@ final class ClusterSimulation {
     if (scenario.startsSettled()) {
       recovery.awaitSettled();
     }
+    RecognizedHistories histories = new RecognizedHistories(context);
+    histories.recordFirstPoint();
     workload.start();
     faults.start();
     checkers.retainedData().runWithChecks(scenario.duration(), DISK_CHECK_INTERVAL);
@@ -56,6 +58,7 @@ final class ClusterSimulation {
     faults.stop();
     workload.stop();
     recovery.checkRecovery();
+    histories.checkFirstPoint();
     new BoundedStall(context, checkers, workload).checkStalls(recovery.awaitSettled());
     SimulatedNetwork network = simulation.getNetwork();
     return new Summary(

@@ -16,7 +16,7 @@ import org.nunatak.protocol.LogRecord;
  */
 final class SingleLog {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
-  private static final long OBSERVER_NODE_ID = -1;
+  static final long OBSERVER_NODE_ID = -1;
 
   private final RunContext context;
   private final ReferenceModel history;
