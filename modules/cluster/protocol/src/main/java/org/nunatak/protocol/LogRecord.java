@@ -148,6 +148,7 @@ public sealed interface LogRecord extends LogPayload {
    *
    * @param predictedMark the mark of the leadership in its first heartbeats
    */
+  @Since(4)
   @Tag(0x4B1E)
   record BeginLeadership(Lineage.Mark predictedMark) implements LogRecord {}
 
