@@ -57,3 +57,23 @@ a new key gets 504. A leader that has not restarted answers for its last 3.1 mil
 
 `OutcomeTableTest` checks random appends, releases, expiries and restarts for both errors: a denied outcome and a refused new key. `ArrivalPositionTest` blocks an event loop with a request
 in the accept queue or the receive buffer. `UncertainOutcomeTest` pauses nodes and restarts leaders. The simulation sends some keyed commits to two nodes, of which one reads its copy up to 15 s later.
+
+| Planted fault | Found by |
+|---|---|
+| A request takes the position of the time at which it is read | 18 of 30 seeds, as a double commit |
+| A restarted voter answers "absent" for positions that the log has forgotten | 2 of 30 seeds, likewise |
+| No `poll`, and a connection advances during a read | 3 of the 7 cases of `ArrivalPositionTest` |
+
+Three real nodes had `retention = 5s`. A follower was stopped for over 14 s with 100 keyed requests, half on open connections and half in its accept queue; 50 of the keys
+committed elsewhere meanwhile. None committed twice in four rounds. The 50 new keys committed in the two rounds without a restart, and got 504 in the two in which both other
+nodes restarted. All 120 requests that were sent once the node was ready committed.
+
+## Speed
+
+Three nodes and the driver shared 11 cores of an overloaded machine, at 2,000 commits/s with `retention = 8s`: 12 s of warm-up, then 15 s. The builds alternated.
+The noise exceeds any difference.
+
+| Build | p50 in ms | p99 in ms | CPU seconds of the nodes |
+|---|---|---|---|
+| Before | 94.2, 12.5, 13.8 | 3,097, 631, 69 | 99, 109, 112 |
+| After | 11.8, 9.3, 15.7 | 105, 153, 227 | 112, 106, 107 |

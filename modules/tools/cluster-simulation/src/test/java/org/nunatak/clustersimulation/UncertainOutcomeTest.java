@@ -106,6 +106,23 @@ final class UncertainOutcomeTest {
   }
 
   @Test
+  void theTimeoutEndsTheWaitForANewTemplate() {
+    startCluster(ClusterSettings.DEFAULTS.logByteLimit());
+    leader.getMember().getMachine().pause(Duration.ofSeconds(5));
+    CompletableFuture<Long> commit =
+        client.call(
+            "commit",
+            gateway ->
+                gateway.commit(
+                    createTransaction("http://example.org/new/123"), Duration.ofMillis(100)));
+
+    simulation.runFor(Duration.ofMillis(200));
+
+    assertThat(commit).isDone();
+    assertThat(awaitResult(commit)).isEqualTo(StoreException.Code.TIMEOUT);
+  }
+
+  @Test
   void aKeyStaysUsedAfterTheByteLimitHasReleasedItsOutcome() {
     startCluster(LOG_BYTE_LIMIT);
     Change change = simulation.await(settled.workload().getWriters().createChange(client, 1, 0));
@@ -416,6 +433,10 @@ final class UncertainOutcomeTest {
   }
 
   private static Transaction createTransaction() {
+    return createTransaction("urn:new:term");
+  }
+
+  private static Transaction createTransaction(String iri) {
     long term = Placeholders.create(0);
     return new Transaction(
         null,
@@ -423,7 +444,7 @@ final class UncertainOutcomeTest {
         Transaction.CURRENT_SNAPSHOT,
         new long[] {term, term, term, IndexOrder.DEFAULT_GRAPH},
         new long[0],
-        TermBatch.fromNodes(List.of(NodeFactory.createURI("urn:new:term"))));
+        TermBatch.fromNodes(List.of(NodeFactory.createURI(iri))));
   }
 
   private void startCluster(long logByteLimit) {

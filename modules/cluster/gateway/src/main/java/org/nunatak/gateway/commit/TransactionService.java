@@ -10,11 +10,13 @@ import org.nunatak.gateway.context.GatewayContext;
 import org.nunatak.gateway.dictionary.ClusterTermResolver;
 import org.nunatak.gateway.dictionary.NewTermFinder;
 import org.nunatak.gateway.dictionary.PartialEncoding;
+import org.nunatak.gateway.dictionary.RequestDictionary;
 import org.nunatak.gateway.dictionary.TermEncoder;
 import org.nunatak.gateway.read.RangeReader;
 import org.nunatak.gateway.snapshot.SnapshotService;
 import org.nunatak.lexicon.SearchStarts;
 import org.nunatak.protocol.ClusterState;
+import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.IdempotencyKey;
 import org.nunatak.protocol.LeaderTracker;
 import org.nunatak.protocol.LogRecord;
@@ -95,10 +97,30 @@ public final class TransactionService {
 
   private CompletableFuture<Long> startCommit(
       Transaction transaction, long startNanos, Deadline deadline) {
-    return encoder
-        .encodeKnownTerms(transaction.terms())
+    return encodeTerms(transaction.terms(), deadline)
         .thenCompose(
             encoding -> new RunningCommit(transaction, encoding, startNanos, deadline).start());
+  }
+
+  /** Waits only if the terms need a trip through the log of their own, such as a new template. */
+  private CompletableFuture<PartialEncoding> encodeTerms(TermBatch terms, Deadline deadline) {
+    CompletableFuture<PartialEncoding> encoding = encoder.encodeKnownTerms(terms);
+    return encoding.isDone()
+        ? encoding
+        : waitForEncoding(encoding, deadline)
+            .whenComplete((_, _) -> RequestDictionary.reserveUntilDone(encoding, terms, deadline));
+  }
+
+  private CompletableFuture<PartialEncoding> waitForEncoding(
+      CompletableFuture<PartialEncoding> encoding, Deadline deadline) {
+    return Futures.waitAtMost(context.loop(), encoding, Deadline.CHECK_INTERVAL)
+        .thenCompose(_ -> {
+          if (encoding.isDone()) {
+            return encoding;
+          }
+          deadline.checkActive();
+          return waitForEncoding(encoding, deadline);
+        });
   }
 
   /** Resolves the new terms of one transaction for each submission. */

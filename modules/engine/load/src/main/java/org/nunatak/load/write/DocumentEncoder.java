@@ -15,6 +15,8 @@ import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.Gateway;
+import org.nunatak.gateway.dictionary.RequestDictionary;
+import org.nunatak.gateway.dictionary.TermResolver;
 import org.nunatak.load.encode.QuadEncoder;
 import org.nunatak.load.parse.DocumentPiece;
 import org.nunatak.load.parse.InvalidLineHandler;
@@ -67,7 +69,7 @@ public final class DocumentEncoder {
     }
   }
 
-  private final TermDictionary dictionary;
+  private final TermResolver resolver;
   private final InternBatcher internBatcher;
   private final int workerCount;
   private final ExecutorService workers;
@@ -76,7 +78,8 @@ public final class DocumentEncoder {
   private volatile List<JsonLdContext> nodeContexts = List.of();
 
   DocumentEncoder(Gateway gateway, long memoryByteLimit) {
-    dictionary = gateway.getDictionary();
+    resolver = gateway.getTermResolver();
+    TermDictionary dictionary = gateway.getDictionary();
     internBatcher =
         new InternBatcher(
             terms ->
@@ -183,14 +186,15 @@ public final class DocumentEncoder {
             drainQueue.accept(MAX_PIECES_PER_DOCUMENT);
           } else {
             drainQueue.accept(0);
-            encodeOnCaller(piece, consumer);
+            encodeOnCaller(piece, budget.deadline(), consumer);
           }
         });
     drainQueue.accept(0);
   }
 
-  private void encodeOnCaller(DocumentPiece piece, Consumer<long[]> consumer) {
-    QuadEncoder encoder = new QuadEncoder(dictionary::internTerms, CALLER_CACHE_BYTES);
+  private void encodeOnCaller(DocumentPiece piece, Deadline deadline, Consumer<long[]> consumer) {
+    QuadEncoder encoder =
+        new QuadEncoder(new RequestDictionary(resolver, deadline)::internTerms, CALLER_CACHE_BYTES);
     piece.parsePiece(batch -> consumer.accept(encoder.encodeQuads(batch)));
   }
 
@@ -227,7 +231,7 @@ public final class DocumentEncoder {
         Futures.await(result, deadline).forEach(consumer);
       } else {
         try {
-          encodeOnCaller(piece, consumer);
+          encodeOnCaller(piece, deadline, consumer);
         } finally {
           piecePermits.release();
         }

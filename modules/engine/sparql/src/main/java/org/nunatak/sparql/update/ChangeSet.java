@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.commit.Transaction;
+import org.nunatak.gateway.dictionary.RequestDictionary;
 import org.nunatak.load.write.BulkWriter;
 import org.nunatak.load.write.BulkWriters;
 import org.nunatak.protocol.IdempotencyKey;
@@ -174,7 +175,10 @@ final class ChangeSet implements AutoCloseable {
     BulkWriter writer = getBulkWriter();
 
     writer.addQuads(
-        Placeholders.resolve(addedIds, bulkWriters.getGateway().getDictionary().internTerms(terms)),
+        Placeholders.resolve(
+            addedIds,
+            new RequestDictionary(bulkWriters.getGateway().getTermResolver(), deadline)
+                .internTerms(terms)),
         addCount);
     writer.retractQuads(retractedIds, retractions.size());
     return CompletableFuture.completedFuture(writer.commit(baseSnapshot, key, user, deadline));

@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import org.apache.jena.graph.Node;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.commit.Transaction;
+import org.nunatak.gateway.dictionary.RequestDictionary;
 import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.load.encode.QuadEncoder;
 import org.nunatak.load.parse.ParseBudget;
@@ -79,7 +80,10 @@ final class UpdateTransaction implements AutoCloseable {
     termAdmission = new TermAdmission(runner.getGateway(), options.deadline());
     dictionary =
         new TransactionDictionary(
-            runner.getGateway().getDictionary(), termAdmission, changes::retainsAdds, options);
+            new RequestDictionary(runner.getGateway().getTermResolver(), options.deadline()),
+            termAdmission,
+            changes::retainsAdds,
+            options);
     if (options.snapshot().isPresent()) {
       // It must not be collected while documents arrive.
       requestSnapshot();
