@@ -65,6 +65,7 @@ of 60 to 80 on 32 cores, so the runs say nothing about latency.
 | Run | Reads | Commits | Violations |
 |---|---|---|---|
 | 5 nodes, 240 s | 71,830 | 26,426 | 0 |
+| 5 nodes, 280 s, with the check for logged errors | 38,298 | 13,997 | 0 |
 | 5 nodes, 300 s, all queries in stages | 1,126 | 437 | 0 |
 | Control: 3 nodes, 130 s, the manifest changes before the finalization | 26,743 | 9,715 | 0 |
 
