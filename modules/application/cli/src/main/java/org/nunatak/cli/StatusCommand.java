@@ -41,6 +41,7 @@ final class StatusCommand implements Callable<Integer> {
             + formatNodes(status)
             + formatKeyspaces(status)
             + formatLoads(status)
+            + formatUsers(status)
             + formatRequests(status));
     return 0;
   }
@@ -114,6 +115,19 @@ final class StatusCommand implements Callable<Integer> {
                 load.phase(),
                 load.statementCount(),
                 load.elapsedMillis() / 1000));
+    return table.formatRows();
+  }
+
+  private static String formatUsers(StatusReport status) {
+    TextTable table = new TextTable("USER", "REQUESTS", "LONG QUERIES", "MEMORY", "CORES");
+    for (StatusReport.UserReport user : status.users()) {
+      table.addRow(
+          user.name(),
+          user.requests(),
+          user.longQueries(),
+          Units.formatSize(user.memoryBytes()),
+          String.format(Locale.ROOT, "%.1f", user.cores()));
+    }
     return table.formatRows();
   }
 

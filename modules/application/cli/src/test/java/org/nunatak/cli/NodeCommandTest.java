@@ -62,6 +62,7 @@ class NodeCommandTest {
             List.of(range),
             List.of(),
             List.of(),
+            List.of(),
             Map.of()),
         Set.of("leaving"));
   }

@@ -28,6 +28,7 @@ public final class EmbeddedCluster implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
   private final Path directory;
+  private final List<NodeMemory> memories = new ArrayList<>();
   private final Map<String, String> settingValues;
   private final int basePort;
   private final int nodeCount;
@@ -89,8 +90,9 @@ public final class EmbeddedCluster implements AutoCloseable {
           IntStream.range(0, nodeCount)
               .mapToObj(member -> "127.0.0.1:" + (basePort + member))
               .collect(Collectors.joining(",")));
-      Server server =
-          new Server(ServerSettings.parseValues(values), new NodeMemory(NODE_HEAP_BYTES));
+      NodeMemory memory = new NodeMemory(NODE_HEAP_BYTES);
+      memories.add(memory);
+      Server server = new Server(ServerSettings.parseValues(values), memory);
       servers.put(index, server);
       starts.add(server.start(_ -> {}).orTimeout(SETTLE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
     }
@@ -110,6 +112,8 @@ public final class EmbeddedCluster implements AutoCloseable {
     try (Closer closer = Closer.create()) {
       servers.values().forEach(server -> closer.register(server::close));
     }
+    long leakedBytes = memories.stream().mapToLong(NodeMemory::getLeakedBytes).sum();
+    checkState(leakedBytes == 0, "closed memory accounts still held %s bytes", leakedBytes);
   }
 
   private Server getServer(int index) {

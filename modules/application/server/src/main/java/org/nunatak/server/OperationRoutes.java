@@ -2,6 +2,7 @@ package org.nunatak.server;
 
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.util.List;
 import org.nunatak.node.Node;
 import org.nunatak.runtime.AuditLog;
@@ -12,6 +13,7 @@ import org.nunatak.server.http.Routes;
 import org.nunatak.server.monitoring.StatementCounter;
 import org.nunatak.server.monitoring.StatusService;
 import org.nunatak.server.monitoring.UpgradeReport;
+import org.nunatak.server.monitoring.UserReports;
 
 /** Health, status, metrics and the operator's actions. */
 record OperationRoutes(
@@ -56,7 +58,10 @@ record OperationRoutes(
   }
 
   private void sendMetrics(HttpExchange exchange) throws IOException {
-    registry.scrape(exchange.openResponseBody(METRICS_MEDIA_TYPE));
+    OutputStream body = exchange.openResponseBody(METRICS_MEDIA_TYPE);
+    registry.scrape(body);
+    UserReports.writeMetrics(
+        node.getGateway().getMemory().getUsers(), exchange.getPrincipal(), body);
   }
 
   private void checkRunning(HttpExchange exchange) {

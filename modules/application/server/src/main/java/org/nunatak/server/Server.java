@@ -17,6 +17,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.net.ssl.KeyManagerFactory;
@@ -28,7 +29,9 @@ import org.nunatak.node.NodeSettings;
 import org.nunatak.node.PeerFile;
 import org.nunatak.rpc.NettyTransport;
 import org.nunatak.runtime.SystemEnvironment;
+import org.nunatak.runtime.admission.UserLimits;
 import org.nunatak.runtime.memory.NodeMemory;
+import org.nunatak.runtime.memory.SizeLimit;
 import org.nunatak.server.files.DataDirectory;
 import org.nunatak.server.http.AccessPolicy;
 import org.nunatak.server.http.ConnectionTimeouts;
@@ -49,6 +52,7 @@ import org.nunatak.server.security.UserFile;
 import org.nunatak.server.settings.NodeAddresses;
 import org.nunatak.server.settings.ServerSettings;
 import org.nunatak.server.settings.SharedSettings;
+import org.nunatak.server.settings.UserLimitRules;
 import org.nunatak.server.web.WebPageRoutes;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -244,6 +248,12 @@ public final class Server implements AutoCloseable {
 
   private NodeSettings createNodeSettings() {
     long memtableBytes = memory.getHeapBytes() / 100 * MEMTABLE_HEAP_PERCENT;
+    // These keep to their sizes by flushing, so all of that is reserved from the start.
+    memory
+        .getSystemAccount()
+        .openChild("memtables and the log's tail")
+        .forceReserveBytes(
+            memtableBytes + SizeLimit.LOG_TAIL.getValue() + SizeLimit.UNSYNCED_WRITES.getValue());
     return new NodeSettings(
         addresses.advertisedHost(),
         settings.getInternalPort(),
@@ -269,11 +279,20 @@ public final class Server implements AutoCloseable {
             .map(host -> host.toLowerCase(Locale.ROOT))
             .collect(Collectors.toUnmodifiableSet());
     Set<String> allowedOrigins = Set.copyOf(settings.shared.allowedOrigins);
+    UserLimitRules limits = new UserLimitRules(settings.shared.userLimits);
     if (credentials == null) {
+      memory.getUsers().updateLimits(address -> limits.findLimits(address, Role.ADMIN));
       return new AccessPolicy(null, Role.ADMIN, allowedOrigins, allowedHosts);
     }
     UserFile users = credentials.readUsers();
-    repeatTask(users::reloadIfChanged, UserFile.RELOAD_INTERVAL);
+    Function<String, UserLimits> limitSource =
+        name -> limits.findLimits(name, users.findRole(name).orElse(settings.shared.anonymousRole));
+    repeatTask(
+        () -> {
+          users.reloadIfChanged();
+          memory.getUsers().updateLimits(limitSource);
+        },
+        UserFile.RELOAD_INTERVAL);
     return new AccessPolicy(users, settings.shared.anonymousRole, allowedOrigins, allowedHosts);
   }
 

@@ -230,6 +230,29 @@ class HttpInterfaceTest {
   }
 
   @Test
+  void appliesAndReportsTheLimitsOfAUser(@TempDir Path directory) throws Exception {
+    try (EmbeddedCluster other =
+        EmbeddedCluster.start(
+            directory, 1, Map.of("user-limits", "* memory=1g, 127.0.0.1 memory=1m"))) {
+      TestClient client = new TestClient(other.getUrl(0));
+
+      HttpResponse<String> refusal =
+          client.sendText(
+              "POST", "/sparql", "application/sparql-query", "ASK {}" + " ".repeat(500_000));
+
+      assertThat(refusal.statusCode()).isEqualTo(413);
+      assertThat(refusal.body()).contains("1048576 bytes", "user-limits");
+      assertThat(client.sendQuery("ASK {}").statusCode()).isEqualTo(200);
+      assertThat(client.sendRequest("GET", "/status").body())
+          .containsIgnoringWhitespaces("\"users\":[{\"name\":\"127.0.0.1\"");
+      assertThat(client.sendRequest("GET", "/metrics").body())
+          .contains(
+              "nunatak_user_memory_bytes{user=\"127.0.0.1\"}",
+              "nunatak_memory_reserved_bytes{use=\"system\"}");
+    }
+  }
+
+  @Test
   void describesTheServiceAndExportsMetrics() throws Exception {
     first.sendQuery("ASK {}");
 

@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.ThreadClass;
 
 /**
  * The outbound queue of a connection. Thread-safe.
@@ -119,8 +120,7 @@ final class FrameWriter {
         // The write wakes its receiver, which may preempt a low-priority owner for a long time.
         boolean isDelegated =
             !target.eventLoop().inEventLoop()
-                && (queuedBytes.get() > CHUNK_BYTES
-                    || Thread.currentThread().getPriority() < Thread.NORM_PRIORITY);
+                && (queuedBytes.get() > CHUNK_BYTES || ThreadClass.isCurrentThreadBackground());
         if (isDelegated || chunkCount++ == CHUNKS_PER_TURN) {
           continueOnEventLoop(target);
           return;
@@ -242,7 +242,6 @@ final class FrameWriter {
   }
 
   private void addQueuedBytes(long byteCount) {
-    queuedBytes.addAndGet(byteCount);
-    budget.addBytes(byteCount);
+    budget.addBytes(byteCount, queuedBytes.addAndGet(byteCount));
   }
 }

@@ -1,6 +1,7 @@
 package org.nunatak.rpc;
 
 import java.util.concurrent.atomic.LongAdder;
+import org.nunatak.runtime.memory.MemoryAccount;
 import org.nunatak.runtime.memory.NodeMemory;
 
 /** Bounds the bytes in the outbound queues of one transport. Thread-safe. */
@@ -9,9 +10,11 @@ final class QueueBudget {
   private static final long GUARANTEED_QUEUE_BYTES = 1 << 20;
 
   private final long limitBytes;
+  private final MemoryAccount account;
   private final LongAdder queuedBytes = new LongAdder();
 
   QueueBudget(NodeMemory memory) {
+    account = memory.getSystemAccount().openChild("outbound queues");
     long heapBytes = memory.getHeapBytes();
     limitBytes = Math.max(Math.min(heapBytes / 4, 64 << 20), heapBytes / 12);
   }
@@ -22,7 +25,12 @@ final class QueueBudget {
         || (queueBytes < limitBytes / 2 && queuedBytes.sum() < limitBytes);
   }
 
-  void addBytes(long byteCount) {
+  /** Records that a queue has grown by {@code byteCount}, or shrunk, to {@code queueBytes}. */
+  void addBytes(long byteCount, long queueBytes) {
     queuedBytes.add(byteCount);
+    // Short queues empty at once, and their frames need not touch the account.
+    if (Math.max(queueBytes, queueBytes - byteCount) > GUARANTEED_QUEUE_BYTES) {
+      account.forceSetBytes(Math.max(0, queuedBytes.sum() - GUARANTEED_QUEUE_BYTES));
+    }
   }
 }

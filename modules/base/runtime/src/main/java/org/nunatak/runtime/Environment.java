@@ -21,6 +21,13 @@ public interface Environment {
   /** Returns the bounded executor for long work such as flushes, compactions and copies. */
   Executor getBackgroundExecutor();
 
+  /**
+   * Returns the executor for the reads of other nodes' long queries, which gives way to requests.
+   */
+  default Executor getBulkReadExecutor() {
+    return getIoExecutor();
+  }
+
   /** Returns the data directory of this node. */
   Disk getDisk();
 

@@ -44,6 +44,7 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
       new LockedRandom(new SplittableRandom(new SecureRandom().nextLong()));
   private final ThreadPoolExecutor ioExecutor;
   private final ThreadPoolExecutor backgroundExecutor;
+  private final ThreadPoolExecutor bulkReadExecutor;
   private volatile CommitTimer commitTimer = CommitTimer.NONE;
 
   /** Creates an environment whose halt ends the process. */
@@ -64,6 +65,7 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
     ioExecutor = createPool("io-", IO_THREAD_COUNT, ThreadClass.PROTOCOL);
     ioExecutor.prestartAllCoreThreads();
     backgroundExecutor = createPool("background-", BACKGROUND_THREAD_COUNT, ThreadClass.BACKGROUND);
+    bulkReadExecutor = createPool("bulk-read-", IO_THREAD_COUNT, ThreadClass.BACKGROUND);
   }
 
   @Override
@@ -84,6 +86,11 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   @Override
   public Executor getIoExecutor() {
     return ioExecutor;
+  }
+
+  @Override
+  public Executor getBulkReadExecutor() {
+    return bulkReadExecutor;
   }
 
   @Override
@@ -149,7 +156,7 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   public void close() {
     stopThreads();
     eventLoops.forEach(eventLoop -> eventLoop.awaitTermination(CLOSE_TIMEOUT));
-    for (ThreadPoolExecutor pool : List.of(ioExecutor, backgroundExecutor)) {
+    for (ThreadPoolExecutor pool : List.of(ioExecutor, backgroundExecutor, bulkReadExecutor)) {
       if (!Uninterruptibles.awaitTerminationUninterruptibly(pool, CLOSE_TIMEOUT)) {
         LOGGER.warn("{} tasks still run after {}", pool.getActiveCount(), CLOSE_TIMEOUT);
       }
@@ -161,7 +168,7 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
       return false;
     }
     eventLoops.forEach(ThreadEventLoop::stop);
-    for (ThreadPoolExecutor pool : List.of(ioExecutor, backgroundExecutor)) {
+    for (ThreadPoolExecutor pool : List.of(ioExecutor, backgroundExecutor, bulkReadExecutor)) {
       pool.shutdown();
       pool.getQueue().clear();
     }

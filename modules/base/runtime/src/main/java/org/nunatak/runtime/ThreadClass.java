@@ -70,6 +70,10 @@ public enum ThreadClass {
     applyToThread(Linux.CURRENT_THREAD_ID);
   }
 
+  public static boolean isCurrentThreadBackground() {
+    return Thread.currentThread().getPriority() < Thread.NORM_PRIORITY;
+  }
+
   /** Applies this class to the running threads whose kernel names match {@code namePattern}. */
   public void applyToNativeThreads(Pattern namePattern) {
     Path threadsDirectory = Path.of("/proc/self/task");

@@ -29,6 +29,9 @@ public final class Futures {
 
   /** Like the other form, but stops waiting when {@code deadline} passes or is cancelled. */
   public static <T> T await(CompletableFuture<T> future, Deadline deadline) {
+    if (future.isDone()) {
+      return await(future);
+    }
     CountDownLatch completion = new CountDownLatch(1);
     future.whenComplete((_, _) -> completion.countDown());
     while (!Uninterruptibles.awaitUninterruptibly(completion, CANCELLATION_POLL_INTERVAL)) {

@@ -38,6 +38,7 @@ import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.EventLoop;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.VerifiableFiles;
+import org.nunatak.runtime.memory.MemoryAccount;
 import org.nunatak.sequencer.committed.CommittedLog;
 import org.nunatak.sequencer.committed.HistoryServer;
 import org.nunatak.sequencer.committed.TimeIndex;
@@ -71,6 +72,10 @@ public final class Sequencer implements AutoCloseable {
   private final AppliedLog appliedLog;
   private final Executor planningExecutor;
   private final CommittedLog committedLog = new CommittedLog();
+
+  /** The idempotency keys, the entries that are not yet durable, and the leader's recent terms. */
+  private final MemoryAccount memory;
+
   private final SnapshotHistory history;
   private final KeyExpiry keyExpiry;
   private final ReplicatedLog log;
@@ -117,6 +122,7 @@ public final class Sequencer implements AutoCloseable {
     this.transport = transport;
     this.self = self;
     timer = environment.getCommitTimer();
+    memory = environment.getMemory().getSystemAccount().openChild("the sequencer");
     this.settings = settings;
     snapshotDelegate = new SnapshotDelegate(environment.getRandom());
     random = environment.getRandom();
@@ -309,6 +315,10 @@ public final class Sequencer implements AutoCloseable {
     @Override
     public void onCommitted(List<LogEntry> entries) {
       committedLog.apply(entries, log);
+      memory.forceSetBytes(
+          committedLog.getOutcomes().estimateBytes()
+              + log.getPendingBytes()
+              + (leadership == null ? 0 : leadership.getAdmission().getTerms().estimateBytes()));
       ClusterMetadata metadata = committedLog.getHead().state().getMetadata();
       if (!metadata.nodes().isEmpty()) {
         transport.getClusterVersion().confirmVersion(metadata.getClusterVersion());

@@ -34,6 +34,9 @@ final class PlanRun {
   /** A plan with this estimated work, about 10 ms, runs at a lower priority than requests. */
   private static final double BACKGROUND_PLAN_NANOS = 12e6;
 
+  /** A plan with this estimated work may wait for earlier ones of its user. */
+  private static final double HEAVY_PLAN_NANOS = 100e6;
+
   /**
    * The processed rows, tens of milliseconds on remote data, at which the estimates count as wrong.
    */
@@ -90,6 +93,10 @@ final class PlanRun {
     Plan plan = planned.plan();
     if (plan.limit() == 0) {
       return;
+    }
+    // A SERVICE may wait for another query of the same user.
+    if (plan.cost() >= HEAVY_PLAN_NANOS && !planned.query().symbols().hasService()) {
+      running.acquireStartPermit();
     }
     if (plan.size().needsReservation()) {
       memory.reserveBytes(plan.size().planBytes());
@@ -207,6 +214,7 @@ final class PlanRun {
   }
 
   private boolean claimResult() {
+    running.releaseStartPermit();
     return state.compareAndExchange(State.NO_ROW_RETURNED, State.RETURNING_ROWS)
         != State.RESTARTING;
   }

@@ -12,9 +12,11 @@ import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadFactory;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -52,19 +54,16 @@ public final class HttpDispatcher {
           HttpExchange.END_MARKER_HEADER,
           HttpExchange.REQUEST_ID_HEADER);
 
-  /** The thread of a handler, the objects of its request, and a short response. */
-  private static final int REQUEST_BYTES = 32 << 10;
-
-  /** A URL is held as text, as bytes and as parameters. */
-  private static final int HELD_BYTES_PER_URL_BYTE = 4;
+  /** A probe is no reason to hold back the only user of a node. */
+  private static final Set<String> MONITORING_PATHS = Set.of("/health", "/metrics", "/status");
 
   private final AccessPolicy accessPolicy;
-  private final int requestCountLimit;
+  private final AdmissionController admission;
   private final NodeMemory memory;
   private final ConnectionMemory connectionMemory;
   private final ObjIntConsumer<HttpExchange> completionListener;
   private final ThreadFactory threadFactory = Thread.ofVirtual().name("request").factory();
-  private final AtomicInteger activeRequestCount = new AtomicInteger();
+
   private final Multiset<String> activeRequestIds = ConcurrentHashMultiset.create();
 
   private final HandlerQueue handlers =
@@ -83,7 +82,16 @@ public final class HttpDispatcher {
       NodeMemory memory,
       ObjIntConsumer<HttpExchange> completionListener) {
     this.accessPolicy = accessPolicy;
-    this.requestCountLimit = requestCountLimit;
+    this.admission =
+        new AdmissionController(
+            requestCountLimit,
+            Runtime.getRuntime().availableProcessors(),
+            handlers::addHandler,
+            CompletableFuture.delayedExecutor(
+                HandlerWindow.LEASE_DURATION.toNanos(),
+                TimeUnit.NANOSECONDS,
+                Thread::startVirtualThread),
+            System::nanoTime);
     this.memory = memory;
     this.connectionMemory = ConnectionMemory.openAccounts(memory);
     this.completionListener = completionListener;
@@ -95,7 +103,7 @@ public final class HttpDispatcher {
   }
 
   public int getActiveRequestCount() {
-    return activeRequestCount.get();
+    return admission.getActiveRequestCount();
   }
 
   /** Returns whether a request with this {@link HttpExchange#REQUEST_ID_HEADER} is in progress. */
@@ -215,17 +223,10 @@ public final class HttpDispatcher {
   }
 
   private void startHandler(HttpServerRequest request, Routes.Route route, HttpExchange exchange) {
-    long byteCount = REQUEST_BYTES + (long) HELD_BYTES_PER_URL_BYTE * request.uri().length();
-    if (!exchange.getMemory().tryReserveBytes(byteCount, Priority.REQUIRED)) {
-      refuseRequest(request, exchange, exchange.getMemory().recordRefusal(byteCount));
-      return;
-    }
-    if (activeRequestCount.incrementAndGet() > requestCountLimit) {
-      activeRequestCount.decrementAndGet();
-      refuseRequest(
-          request,
-          exchange,
-          "the node is at its limit of " + requestCountLimit + " requests (max-requests)");
+    try {
+      admission.admitRequest(exchange.getMemory(), request.uri().length());
+    } catch (StoreException refusal) {
+      refuseRequest(request, exchange, String.valueOf(refusal.getMessage()));
       return;
     }
     String requestId = request.getHeader(REQUEST_ID);
@@ -233,14 +234,26 @@ public final class HttpDispatcher {
       activeRequestIds.add(requestId);
     }
     Context context = requireNonNull(Vertx.currentContext());
-    handlers.addHandler(() -> runHandler(request, route, exchange, context));
+    Runnable handler = () -> runHandler(request, route, exchange, context);
+    if (MONITORING_PATHS.contains(route.path())) {
+      handlers.addHandler(handler);
+    } else {
+      admission.scheduleHandler(
+          exchange.getMemory().getUser(),
+          handler,
+          reason -> finishRequest(request, exchange, () -> sendRefusal(request, reason)));
+    }
   }
 
   private void refuseRequest(HttpServerRequest request, HttpExchange exchange, String reason) {
     exchange.releaseResources();
+    completionListener.accept(exchange, sendRefusal(request, reason));
+  }
+
+  private static int sendRefusal(HttpServerRequest request, String reason) {
     request.response().putHeader(HttpExchange.OVERLOADED_HEADER, "true");
     sendError(request.response(), new HttpException(503, reason));
-    completionListener.accept(exchange, 503);
+    return 503;
   }
 
   private void runHandler(
@@ -280,7 +293,7 @@ public final class HttpDispatcher {
       completionListener.accept(exchange, responder.getAsInt());
     } finally {
       exchange.releaseResources();
-      activeRequestCount.decrementAndGet();
+      admission.finishRequest(exchange.getMemory());
       String requestId = request.getHeader(REQUEST_ID);
       if (requestId != null) {
         activeRequestIds.remove(requestId);

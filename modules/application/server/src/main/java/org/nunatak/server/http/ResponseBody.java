@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.memory.MemoryAccount;
+import org.nunatak.runtime.memory.RequestAccount;
 
 /**
  * A response body that blocks while the client reads slowly. Nothing is sent until the buffer is
@@ -38,9 +39,13 @@ final class ResponseBody extends OutputStream {
   /** One chunk is being written, with its copy, while the next one is filled. */
   private static final int STREAMING_BYTES = 2 * CHUNK_BYTES;
 
+  /** A longer write may wait for the client, as a copy in a direct buffer. */
+  private static final int SOCKET_BUFFER_BYTES = 128 << 10;
+
   private final HttpServerResponse response;
   private final Channel channel;
-  private final MemoryAccount memory;
+  private final RequestAccount memory;
+  private @Nullable MemoryAccount directMemory;
   private final boolean gzipAccepted;
   private final boolean headersOnly;
   private Buffer buffer = Buffer.buffer(0);
@@ -53,7 +58,7 @@ final class ResponseBody extends OutputStream {
   private String endMarker = "";
   private int reservedLength = INCLUDED_BYTES;
 
-  ResponseBody(HttpServerRequest request, MemoryAccount memory, boolean gzipAccepted) {
+  ResponseBody(HttpServerRequest request, RequestAccount memory, boolean gzipAccepted) {
     this.memory = memory;
     this.response = request.response();
     this.channel = HttpListener.getChannel(request);
@@ -102,6 +107,10 @@ final class ResponseBody extends OutputStream {
       int newLength = Math.min(CHUNK_BYTES, Math.max(length, 2 * reservedLength));
       memory.reserveBytes((long) HELD_BYTES_PER_BUFFERED_BYTE * (newLength - reservedLength));
       reservedLength = newLength;
+      if (newLength > SOCKET_BUFFER_BYTES && directMemory == null) {
+        directMemory = memory.getNode().getDirectAccount().openChild("a response");
+        directMemory.reserveBytes(CHUNK_BYTES);
+      }
     }
   }
 
@@ -173,13 +182,20 @@ final class ResponseBody extends OutputStream {
   /** Releases the reservation of a request whose handler has returned. */
   void releaseAfterLastWrite() {
     if (lastWrite == null) {
-      memory.close();
+      closeAccounts();
       return;
     }
     if (isCommitted()) {
       memory.shrinkTo(2L * HELD_BYTES_PER_BUFFERED_BYTE * CHUNK_BYTES);
     }
-    lastWrite.onComplete((_, _) -> memory.close());
+    lastWrite.onComplete((_, _) -> closeAccounts());
+  }
+
+  private void closeAccounts() {
+    memory.close();
+    if (directMemory != null) {
+      directMemory.close();
+    }
   }
 
   private void startCompression() {

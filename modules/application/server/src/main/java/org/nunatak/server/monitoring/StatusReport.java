@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param snapshot the timestamp that a new query would read
  * @param oldestSnapshot the oldest timestamp that can be read
  * @param statements null while it is unknown
+ * @param users those with requests in progress; for a reader who is no administrator, only that one
  * @param latencies by operation, summed over the nodes that answered
  */
 public record StatusReport(
@@ -30,6 +31,7 @@ public record StatusReport(
     List<RangeReport> ranges,
     List<LoadReport> loads,
     List<RequestReport> queries,
+    List<UserReport> users,
     Map<String, LatencyHistogram> latencies) {
 
   /**
@@ -92,6 +94,25 @@ public record StatusReport(
    */
   public record RequestReport(
       String id, String node, String user, String operation, long elapsedMillis, String text) {}
+
+  /**
+   * What the requests of one user hold, summed over the nodes.
+   *
+   * @param name the user's name, or the address of a client without credentials
+   * @param longQueries counts each node's stage of a query
+   * @param cores the CPU time per second of the long queries
+   */
+  public record UserReport(
+      String name, int requests, int longQueries, long memoryBytes, double cores) {
+    UserReport addReport(UserReport other) {
+      return new UserReport(
+          name,
+          requests + other.requests,
+          longQueries + other.longQueries,
+          memoryBytes + other.memoryBytes,
+          cores + other.cores);
+    }
+  }
 
   /**
    * Request counts since the nodes started.

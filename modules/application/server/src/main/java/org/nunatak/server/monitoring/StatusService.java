@@ -42,6 +42,7 @@ public final class StatusService {
   /** What one node is doing. */
   public record Activity(
       List<RequestReport> requests,
+      List<StatusReport.UserReport> users,
       List<LoadReport> loads,
       Map<String, LatencyHistogram> latencies) {}
 
@@ -80,6 +81,7 @@ public final class StatusService {
             CompletableFuture.completedFuture(
                 new Activity(
                     requests.listRequests(StatusReports.getAddress(url)),
+                    UserReports.listUsers(node.getGateway().getMemory().getUsers()),
                     loads.get(),
                     metrics.getLatencies())));
     transport.register(
@@ -139,6 +141,8 @@ public final class StatusService {
             .sorted(Comparator.comparingLong(RequestReport::elapsedMillis).reversed())
             .map(request -> redactRequest(request, reader))
             .toList(),
+        UserReports.mergeReports(
+            activities.values().stream().flatMap(activity -> activity.users().stream()), reader),
         latencies);
   }
 

@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +54,8 @@ public final class UserFile implements AccessPolicy.Authenticator {
 
   private final Path file;
   private final Deque<Contents> latestReads = new ArrayDeque<>();
-  private volatile Map<String, Principal> principalsByHash;
+  private volatile Map<String, Principal> principalsByHash = Map.of();
+  private volatile Map<String, Role> rolesByName = Map.of();
 
   /** Throws if the file is unreadable or has an invalid line. */
   UserFile(Path file) throws IOException {
@@ -63,7 +65,7 @@ public final class UserFile implements AccessPolicy.Authenticator {
       throw new IOException(contents.error);
     }
     latestReads.add(contents);
-    principalsByHash = contents.principalsByHash;
+    setPrincipals(contents.principalsByHash);
   }
 
   @Override
@@ -91,6 +93,17 @@ public final class UserFile implements AccessPolicy.Authenticator {
     }
     Map<String, Principal> principals = new HashMap<>();
     latestReads.forEach(read -> principals.putAll(read.principalsByHash));
+    setPrincipals(principals);
+  }
+
+  public Optional<Role> findRole(String userName) {
+    return Optional.ofNullable(rolesByName.get(userName));
+  }
+
+  private void setPrincipals(Map<String, Principal> principals) {
+    rolesByName =
+        principals.values().stream()
+            .collect(Collectors.toMap(Principal::name, Principal::role, (first, _) -> first));
     principalsByHash = principals;
   }
 

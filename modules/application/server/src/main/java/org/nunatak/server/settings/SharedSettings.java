@@ -129,6 +129,16 @@ public final class SharedSettings {
   public List<String> allowedHosts = new ArrayList<>();
 
   @Option(
+      names = "--user-limits",
+      paramLabel = "RULE",
+      split = "\\s*,\\s*",
+      splitSynopsisLabel = ",",
+      showDefaultValue = Visibility.NEVER,
+      description =
+          "Limits per user on each node, such as 'role:read memory=1g cores=4, alice requests=20 long-queries=2'. Default: only fair shares.")
+  public List<String> userLimits = new ArrayList<>();
+
+  @Option(
       names = "--allowed-remote-hosts",
       paramLabel = "HOST[:PORT]",
       split = "\\s*,\\s*",
@@ -470,6 +480,7 @@ public final class SharedSettings {
         "anonymous-role is %s, expected none or read",
         anonymousRole);
     var _ = getRemoteHostPolicy();
+    var _ = new UserLimitRules(userLimits);
     for (String origin : allowedOrigins) {
       checkArgument(
           origin.matches("https?://[^/A-Z\\s]+")

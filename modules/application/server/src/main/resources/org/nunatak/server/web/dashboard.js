@@ -156,6 +156,13 @@ function showStatus(status) {
     Elapsed: (load) => formatSeconds(load.elapsedMillis),
   });
   previousLoads = status.loads;
+  showTable("#users", status.users, {
+    User: (user) => user.name,
+    Requests: (user) => formatCount(user.requests),
+    "Long queries": (user) => formatCount(user.longQueries),
+    Memory: (user) => formatSize(user.memoryBytes),
+    Cores: (user) => user.cores.toFixed(1),
+  });
   showRequests(status.queries, formatSeconds);
 }
 

@@ -12,6 +12,8 @@ import org.nunatak.runtime.StoreException;
  * The accounts below one root share a lock, so requests do not contend with each other.
  */
 public sealed class MemoryAccount implements AutoCloseable permits RequestAccount {
+  private static final long ROUNDING_BYTES = 256 << 10;
+
   private final String name;
   private final long limitBytes;
   private final @Nullable MemoryAccount parent;
@@ -118,8 +120,15 @@ public sealed class MemoryAccount implements AutoCloseable permits RequestAccoun
     }
   }
 
-  /** Sets this account's own bytes, beyond all limits, for a holder that knows only its total. */
-  public void forceSetBytes(long byteCount) {
+  /**
+   * Sets the bytes of an account without children, beyond all limits, for a holder that knows only
+   * its total. They are rounded to {@link #ROUNDING_BYTES}, so that most calls take no lock.
+   */
+  public void forceSetBytes(long exactByteCount) {
+    long byteCount = (exactByteCount + ROUNDING_BYTES / 2) / ROUNDING_BYTES * ROUNDING_BYTES;
+    if (byteCount == usedBytes) {
+      return;
+    }
     synchronized (source) {
       forceReserveBytes(Math.max(0, byteCount - ownBytes));
       shrinkTo(byteCount);
@@ -167,7 +176,8 @@ public sealed class MemoryAccount implements AutoCloseable permits RequestAccoun
   void awaitReservation(long byteCount, BooleanSupplier attempt) {
     throw new StoreException(
         StoreException.Code.UNAVAILABLE,
-        "the node has no memory for %d more bytes for %s".formatted(byteCount, name));
+        "%d more bytes exceed the node's limit of %d bytes for %s; see the memory setting"
+            .formatted(byteCount, limitBytes, name));
   }
 
   void reportLeak(String accountName, long byteCount) {

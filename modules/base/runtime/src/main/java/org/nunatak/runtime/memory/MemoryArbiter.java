@@ -96,12 +96,12 @@ final class MemoryArbiter {
 
   boolean tryGrowGrant(RequestGrant grant, long oldBytes, long newBytes, Priority priority) {
     long byteCount = newBytes - oldBytes;
-    long userBytes = grant.user.addBytes(byteCount);
+    long userBytes = grant.user.addMemoryBytes(byteCount);
     if (priority == Priority.FORCED) {
       usedBytes.addAndGet(byteCount);
-    } else if (userBytes > grant.user.getLimitBytes()
+    } else if (userBytes > grant.user.getLimits().memoryBytes()
         || !tryAddBytes(byteCount, computeUsedLimit(oldBytes, newBytes, userBytes, priority))) {
-      grant.user.addBytes(-byteCount);
+      grant.user.addMemoryBytes(-byteCount);
       return false;
     }
     if (oldBytes <= MEDIUM_REQUEST_BYTES && newBytes > MEDIUM_REQUEST_BYTES) {
@@ -123,7 +123,7 @@ final class MemoryArbiter {
   }
 
   void shrinkGrant(RequestGrant grant, long oldBytes, long newBytes) {
-    grant.user.addBytes(newBytes - oldBytes);
+    grant.user.addMemoryBytes(newBytes - oldBytes);
     usedBytes.addAndGet(newBytes - oldBytes);
     if (oldBytes > MEDIUM_REQUEST_BYTES && newBytes <= MEDIUM_REQUEST_BYTES) {
       largeGrants.remove(grant);
@@ -222,13 +222,13 @@ final class MemoryArbiter {
   String recordRefusal(RequestGrant grant, long byteCount) {
     return exceedsUserLimit(grant, byteCount)
         ? "the requests of %s hold their memory limit of %d bytes (user-limits)"
-            .formatted(grant.user.getName(), grant.user.getLimitBytes())
+            .formatted(grant.user.getName(), grant.user.getLimits().memoryBytes())
         : recordRefusal();
   }
 
   private static boolean exceedsUserLimit(RequestGrant grant, long byteCount) {
-    return grant.user.getUsedBytes() + byteCount + RequestGrant.QUANTUM_BYTES
-        > grant.user.getLimitBytes();
+    return grant.user.getMemoryBytes() + byteCount + RequestGrant.QUANTUM_BYTES
+        > grant.user.getLimits().memoryBytes();
   }
 
   /**
@@ -242,7 +242,7 @@ final class MemoryArbiter {
             candidate ->
                 candidate.grant.user == waiter.user
                     ? candidate.requestBytes > 2 * (waiter.getGrantedBytes() + byteCount)
-                    : candidate.userBytes > 2 * (waiter.user.getUsedBytes() + byteCount));
+                    : candidate.userBytes > 2 * (waiter.user.getMemoryBytes() + byteCount));
   }
 
   /** Returns whether cancelled requests are about to release memory toward {@code byteCount}. */
@@ -257,7 +257,7 @@ final class MemoryArbiter {
     }
     return largeGrants.stream()
         .filter(grant -> grant.findDeadline().filter(Deadline::isSheddable).isPresent())
-        .map(grant -> new Candidate(grant, grant.user.getUsedBytes(), grant.getGrantedBytes()))
+        .map(grant -> new Candidate(grant, grant.user.getMemoryBytes(), grant.getGrantedBytes()))
         .filter(isEligible)
         .max(
             Comparator.comparingLong(Candidate::userBytes)

@@ -1,10 +1,9 @@
 package org.nunatak.runtime.memory;
 
-import com.google.common.collect.MapMaker;
-import java.util.List;
-import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongConsumer;
+import org.nunatak.runtime.admission.UserUsage;
+import org.nunatak.runtime.admission.Users;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,7 +21,7 @@ import org.slf4j.LoggerFactory;
  * </pre>
  */
 public final class NodeMemory {
-  /** The user of work that no client has asked for. No real user or address has this name. */
+  /** The user of work that no client has asked for. */
   public static final String INTERNAL_USER = "(internal)";
 
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeMemory.class);
@@ -40,8 +39,7 @@ public final class NodeMemory {
   private final MemoryAccount systemAccount;
   private final MemoryAccount directAccount;
   private final DerivedValues derivedValues;
-  private final ConcurrentMap<String, UserMemory> usersByName =
-      new MapMaker().weakValues().makeMap();
+  private final Users users = new Users();
   private final LongAdder leakedBytes = new LongAdder();
 
   private volatile long sharedBytes;
@@ -58,7 +56,7 @@ public final class NodeMemory {
         createRoot(
             "the log and replication", getHeapPercent(SYSTEM_HEAP_PERCENT), this::setSystemBytes);
     directAccount =
-        createRoot("direct buffers", ProcessMemory.computeDirectBytes(heapBytes), _ -> {});
+        createRoot("direct buffers", ProcessMemory.computeDirectBytes(heapBytes) / 3 * 2, _ -> {});
     derivedValues = new DerivedValues(caches, heapBytes / DerivedValues.HEAP_DIVISOR);
   }
 
@@ -74,24 +72,20 @@ public final class NodeMemory {
 
   /** Opens the account of one request of {@code userName}. The caller closes it. */
   public RequestAccount openRequest(String userName) {
-    return openRequest(getUser(userName));
+    return openRequest(users.getUser(userName));
   }
 
-  public RequestAccount openRequest(UserMemory user) {
+  public RequestAccount openRequest(UserUsage user) {
+    long userLimitBytes = user.getLimits().memoryBytes();
     RequestGrant grant = new RequestGrant(arbiter, user);
-    return user.getLimitBytes() < getRequestLimitBytes()
-        ? new RequestAccount(this, "its user (user-limits)", user.getLimitBytes(), grant)
+    return userLimitBytes < getRequestLimitBytes()
+        ? new RequestAccount(this, "its user (user-limits)", userLimitBytes, grant)
         : new RequestAccount(
             this, "one request; see the memory setting", getRequestLimitBytes(), grant);
   }
 
-  /** Returns the usage of {@code userName}, which exists as long as something refers to it. */
-  public UserMemory getUser(String userName) {
-    return usersByName.computeIfAbsent(userName, UserMemory::new);
-  }
-
-  public List<UserMemory> listUsers() {
-    return List.copyOf(usersByName.values());
+  public Users getUsers() {
+    return users;
   }
 
   /**
@@ -114,6 +108,7 @@ public final class NodeMemory {
     return systemAccount;
   }
 
+  /** Returns the account of direct buffers. It leaves a third for those of a fixed size. */
   public MemoryAccount getDirectAccount() {
     return directAccount;
   }

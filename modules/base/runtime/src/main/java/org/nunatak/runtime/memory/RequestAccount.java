@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.Deadline;
+import org.nunatak.runtime.admission.UserUsage;
 
 /**
  * The account of one HTTP request, remote stage or load. Code reaches it through {@link
@@ -26,7 +27,7 @@ public final class RequestAccount extends MemoryAccount {
     return node;
   }
 
-  public UserMemory getUser() {
+  public UserUsage getUser() {
     return grant.user;
   }
 

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.Deadline;
+import org.nunatak.runtime.admission.UserUsage;
 
 /**
  * What the {@link MemoryArbiter} has granted to one request. It changes in whole quanta, so most
@@ -21,7 +22,7 @@ final class RequestGrant implements MemorySource {
   /** {@code isFirst} tells whether no other thread of the request is waiting. */
   record Wait(long endNanos, boolean isFirst) {}
 
-  final UserMemory user;
+  final UserUsage user;
   private volatile @Nullable Deadline deadline;
   volatile Duration waitTimeout = DEFAULT_WAIT_TIMEOUT;
 
@@ -34,7 +35,7 @@ final class RequestGrant implements MemorySource {
   private long waitEndNanos;
   private long spentWaitNanos;
 
-  RequestGrant(MemoryArbiter arbiter, UserMemory user) {
+  RequestGrant(MemoryArbiter arbiter, UserUsage user) {
     this.arbiter = arbiter;
     this.user = user;
   }

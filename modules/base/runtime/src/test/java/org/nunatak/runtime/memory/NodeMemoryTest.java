@@ -17,6 +17,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException.Code;
+import org.nunatak.runtime.admission.UserLimits;
+import org.nunatak.runtime.admission.UserUsage;
 
 @Timeout(60)
 class NodeMemoryTest {
@@ -27,7 +29,7 @@ class NodeMemoryTest {
   private final NodeMemory memory = new NodeMemory(200 * MEBIBYTE);
 
   /** Keeps the users of requests that a test has dropped from being collected. */
-  private final Map<String, UserMemory> usersByName = new HashMap<>();
+  private final Map<String, UserUsage> usersByName = new HashMap<>();
 
   @Test
   void distinguishesARequestThatCanNeverFitFromOneThatMustWait() {
@@ -61,10 +63,9 @@ class NodeMemoryTest {
 
   @Test
   void aConfiguredLimitBoundsAllRequestsOfAUser() {
-    UserMemory user = memory.getUser("alice");
-    user.setLimitBytes(10 * MEBIBYTE);
+    memory.getUsers().updateLimits(_ -> new UserLimits(1, 1, 10 * MEBIBYTE, 1));
     RequestAccount first = startRequest("alice", 6).getMemory();
-    RequestAccount second = memory.openRequest(user);
+    RequestAccount second = memory.openRequest("alice");
     second.setWaitTimeout(Duration.ZERO);
 
     assertFailure(() -> first.reserveBytes(5 * MEBIBYTE), Code.LIMIT_EXCEEDED, "user-limits");
@@ -159,7 +160,7 @@ class NodeMemoryTest {
 
   @Test
   void waitsInCloseSuccessionShareOneTimeout() {
-    RequestGrant grant = new RequestGrant(memory.getArbiter(), memory.getUser("alice"));
+    RequestGrant grant = new RequestGrant(memory.getArbiter(), memory.getUsers().getUser("alice"));
     grant.waitTimeout = Duration.ofNanos(1000);
 
     assertThat(grant.startWait(0).endNanos()).isEqualTo(1000);
@@ -218,9 +219,9 @@ class NodeMemoryTest {
 
   /** Opens requests of {@code requestBytes} until one does not fit, and returns their sum. */
   private long fillMemory(String userName, long requestBytes, Priority priority) {
-    UserMemory user = usersByName.computeIfAbsent(userName, memory::getUser);
+    usersByName.put(userName, memory.getUsers().getUser(userName));
     long byteCount = 0;
-    while (memory.openRequest(user).tryReserveBytes(requestBytes, priority)) {
+    while (memory.openRequest(userName).tryReserveBytes(requestBytes, priority)) {
       byteCount += requestBytes;
     }
     return byteCount;

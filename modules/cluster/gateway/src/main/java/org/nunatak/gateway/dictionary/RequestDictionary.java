@@ -7,7 +7,7 @@ import org.nunatak.runtime.memory.RequestAccount;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermDictionary;
 
-/** A blocking dictionary whose waits for new IDs end at the deadline of one request. */
+/** A blocking dictionary whose waits end at the deadline of one request. */
 public record RequestDictionary(TermResolver resolver, Deadline deadline)
     implements TermDictionary {
   /** The caller's batch, the encoder's copies, and a message to each replica. */
@@ -18,7 +18,7 @@ public record RequestDictionary(TermResolver resolver, Deadline deadline)
 
   @Override
   public long[] findIds(TermBatch terms, long snapshot) {
-    return Futures.await(resolver.findIds(terms, snapshot));
+    return Futures.await(resolver.findIds(terms, snapshot), deadline);
   }
 
   /** After a failure, the caller must not change {@code terms}, which may still be in use. */
@@ -34,7 +34,7 @@ public record RequestDictionary(TermResolver resolver, Deadline deadline)
 
   @Override
   public TermBatch getTerms(long[] ids, int count, int byteLimit) {
-    return Futures.await(resolver.getTerms(ids, count, byteLimit));
+    return Futures.await(resolver.getTerms(ids, count, byteLimit), deadline);
   }
 
   /**

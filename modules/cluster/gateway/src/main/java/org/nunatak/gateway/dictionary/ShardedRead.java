@@ -14,6 +14,7 @@ import org.nunatak.gateway.read.RangeReader;
 import org.nunatak.protocol.Range;
 import org.nunatak.protocol.Span;
 import org.nunatak.rpc.RpcMethod;
+import org.nunatak.runtime.ThreadClass;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermIds;
 
@@ -38,6 +39,7 @@ final class ShardedRead<Q, R> {
   private final GatewayContext context;
   private final RangeReader.Operation<Q, R> smallOperation;
   private final RangeReader.Operation<Q, R> largeOperation;
+  private final RangeReader.Operation<Q, R> backgroundOperation;
   private final RangeReader.Operation<Q, R> sequentialOperation;
 
   ShardedRead(
@@ -48,20 +50,30 @@ final class ShardedRead<Q, R> {
     this(context, reader, method, handler, false);
   }
 
-  /** With {@code usesCopies}, small batches use {@link RangeReader#registerWithCopies}. */
+  /**
+   * With {@code isForQueries}, small batches use {@link RangeReader#registerWithCopies}, and a
+   * replica reads a large one at the priority of the thread that asks.
+   */
   ShardedRead(
       GatewayContext context,
       RangeReader reader,
       RpcMethod<Q, R> method,
       RangeReader.Handler<Q, R> handler,
-      boolean usesCopies) {
+      boolean isForQueries) {
     this.context = context;
     smallOperation =
-        usesCopies
+        isForQueries
             ? reader.registerWithCopies(method, Runnable::run, handler)
             : reader.register(method, Runnable::run, handler);
     Executor executor = context.environment().getIoExecutor();
     largeOperation = reader.register(createBulkMethod(method, ".large"), executor, handler);
+    backgroundOperation =
+        isForQueries
+            ? reader.register(
+                createBulkMethod(method, ".background"),
+                context.environment().getBulkReadExecutor(),
+                handler)
+            : largeOperation;
     sequentialOperation =
         reader.register(
             createBulkMethod(method, ".sequential").withLongTerms(),
@@ -100,7 +112,7 @@ final class ShardedRead<Q, R> {
             ? sequentialOperation
             : indexes.length <= SMALL_BATCH_SIZE && termBytes <= SMALL_RESPONSE_BYTES
                 ? smallOperation
-                : largeOperation;
+                : ThreadClass.isCurrentThreadBackground() ? backgroundOperation : largeOperation;
     List<Span> spans =
         context.getState().getRangeMap().findLexiconRanges(Arrays.stream(shards)).stream()
             .map(Range::span)

@@ -54,6 +54,10 @@ final class BatchWindow {
     this.termLimit = termLimit;
   }
 
+  long estimateBytes() {
+    return termCount * BYTES_PER_TERM;
+  }
+
   /** Returns the position after which no batch has been forgotten. */
   long getHorizon() {
     return horizon;

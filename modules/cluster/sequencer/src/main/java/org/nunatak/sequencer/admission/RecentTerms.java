@@ -39,6 +39,10 @@ final class RecentTerms {
         new BatchWindow(lastPosition, LARGE_BATCH_BYTE_LIMIT / BatchWindow.BYTES_PER_TERM);
   }
 
+  long estimateBytes() {
+    return smallBatches.estimateBytes() + largeBatches.estimateBytes() + recordByteCount;
+  }
+
   /** Returns the position after which no term has been forgotten. */
   long getHorizon() {
     return Math.max(smallBatches.getHorizon(), largeBatches.getHorizon());

@@ -114,6 +114,11 @@ public final class TermAdmission {
         .thenApply(_ -> new Submission.Committed(position, null));
   }
 
+  /** Returns the heap that the window of recent terms holds. */
+  public long estimateBytes() {
+    return predictor.estimateBytes();
+  }
+
   void close(StoreException failure) {
     closeFailure = failure;
   }

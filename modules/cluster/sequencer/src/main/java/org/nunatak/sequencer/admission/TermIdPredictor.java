@@ -31,6 +31,10 @@ final class TermIdPredictor {
     recentTerms = new RecentTerms(lastPosition);
   }
 
+  long estimateBytes() {
+    return recentTerms.estimateBytes();
+  }
+
   /** Returns whether a lookup at {@code lookupPosition} is too old for any prediction. */
   boolean isExpired(long lookupPosition) {
     return lookupPosition < recentTerms.getHorizon();

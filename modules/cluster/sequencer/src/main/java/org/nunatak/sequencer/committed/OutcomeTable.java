@@ -74,6 +74,12 @@ public final class OutcomeTable {
     clientKeys = new PositionWindow(clientGenerationSize, CLIENT_GENERATION_LIMIT);
   }
 
+  public long estimateBytes() {
+    return internalIds.estimateBytes()
+        + clientKeys.estimateBytes()
+        + 4L * Long.BYTES * skippedKeys.size();
+  }
+
   /** Takes the records of a log in their order. */
   public void applyRecord(LogRecord record, long position) {
     switch (record) {

@@ -1,5 +1,7 @@
 package org.nunatak.sequencer.committed;
 
+import it.unimi.dsi.fastutil.Hash;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongLongBiConsumer;
 import java.util.ArrayDeque;
@@ -29,6 +31,13 @@ public final class PositionWindow {
   public PositionWindow(int generationSize, int generationLimit) {
     this.generationSize = generationSize;
     this.generationLimit = generationLimit;
+  }
+
+  public long estimateBytes() {
+    return (long) generations.size()
+        * HashCommon.arraySize(generationSize, Hash.DEFAULT_LOAD_FACTOR)
+        * 2
+        * Long.BYTES;
   }
 
   /** Records an occurrence. Positions must not decrease. */

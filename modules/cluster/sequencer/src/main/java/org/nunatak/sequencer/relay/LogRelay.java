@@ -48,7 +48,9 @@ final class LogRelay {
 
     this.leaderTracker = leaderTracker;
     this.self = self;
-    log = new RelayLog(state);
+    log =
+        new RelayLog(
+            environment.getMemory().getSystemAccount().openChild("the relayed log"), state);
     server = new LogServer(loop, environment.getIoExecutor(), log);
     subscription =
         new LogSubscription(

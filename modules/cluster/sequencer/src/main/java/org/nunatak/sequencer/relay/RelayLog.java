@@ -11,6 +11,7 @@ import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.LogFetch;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.RangeMap;
+import org.nunatak.runtime.memory.MemoryAccount;
 import org.nunatak.sequencer.committed.IndexedRecord;
 import org.nunatak.sequencer.committed.RecentRecords;
 import org.nunatak.sequencer.delivery.ServedLog;
@@ -22,6 +23,7 @@ final class RelayLog implements ServedLog {
 
   private static final long PAYLOAD_BYTE_LIMIT = 8 << 20;
 
+  private final MemoryAccount memory;
   private final Supplier<ClusterState> state;
   private volatile RecentRecords records = new RecentRecords();
 
@@ -30,7 +32,8 @@ final class RelayLog implements ServedLog {
   private long payloadBytes;
 
   /** Creates an empty log. {@code state} only speeds up filtering, so it may be of any position. */
-  RelayLog(Supplier<ClusterState> state) {
+  RelayLog(MemoryAccount memory, Supplier<ClusterState> state) {
+    this.memory = memory;
     this.state = state;
   }
 
@@ -48,6 +51,7 @@ final class RelayLog implements ServedLog {
   synchronized void clearEntries() {
     entriesByPosition.clear();
     payloadBytes = 0;
+    memory.forceSetBytes(0);
     records = new RecentRecords();
   }
 
@@ -104,5 +108,6 @@ final class RelayLog implements ServedLog {
       entriesByPosition.put(entry.position(), entry);
       payloadBytes += entry.payload().length;
     }
+    memory.forceSetBytes(payloadBytes);
   }
 }

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -13,19 +15,22 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.OverloadController;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.ThreadClass;
+import org.nunatak.runtime.admission.FairSlots;
+import org.nunatak.runtime.admission.UserUsage;
 
 /**
  * Admits queries and divides the cores among the long ones. Thread-safe.
  *
- * <p>Every query starts as a short one and never waits. A query that processes many rows becomes
- * long: it yields after each slice, and it shares a budget of cores with the other long queries.
- * The budget shrinks while short queries arrive.
+ * <p>Every query starts as a short one, and only a heavy plan waits for its {@link StartPermits}. A
+ * query that processes many rows becomes long: it yields after each slice, and runs within its
+ * user's {@link CoreShare}. Users with long queries get equal parts of a budget of cores, which
+ * shrinks while short queries arrive.
  */
 public final class QueryScheduler implements AutoCloseable {
   private static final int MAX_QUERY_COUNT = 4096;
@@ -33,7 +38,6 @@ public final class QueryScheduler implements AutoCloseable {
   private static final int MAX_LONG_QUERIES_PER_CORE = 16;
   private static final int MIN_LONG_QUERY_LIMIT = 64;
   private static final long REBALANCE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
-  private static final long MAX_COUNTED_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
   /** A long query that has been blocked for this time, as by its client, uses no core. */
   private static final long INACTIVITY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
@@ -41,11 +45,16 @@ public final class QueryScheduler implements AutoCloseable {
   /** The share of the machine that long queries keep, over all nodes on it. */
   private static final double GUARANTEED_CORE_FRACTION = 0.5;
 
+  /**
+   * So many long queries may fill one core in any case, because their threads give way to requests.
+   * More of them would together outweigh a request's thread, and delay each safepoint of the JVM.
+   */
+  private static final int MAX_QUERIES_ON_FULL_CORE = 6;
+
+  private static final double MIN_FLOOD_FRACTION = 1.0 / 16;
+
   /** Nodes that share a machine are given up to this many times their share of its cores. */
   private static final int MAX_CORE_OVERSUBSCRIPTION = 3;
-
-  /** A throttled query runs this long between sleeps, because each wakeup is costly. */
-  private static final long MIN_THROTTLED_RUN_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
   /** The threads of a query on remote data mostly wait, so an idle node gives it this many more. */
   private static final int REMOTE_THREAD_COUNT = 32;
@@ -54,22 +63,27 @@ public final class QueryScheduler implements AutoCloseable {
 
   private final int coreCount;
   private final IntSupplier colocatedNodeCount;
-  private final int longQueryLimit;
+  private final FairSlots longQuerySlots;
+  private final StartPermits startPermits;
 
   private final ExecutorService helpers;
   private final ExecutorService backgroundRunners;
   private final Set<RunningQuery> queries = ConcurrentHashMap.newKeySet();
-  private final Set<RunningQuery> longQueries = ConcurrentHashMap.newKeySet();
+  private final Map<UserUsage, CoreShare> sharesByUser = new ConcurrentHashMap<>();
   private final OverloadController overloadController;
   private volatile long lastRebalanceNanos = System.nanoTime();
 
-  /** The cores per active long query. */
+  /** The cores per user who has an active long query. */
   private volatile double coreShare;
 
+  /** The part of a share that a user with many long queries gets. */
+  private volatile double floodFraction = 1;
+
+  private volatile long lastAdaptationNanos = System.nanoTime();
   private volatile int sharingNodeCount = 1;
   private volatile boolean hasIdleCores;
 
-  /** The additional threads per active long query that reads remote data. */
+  /** The additional threads per such user, for queries that read remote data. */
   private volatile double remoteThreadShare = REMOTE_THREAD_COUNT;
 
   /**
@@ -87,8 +101,10 @@ public final class QueryScheduler implements AutoCloseable {
     this.colocatedNodeCount = colocatedNodeCount;
     this.coreCount = coreCount;
     this.coreShare = coreCount;
-    this.longQueryLimit = Math.max(MIN_LONG_QUERY_LIMIT, MAX_LONG_QUERIES_PER_CORE * coreCount);
+    int longQueryLimit = Math.max(MIN_LONG_QUERY_LIMIT, MAX_LONG_QUERIES_PER_CORE * coreCount);
+    this.longQuerySlots = FairSlots.createForLongQueries(longQueryLimit);
 
+    this.startPermits = new StartPermits(coreCount, overloadController::isServingClients);
     this.helpers =
         createPool(
             "query-helper-",
@@ -119,40 +135,63 @@ public final class QueryScheduler implements AutoCloseable {
     return query;
   }
 
+  StartPermits getStartPermits() {
+    return startPermits;
+  }
+
   public int getQueryCount() {
     return queries.size();
   }
 
-  void admitLongQuery(RunningQuery query) {
-    if (longQueries.size() >= longQueryLimit) {
-      throw new StoreException(
-          StoreException.Code.UNAVAILABLE,
-          "the node is running its limit of %d long queries".formatted(longQueryLimit));
-    }
-    longQueries.add(query);
-    rebalanceCores(System.nanoTime());
+  /** Returns the share in which {@code query} runs from now on, or refuses it. */
+  CoreShare admitLongQuery(RunningQuery query) {
+    longQuerySlots.acquireSlot(query.getUser());
+    long now = System.nanoTime();
+    CoreShare userShare =
+        sharesByUser.compute(
+            query.getUser(),
+            (user, oldShare) -> {
+              CoreShare share = oldShare == null ? new CoreShare(user, now) : oldShare;
+              share.queries.add(query);
+              return share;
+            });
+    rebalanceCores(now);
+    return userShare;
+  }
+
+  /** Returns whether {@code user} has so many long queries that a costly one gets no head start. */
+  boolean hasManyLongQueries(UserUsage user) {
+    return user.getLongQueryCount() > MAX_QUERIES_ON_FULL_CORE * coreCount;
   }
 
   void removeQuery(RunningQuery query) {
     queries.remove(query);
     if (query.isLong()) {
-      longQueries.remove(query);
+      sharesByUser.computeIfPresent(
+          query.getUser(),
+          (_, share) -> {
+            share.queries.remove(query);
+            return share.queries.isEmpty() ? null : share;
+          });
+      longQuerySlots.releaseSlot(query.getUser());
       rebalanceCores(System.nanoTime());
     }
   }
 
   /**
-   * A short query gets only the cores that other short ones leave, since it would wait for its
-   * helpers.
+   * A short query, which has no {@code share}, gets only the cores that other short ones leave,
+   * since it would wait for its helpers.
    */
-  int getThreadShare(boolean isLong, boolean isRemote) {
+  int getThreadShare(@Nullable CoreShare share, boolean isRemote) {
     rebalanceIfDue(System.nanoTime());
-    int otherShortQueryCount = queries.size() - longQueries.size() - 1;
-    double share =
-        isLong
-            ? coreShare
-            : Math.clamp(coreCount - sharingNodeCount * otherShortQueryCount, 0, coreShare);
-    return Math.max(1, (int) Math.round(share + (isRemote ? remoteThreadShare : 0)));
+    int otherShortQueryCount = queries.size() - longQuerySlots.getUsedCount() - 1;
+    double remoteThreadCount = isRemote ? remoteThreadShare : 0;
+    double threadCount =
+        share != null
+            ? share.getCoresPerQuery() + remoteThreadCount / share.getActiveQueryCount()
+            : Math.clamp(coreCount - sharingNodeCount * otherShortQueryCount, 0, coreShare)
+                + remoteThreadCount;
+    return Math.max(1, (int) Math.round(threadCount));
   }
 
   boolean hasIdleCores() {
@@ -190,37 +229,34 @@ public final class QueryScheduler implements AutoCloseable {
     }
   }
 
-  /**
-   * Ends a slice of a long query, and sleeps if the query's share is less than one core.
-   *
-   * @param runStartNanos the time since which the calling thread has not slept
-   * @return the new value of {@code runStartNanos}
-   */
-  @SuppressWarnings("ThreadPriorityCheck") // A virtual thread is not preempted unless it yields.
-  long yieldSlice(long runStartNanos, long now) {
-    rebalanceIfDue(now);
-    double share = coreShare;
-    long runNanos = now - runStartNanos;
-    if (share < 1 && runNanos >= MIN_THROTTLED_RUN_NANOS) {
-      LockSupport.parkNanos((long) (Math.min(runNanos, MAX_COUNTED_SLICE_NANOS) * (1 / share - 1)));
-      return System.nanoTime();
-    }
-    if (Thread.currentThread().isVirtual()) {
-      Thread.yield();
-    }
-    return share < 1 ? runStartNanos : now;
-  }
-
-  private void rebalanceIfDue(long now) {
+  void rebalanceIfDue(long now) {
     if (now - lastRebalanceNanos > REBALANCE_INTERVAL_NANOS) {
       rebalanceCores(now);
     }
   }
 
+  /** A share does not count the collections and remote reads that it causes, so latency decides. */
+  private void adaptFloodFraction(long now) {
+    if (now - lastAdaptationNanos >= OverloadController.INTERVAL.toNanos()) {
+      lastAdaptationNanos = now;
+      double fraction = floodFraction * (overloadController.isUnderPressure() ? 0.5 : 1.1);
+      floodFraction = Math.clamp(fraction, MIN_FLOOD_FRACTION, 1);
+    }
+  }
+
   private void rebalanceCores(long now) {
     lastRebalanceNanos = now;
-    long activeCount =
-        longQueries.stream().filter(q -> now - q.getLastActiveNanos() < INACTIVITY_NANOS).count();
+    Map<CoreShare, Integer> activeCounts = new HashMap<>();
+    for (CoreShare share : sharesByUser.values()) {
+      activeCounts.put(
+          share,
+          (int)
+              share.queries.stream()
+                  .filter(query -> now - query.getLastActiveNanos() < INACTIVITY_NANOS)
+                  .count());
+    }
+    long userCount = Math.max(1, activeCounts.values().stream().filter(count -> count > 0).count());
+    adaptFloodFraction(now);
     double shortQueryLoad = overloadController.getRequestLoad();
     int nodeCount = colocatedNodeCount.getAsInt();
     sharingNodeCount = Math.clamp(nodeCount, 1, MAX_CORE_OVERSUBSCRIPTION);
@@ -229,10 +265,17 @@ public final class QueryScheduler implements AutoCloseable {
     remoteThreadShare =
         REMOTE_THREAD_COUNT
             * Math.max(MIN_REMOTE_THREAD_FRACTION, 1 - shortQueryLoad)
-            / ((double) Math.max(1, nodeCount) * Math.max(1, activeCount));
+            / ((double) Math.max(1, nodeCount) * userCount);
     double coreFraction = 1 - (1 - guaranteedFraction) * shortQueryLoad;
-    coreShare = Math.max(1, coreCount * coreFraction) / Math.max(1, activeCount);
-    hasIdleCores = shortQueryLoad < 1 && activeCount <= 1;
+    int queryCount = activeCounts.values().stream().mapToInt(count -> count).sum();
+    double minCoreCount = Math.min(1, MAX_QUERIES_ON_FULL_CORE / (double) Math.max(1, queryCount));
+    coreShare = Math.max(minCoreCount, coreCount * coreFraction) / userCount;
+    hasIdleCores = shortQueryLoad < 1 && queryCount <= 1;
+    activeCounts.forEach((share, count) ->
+        share.setCores(
+            count > MAX_QUERIES_ON_FULL_CORE * coreCount ? coreShare * floodFraction : coreShare,
+            count,
+            now));
   }
 
   @Override

@@ -1,8 +1,16 @@
 package org.nunatak.query.schedule;
 
-import java.util.concurrent.atomic.AtomicBoolean;
+import static java.util.Objects.requireNonNull;
+
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.Deadline;
+import org.nunatak.runtime.ThreadClass;
+import org.nunatak.runtime.admission.UserUsage;
 import org.nunatak.runtime.memory.MemoryAccount;
 
 /** The scheduling state of one admitted query. Thread-safe. */
@@ -10,14 +18,30 @@ public final class RunningQuery implements AutoCloseable {
   /** The processed rows, about 5 ms of work, after which a query yields to shorter ones. */
   private static final long LONG_QUERY_ROW_COUNT = 250_000;
 
+  /** A virtual thread has no CPU clock, and the elapsed time of its slice includes its waits. */
+  private static final long MAX_ESTIMATED_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+  /** A shorter sleep is postponed, because each wakeup is costly. */
+  private static final long MIN_SLEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
+  /** The CPU time of a platform thread that needs no further charge. */
+  private static final ThreadLocal<long[]> CHARGED_CPU_NANOS =
+      ThreadLocal.withInitial(() -> new long[1]);
+
   private final QueryScheduler scheduler;
   private final Deadline deadline;
   private final MemoryAccount operatorAccount;
   private final long startNanos = System.nanoTime();
   private final AtomicLong processedRowCount = new AtomicLong();
-  private final AtomicBoolean isLong = new AtomicBoolean();
+
+  /** Null until the query is long. */
+  private volatile @Nullable CoreShare coreShare;
+
   private volatile long lastActiveNanos;
   private volatile boolean isRemote;
+  private volatile boolean hasStartPermit;
 
   RunningQuery(QueryScheduler scheduler, Deadline deadline) {
     this.scheduler = scheduler;
@@ -48,12 +72,12 @@ public final class RunningQuery implements AutoCloseable {
   }
 
   public boolean isLong() {
-    return isLong.get();
+    return coreShare != null;
   }
 
   /** Returns the number of threads that the query may use now. */
   public int getThreadShare() {
-    return scheduler.getThreadShare(isLong(), isRemote);
+    return scheduler.getThreadShare(coreShare, isRemote);
   }
 
   /** Returns whether the query's threads may spin while they wait for each other. */
@@ -68,9 +92,30 @@ public final class RunningQuery implements AutoCloseable {
 
   /** Counts the query as long from now on, however few rows this node processes for it. */
   public void markLong() {
-    if (!isLong.get() && isLong.compareAndSet(false, true)) {
+    if (!isLong()) {
+      admitAsLong();
+    }
+  }
+
+  private synchronized void admitAsLong() {
+    if (!isLong()) {
       deadline.markLongRequest();
-      scheduler.admitLongQuery(this);
+      lastActiveNanos = System.nanoTime();
+      coreShare = scheduler.admitLongQuery(this);
+    }
+  }
+
+  /** Waits behind the user's other heavy queries; see {@link StartPermits}. */
+  public void acquireStartPermit() {
+    hasStartPermit = true;
+    scheduler.getStartPermits().acquirePermit(this);
+  }
+
+  /** Records that the query returns rows, whose pace its client sets. */
+  public void releaseStartPermit() {
+    if (hasStartPermit) {
+      hasStartPermit = false;
+      scheduler.getStartPermits().releasePermit(this);
     }
   }
 
@@ -86,15 +131,49 @@ public final class RunningQuery implements AutoCloseable {
    * @param sliceStartNanos the result of the previous call on this thread
    * @return the time from which the thread's work counts toward its next sleep
    */
+  @SuppressWarnings("ThreadPriorityCheck") // A virtual thread is not preempted unless it yields.
   public long finishSlice(long rowCount, long sliceStartNanos) {
     deadline.checkActive();
     long now = System.nanoTime();
-    if (processedRowCount.addAndGet(rowCount) < LONG_QUERY_ROW_COUNT && !isLong.get()) {
+    if (processedRowCount.addAndGet(rowCount) < LONG_QUERY_ROW_COUNT
+        && !isLong()
+        && !(ThreadClass.isCurrentThreadBackground() && scheduler.hasManyLongQueries(getUser()))) {
       return now;
     }
     lastActiveNanos = now;
     markLong();
-    return scheduler.yieldSlice(sliceStartNanos, now);
+    scheduler.rebalanceIfDue(now);
+    long sleepNanos =
+        requireNonNull(coreShare).chargeCpuTime(measureCpuNanos(now - sliceStartNanos), now);
+    if (sleepNanos >= MIN_SLEEP_NANOS) {
+      sleepUntil(now + sleepNanos);
+    } else if (Thread.currentThread().isVirtual()) {
+      Thread.yield();
+    }
+    return System.nanoTime();
+  }
+
+  /** Returns the calling thread's CPU time in a slice that has lasted {@code elapsedNanos}. */
+  private static long measureCpuNanos(long elapsedNanos) {
+    if (Thread.currentThread().isVirtual()) {
+      return Math.min(elapsedNanos, MAX_ESTIMATED_SLICE_NANOS);
+    }
+    long[] chargedNanos = CHARGED_CPU_NANOS.get();
+    long previousNanos = chargedNanos[0];
+    chargedNanos[0] = THREADS.getCurrentThreadCpuTime();
+    return Math.min(elapsedNanos, chargedNanos[0] - previousNanos);
+  }
+
+  private void sleepUntil(long endNanos) {
+    for (long now = System.nanoTime(); now - endNanos < 0; now = System.nanoTime()) {
+      lastActiveNanos = now;
+      LockSupport.parkNanos(Math.min(endNanos - now, Deadline.CHECK_INTERVAL.toNanos()));
+      deadline.checkActive();
+    }
+  }
+
+  UserUsage getUser() {
+    return deadline.getMemory().getUser();
   }
 
   long getLastActiveNanos() {
@@ -103,6 +182,7 @@ public final class RunningQuery implements AutoCloseable {
 
   @Override
   public void close() {
+    releaseStartPermit();
     operatorAccount.close();
     scheduler.removeQuery(this);
   }

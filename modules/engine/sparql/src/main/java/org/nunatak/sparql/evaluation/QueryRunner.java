@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.nunatak.expression.QueryTerms;
 import org.nunatak.gateway.Gateway;
+import org.nunatak.gateway.dictionary.RequestDictionary;
 import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.protocol.Futures;
 import org.nunatak.query.QueryEngine;
@@ -24,8 +25,9 @@ public final class QueryRunner {
     this.engine = engine;
     this.remoteClient = remoteClient;
     lexiconFilters = new LexiconFilters(gateway);
-    engine.setTermsFactory(
-        (snapshot, deadline) -> createTerms(snapshot, deadline, gateway.getDictionary()));
+    engine.setTermsFactory((snapshot, deadline) ->
+        createTerms(
+            snapshot, deadline, new RequestDictionary(gateway.getTermResolver(), deadline)));
   }
 
   public QueryEngine getEngine() {
@@ -64,7 +66,8 @@ public final class QueryRunner {
 
   /** Returns an evaluation on the stored dataset. */
   public Evaluation createEvaluation(Snapshot snapshot, RequestOptions options) {
-    return createEvaluation(snapshot, options, gateway.getDictionary());
+    return createEvaluation(
+        snapshot, options, new RequestDictionary(gateway.getTermResolver(), options.deadline()));
   }
 
   public Evaluation createEvaluation(
