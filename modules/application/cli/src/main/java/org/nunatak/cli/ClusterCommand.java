@@ -22,10 +22,10 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-/** Starts and stops node processes on this machine. */
+/** Initializes a cluster, or starts and stops node processes on this machine. */
 @Command(
-    description = "Starts and stops a cluster of processes on this machine.",
-    subcommands = {ClusterCommand.Start.class, ClusterCommand.Stop.class})
+    description = "Initializes a cluster, or starts and stops one on this machine.",
+    subcommands = {ClusterInitCommand.class, ClusterCommand.Start.class, ClusterCommand.Stop.class})
 final class ClusterCommand {
   @Command(
       name = "start",

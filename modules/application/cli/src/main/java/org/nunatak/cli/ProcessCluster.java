@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.memory.ProcessMemory;
 import org.nunatak.server.files.DataDirectory;
+import org.nunatak.server.files.InitializationRequest;
 import org.nunatak.server.files.TextFiles;
 import org.nunatak.server.settings.NodeAddresses;
 import org.nunatak.server.settings.ServerSettings;
@@ -78,15 +79,13 @@ final class ProcessCluster {
       List<NodeProcess> requestedNodes =
           members.stream().filter(node -> node.index() < nodeCount).toList();
       for (NodeProcess node : requestedNodes) {
-        Map<String, String> nodeValues = createNodeValues(node, members, values, baseSettings);
-        if (isNew) {
-          // No node has ever run here, so there is no earlier cluster to listen for.
-          nodeValues.put("founding-delay", "1ms");
-        }
-        starter.addNode(node, nodeValues);
+        starter.addNode(node, createNodeValues(node, members, values, baseSettings));
       }
       if (!values.equals(storedValues)) {
         TextFiles.writePrivateText(getSettingsFile(), SettingValues.formatFile(values));
+      }
+      if (isNew) {
+        InitializationRequest.writeRequest(members.getFirst().getDataDirectory());
       }
       return starter.startNodes(requestedNodes.equals(members), timeout);
     }
@@ -167,7 +166,7 @@ final class ProcessCluster {
     return ServerSettings.parseValues(baseValues);
   }
 
-  /** Every node lists all members, so that a wiped one rejoins instead of creating a cluster. */
+  /** Every node lists all members, so that a wiped one rejoins through any of them. */
   private static Map<String, String> createNodeValues(
       NodeProcess node,
       List<NodeProcess> members,

@@ -18,6 +18,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.nunatak.node.Node;
 import org.nunatak.runtime.memory.NodeMemory;
+import org.nunatak.server.files.InitializationRequest;
 import org.nunatak.server.settings.Ports;
 import org.nunatak.server.settings.ServerSettings;
 
@@ -54,6 +55,7 @@ public final class EmbeddedCluster implements AutoCloseable {
       Path directory, int nodeCount, Map<String, String> settingValues)
       throws IOException, InterruptedException {
     EmbeddedCluster cluster = new EmbeddedCluster(directory, nodeCount, settingValues);
+    InitializationRequest.writeRequest(directory.resolve("node-0"));
     try {
       cluster.startNodes(IntStream.range(0, nodeCount).toArray());
       return cluster;
@@ -83,7 +85,6 @@ public final class EmbeddedCluster implements AutoCloseable {
     for (int index : indexes) {
       Map<String, String> values = new HashMap<>(settingValues);
       values.put("data-dir", directory.resolve("node-" + index).toString());
-      values.put("founding-delay", "1ms");
       values.put("port", Integer.toString(basePort + index));
       values.put(
           "join",

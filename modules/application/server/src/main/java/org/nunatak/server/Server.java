@@ -26,13 +26,14 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.node.Node;
 import org.nunatak.node.NodeFactory;
 import org.nunatak.node.NodeSettings;
-import org.nunatak.node.PeerFile;
+import org.nunatak.node.StartingNode;
 import org.nunatak.rpc.NettyTransport;
 import org.nunatak.runtime.SystemEnvironment;
 import org.nunatak.runtime.admission.UserLimits;
 import org.nunatak.runtime.memory.NodeMemory;
 import org.nunatak.runtime.memory.SizeLimit;
 import org.nunatak.server.files.DataDirectory;
+import org.nunatak.server.files.InitializationRequest;
 import org.nunatak.server.http.AccessPolicy;
 import org.nunatak.server.http.ConnectionTimeouts;
 import org.nunatak.server.http.HttpDispatcher;
@@ -145,11 +146,19 @@ public final class Server implements AutoCloseable {
                     Objects.requireNonNullElse(shared.addedRoundTrip, Duration.ZERO)),
             TrafficMetrics.createCounters(registry));
     closer.register(transport::close);
-    return NodeFactory.start(environment, transport, createNodeSettings())
+    StartingNode startingNode = NodeFactory.start(environment, transport, createNodeSettings());
+    InitializationRoute initializationRoute = new InitializationRoute(startingNode);
+    dispatcher.setRoutes(initializationRoute.createStartupRoutes());
+    if (InitializationRequest.isPresent(dataDirectory.getDisk())) {
+      startingNode.initializeClusterWithRetries();
+    }
+    return startingNode
+        .getNodeFuture()
         .thenAcceptAsync(
             startedNode -> {
               try {
-                serveNode(startedNode, dataDirectory, dispatcher, requestMetrics);
+                serveNode(
+                    startedNode, initializationRoute, dataDirectory, dispatcher, requestMetrics);
               } catch (IOException e) {
                 throw new UncheckedIOException(e);
               }
@@ -193,6 +202,7 @@ public final class Server implements AutoCloseable {
 
   private synchronized void serveNode(
       Node startedNode,
+      InitializationRoute initializationRoute,
       DataDirectory dataDirectory,
       HttpDispatcher dispatcher,
       RequestMetrics requestMetrics)
@@ -202,7 +212,9 @@ public final class Server implements AutoCloseable {
       return;
     }
     node = startedNode;
+    InitializationRequest.deleteRequest(dataDirectory.getDisk());
     Routes routes = new Routes();
+    initializationRoute.addTo(routes);
     RunningRequests runningRequests = new RunningRequests(settings.shared.maximumRequestTimeout);
     DataServices services =
         new DataServices(
@@ -260,8 +272,7 @@ public final class Server implements AutoCloseable {
         addresses.httpUrl(),
         settings.shared.zone,
         addresses.seeds(),
-        PeerFile.locateBeside(settings.getDataDirectory(), addresses::isOnThisMachine),
-        settings.foundingDelay,
+        addresses.isStandalone(),
         memtableBytes / 2,
         memtableBytes / 2,
         Math.min(

@@ -14,9 +14,10 @@ import org.nunatak.rpc.Peer;
 import org.nunatak.runtime.EventLoop;
 
 /**
- * Announces the cluster at the addresses where an emptied node may start, so that it joins instead
- * of creating a second cluster. To bound the calls, only log voters do so; a node without a leader
- * announces the cluster through its search for one. Runs on the control loop.
+ * Announces the cluster at the addresses where an emptied node may start, so that it joins even if
+ * its join list names no other member, and refuses to create a cluster. To bound the calls, only
+ * log voters do so; a node without a leader announces the cluster through its search for one. Runs
+ * on the control loop.
  */
 final class ClusterAnnouncer {
   private static final Duration TICK_INTERVAL = Duration.ofMillis(200);
@@ -47,8 +48,8 @@ final class ClusterAnnouncer {
   }
 
   /**
-   * Calls the members that the leader misses, and the first seed unless a member listens there:
-   * that node creates a cluster if it is empty, even after the leader has removed it.
+   * Calls the members that the leader misses, and the first seed unless a member listens there: if
+   * all seeds are emptied after the leader has removed them, they rejoin through that one.
    */
   void tick() {
     loop.schedule(TICK_INTERVAL, this::tick);
@@ -84,10 +85,7 @@ final class ClusterAnnouncer {
   }
 
   private boolean isFirstEntry(Peer seed) {
-    Peer first = seeds.getFirst();
-    return seed.equals(first)
-        || (seed.host().equals(first.host())
-            && seed.port() == first.port() + NodeSettings.INTERNAL_PORT_OFFSET);
+    return JoinList.isSameNode(seeds.getFirst(), seed);
   }
 
   private void callPeer(Peer peer, boolean isInvitation) {

@@ -55,6 +55,7 @@ final class ClusterNode implements Node {
   private final Disk logDirectory;
   private final Replica replica;
   private final NodeGateway gateway;
+  private final IdentityUpdater identityUpdater;
   private final MembershipClient membership;
   private final ClusterVersionFile versionFile;
   private final UpgradeCoordinator upgrades;
@@ -92,7 +93,6 @@ final class ClusterNode implements Node {
             settings.memtableBytes(),
             settings.lexiconBytes());
     initialReplication = new InitialReplication(identity.initialNodeCount());
-    JoinList joinList = new JoinList(settings);
     PeerHealth peerHealth = new PeerHealth(loop::getNanoTime);
     versionFile =
         new ClusterVersionFile(
@@ -115,7 +115,7 @@ final class ClusterNode implements Node {
                       placementFactory,
                       peerHealth,
                       initialReplication,
-                      new NodeJoinGuard(identity, joinList, discovery),
+                      new NodeJoinGuard(identity.clusterId(), settings, discovery),
                       new ReplicaLog(storage::getAppliedHistory, storage::getClusterState),
                       identity.isFounding()));
     } catch (RuntimeException failure) {
@@ -168,14 +168,14 @@ final class ClusterNode implements Node {
     discovery.setSuppliers(
         () ->
             new Discovery.Announcement(
-                discovery.getProcessId(),
                 identity.clusterId(),
-                true,
                 peer,
                 tracker.getLeader(),
                 identity.initialNodeCount(),
                 hasPeers || replica.getClusterState().getNodes().size() > 1),
         replica::getClusterState);
+    identityUpdater =
+        new IdentityUpdater(environment, gateway, tracker, identity, initialReplication);
     membership =
         new MembershipClient(
             environment,
@@ -184,11 +184,11 @@ final class ClusterNode implements Node {
             tracker,
             discovery,
             self,
-            joinList,
-            identity,
-            initialReplication);
+            settings.seeds(),
+            identityUpdater,
+            new WaitReporter(loop, gateway, tracker, initialReplication));
     replica.addScrubbedFiles(sequencer.getLogFiles());
-    replica.addScrubbedFiles(membership.getIdentityFile());
+    replica.addScrubbedFiles(identityUpdater.getIdentityFile());
     replica.addScrubbedFiles(versionFile.getFile());
     upgrades = new UpgradeCoordinator(environment, gateway, versionFile);
     loop.execute(membership::tick);
@@ -302,7 +302,7 @@ final class ClusterNode implements Node {
 
   @Override
   public void close() {
-    membership.getIdentityFile().stopRepairs();
+    identityUpdater.getIdentityFile().stopRepairs();
     versionFile.getFile().stopRepairs();
     sequencer.close();
     StoredLog.recordStop(logDirectory);

@@ -29,17 +29,13 @@ final class Discovery {
   /**
    * What a node tells about itself.
    *
-   * @param processId a random number that tells two addresses of one process from two processes
    * @param clusterId 0 if the node has not joined a cluster
-   * @param hasData whether the node has files of any identity
    * @param self present if the node has joined a cluster
    * @param initialNodeCount see {@link NodeIdentity}
    * @param hasPeers whether the node knows of other members of its cluster
    */
   record Announcement(
-      long processId,
       long clusterId,
-      boolean hasData,
       @Nullable Peer self,
       @Nullable Peer leader,
       int initialNodeCount,
@@ -60,22 +56,16 @@ final class Discovery {
       RpcMethod.of("node.discover", Request.class, Answer.class);
 
   private final RedirectingTransport transport;
-  private final long processId;
   private final Map<Peer, String> resultsBySeed = new ConcurrentHashMap<>();
   private volatile Supplier<Announcement> announcementSupplier;
   private volatile Supplier<ClusterState> stateSupplier = () -> ClusterState.EMPTY;
 
   private volatile Consumer<Request> requestListener = _ -> {};
 
-  Discovery(RedirectingTransport transport, long processId, boolean hasData) {
+  Discovery(RedirectingTransport transport) {
     this.transport = transport;
-    this.processId = processId;
-    announcementSupplier = () -> new Announcement(processId, 0, hasData, null, null, 0, false);
+    announcementSupplier = () -> new Announcement(0, null, null, 0, false);
     transport.register(DISCOVER, Runnable::run, this::answer);
-  }
-
-  long getProcessId() {
-    return processId;
   }
 
   void setSuppliers(Supplier<Announcement> announcement, Supplier<ClusterState> state) {

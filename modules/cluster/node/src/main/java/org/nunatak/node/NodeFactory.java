@@ -3,9 +3,8 @@ package org.nunatak.node;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -26,11 +25,14 @@ import org.nunatak.runtime.UnsupportedFormatException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Starts a node: it recovers its identity and files, or else creates or joins a cluster. */
-public final class NodeFactory {
+/**
+ * Starts a node: it recovers its identity and files, or else waits for a cluster to join. Unless it
+ * is standalone, it creates a cluster only on request, because an empty disk may be a replaced one.
+ */
+public final class NodeFactory implements StartingNode {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeFactory.class);
   private static final Duration DISCOVERY_INTERVAL = Duration.ofMillis(100);
-  private static final Duration WARNING_INTERVAL = Duration.ofSeconds(10);
+  private static final String STARTING_MESSAGE = "the node is starting";
 
   private final Environment environment;
   private final RedirectingTransport transport;
@@ -42,15 +44,19 @@ public final class NodeFactory {
   private final boolean hasData;
   private final JoinList joinList;
   private final Discovery discovery;
-  private final long startNanos;
+  private final ClusterInitializer initializer;
+  private volatile String waitDescription = STARTING_MESSAGE;
   private long lastWarningNanos;
   private boolean hasFoundSeveralClusters;
+
+  /** The cluster of the opened node, or 0. */
+  private long openedClusterId;
 
   /** The identity whose store is missing, if the node is to rejoin that cluster. */
   private @Nullable NodeIdentity formerIdentity;
 
   /** The last announcement that a member of a cluster sent to this node. */
-  private volatile Discovery.@Nullable Announcement receivedAnnouncement;
+  private volatile Discovery.@Nullable Announcement receivedInvitation;
 
   private NodeFactory(
       Environment environment,
@@ -65,18 +71,23 @@ public final class NodeFactory {
     disk = environment.getDisk();
     hasData = NodeIdentity.isPresent(disk) || !NodeIdentity.listStoreDirectories(disk).isEmpty();
     joinList = new JoinList(settings);
-    discovery = new Discovery(this.transport, environment.getRandom().nextLong(), hasData);
-    startNanos = loop.getNanoTime();
-    lastWarningNanos = startNanos;
+    discovery = new Discovery(this.transport);
+    initializer =
+        new ClusterInitializer(
+            loop,
+            transport,
+            joinList,
+            environment.getRandom().nextLong(),
+            this::findClusterEvidence);
+    lastWarningNanos = loop.getNanoTime();
     discovery.setRequestListener(request -> {
       if (request.isInvitation() && request.announcement().clusterId() != 0) {
-        receivedAnnouncement = request.announcement();
+        receivedInvitation = request.announcement();
       }
     });
   }
 
-  /** Returns the node once it has a cluster ID. It serves clients once {@link Node#isReady}. */
-  public static CompletableFuture<Node> start(
+  public static StartingNode start(
       Environment environment, Transport transport, NodeSettings settings) {
     return start(environment, transport, settings, () -> new Balancer(settings.cluster()));
   }
@@ -84,14 +95,71 @@ public final class NodeFactory {
   /**
    * Starts a node that creates its placement policy with {@code placementFactory} when it leads.
    */
-  public static CompletableFuture<Node> start(
+  public static StartingNode start(
       Environment environment,
       Transport transport,
       NodeSettings settings,
       Supplier<Placement> placementFactory) {
     NodeFactory factory = new NodeFactory(environment, transport, settings, placementFactory);
     factory.loop.execute(() -> factory.runStep(factory::recoverIdentity));
-    return factory.future;
+    return factory;
+  }
+
+  @Override
+  public CompletableFuture<Node> getNodeFuture() {
+    return future;
+  }
+
+  @Override
+  public String describeWait() {
+    return waitDescription;
+  }
+
+  @Override
+  public CompletableFuture<Node> initializeCluster() {
+    return CompletableFuture.completedFuture(initializer)
+        .thenComposeAsync(_ -> initializer.initializeCluster(this::createCluster), loop)
+        .thenCompose(_ -> future);
+  }
+
+  @Override
+  public CompletableFuture<Node> initializeClusterWithRetries() {
+    return initializeCluster()
+        .exceptionallyCompose(failure ->
+            StoreException.from(failure).getCode() == StoreException.Code.UNAVAILABLE
+                ? Futures.delay(loop, chooseRetryDelay())
+                    .thenCompose(_ -> initializeClusterWithRetries())
+                : CompletableFuture.failedFuture(failure));
+  }
+
+  /** The delay is random, because simultaneous initiators make each other fail. */
+  private Duration chooseRetryDelay() {
+    return DISCOVERY_INTERVAL.plusNanos(
+        environment.getRandom().nextLong(DISCOVERY_INTERVAL.toNanos()));
+  }
+
+  private Optional<String> findClusterEvidence() {
+    if (openedClusterId != 0) {
+      return Optional.of("is in cluster %x".formatted(openedClusterId));
+    }
+    if (hasData || future.isDone()) {
+      return Optional.of("has the files of a member");
+    }
+    return Optional.ofNullable(receivedInvitation)
+        .map(invitation ->
+            "was called by %s of cluster %x".formatted(invitation.self(), invitation.clusterId()));
+  }
+
+  private void createCluster(int nodeCount) {
+    LOGGER.info("creating a new cluster of {} nodes", nodeCount);
+    try {
+      runStep(() ->
+          createNode(NodeIdentity.createId(environment.getRandom()), true, List.of(), nodeCount));
+    } catch (RuntimeException failure) {
+      // The identity may be on the disk, and a future would hide the failure from the loop.
+      future.completeExceptionally(failure);
+      environment.halt(failure);
+    }
   }
 
   /** Fails the start, rather than halting, for a problem that the operator must resolve. */
@@ -121,7 +189,7 @@ public final class NodeFactory {
       return;
     }
     if (identity == null) {
-      discoverCluster(joinList.readOtherSeeds());
+      startEmptyNode();
       return;
     }
     SurvivorDirectory.finishRecovery(disk, identity);
@@ -138,8 +206,23 @@ public final class NodeFactory {
     }
   }
 
+  private void startEmptyNode() {
+    if (settings.isStandalone()) {
+      createCluster(1);
+    } else {
+      waitDescription =
+          ("this node has no cluster, and waits for a member of one. To create a new cluster, run"
+                  + " 'nunatak cluster init --endpoint %s' once. Do not run it if the cluster has existed before")
+              .formatted(settings.httpUrl());
+      LOGGER.info("{}", waitDescription);
+      discoverCluster(joinList.listOtherSeeds());
+    }
+  }
+
   private void resumeIdentity(NodeIdentity identity) {
-    joinList.recordPeers(identity.knownPeers());
+    if (!identity.knownPeers().isEmpty()) {
+      settings.checkPeersAllowed();
+    }
     if (identity.isFounding() || disk.exists(identity.getStoreDirectoryName())) {
       reopenNode(identity);
     } else {
@@ -169,8 +252,8 @@ public final class NodeFactory {
    * identity stays until one of them has answered, so that the files can still be put back.
    */
   private void replaceIdentity(@Nullable NodeIdentity damaged, CorruptDataException failure) {
-    List<Peer> otherSeeds = joinList.readOtherSeeds();
-    if (damaged == null ? otherSeeds.isEmpty() : damaged.knownPeers().isEmpty()) {
+    List<Peer> otherSeeds = joinList.listOtherSeeds();
+    if (damaged == null ? settings.isStandalone() : damaged.knownPeers().isEmpty()) {
       throw failure;
     }
     if (UnreplicatedMarker.isPresent(disk)) {
@@ -180,6 +263,7 @@ public final class NodeFactory {
           failure);
     }
     LOGGER.error("the data directory is damaged; rejoining as a new node", failure);
+    waitDescription = "the data directory is damaged, and the node waits for a member of a cluster";
     if (damaged == null) {
       discoverCluster(otherSeeds);
     } else {
@@ -192,22 +276,29 @@ public final class NodeFactory {
   }
 
   private void discoverCluster(List<Peer> otherSeeds) {
-    if (loop.getNanoTime() - lastWarningNanos > WARNING_INTERVAL.toNanos()) {
+    if (loop.getNanoTime() - lastWarningNanos > WaitReporter.WARNING_INTERVAL.toNanos()) {
       lastWarningNanos = loop.getNanoTime();
       LOGGER.warn(
-          "waiting for {} at {}: {}",
-          hasFoundSeveralClusters ? "the nodes to agree on one cluster" : "a member of a cluster",
-          joinList.describeOtherSeeds(),
+          "{}. The 'join' addresses, which must all name HTTP ports or all internal ports, answer: [{}]",
+          hasFoundSeveralClusters
+              ? "waiting for the nodes to agree on one cluster"
+              : waitDescription,
           discovery.describeSeeds(otherSeeds));
     }
     Futures.onCompletion(
-        discovery.askPeers(otherSeeds),
+        discovery.askPeers(
+            Stream.concat(otherSeeds.stream(), initializer.getInitiators().stream())
+                .distinct()
+                .toList()),
         loop,
         answers -> runStep(() -> handleAnswers(answers, otherSeeds)),
         environment::halt);
   }
 
   private void handleAnswers(List<Discovery.Announcement> answers, List<Peer> otherSeeds) {
+    if (future.isDone()) {
+      return;
+    }
     List<Discovery.Announcement> members = answers.stream().filter(this::isJoinable).toList();
     // After a forced recovery, a removed node may still announce the cluster that has no leader.
     List<Discovery.Announcement> ledMembers =
@@ -215,24 +306,15 @@ public final class NodeFactory {
     List<Discovery.Announcement> candidates = ledMembers.isEmpty() ? members : ledMembers;
     hasFoundSeveralClusters =
         candidates.stream().map(Discovery.Announcement::clusterId).distinct().count() > 1;
-    boolean isFirstSeed = joinList.isFirstSeed();
-    Discovery.Announcement announcement = receivedAnnouncement;
+    Discovery.Announcement announcement = receivedInvitation;
     if (hasFoundSeveralClusters) {
       loop.schedule(DISCOVERY_INTERVAL, () -> discoverCluster(otherSeeds));
     } else if (!candidates.isEmpty()) {
       joinCluster(candidates.getFirst());
-    } else if (isFirstSeed && announcement != null && isJoinable(announcement)) {
-      LOGGER.warn(
+    } else if (announcement != null && announcement.leader() != null && isJoinable(announcement)) {
+      LOGGER.info(
           "joining the cluster of {}, which expects a node at this address", announcement.self());
       joinCluster(announcement);
-    } else if (isFirstSeed
-        && !hasData
-        && loop.getNanoTime() - startNanos >= settings.foundingDelay().toNanos()
-        && answers.size() == otherSeeds.size()
-        && answers.stream().noneMatch(Discovery.Announcement::hasData)) {
-      int nodeCount = countNodes(answers);
-      LOGGER.info("creating a new cluster of {} nodes", nodeCount);
-      createNode(NodeIdentity.createId(environment.getRandom()), true, List.of(), nodeCount);
     } else {
       loop.schedule(DISCOVERY_INTERVAL, () -> discoverCluster(otherSeeds));
     }
@@ -243,13 +325,6 @@ public final class NodeFactory {
     return former == null
         ? announcement.clusterId() != 0
         : announcement.clusterId() == former.clusterId();
-  }
-
-  /** Counts this node and those that have answered. A list may name a node more than once. */
-  private int countNodes(List<Discovery.Announcement> answers) {
-    Set<Long> processIds = new HashSet<>(List.of(discovery.getProcessId()));
-    answers.forEach(answer -> processIds.add(answer.processId()));
-    return processIds.size();
   }
 
   private void joinCluster(Discovery.Announcement member) {
@@ -266,7 +341,6 @@ public final class NodeFactory {
 
   private void createNode(
       long clusterId, boolean isFounding, List<Peer> knownPeers, int initialNodeCount) {
-    joinList.recordPeers(knownPeers);
     long nodeId = NodeIdentity.createId(environment.getRandom());
     NodeIdentity identity =
         new NodeIdentity(
@@ -278,6 +352,8 @@ public final class NodeFactory {
   }
 
   private void openNode(NodeIdentity identity) {
+    openedClusterId = identity.clusterId();
+    waitDescription = STARTING_MESSAGE;
     future.complete(
         new ClusterNode(
             environment, loop, transport, settings, identity, discovery, placementFactory));

@@ -92,16 +92,18 @@ public final class LocalCluster implements AutoCloseable {
             "",
             "",
             List.copyOf(addresses),
-            PeerFile.locateBeside(directory.resolve("node-" + index), _ -> true),
-            Duration.ZERO,
+            false,
             MEMORY_SHARE_BYTES,
             MEMORY_SHARE_BYTES,
             MEMORY_SHARE_BYTES,
             settings);
+    StartingNode startingNode = NodeFactory.start(environment, transport, nodeSettings);
+    if (isNew && index == 0) {
+      startingNode.initializeCluster();
+    }
     Node node =
         Futures.await(
-            NodeFactory.start(environment, transport, nodeSettings)
-                .orTimeout(START_TIMEOUT.toSeconds(), TimeUnit.SECONDS));
+            startingNode.getNodeFuture().orTimeout(START_TIMEOUT.toSeconds(), TimeUnit.SECONDS));
     membersByIndex.put(index, new Member(environment, transport, node));
   }
 

@@ -2,7 +2,9 @@ package org.nunatak.clustersimulation;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -15,7 +17,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.node.NodeFactory;
 import org.nunatak.node.NodeSettings;
-import org.nunatak.node.PeerFile;
+import org.nunatak.node.StartingNode;
 import org.nunatak.placement.Balancer;
 import org.nunatak.placement.Placement;
 import org.nunatak.protocol.ClusterStatus;
@@ -29,7 +31,6 @@ import org.nunatak.simulatedruntime.Simulation;
  */
 final class SimulatedCluster {
   private static final int SEED_NODE_COUNT = 5;
-  private static final Duration FOUNDING_DELAY = Duration.ofSeconds(2);
   private static final long TERM_MEMORY_BYTES = 1 << 20;
   private static final Duration SUPERVISION_INTERVAL = Duration.ofMillis(100);
 
@@ -37,12 +38,14 @@ final class SimulatedCluster {
   private final Simulation simulation;
   private final Recorder recorder;
   private final List<Member> members = new ArrayList<>();
+  private final Map<Member, StartingNode> startingNodesByMember = new HashMap<>();
   private final List<TappedTransport.ResponseListener> submissionListeners = new ArrayList<>();
   private BiConsumer<Member, Throwable> haltListener = (_, _) -> {};
   private BiConsumer<Member, Long> startListener = (_, _) -> {};
   private long termCacheBytes = TERM_MEMORY_BYTES;
   private boolean isReshaping;
-  private boolean isOneMachine = true;
+  private boolean isStandalone;
+  private boolean isInitializationPending;
   private int absentSeedCount;
   private int seedCount = SEED_NODE_COUNT;
 
@@ -86,12 +89,18 @@ final class SimulatedCluster {
     absentSeedCount = count;
   }
 
-  /** Sets whether the nodes take their peers for processes on their own machine. */
-  void setOneMachine(boolean isEnabled) {
-    isOneMachine = isEnabled;
+  /** Sets {@link NodeSettings#isStandalone} for nodes that start from now on. */
+  void setStandalone(boolean isEnabled) {
+    isStandalone = isEnabled;
   }
 
+  /** Starts the nodes, and initializes the cluster on the first one. */
   void start() {
+    isInitializationPending = true;
+    startUninitialized();
+  }
+
+  void startUninitialized() {
     for (int index = 0; index < scenario.nodeCount(); index++) {
       createMember();
     }
@@ -131,8 +140,16 @@ final class SimulatedCluster {
         () ->
             new RandomPlacement(
                 new Balancer(scenario.settings()), environment.getRandom(), () -> isReshaping);
-    NodeFactory.start(environment, transport, createSettings(member), placements)
+    StartingNode startingNode =
+        NodeFactory.start(environment, transport, createSettings(member), placements);
+    startingNodesByMember.put(member, startingNode);
+    if (isInitializationPending && member.equals(members.getFirst())) {
+      startingNode.initializeClusterWithRetries();
+    }
+    startingNode
+        .getNodeFuture()
         .thenAccept(node -> {
+          isInitializationPending = false;
           startListener.accept(member, node.getGateway().getNodeId());
           member.beginSession(new Session(member, node, transport));
           node.getDecommissionFuture()
@@ -142,6 +159,19 @@ final class SimulatedCluster {
           environment.halt(failure);
           return null;
         });
+  }
+
+  /** Crashes {@code member}, and starts it with an empty disk. */
+  void startWipedMember(Member member) {
+    member.getMachine().crash();
+    member.getMachine().getDisk().wipe();
+    member.setDiskLossNanos(simulation.getNanoTime());
+    startMember(member);
+  }
+
+  /** Returns the node of the last start of {@code member}. */
+  StartingNode getStartingNode(Member member) {
+    return Objects.requireNonNull(startingNodesByMember.get(member));
   }
 
   void retireMember(Member member) {
@@ -213,8 +243,7 @@ final class SimulatedCluster {
         "",
         member.getZone(),
         seeds,
-        new PeerFile(member::getSystemDisk, "peers", _ -> isOneMachine),
-        FOUNDING_DELAY,
+        isStandalone,
         scenario.memtableBytes(),
         TERM_MEMORY_BYTES,
         termCacheBytes,

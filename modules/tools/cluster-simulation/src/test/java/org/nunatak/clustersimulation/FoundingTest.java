@@ -32,7 +32,7 @@ final class FoundingTest {
     startNodes(3);
     waitForFirstCommit();
 
-    wipeAndStart(founder);
+    cluster.startWipedMember(founder);
 
     recovery.checkRecovery();
   }
@@ -66,7 +66,7 @@ final class FoundingTest {
     simulation.await(workload.getWriters().runPlainTransaction(founder.getSession()));
 
     simulation.getNetwork().partition(List.of(founder.getMachine()));
-    wipeAndStart(founder);
+    cluster.startWipedMember(founder);
     simulation.runFor(Duration.ofSeconds(30));
     assertThat(founder.getSession()).isNull();
 
@@ -76,10 +76,13 @@ final class FoundingTest {
   }
 
   @Test
-  void aNodeWithoutAJoinListAdmitsOtherMachinesOnceItHasOne() {
-    startNodes(1);
-    cluster.setOneMachine(false);
+  void aStandaloneNodeAdmitsPeersOnceItHasAJoinList() {
+    createCluster(Scenario.createLarge(1, 1));
+    cluster.setStandalone(true);
+    cluster.startUninitialized();
+    founder = cluster.listMembers().getFirst();
     recovery.awaitSettled();
+    cluster.setStandalone(false);
     Member added = cluster.addMember();
     simulation.runFor(Duration.ofSeconds(10));
     assertThat(added.getSession().getNode().isReady()).isFalse();
@@ -90,17 +93,17 @@ final class FoundingTest {
   }
 
   @Test
-  void aMemberWithPeersOnOtherMachinesDoesNotStartWithoutAJoinList() {
+  void aMemberWithPeersDoesNotStartStandalone() {
     startNodes(3);
-    cluster.setOneMachine(false);
     recovery.awaitSettled();
     simulation.runFor(Duration.ofSeconds(1));
 
     cluster.setSeedCount(0);
+    cluster.setStandalone(true);
     cluster.startMember(founder);
     simulation.runFor(Duration.ofSeconds(5));
 
-    assertThat(haltCauses).singleElement().asString().contains("Start it with a 'join' list");
+    assertThat(haltCauses).singleElement().asString().contains("Restart it with '--join");
   }
 
   @ParameterizedTest
@@ -145,6 +148,12 @@ final class FoundingTest {
   }
 
   private void startNodes(Scenario scenario) {
+    createCluster(scenario);
+    cluster.start();
+    founder = cluster.listMembers().getFirst();
+  }
+
+  private void createCluster(Scenario scenario) {
     RunContext context = RunContext.create(scenario, _ -> {});
     Checkers checkers = Checkers.start(context);
     simulation = context.simulation();
@@ -152,14 +161,5 @@ final class FoundingTest {
     workload = new Workload(context, checkers);
     recovery = new Recovery(context, checkers, workload);
     cluster.setHaltListener((_, cause) -> haltCauses.add(Throwables.getRootCause(cause)));
-    cluster.start();
-    founder = cluster.listMembers().getFirst();
-  }
-
-  private void wipeAndStart(Member member) {
-    member.getMachine().crash();
-    member.getMachine().getDisk().wipe();
-    member.setDiskLossNanos(simulation.getNanoTime());
-    cluster.startMember(member);
   }
 }

@@ -29,7 +29,7 @@ final class MembershipTest {
     startCluster(3);
     cluster.setSeedCount(seedCount);
 
-    wipeAndStart(members.getFirst());
+    cluster.startWipedMember(members.getFirst());
 
     checkSingleCluster();
   }
@@ -42,7 +42,7 @@ final class MembershipTest {
     waitForRemoval(founder);
     cluster.setSeedCount(0);
 
-    wipeAndStart(founder);
+    cluster.startWipedMember(founder);
 
     checkSingleCluster();
   }
@@ -53,7 +53,7 @@ final class MembershipTest {
     members.getLast().getMachine().crash();
     cluster.setSeedCount(0);
 
-    wipeAndStart(members.getFirst());
+    cluster.startWipedMember(members.getFirst());
     simulation.runFor(Duration.ofSeconds(10));
     cluster.setSeedCount(1);
     cluster.startMember(members.getLast());
@@ -66,7 +66,7 @@ final class MembershipTest {
     startCluster(7);
     cluster.setSeedCount(3);
 
-    members.subList(0, 3).forEach(this::wipeAndStart);
+    members.subList(0, 3).forEach(cluster::startWipedMember);
     simulation.runFor(Duration.ofSeconds(10));
 
     assertThat(cluster.listSessions())
@@ -82,7 +82,8 @@ final class MembershipTest {
     Member founder = members.getFirst();
     simulation.getNetwork().partition(List.of(founder.getMachine()));
     cluster.setSeedCount(0);
-    wipeAndStart(founder);
+    cluster.setStandalone(true);
+    cluster.startWipedMember(founder);
     simulation.runFor(Duration.ofSeconds(5));
 
     simulation.getNetwork().heal();
@@ -108,7 +109,7 @@ final class MembershipTest {
   void twoNodesServeWheneverTheEmptiedThirdFails(boolean isDelayFromLogCopy) {
     for (int delayMillis = 0; delayMillis < 2000; delayMillis += 100) {
       startCluster(3);
-      wipeAndStart(members.getLast());
+      cluster.startWipedMember(members.getLast());
       if (isDelayFromLogCopy) {
         SimulatedDisk disk = members.getLast().getMachine().getDisk();
         simulation.runUntil(
@@ -186,13 +187,6 @@ final class MembershipTest {
     Session session = members.getFirst().getSession();
     clusterId = session.getNode().getGateway().getClusterId();
     simulation.await(workload.getWriters().runPlainTransaction(session));
-  }
-
-  private void wipeAndStart(Member member) {
-    member.getMachine().crash();
-    member.getMachine().getDisk().wipe();
-    member.setDiskLossNanos(simulation.getNanoTime());
-    cluster.startMember(member);
   }
 
   private void waitForRemoval(Member member) {

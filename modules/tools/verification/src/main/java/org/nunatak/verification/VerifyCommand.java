@@ -206,6 +206,7 @@ public final class VerifyCommand implements Callable<Integer> {
     try (ChildProcessCluster cluster =
         new ChildProcessCluster(Path.of(launcher), clusterDirectory, nodeCount, port, options)) {
       cluster.startNodes();
+      cluster.initializeCluster(FaultInjector.RECOVERY_TIMEOUT);
       cluster.awaitHealth(true, FaultInjector.RECOVERY_TIMEOUT);
       BackgroundWorkload workload =
           tripleCount == 0

@@ -156,10 +156,7 @@ public final class HttpDispatcher {
     String path = Objects.requireNonNullElse(request.path(), "");
     Map<String, Routes.Route> routesByMethod = currentRoutes.findRoutes(path);
     if (routesByMethod.isEmpty()) {
-      throw new HttpException(
-          404,
-          "no resource at %s; queries go to /sparql\nresources: %s"
-              .formatted(path, String.join(" ", currentRoutes.getPaths())));
+      throw currentRoutes.createMissingPathError(path);
     }
     HttpMethod method = request.method();
     Routes.Route route = routesByMethod.get(method.equals(HttpMethod.HEAD) ? "GET" : method.name());

@@ -34,6 +34,12 @@ public final class Routes {
   public static final long NO_POSITION = -1;
 
   private final Map<String, Map<String, Route>> routesByPath = new LinkedHashMap<>();
+  private Function<String, HttpException> missingPathErrorFactory =
+      path ->
+          new HttpException(
+              404,
+              "no resource at %s; queries go to /sparql\nresources: %s"
+                  .formatted(path, String.join(" ", routesByPath.keySet())));
   private LongSupplier ticketSource = () -> SnapshotService.NO_TICKET;
   private LongSupplier expiredKeySource = () -> NO_POSITION;
   private BiFunction<String, Long, Cancellable> keyWatcher = (_, _) -> () -> {};
@@ -82,8 +88,13 @@ public final class Routes {
     return keyWatcher.apply(keyValue, expiredKeyPosition);
   }
 
-  Set<String> getPaths() {
-    return routesByPath.keySet();
+  /** Replaces the 404 for a path without a route. */
+  public void setMissingPathError(Function<String, HttpException> errorFactory) {
+    missingPathErrorFactory = errorFactory;
+  }
+
+  HttpException createMissingPathError(String path) {
+    return missingPathErrorFactory.apply(path);
   }
 
   /** Returns the routes of {@code path} by method; a trailing slash is ignored. */

@@ -1,7 +1,6 @@
 package org.nunatak.server.settings;
 
 import com.google.common.net.HostAndPort;
-import com.google.common.net.InetAddresses;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.NetworkInterface;
@@ -15,8 +14,10 @@ import org.nunatak.rpc.Peer;
  * The addresses that follow from a node's settings.
  *
  * @param seeds the internal addresses to join through
+ * @param isStandalone whether the node listens on loopback and has no join list
  */
-public record NodeAddresses(String advertisedHost, String httpUrl, List<Peer> seeds) {
+public record NodeAddresses(
+    String advertisedHost, String httpUrl, List<Peer> seeds, boolean isStandalone) {
   private static final int DEFAULT_PORT = 7070;
 
   public static NodeAddresses resolveAddresses(ServerSettings settings) throws IOException {
@@ -56,15 +57,10 @@ public record NodeAddresses(String advertisedHost, String httpUrl, List<Peer> se
     }
     String scheme = settings.shared.usesHttps() ? "https://" : "http://";
     return new NodeAddresses(
-        advertisedHost, scheme + HostAndPort.fromParts(advertisedHost, settings.port), seeds);
-  }
-
-  /** Returns whether {@code peer} has this node's host or a loopback address. Asks no resolver. */
-  public boolean isOnThisMachine(Peer peer) {
-    String host = peer.host();
-    return host.equalsIgnoreCase(advertisedHost)
-        || host.equalsIgnoreCase("localhost")
-        || (InetAddresses.isInetAddress(host) && InetAddresses.forString(host).isLoopbackAddress());
+        advertisedHost,
+        scheme + HostAndPort.fromParts(advertisedHost, settings.port),
+        seeds,
+        entries.isEmpty() && bindAddress.isLoopbackAddress());
   }
 
   private static boolean isOwnEntry(

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -41,17 +40,8 @@ public final class ServerSettings {
       splitSynopsisLabel = ",",
       showDefaultValue = Visibility.NEVER,
       description =
-          "Nodes to join through, by HTTP or internal port. Without it, a node with an empty data directory creates a cluster. If all listed nodes are new, the first one does. Every node of a cluster of several machines needs it.")
+          "Nodes to join through, by HTTP or internal port. An empty node waits for a member of a cluster, or for `nunatak cluster init`. A node on loopback without this setting is standalone: it creates its own cluster, and has no peers.")
   public List<String> joinAddresses = new ArrayList<>();
-
-  @Option(
-      names = "--founding-delay",
-      paramLabel = "DURATION",
-      defaultValue = "2s",
-      converter = Units.DurationConverter.class,
-      description =
-          "How long an empty node that would create a cluster first listens for an existing one.")
-  public Duration foundingDelay = Duration.ZERO;
 
   @Mixin public SharedSettings shared = new SharedSettings();
 

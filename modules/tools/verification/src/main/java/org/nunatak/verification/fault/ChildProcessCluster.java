@@ -101,6 +101,13 @@ public final class ChildProcessCluster implements AutoCloseable {
     }
   }
 
+  /** Runs {@code nunatak cluster init}, after the first {@link #startNodes}. */
+  public void initializeCluster(Duration timeout) throws IOException, InterruptedException {
+    waitForListening(IntStream.range(0, nodeCount).boxed().toList(), timeout);
+    SystemCommands.runCommand(
+        "", launcher.toString(), "cluster", "init", "--endpoint", getUrls().getFirst().toString());
+  }
+
   void killNodes(Collection<Integer> nodes) throws InterruptedException {
     List<Process> victims =
         nodes.stream().map(node -> requireNonNull(processes.remove(node))).toList();

@@ -1,0 +1,54 @@
+package org.nunatak.cli;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import org.nunatak.runtime.Deadline;
+import org.nunatak.server.settings.Units;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Asks a node that has no cluster to create one. */
+@Command(
+    name = "init",
+    description = {
+      "Creates a new cluster from started, empty nodes. Run it once, as an administrator.",
+      "Every node of the endpoint's join list must answer. Refused if one of them knows of a cluster."
+    })
+final class ClusterInitCommand implements Callable<Integer> {
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
+
+  @Mixin private EndpointOptions endpoint = new EndpointOptions();
+
+  @Option(
+      names = "--wait",
+      paramLabel = "DURATION",
+      defaultValue = "2m",
+      converter = Units.DurationConverter.class,
+      description = "How long to wait for the nodes to answer (default: ${DEFAULT-VALUE}).")
+  private Duration waitDuration = Duration.ZERO;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    NodeClient client = endpoint.createClient();
+    Deadline deadline = new Deadline(waitDuration);
+    int reportedStatus = -1;
+    while (true) {
+      try {
+        System.out.print(client.createRequest("POST", "/init").sendForText());
+        return 0;
+      } catch (CommandException e) {
+        int status = e.getHttpStatus();
+        if ((status != 0 && status != 503) || deadline.hasPassed()) {
+          throw e;
+        }
+        if (status != reportedStatus) {
+          reportedStatus = status;
+          System.err.println("Waiting: " + e.getMessage());
+        }
+        Thread.sleep(RETRY_INTERVAL);
+      }
+    }
+  }
+}

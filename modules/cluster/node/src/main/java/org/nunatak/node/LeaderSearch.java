@@ -1,0 +1,68 @@
+package org.nunatak.node;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.nunatak.rpc.Peer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Asks the known peers and the join list for the leader. Called on the control loop. */
+final class LeaderSearch {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LeaderSearch.class);
+
+  /** Bounds the calls of one search for the leader, which all nodes may make at once. */
+  private static final int SEARCH_CALL_LIMIT = 2 * NodeIdentity.KNOWN_PEER_LIMIT;
+
+  private final Discovery discovery;
+  private final List<Peer> seeds;
+  private final AtomicBoolean hasReportedOtherCluster = new AtomicBoolean();
+  private int nextSeedIndex;
+
+  LeaderSearch(Discovery discovery, List<Peer> seeds) {
+    this.discovery = discovery;
+    this.seeds = seeds;
+  }
+
+  /** Returns the leader of the cluster of {@code identity}, if one of the asked nodes knows it. */
+  CompletableFuture<Optional<Peer>> findLeader(NodeIdentity identity) {
+    return discovery
+        .askPeers(selectTargets(identity))
+        .thenApply(answers -> {
+          for (Discovery.Announcement answer : answers) {
+            Peer leader = answer.leader();
+            if (leader != null && answer.clusterId() == identity.clusterId()) {
+              return Optional.of(leader);
+            }
+          }
+          answers.forEach(answer -> reportOtherCluster(answer, identity));
+          return Optional.empty();
+        });
+  }
+
+  /** Returns the known peers, and the next part of the join list. */
+  private List<Peer> selectTargets(NodeIdentity identity) {
+    List<Peer> targets = new ArrayList<>(identity.knownPeers());
+    int seedCount =
+        Math.min(
+            seeds.size(),
+            SEARCH_CALL_LIMIT - Math.min(targets.size(), NodeIdentity.KNOWN_PEER_LIMIT));
+    for (int count = 0; count < seedCount; count++) {
+      targets.add(seeds.get(nextSeedIndex));
+      nextSeedIndex = (nextSeedIndex + 1) % seeds.size();
+    }
+    return targets;
+  }
+
+  private void reportOtherCluster(Discovery.Announcement answer, NodeIdentity identity) {
+    if (answer.leader() != null && !hasReportedOtherCluster.getAndSet(true)) {
+      LOGGER.warn(
+          "{} is in cluster {}, and this node in cluster {}, for which it finds no leader; to join the other cluster, empty the data directory",
+          answer.self(),
+          Long.toHexString(answer.clusterId()),
+          Long.toHexString(identity.clusterId()));
+    }
+  }
+}
