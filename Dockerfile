@@ -12,4 +12,5 @@ USER nunatak
 VOLUME /var/lib/nunatak
 EXPOSE 7070 8070
 ENTRYPOINT ["nunatak"]
+# With an empty volume, the node waits for its cluster, or for 'nunatak cluster init'.
 CMD ["server", "--data-dir", "/var/lib/nunatak", "--host", "0.0.0.0", "--credentials", "/etc/nunatak/credentials"]

@@ -10,6 +10,8 @@ root=$(realpath "$(dirname "$0")/..")
 readonly nunatak=${SERVER_PROGRAM:-$root/dist/bin/nunatak} port=${PORT:-7070}
 readonly endpoint=http://127.0.0.1:$port
 
+is_new=true
+[[ ! -e $work_directory/node-1/identity ]] || is_new=false
 mkdir -p "$work_directory"
 process_ids=()
 trap 'kill -9 "${process_ids[@]}"; wait 2>/dev/null' EXIT
@@ -19,6 +21,9 @@ for ((node = 1; node <= node_count; node++)); do
     --max-range-size $((triple_count / 2)) --max-copy-rate 0 >"$work_directory/node-$node.log" 2>&1 &
   process_ids+=($!)
 done
+if $is_new; then
+  "$nunatak" cluster init --endpoint "$endpoint"
+fi
 until [[ $("$nunatak" status --endpoint "$endpoint" 2>&1 | grep -c '^Settled\| active ') -gt $node_count ]]; do
   sleep 1
 done

@@ -93,6 +93,10 @@ class Cluster:
                     command, stdout=log, stderr=log, cwd=self.workload.directory
                 )
 
+    def initialize_cluster(self) -> None:
+        endpoint = f"--endpoint={HOST}:{self.workload.ports[0]}"
+        subprocess.run([self.workload.launcher, "cluster", "init", endpoint], check=True)
+
     def kill_nodes(self, indexes: list[int]) -> None:
         with self.lock:
             self.signal_nodes(indexes, signal.SIGKILL)

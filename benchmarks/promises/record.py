@@ -101,6 +101,7 @@ def main() -> None:
     processes = []
     try:
         cluster.start_nodes(cluster.indexes)
+        cluster.initialize_cluster()
         cluster.wait_for_health("/health?settled")
         workload.start_time = time.monotonic()
         for operation, client_count in CLIENT_PROCESSES:

@@ -60,8 +60,10 @@ class Harness:
 
 
 def start_nodes(nodes: Sequence[Node]) -> None:
+    """Starts the nodes of a new cluster."""
     for node in nodes:
         node.start_process()
+    nodes[0].initialize_cluster()
     require_condition(
         wait_until(lambda: all(node.is_settled() for node in nodes), START_TIMEOUT_SECONDS),
         f"the cluster did not settle within {START_TIMEOUT_SECONDS} s",

@@ -10,7 +10,7 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from preconditions import SetupError, require_condition
+from preconditions import SetupError, require_condition, run_command
 
 NO_RESPONSE = 0
 
@@ -32,6 +32,7 @@ class Node:
         self.host = host
         self.address = f"{host}:{self.PORT}"
         self.url = f"http://{self.address}"
+        self._launcher = launcher
         self._log_path = data_directory.parent.with_name(f"{host}.log")
         self._command = [str(launcher), "server", "--data-dir", str(data_directory)]
         self._command += ["--host", host, "--port", str(self.PORT), "--join", join]
@@ -43,6 +44,9 @@ class Node:
     def start_process(self) -> None:
         with self._log_path.open("a") as log_file:
             self._process = subprocess.Popen(self._command, stdout=log_file, stderr=log_file)
+
+    def initialize_cluster(self) -> None:
+        run_command(self._launcher, "cluster", "init", "--endpoint", self.url)
 
     def send_signal(self, signal_number: signal.Signals) -> None:
         self._get_process().send_signal(signal_number)

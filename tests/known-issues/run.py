@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-"""Runs the expected-failure tests of the README's known issues, and prints each result.
+"""Runs the process tests of open and fixed issues, and prints each result.
 
 Each test_*.py defines run_test(harness), which raises AssertionError while its bug exists. It runs
-in its own network, mount and PID namespaces, so its faults reach only its own nodes. No result
-changes the exit status.
+in its own network, mount and PID namespaces, so its faults reach only its own nodes. The exit
+status is 1 unless every test in fixed/ passes. The others are expected failures.
 """
 
 import argparse
@@ -20,8 +20,9 @@ from pathlib import Path
 from harness import Harness
 
 TEST_DIRECTORY = Path(__file__).resolve().parent
+FIXED_DIRECTORY = TEST_DIRECTORY / "fixed"
 CORES_PER_TEST = 4
-EXPECTED_FAILURE_STATUS = 3
+ASSERTION_FAILURE_STATUS = 3
 REQUIRED_PROGRAMS = ["unshare", "ip"]
 UNSHARE_COMMAND = ["unshare", "--net", "--mount-proc", "--pid", "--kill-child"]
 
@@ -48,15 +49,20 @@ def find_skip_reason() -> str | None:
     return None
 
 
+def list_tests(directory: Path) -> list[str]:
+    return sorted(path.stem for path in directory.glob("test_*.py"))
+
+
 def run_in_namespaces(name: str, arguments: argparse.Namespace) -> int:
     """Runs as PID 1, whose exit ends all nodes and releases all mounts."""
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     harness = Harness(Path(arguments.launcher), arguments.work_directory, arguments.control)
+    sys.path.append(str(FIXED_DIRECTORY))
     try:
         importlib.import_module(name).run_test(harness)
     except AssertionError as failure:
         print(failure)
-        return EXPECTED_FAILURE_STATUS
+        return ASSERTION_FAILURE_STATUS
     return 0
 
 
@@ -81,9 +87,12 @@ def run_isolated_test(name: str, arguments: argparse.Namespace, deadline: float)
         except subprocess.TimeoutExpired:
             return f"ERROR {name}: not finished within --timeout"
     label = f"{name} ({time.monotonic() - start_time:.0f} s)"
+    must_pass = arguments.control or name in list_tests(FIXED_DIRECTORY)
     if process.returncode == 0:
-        return f"PASS  {label}" if arguments.control else f"XPASS {label}: the bug did not show"
-    result = "XFAIL" if process.returncode == EXPECTED_FAILURE_STATUS else "ERROR"
+        return f"PASS  {label}" if must_pass else f"XPASS {label}: the bug did not show"
+    result = "ERROR"
+    if process.returncode == ASSERTION_FAILURE_STATUS:
+        result = "FAIL " if must_pass else "XFAIL"
     last_line = process.stdout.strip().rpartition("\n")[2]
     return f"{result} {label}: {last_line[:400]}"
 
@@ -95,13 +104,18 @@ def main() -> int:
     if skip_reason := find_skip_reason():
         print(f"Skipped the tests of known issues: {skip_reason}.")
         return 0
-    names = arguments.names or sorted(path.stem for path in TEST_DIRECTORY.glob("test_*.py"))
+    fixed_names = list_tests(FIXED_DIRECTORY)
+    names = arguments.names or fixed_names + list_tests(TEST_DIRECTORY)
     deadline = time.monotonic() + arguments.timeout
-    print("Known issues (XFAIL: the bug shows; ERROR: the setup failed):", flush=True)
+    print("Process tests (XFAIL: an open bug shows; ERROR: the setup failed):", flush=True)
+    exit_status = 0
     with ThreadPoolExecutor(arguments.jobs) as executor:
-        for line in executor.map(lambda name: run_isolated_test(name, arguments, deadline), names):
+        lines = executor.map(lambda name: run_isolated_test(name, arguments, deadline), names)
+        for name, line in zip(names, lines):
             print(line, flush=True)
-    return 0
+            if name in fixed_names and not line.startswith("PASS"):
+                exit_status = 1
+    return exit_status
 
 
 if __name__ == "__main__":

@@ -83,6 +83,7 @@ class SecurityTest {
                   "POST /load/synchronize"),
           Role.ADMIN,
               List.of(
+                  "POST /init",
                   "POST /decommission",
                   "POST /upgrade/finalize",
                   "POST /check",

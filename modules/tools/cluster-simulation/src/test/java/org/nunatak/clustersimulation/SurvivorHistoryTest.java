@@ -183,6 +183,8 @@ final class SurvivorHistoryTest {
     seed.getMachine().getDisk().wipe();
     cluster.startMember(seed);
     simulation.runFor(Duration.ofSeconds(10));
+    simulation.await(cluster.getStartingNode(seed).initializeCluster());
+    simulation.runFor(Duration.ofSeconds(10));
 
     assertThat(seed.getSession().getNode().getGateway().getClusterState().getNodes()).hasSize(1);
   }

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.nunatak.gateway.snapshot.SnapshotService;
 import org.nunatak.runtime.Cancellable;

@@ -1,4 +1,4 @@
-"""The only node of a join list founds a second cluster if it is emptied and hears from no peer."""
+"""The only node of a join list founds no second cluster if it is emptied and cut off."""
 
 import shutil
 import signal
@@ -19,7 +19,6 @@ def run_test(harness: Harness) -> None:
     for node in others:
         node.send_signal(signal.SIGSTOP)
     founder.stop_process()
-    # The parent also holds the file data.peers.
     shutil.rmtree(founder.data_directory.parent)
     founder.start_process()
 
