@@ -71,6 +71,8 @@ class Host:
     def _start_nodes(self, deadline: float) -> None:
         for node in self._nodes:
             node.start_process()
+        if self._is_collector and not any(self._options.directory.glob("results/*-start.json")):
+            self._client.run_command(workloads.create_init_command(self._options), "init", deadline)
         for node in self._nodes:
             is_ready = functools.partial(self._client.is_successful, node.address, "/health")
             wait_until(is_ready, deadline, f"{node.address} is ready")

@@ -60,6 +60,13 @@ def format_command(*arguments: object) -> str:
     return shlex.join(map(str, arguments))
 
 
+def create_init_command(options: Options) -> str:
+    """A build before 0.4.0, with which a run may compare, creates its cluster by itself."""
+    cluster = format_command(options.get_server_program(), "cluster")
+    endpoint = options.get_url(options.list_nodes()[0])
+    return f"[[ $({cluster} --help) != *' init '* ]] || {cluster} init --endpoint={endpoint}"
+
+
 def create_base_load_command(options: Options, node: NodeAddress) -> str:
     """Each host of nodes generates and loads one shard of the graph."""
     shard = f"--shard={options.hosts.index(node.host)}/{len(options.hosts)}"
