@@ -34,7 +34,7 @@ An entry describes the code as it was at the time; [docs/](../README.md#document
 
 ## Cluster
 
-- [Membership](membership.md)
+- [Membership](membership.md), [cluster creation](cluster-init.md)
 - [Rolling upgrades](rolling-upgrades.md)
 - [Recovery without a majority](forced-recovery.md)
 - [Balancing](balancing.md)

@@ -22,7 +22,7 @@ those of a first start, which must serve, so no rule at that moment can be right
 **Fix.** `JoinList`. Before the leader admits a node, and before a member starts, a node without other seeds writes
 `DIR.peers`, or refuses. An empty node treats that file as its join list.
 
-**What remains.** If every node of a join list is emptied, or the file is lost together with the directory, while all other
+**What remained** until [`cluster init`](../cluster-init.md) replaced this fix. If every node of a join list is emptied, or the file is lost together with the directory, while all other
 members are unreachable for the 2 s, the listed nodes are in exactly the state of a first start. They found a cluster. A
 single such node still halts when the first cluster reaches it.
 
