@@ -21,6 +21,7 @@ An entry describes the code as it was at the time; [docs/](../README.md#document
 - [What a restarted voter asks the other nodes](witness-poll.md)
 - [Recognizing a diverged node however long it was away](lineage.md)
 - [Commit protocol](commit-protocol.md)
+- [Serializable updates](serializable-updates.md)
 - [A key commits at most once](idempotency-keys.md)
 - [One trip through the log per commit](one-trip-commits.md)
 - [Commit throughput and tail latency](commit-throughput.md)

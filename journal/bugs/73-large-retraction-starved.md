@@ -42,8 +42,8 @@ sealed file and looks them up in that file. It scans the file only if the change
 | Send the graphs and predicates of each load | Does not help against writes to the same graph, and an incomplete list would hide a conflict |
 | Seek on both sides in turn | Each seek among the changes reads a compacted segment up to its next new version again |
 
-**Open.** The leader's rule is unchanged, so an update whose every attempt takes over 10 s for another reason still waits until the loads cease.
-`LargeRetractionTest.aValidationOfMoreThanTenSecondsCommitsBesideLoads` delays each submission by 12 s, and remains an expected failure. No run of real processes has shown that since.
+The leader's rule was unchanged, so an update whose every attempt took over 10 s for another reason still waited until the loads ceased.
+`LargeRetractionTest.aValidationOfMoreThanTenSecondsCommitsBesideLoads` delays each submission by 12 s. [Reservations](../serializable-updates.md#large-retractions) fixed that.
 
 ## Tests
 

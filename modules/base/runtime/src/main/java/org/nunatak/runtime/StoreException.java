@@ -8,7 +8,7 @@ public final class StoreException extends RuntimeException {
   public enum Code {
     /** The request is malformed. Nothing was applied. */
     INVALID_INPUT,
-    /** A retraction collided with a concurrent change. Nothing was applied. */
+    /** A concurrent commit changed what the request retracts or read. Nothing was applied. */
     CONFLICT,
     /** The snapshot is below the garbage collection watermark. */
     SNAPSHOT_COLLECTED,

@@ -87,7 +87,7 @@ public final class NodeGateway implements Gateway {
     copies = copyFactory.apply(reader);
     resolver = new ClusterTermResolver(context, reader, termCacheBytes);
     dictionary = new BlockingDictionary(resolver);
-    committer = new Committer(context, resolver, snapshots);
+    committer = new Committer(context, reader, resolver, snapshots);
     transactions = new TransactionService(context, reader, snapshots, resolver, committer);
     bulkCommits = new BulkCommitService(context, reader, committer);
     leaderTracker.addListener(

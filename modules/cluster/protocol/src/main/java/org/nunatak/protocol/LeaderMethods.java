@@ -1,5 +1,6 @@
 package org.nunatak.protocol;
 
+import java.time.Duration;
 import java.util.List;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.runtime.Empty;
@@ -27,6 +28,17 @@ public final class LeaderMethods {
   /** The arguments of {@link #BEGIN_TIMELINE}. */
   public record TimelineRequest(long backupTimestamp, long randomBits) {}
 
+  /**
+   * The arguments of {@link #RESERVE_PATTERNS}. Without patterns, it ends the reservation.
+   *
+   * @param validatedPosition the position after which the answer lists the replacements
+   */
+  public record ReservationRequest(
+      long reservationId, long[] patterns, long leaseMillis, long validatedPosition) {
+    /** From this age on, a reservation holds back only loads. */
+    public static final Duration COMMIT_HOLD_LIMIT = Duration.ofSeconds(10);
+  }
+
   /** The reports that a relay has received since its last message. */
   public record GroupProgress(List<ProgressReport> reports) {}
 
@@ -39,6 +51,17 @@ public final class LeaderMethods {
   /** Like {@link #SUBMIT}, for a large condition, such as the fingerprints of staged terms. */
   public static final RpcMethod<Submission, Submission.Result> SUBMIT_BULK =
       RpcMethod.ofBulk("leader.submitBulk", Submission.class, Submission.Result.class);
+
+  /**
+   * Holds back the writes of others that match the patterns, and returns a committed position from
+   * which it does. Only progress depends on this, never safety.
+   */
+  public static final RpcMethod<ReservationRequest, Submission.ValidationRequired>
+      RESERVE_PATTERNS =
+          RpcMethod.ofControl(
+              "leader.reservePatterns",
+              ReservationRequest.class,
+              Submission.ValidationRequired.class);
 
   /** Orders those terms that are certainly new, and returns the position for the next lookup. */
   public static final RpcMethod<Submission.NewTerms, Long> INTERN =

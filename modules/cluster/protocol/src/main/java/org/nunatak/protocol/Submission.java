@@ -16,7 +16,10 @@ import org.nunatak.term.TermBatch;
  *     arrived
  * @param validatedPosition the position up to which the record's retractions collide with nothing,
  *     or at which its terms were staged
- * @param condition present for a load with retractions, for staged terms and for new terms
+ * @param condition present for a load, for staged terms and for new terms
+ * @param reads present if the record was computed from statements that it need not change
+ * @param reservationId that of the sender's {@link LeaderMethods#RESERVE_PATTERNS}, or {@link
+ *     #NO_RESERVATION}
  */
 public record Submission(
     LogRecord.Outcome record,
@@ -24,7 +27,59 @@ public record Submission(
     String user,
     long firstAttemptPosition,
     long validatedPosition,
-    @Nullable Condition condition) {
+    @Nullable Condition condition,
+    @Nullable Reads reads,
+    long reservationId) {
+  public static final long NO_RESERVATION = 0;
+
+  /** Creates a submission that has read no statement. */
+  public Submission(
+      LogRecord.Outcome record,
+      @Nullable RequestBinding binding,
+      String user,
+      long firstAttemptPosition,
+      long validatedPosition,
+      @Nullable Condition condition) {
+    this(
+        record,
+        binding,
+        user,
+        firstAttemptPosition,
+        validatedPosition,
+        condition,
+        null,
+        NO_RESERVATION);
+  }
+
+  public Submission withFirstAttemptPosition(long position) {
+    return new Submission(
+        record, binding, user, position, validatedPosition, condition, reads, reservationId);
+  }
+
+  /** Returns this submission of a commit with {@code ids} in place of its {@link NewTerms}. */
+  public Submission resolvePlaceholders(long[] ids) {
+    return new Submission(
+        ((LogRecord.Commit) record).resolvePlaceholders(ids),
+        binding,
+        user,
+        firstAttemptPosition,
+        validatedPosition,
+        null,
+        reads == null
+            ? null
+            : new Reads(
+                Placeholders.resolve(reads.patterns, ids), reads.position, reads.mayReorder),
+        reservationId);
+  }
+
+  /**
+   * The patterns, as in a {@link PatternSet}, whose matches determined a record.
+   *
+   * @param position a committed position at which they have the matches that the sender read
+   * @param mayReorder whether the record may be serialized at {@code position}, before later
+   *     commits that have changed the matches
+   */
+  public record Reads(long[] patterns, long position, boolean mayReorder) {}
 
   /** What the sequencer needs, beyond the record, to decide whether it is still valid. */
   public sealed interface Condition {}
@@ -63,14 +118,15 @@ public record Submission(
       implements Condition {}
 
   /**
-   * The statements that a load retracts.
+   * What a load changes. Its record does not list the statements.
    *
-   * @param pauseMillis how long commits in the scope wait if the sender has to validate again
+   * @param adds patterns, as in a {@link PatternSet}, that cover the added statements
+   * @param retractions the same for the retracted statements
    * @param replacedGraphIds in ascending order, the graphs of which the load retracts everything at
    *     {@code baseSnapshot}, without a version for what it adds again
    */
-  public record Fence(
-      ChangeScope scope, long pauseMillis, long baseSnapshot, long[] replacedGraphIds)
+  public record LoadScope(
+      long[] adds, long[] retractions, long baseSnapshot, long[] replacedGraphIds)
       implements Condition {}
 
   /** The sequencer's answer. */
@@ -122,7 +178,9 @@ public record Submission(
    * first.
    *
    * @param replacements those after the validated position that may concern the record
+   * @param includesReads whether its {@link Reads} need the validation too
    */
-  public record ValidationRequired(long position, List<GraphReplacement> replacements)
+  public record ValidationRequired(
+      long position, List<GraphReplacement> replacements, boolean includesReads)
       implements Result {}
 }

@@ -226,6 +226,9 @@ public final class Sequencer implements AutoCloseable {
     register(LeaderMethods.SUBMIT, (leader, request) -> leader.getAdmission().submit(request));
     register(LeaderMethods.SUBMIT_BULK, (leader, request) -> leader.getAdmission().submit(request));
     register(
+        LeaderMethods.RESERVE_PATTERNS,
+        (leader, request) -> leader.getAdmission().reservePatterns(request));
+    register(
         LeaderMethods.FIND_OUTCOME, (leader, query) -> leader.getAdmission().findOutcome(query));
     register(
         LeaderMethods.INTERN, (leader, terms) -> leader.getAdmission().getTerms().intern(terms));

@@ -148,7 +148,7 @@ final class PlanRun {
     if (!stages.fragments().isEmpty()) {
       running.markLong();
       stagedRun =
-          coordinator.runFragments(planned, stages, request.snapshot().getTimestamp(), execution);
+          coordinator.runFragments(planned, stages, request.beginUnobservedRead(), execution);
     } else if (mayRestart) {
       long localRowCount =
           coordinator.hasCopyHolders() ? COPIED_OVERRUN_ROW_COUNT : LOCAL_OVERRUN_ROW_COUNT;

@@ -21,6 +21,7 @@ import org.nunatak.query.access.ClusterSource;
 import org.nunatak.query.access.GraphSet;
 import org.nunatak.query.access.LocalSource;
 import org.nunatak.query.access.OverlaySource;
+import org.nunatak.query.access.RecordingSource;
 import org.nunatak.query.access.SpanOperations;
 import org.nunatak.query.access.StatementSource;
 import org.nunatak.query.algebra.QueryAlgebra;
@@ -148,8 +149,11 @@ public final class QueryEngine implements AutoCloseable {
   public void executeQuery(PreparedQuery query, QueryRequest request, ResultSink sink) {
     try (RunningQuery running = admitQuery(request);
         QueryMemory memory = createMemory(running.getDeadline())) {
-      new PlanRun(coordinator, scheduler, planQuery(query, request), request, running, memory)
-          .runPlan(sink);
+      PlannedQuery planned = planQuery(query, request);
+      new PlanRun(coordinator, scheduler, planned, request, running, memory).runPlan(sink);
+      if (request.readRecorder() != null) {
+        request.readRecorder().finishQuery(query.getQuery(), planned.bindings());
+      }
     }
   }
 
@@ -231,11 +235,7 @@ public final class QueryEngine implements AutoCloseable {
     // The terms that a transaction has added may be newer than its snapshot.
     if (request.addedQuads().length == 0
         && TextPlanner.findCandidates(
-            planned.plan(),
-            query.getPlans(),
-            bindings,
-            textSearch,
-            request.snapshot().getTimestamp())) {
+            planned.plan(), query.getPlans(), bindings, textSearch, request::beginUnobservedRead)) {
       planned = planQuery(query, bindings, bindings.source().isLocal());
     }
     if (!coordinator.needsPartitionedPlan(planned.plan())) {
@@ -260,6 +260,9 @@ public final class QueryEngine implements AutoCloseable {
             request.snapshot().getCopyRead(),
             gateway.getReadCopies(),
             request.terms().getDeadline());
+    if (request.readRecorder() != null) {
+      source = new RecordingSource(source, request.readRecorder());
+    }
     if (request.addedQuads().length + request.retractedQuads().length > 0) {
       source = new OverlaySource(source, request.addedQuads(), request.retractedQuads());
     }

@@ -2,9 +2,14 @@ package org.nunatak.clustersimulation;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.gateway.commit.ConflictRetry;
+import org.nunatak.gateway.commit.ReadSet;
 import org.nunatak.protocol.IdempotencyKey;
 import org.nunatak.protocol.LogRecord;
+import org.nunatak.protocol.PatternSet;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
 import org.nunatak.term.TermBatch;
@@ -17,6 +22,8 @@ import org.nunatak.term.TermBatch;
  *     baseSnapshot}
  * @param terms the objects of further added quads, whose IDs only the log reveals
  * @param isReplacement whether it is a load whose retractions are all present at its base
+ * @param reads the patterns that it read at its base
+ * @param mayReorder whether it may be serialized at its base
  */
 record Change(
     long baseSnapshot,
@@ -24,9 +31,50 @@ record Change(
     List<Key> retractions,
     boolean isBaseExact,
     TermBatch terms,
-    boolean isReplacement) {
+    boolean isReplacement,
+    List<Key> reads,
+    boolean mayReorder) {
+  Change(
+      long baseSnapshot,
+      List<Key> adds,
+      List<Key> retractions,
+      boolean isBaseExact,
+      TermBatch terms,
+      boolean isReplacement) {
+    this(baseSnapshot, adds, retractions, isBaseExact, terms, isReplacement, List.of(), false);
+  }
+
   Change(long baseSnapshot, List<Key> adds, List<Key> retractions) {
     this(baseSnapshot, adds, retractions, true, TermBatch.EMPTY, false);
+  }
+
+  Change withReads(List<Key> newReads, boolean isReorderAllowed) {
+    return new Change(
+        baseSnapshot,
+        adds,
+        retractions,
+        isBaseExact,
+        terms,
+        isReplacement,
+        newReads,
+        isReorderAllowed);
+  }
+
+  @Nullable ReadSet createReadSet(@Nullable ConflictRetry retry) {
+    return reads.isEmpty()
+        ? null
+        : new ReadSet(baseSnapshot, Quads.flatten(reads), mayReorder, retry);
+  }
+
+  /** Returns whether {@code quad} matches one of {@link #reads}. */
+  boolean readsQuad(Key quad) {
+    long[] ids = quad.toArray();
+    return reads.stream()
+        .map(Key::toArray)
+        .anyMatch(pattern ->
+            IntStream.range(0, ids.length)
+                .allMatch(column ->
+                    pattern[column] == PatternSet.WILDCARD || pattern[column] == ids[column]));
   }
 
   /** Returns whether a replacement leaves {@code quad} without a new version. */

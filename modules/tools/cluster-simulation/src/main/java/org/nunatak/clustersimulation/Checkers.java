@@ -38,6 +38,7 @@ record Checkers(
             (terms, ids) -> checkers.uniqueTermIds.checkMappings("the log", terms, ids));
     context.history().addChangeListener(checkers.truthfulOutcomes);
     context.history().addChangeListener(checkers.retractionConflicts);
+    context.history().addChangeListener(new SerializableUpdates(context));
     context.cluster().addSubmissionListener(checkers.retractionConflicts);
     context.cluster().addSubmissionListener(checkers.retainedData);
     context.cluster().setHaltListener(checkers.noInternalErrors::checkHalt);

@@ -17,11 +17,11 @@ import java.util.stream.Stream;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.bulk.BulkCommit;
 import org.nunatak.gateway.bulk.BulkCommits;
-import org.nunatak.protocol.ChangeScope;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.IdempotencyKey;
 import org.nunatak.protocol.KeySample;
 import org.nunatak.protocol.Keyspace;
+import org.nunatak.protocol.PatternSet;
 import org.nunatak.protocol.Range;
 import org.nunatak.protocol.RangeMap;
 import org.nunatak.protocol.Span;
@@ -54,8 +54,11 @@ final class Loaders {
   CompletableFuture<Void> runLoad(Session session, int retractionCount, boolean isPublished) {
     return writers
         .createChange(session, 20 + random.nextInt(100), retractionCount)
-        .thenCompose(
-            change -> beginLoad(session, random.nextBoolean() ? toReplacement(change) : change))
+        .thenApply(change -> random.nextBoolean() ? toReplacement(change) : change)
+        .thenCompose(change ->
+            beginLoad(
+                session,
+                retractionCount > 0 && random.nextInt(3) == 0 ? writers.addReads(change) : change))
         .thenCompose(load ->
             stageChange(pickSession(session), load.loadId, load.change)
                 .thenCompose(receipts -> isPublished ? publishLoad(load, receipts) : endLoad(load))
@@ -158,21 +161,32 @@ final class Loaders {
   CompletableFuture<Void> publishLoad(Load load, List<BulkCommits.Receipt> receipts) {
     Change change = load.change;
     context.history().registerLoad(load.loadId, change);
-    ChangeScope scope = ChangeScope.createEmpty();
-    change.retractions().forEach(quad -> scope.addQuad(Quads.flatten(List.of(quad)), 0));
+    long[] scope = createScope(change.retractions());
     BulkCommits.RetractionCheck check =
         change.retractions().isEmpty()
             ? null
             : new BulkCommits.RetractionCheck(
                 change.baseSnapshot(), scope, change.isReplacement(), new long[0]);
     IdempotencyKey key = random.nextBoolean() ? change.createKey() : null;
+    BulkCommits.Publication publication =
+        new BulkCommits.Publication(
+            receipts,
+            random.nextBoolean() ? createScope(change.adds()) : PatternSet.createUniversalPattern(),
+            check,
+            change.createReadSet(null),
+            key,
+            "loader");
     return writers
         .submitChange(
             pickSession(load.session),
             change,
             true,
-            gateway -> findCommit(load, gateway).publishLoad(receipts, check, key, "loader"))
+            gateway -> findCommit(load, gateway).publishLoad(publication))
         .thenAccept(_ -> {});
+  }
+
+  private static long[] createScope(List<Key> quads) {
+    return PatternSet.createScope().addPatterns(Quads.flatten(quads)).toArray();
   }
 
   /** Another node, or another run of the same one, takes the load over. */

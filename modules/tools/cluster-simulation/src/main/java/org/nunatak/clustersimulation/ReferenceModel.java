@@ -154,6 +154,28 @@ final class ReferenceModel {
     return Objects.requireNonNullElse(versions == null ? null : versions.floorKey(snapshot), 0L);
   }
 
+  /**
+   * Returns the quads that {@code reader} reads and that came or went after its base, by position.
+   */
+  NavigableMap<Long, List<Key>> listPresenceChanges(Change reader) {
+    NavigableMap<Long, List<Key>> quadsByPosition = new TreeMap<>();
+    if (reader.reads().isEmpty()) {
+      return quadsByPosition;
+    }
+    getVersions(IndexOrder.SPO)
+        .forEach((quad, versions) ->
+            versions
+                .tailMap(reader.baseSnapshot(), false)
+                .forEach((timestamp, isPresent) -> {
+                  Map.Entry<Long, Boolean> previous = versions.lowerEntry(timestamp);
+                  if (isPresent != (previous != null && previous.getValue())
+                      && reader.readsQuad(quad)) {
+                    quadsByPosition.computeIfAbsent(timestamp, _ -> new ArrayList<>()).add(quad);
+                  }
+                }));
+    return quadsByPosition;
+  }
+
   /** Returns the keys of {@code span} that are present at {@code snapshot}, in order. */
   List<Key> listKeys(Span span, long snapshot) {
     List<Key> keys = new ArrayList<>();

@@ -2,7 +2,10 @@ package org.nunatak.clustersimulation;
 
 import org.nunatak.protocol.Submission;
 
-/** Promise 5: a change is aborted if and only if a statement that it retracts has changed. */
+/**
+ * Promise 5: a change is aborted if a statement that it retracts has changed, and otherwise only if
+ * one that it reads has.
+ */
 final class RetractionConflicts
     implements ReferenceModel.ChangeListener, TappedTransport.ResponseListener {
   private final ReferenceModel history;
@@ -30,7 +33,7 @@ final class RetractionConflicts
 
   @Override
   public void onResponse(TappedTransport transport, Object request, Object response) {
-    if (response instanceof Submission.ValidationRequired(long position, _)) {
+    if (response instanceof Submission.ValidationRequired(long position, _, _)) {
       highestValidationPosition = Math.max(highestValidationPosition, position);
     }
   }
@@ -42,8 +45,9 @@ final class RetractionConflicts
         () ->
             recorder.check(
                 this,
-                findLastChange(change, position) > change.baseSnapshot(),
-                "%s was aborted, although nothing that it retracts changed up to %d",
+                findLastChange(change, position) > change.baseSnapshot()
+                    || !history.listPresenceChanges(change).headMap(position, true).isEmpty(),
+                "%s was aborted, although nothing that it retracts or reads changed up to %d",
                 change,
                 position));
   }

@@ -77,6 +77,10 @@ final class Session {
     return node;
   }
 
+  EventLoop getLoop() {
+    return loop;
+  }
+
   TappedTransport getTransport() {
     return transport;
   }

@@ -62,7 +62,8 @@ final class TappedTransport implements Transport {
   public <Q, R> void register(
       RpcMethod<Q, R> method, Executor executor, Function<Q, CompletableFuture<R>> handler) {
     registrationsByName.put(method.name(), new Registration<>(executor, handler));
-    if (!method.name().startsWith(LeaderMethods.SUBMIT.name())) {
+    if (!method.name().startsWith(LeaderMethods.SUBMIT.name())
+        && !method.name().equals(LeaderMethods.RESERVE_PATTERNS.name())) {
       transport.register(
           method, executor, request -> delayResponse(method.name(), handler.apply(request)));
       return;

@@ -48,6 +48,7 @@ final class Workload {
         "transaction", interval, session -> writers.runTransaction(session, random.nextInt(3)));
     repeatRequest(
         "duplicated transaction", interval.multipliedBy(10), writers::runDuplicatedTransaction);
+    repeatRequest("update", interval.multipliedBy(4), writers::runUpdate);
     repeatRequest("query", interval.multipliedBy(2), readers::runQuery);
     repeatRequest("snapshot", interval, readers::requestTimestamp);
     repeatRequest("snapshot burst", interval.multipliedBy(8), readers::requestTimestampBurst);

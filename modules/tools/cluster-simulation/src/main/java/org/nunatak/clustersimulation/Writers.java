@@ -7,15 +7,20 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.Gateway;
+import org.nunatak.gateway.commit.ConflictRetry;
 import org.nunatak.gateway.commit.Transaction;
 import org.nunatak.protocol.IdempotencyKey;
+import org.nunatak.protocol.PatternSet;
 import org.nunatak.protocol.Placeholders;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.storage.key.Key;
+import org.nunatak.term.TermBatch;
 
 /** Clients that commit transactions, and the steps that loads share with them. */
 final class Writers {
@@ -50,6 +55,74 @@ final class Writers {
   CompletableFuture<Long> runPlainTransaction(Session session) {
     return createChange(session, 4, 0)
         .thenCompose(change -> commitChange(session, change, Readers.TIMEOUT));
+  }
+
+  /** Commits an update that reads patterns. Each of its evaluations gives another change. */
+  CompletableFuture<Long> runUpdate(Session session) {
+    long keyNumber = random.nextLong();
+    IdempotencyKey key =
+        random.nextBoolean() ? new IdempotencyKey("update " + keyNumber, keyNumber) : null;
+    Duration timeout =
+        random.nextInt(4) == 0 ? Choices.drawDuration(random, 1000) : Readers.TIMEOUT;
+    return runUpdate(
+        session,
+        key,
+        timeout,
+        () ->
+            createChange(session, 1 + random.nextInt(4), 1)
+                .thenCompose(change ->
+                    context
+                        .delay(Choices.drawDuration(random, 300))
+                        .thenApply(_ -> addReads(change))));
+  }
+
+  /** Commits the change of {@code evaluation}, which is called again after each conflict. */
+  CompletableFuture<Long> runUpdate(
+      Session session,
+      @Nullable IdempotencyKey key,
+      Duration timeout,
+      Supplier<CompletableFuture<Change>> evaluation) {
+    return session.call(
+        "update",
+        _ -> {
+          Deadline deadline = new Deadline(timeout, session.getLoop()::getNanoTime);
+          return ConflictRetry.runUpdate(
+              deadline,
+              session.getLoop(),
+              retry ->
+                  evaluation
+                      .get()
+                      .thenCompose(change -> {
+                        context.history().registerCommit(change);
+                        context.recorder().countEvent("evaluation");
+                        Transaction transaction =
+                            new Transaction(
+                                key,
+                                "updater",
+                                change.baseSnapshot(),
+                                Quads.flatten(change.adds()),
+                                Quads.flatten(change.retractions()),
+                                TermBatch.EMPTY,
+                                change.createReadSet(retry));
+                        return submitChange(
+                            session,
+                            change,
+                            false,
+                            gateway -> gateway.commit(transaction, deadline));
+                      })
+                      .whenCompleteAsync((_, _) -> {}, session.getLoop()));
+        });
+  }
+
+  /** Returns {@code change} with reads of random patterns, which earlier quads match. */
+  Change addReads(Change change) {
+    List<Key> reads =
+        vocabulary.pickKnownQuads(1 + random.nextInt(3)).stream()
+            .map(quad ->
+                PatternSet.projectPattern(
+                    quad.toArray(), 0, random.nextInt(PatternSet.ALL_COLUMNS + 1)))
+            .toList();
+    return change.withReads(reads, random.nextInt(3) == 0);
   }
 
   /** Sends a keyed commit to two nodes, of which one may read it only after the key has expired. */

@@ -11,8 +11,8 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.nunatak.gateway.bulk.BulkCommits;
 import org.nunatak.gateway.commit.Transaction;
-import org.nunatak.protocol.ChangeScope;
 import org.nunatak.protocol.ClusterSettings;
+import org.nunatak.protocol.PatternSet;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.simulatedruntime.Simulation;
 
@@ -120,7 +120,8 @@ final class LargeRetractionTest {
     CompletableFuture<Long> validated =
         startPublication(
             client,
-            new BulkCommits.RetractionCheck(base, ChangeScope.createEmpty(), false, new long[0]));
+            new BulkCommits.RetractionCheck(
+                base, PatternSet.createUniversalPattern(), false, new long[0]));
     long endNanos = context.getNanoTime() + Duration.ofSeconds(90).toNanos();
     while (context.getNanoTime() < endNanos) {
       simulation.await(startPublication(loader, null));
@@ -128,8 +129,7 @@ final class LargeRetractionTest {
     boolean isCommittedBesideLoads = validated.isDone();
     simulation.await(validated);
 
-    KnownIssue.expectFailure(
-        () -> assertThat(isCommittedBesideLoads).as("the update commits within 90 s").isTrue());
+    assertThat(isCommittedBesideLoads).as("the update commits within 90 s").isTrue();
   }
 
   @Test
@@ -157,7 +157,7 @@ final class LargeRetractionTest {
         startPublication(
             client,
             new BulkCommits.RetractionCheck(
-                replacedSnapshot, ChangeScope.createEmpty(), true, new long[] {graphId})));
+                replacedSnapshot, new long[0], true, new long[] {graphId})));
   }
 
   /** Stages a load of one statement, and starts to publish it through {@code session}. */

@@ -21,6 +21,7 @@ import org.nunatak.protocol.Lineage;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.RelayMethods;
 import org.nunatak.protocol.Retrier;
+import org.nunatak.protocol.Submission;
 import org.nunatak.protocol.Timeline;
 import org.nunatak.protocol.TransactionId;
 import org.nunatak.rpc.Peer;
@@ -105,11 +106,7 @@ final class ResubmissionTest {
     LogRecord.Commit commit =
         new LogRecord.Commit(new TransactionId(1, 1, false), new long[0], new long[0]);
     leaderClient.submit(
-        commit,
-        null,
-        "user",
-        0,
-        null,
+        new Submission(commit, null, "user", 0, 0, null),
         new SubmissionAttempts(new Deadline(Readers.TIMEOUT, loop::getNanoTime), null));
 
     for (int runNumber : List.of(1, 1, 2, 2)) {

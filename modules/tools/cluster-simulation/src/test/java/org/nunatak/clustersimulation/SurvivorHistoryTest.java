@@ -25,7 +25,6 @@ import org.nunatak.node.ForcedRecovery;
 import org.nunatak.node.LogSummary;
 import org.nunatak.node.RecoveryPlan;
 import org.nunatak.node.SurvivorDirectory;
-import org.nunatak.protocol.ChangeScope;
 import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.ClusterStatus;
 import org.nunatak.protocol.Keyspace;
@@ -275,8 +274,7 @@ final class SurvivorHistoryTest {
     simulation.await(
         publishLoad(
             leader,
-            new BulkCommits.RetractionCheck(
-                timestamp, ChangeScope.createEmpty(), true, replacedGraphIds)));
+            new BulkCommits.RetractionCheck(timestamp, new long[0], true, replacedGraphIds)));
     commitChanges(leader, 100);
     survivor.getMachine().kill();
     simulation.runFor(Duration.ofSeconds(2));

@@ -15,6 +15,7 @@ import org.nunatak.gateway.context.GatewayContext;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.IdempotencyKey;
 import org.nunatak.protocol.KeySample;
+import org.nunatak.protocol.PatternSet;
 import org.nunatak.protocol.RetryPolicy;
 import org.nunatak.runtime.StoreException;
 
@@ -92,17 +93,24 @@ public final class BulkCommit {
     return outcome.copy();
   }
 
-  /** Commits exactly the segments of {@code receipts}, unless the load is already ending. */
+  /** Like the other form, for a load that has read nothing and may add any statement. */
   public CompletableFuture<Long> publishLoad(
       List<Receipt> receipts,
       @Nullable RetractionCheck check,
       @Nullable IdempotencyKey key,
       String user) {
+    return publishLoad(
+        new BulkCommits.Publication(
+            receipts, PatternSet.createUniversalPattern(), check, null, key, user));
+  }
+
+  /** Commits the load, unless it is already ending. */
+  public CompletableFuture<Long> publishLoad(BulkCommits.Publication publication) {
     return committer
         .runWithKeyWatch(
-            key,
+            publication.key(),
             () -> {
-              context.loop().execute(() -> startPublication(receipts, check, key, user));
+              context.loop().execute(() -> startPublication(publication));
               return outcome;
             })
         .copy();
@@ -183,20 +191,17 @@ public final class BulkCommit {
     preparedLoadId.complete(loadId);
   }
 
-  private void startPublication(
-      List<Receipt> receipts,
-      @Nullable RetractionCheck check,
-      @Nullable IdempotencyKey key,
-      String user) {
+  private void startPublication(BulkCommits.Publication publication) {
     checkState(preparedLoadId.isDone(), "load %s is published in the phase %s", loadId, phase);
     if (phase != Phase.STAGING) {
       return;
     }
     phase = Phase.PUBLISHING;
+    IdempotencyKey key = publication.key();
     idempotencyKey = key;
     long publishedLoadId = loadId;
     runStep(
-        () -> requests.publishLoad(publishedLoadId, receipts, check, key, user),
+        () -> requests.publishLoad(publishedLoadId, publication),
         timestamp -> {
           // The outcome may be that of an earlier load with the same key.
           if (key != null) {

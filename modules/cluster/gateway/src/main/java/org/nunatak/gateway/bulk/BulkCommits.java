@@ -5,10 +5,14 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
-import org.nunatak.protocol.ChangeScope;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.gateway.commit.ReadSet;
+import org.nunatak.protocol.IdempotencyKey;
 import org.nunatak.protocol.KeySample;
 import org.nunatak.protocol.NodeInfo;
+import org.nunatak.protocol.PatternSet;
 import org.nunatak.protocol.Span;
+import org.nunatak.protocol.Submission;
 
 /**
  * Commits any number of rows atomically through staged segments. Thread-safe. Any node can make any
@@ -22,26 +26,49 @@ public interface BulkCommits {
    * The condition under which a load with retractions commits.
    *
    * @param baseSnapshot the snapshot since which the retracted statements must be unchanged
-   * @param scope includes the graph and predicate of every retracted statement
+   * @param scope patterns, as in a {@link PatternSet}, that cover every retracted statement
    * @param isReplacement whether every retracted statement is present at {@code baseSnapshot}, so
    *     that one that the load also adds needs no new version
    * @param replacedGraphIds in ascending order, the graphs of which a replacement retracts every
    *     statement. Later retractions collide with the statements that it keeps in them
    */
   record RetractionCheck(
-      long baseSnapshot, ChangeScope scope, boolean isReplacement, long[] replacedGraphIds) {
+      long baseSnapshot, long[] scope, boolean isReplacement, long[] replacedGraphIds) {
     /** Returns the condition for the retractions of both. */
     public RetractionCheck combineWith(RetractionCheck other) {
-      long[] slotBits = scope.slotBits().clone();
-      Arrays.setAll(slotBits, index -> slotBits[index] | other.scope.slotBits()[index]);
+
       return new RetractionCheck(
           Math.min(baseSnapshot, other.baseSnapshot),
-          new ChangeScope(slotBits),
+          PatternSet.createScope().addPatterns(scope).addPatterns(other.scope).toArray(),
           isReplacement && other.isReplacement,
           LongStream.concat(Arrays.stream(replacedGraphIds), Arrays.stream(other.replacedGraphIds))
               .sorted()
               .distinct()
               .toArray());
+    }
+  }
+
+  /**
+   * Everything that the commit of a load needs.
+   *
+   * @param receipts those of exactly the segments to commit
+   * @param addScope patterns that cover every added statement. The load neither waits for nor
+   *     invalidates the transactions that depend only on other statements
+   * @param reads present if an update has computed the load from other statements
+   */
+  record Publication(
+      List<Receipt> receipts,
+      long[] addScope,
+      @Nullable RetractionCheck check,
+      @Nullable ReadSet reads,
+      @Nullable IdempotencyKey key,
+      String user) {
+    Submission.LoadScope createScope() {
+      return check == null
+          ? new Submission.LoadScope(
+              addScope, new long[0], reads == null ? 0 : reads.snapshot(), new long[0])
+          : new Submission.LoadScope(
+              addScope, check.scope(), check.baseSnapshot(), check.replacedGraphIds());
     }
   }
 

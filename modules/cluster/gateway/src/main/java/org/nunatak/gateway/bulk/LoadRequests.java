@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import org.nunatak.gateway.bulk.BulkCommits.Receipt;
 import org.nunatak.gateway.bulk.BulkCommits.RetractionCheck;
 import org.nunatak.gateway.commit.CollisionFinder;
 import org.nunatak.gateway.commit.CommitAttempt;
@@ -85,17 +84,15 @@ final class LoadRequests {
                 context.loop(), context.replica().waitForApplied(position), CONTROL_TIMEOUT));
   }
 
-  CompletableFuture<Long> publishLoad(
-      long loadId,
-      List<Receipt> receipts,
-      @Nullable RetractionCheck check,
-      @Nullable IdempotencyKey key,
-      String user) {
+  CompletableFuture<Long> publishLoad(long loadId, BulkCommits.Publication publication) {
+    RetractionCheck check = publication.check();
+    IdempotencyKey key = publication.key();
+    Submission.LoadScope scope = publication.createScope();
     return new LoadSealer(
             staging,
             context.getState().getRangeMap(),
             loadId,
-            receipts,
+            publication.receipts(),
             check != null && check.isReplacement())
         .sealLoad()
         .thenCompose(spans -> {
@@ -106,13 +103,17 @@ final class LoadRequests {
               .announceLoad(record)
               .thenCompose(_ ->
                   committer
-                      .startAttempt(record.id(), key, user, context.startDeadline(PUBLISH_TIMEOUT))
+                      .startAttempt(
+                          record.id(),
+                          key,
+                          publication.user(),
+                          context.startDeadline(PUBLISH_TIMEOUT))
                       .commitRecord(
                           new CommitAttempt.Request(
                               record,
-                              check == null ? 0 : check.baseSnapshot(),
-                              check == null ? null : check.scope(),
-                              check == null ? new long[0] : check.replacedGraphIds(),
+                              scope.baseSnapshot(),
+                              scope,
+                              publication.reads(),
                               (after, through, replacements) ->
                                   findCollisions(record, after, through, replacements))));
         });

@@ -3,6 +3,7 @@ package org.nunatak.gateway.commit;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
+import com.google.common.primitives.Longs;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -13,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.context.GatewayContext;
 import org.nunatak.gateway.context.SubmissionAttempts;
 import org.nunatak.gateway.dictionary.TermResolver;
-import org.nunatak.protocol.ChangeScope;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.RequestBinding;
 import org.nunatak.protocol.Submission;
@@ -44,30 +44,56 @@ public final class CommitAttempt {
   /**
    * A record and its condition.
    *
-   * @param scope what a load retracts; null for a commit that lists its retractions
-   * @param replacedGraphIds see {@link Submission.Fence}
+   * @param scope what a load changes; null for a commit, which lists its statements
    */
   public record Request(
       LogRecord.Outcome record,
       long baseSnapshot,
-      @Nullable ChangeScope scope,
-      long[] replacedGraphIds,
-      Validator validator) {}
+      Submission.@Nullable LoadScope scope,
+      @Nullable ReadSet reads,
+      Validator validator) {
+    /** Returns the patterns whose changes invalidate the record. */
+    long[] listDependencies() {
+      long[] retractions =
+          scope != null ? scope.retractions() : ((LogRecord.Commit) record).retractions();
+      return reads == null ? retractions : Longs.concat(reads.patterns(), retractions);
+    }
+  }
 
-  private static final Duration FIRST_PAUSE = Duration.ofMillis(500);
+  /** The positions up to which the retractions and the reads of a request are validated. */
+  private record Progress(long retractionPosition, long readPosition, int validationCount) {
+    static Progress createInitial(Request request) {
+      ReadSet reads = request.reads();
+      return new Progress(request.baseSnapshot(), reads == null ? 0 : reads.snapshot(), 0);
+    }
+
+    Progress addValidation(Submission.ValidationRequired validation) {
+      return new Progress(
+          Math.max(retractionPosition, validation.position()),
+          validation.includesReads() ? Math.max(readPosition, validation.position()) : readPosition,
+          validationCount + 1);
+    }
+  }
 
   private final GatewayContext context;
   private final TermResolver resolver;
+  private final StaleReadFinder staleReadFinder;
   private final TransactionId id;
   private final @Nullable RequestBinding binding;
   private final String user;
   private final KeyWatches.@Nullable Watch watch;
   private final SubmissionAttempts submissions;
 
+  /**
+   * Used unless the request has a {@link ConflictRetry}, whose reservation outlasts this attempt.
+   */
+  private final Reservation ownReservation;
+
   /** {@code watch} is present if {@code id} is a client key. */
   CommitAttempt(
       GatewayContext context,
       TermResolver resolver,
+      StaleReadFinder staleReadFinder,
       TransactionId id,
       @Nullable RequestBinding binding,
       String user,
@@ -75,10 +101,12 @@ public final class CommitAttempt {
       Deadline deadline) {
     this.context = context;
     this.resolver = resolver;
+    this.staleReadFinder = staleReadFinder;
     this.id = id;
     this.binding = binding;
     this.user = user;
     this.watch = watch;
+    ownReservation = new Reservation(context);
     submissions =
         new SubmissionAttempts(
             deadline, binding == null ? null : requireNonNull(watch)::getAbsentPosition);
@@ -86,22 +114,44 @@ public final class CommitAttempt {
 
   /** Returns the commit timestamp. */
   public CompletableFuture<Long> commitRecord(Request request) {
-    return submitUntilFinal(request, request.baseSnapshot(), FIRST_PAUSE);
+    return submitUntilFinal(request, Progress.createInitial(request), context.loop().getNanoTime())
+        .whenComplete((_, _) -> ownReservation.releasePatterns());
   }
 
   /** Like {@link #commitRecord}, after the sequencer has asked for {@code validation}. */
   CompletableFuture<Long> validateAndCommit(
       Request request, Submission.ValidationRequired validation) {
-    return validateRecord(
-        request, request.baseSnapshot(), validation, context.loop().getNanoTime());
+    return validateRecord(request, Progress.createInitial(request), validation)
+        .whenComplete((_, _) -> ownReservation.releasePatterns());
   }
 
   /** Returns the sequencer's next answer to {@code record}, which need not be final. */
   CompletableFuture<Submission.Result> submitRecord(
-      LogRecord.Outcome record, long validatedPosition, Submission.@Nullable Condition condition) {
+      LogRecord.Outcome record,
+      long validatedPosition,
+      Submission.@Nullable Condition condition,
+      @Nullable ReadSet reads,
+      long readPosition) {
     return context
         .leader()
-        .submit(record, binding, user, validatedPosition, condition, submissions);
+        .submit(
+            new Submission(
+                record,
+                binding,
+                user,
+                0,
+                validatedPosition,
+                condition,
+                reads == null
+                    ? null
+                    : new Submission.Reads(reads.patterns(), readPosition, reads.mayReorder()),
+                getReservation(reads).getId()),
+            submissions);
+  }
+
+  private Reservation getReservation(@Nullable ReadSet reads) {
+    ConflictRetry retry = reads == null ? null : reads.retry();
+    return retry == null ? ownReservation : retry.beginCommit(context);
   }
 
   /** See {@link SubmissionAttempts#interpretFailure}. */
@@ -130,52 +180,94 @@ public final class CommitAttempt {
     };
   }
 
+  /** {@code startNanos} is when the last validation began, or else the submission. */
   private CompletableFuture<Long> submitUntilFinal(
-      Request request, long validatedPosition, Duration pause) {
-    long startNanos = context.loop().getNanoTime();
-    ChangeScope scope = request.scope();
-    Submission.Fence fence =
-        scope == null
-            ? null
-            : new Submission.Fence(
-                scope, pause.toMillis(), request.baseSnapshot(), request.replacedGraphIds());
-    return submitRecord(request.record(), validatedPosition, fence)
-        .thenCompose(result ->
-            result instanceof Submission.ValidationRequired validation
-                ? validateRecord(request, validatedPosition, validation, startNanos)
-                : CompletableFuture.completedFuture(getCommit(result).timestamp()));
-  }
-
-  /** {@code startNanos} is when the submission began that {@code validation} answers. */
-  private CompletableFuture<Long> validateRecord(
-      Request request,
-      long validatedPosition,
-      Submission.ValidationRequired validation,
-      long startNanos) {
-    return request
-        .validator()
-        .findCollisions(validatedPosition, validation.position(), validation.replacements())
-        .thenCompose(collisions -> {
+      Request request, Progress progress, long startNanos) {
+    return submitRecord(
+            request.record(),
+            progress.retractionPosition(),
+            request.scope(),
+            request.reads(),
+            progress.readPosition())
+        .thenCompose(result -> {
+          if (!(result instanceof Submission.ValidationRequired validation)) {
+            return CompletableFuture.completedFuture(getCommit(result).timestamp());
+          }
+          if (progress.validationCount() == 0) {
+            return validateRecord(request, progress, validation);
+          }
+          // Other writes have overtaken a validation, and could overtake every further one.
           Duration elapsed = Duration.ofNanos(context.loop().getNanoTime() - startNanos);
-          return collisions.isEmpty()
-              ? submitUntilFinal(
-                  request,
-                  Math.max(validatedPosition, validation.position()),
-                  FIRST_PAUSE.plus(elapsed.multipliedBy(2)))
-              : abortRequest(request, collisions.getFirst());
+          return getReservation(request.reads())
+              .reservePatterns(
+                  request.listDependencies(), progress.retractionPosition(), elapsed, getDeadline())
+              .thenCompose(reserved ->
+                  validateRecord(
+                      request,
+                      progress,
+                      new Submission.ValidationRequired(
+                          reserved.position(),
+                          reserved.replacements(),
+                          validation.includesReads())));
         });
   }
 
-  private CompletableFuture<Long> abortRequest(Request request, Key statement) {
-    long[] ids = {statement.first(), statement.second(), statement.third(), statement.fourth()};
+  private CompletableFuture<Long> validateRecord(
+      Request request, Progress progress, Submission.ValidationRequired validation) {
+    long startNanos = context.loop().getNanoTime();
+    ReadSet reads = request.reads();
+    CompletableFuture<List<Key>> staleReads =
+        reads != null && validation.includesReads()
+            ? staleReadFinder.findDifferences(
+                reads.patterns(), progress.readPosition(), validation.position(), getDeadline())
+            : CompletableFuture.completedFuture(List.of());
+    return request
+        .validator()
+        .findCollisions(
+            progress.retractionPosition(), validation.position(), validation.replacements())
+        .thenCompose(collisions ->
+            collisions.isEmpty()
+                ? staleReads.thenCompose(differences ->
+                    differences.isEmpty()
+                        ? submitUntilFinal(request, progress.addValidation(validation), startNanos)
+                        : handleConflict(request, differences.getFirst(), false))
+                : handleConflict(request, collisions.getFirst(), true));
+  }
+
+  private CompletableFuture<Long> handleConflict(
+      Request request, Key statement, boolean isRetracted) {
+    ReadSet reads = request.reads();
+    ConflictRetry retry = reads == null ? null : reads.retry();
+    if (retry == null || !retry.requestRetry()) {
+      return abortRequest(request, statement, isRetracted);
+    }
+    CompletableFuture<Long> conflict =
+        CompletableFuture.failedFuture(
+            new StoreException(StoreException.Code.CONFLICT, "the update must be evaluated again"));
+    return retry.isReservationUseful()
+        ? getReservation(reads)
+            .reservePatterns(
+                request.listDependencies(), Long.MAX_VALUE, retry.getElapsedTime(), getDeadline())
+            .thenCompose(_ -> conflict)
+        : conflict;
+  }
+
+  private CompletableFuture<Long> abortRequest(
+      Request request, Key statement, boolean isRetracted) {
+    long[] ids = statement.toArray();
     int termCount = statement.fourth() == IndexOrder.DEFAULT_GRAPH ? 3 : 4;
     return resolver
         .getTerms(ids, termCount, STATEMENT_READ_BYTES)
         .thenCompose(terms -> {
+          String text = formatStatement(terms, termCount);
           String message =
-              "the retracted statement %s was changed after snapshot %d"
+              "%s was changed after snapshot %d"
                   .formatted(
-                      formatStatement(terms, termCount),
+                      isRetracted
+                          ? "the retracted statement " + text
+                          : "the statement "
+                              + text
+                              + ", which matches a pattern that the update read,",
                       context
                           .getState()
                           .getMetadata()
@@ -184,7 +276,7 @@ public final class CommitAttempt {
           if (!id.isClientKey()) {
             throw new StoreException(StoreException.Code.CONFLICT, message);
           }
-          return submitRecord(new LogRecord.Abort(id, message), 0, null);
+          return submitRecord(new LogRecord.Abort(id, message), 0, null, null, 0);
         })
         .thenApply(result -> getCommit(result).timestamp());
   }

@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
@@ -43,7 +42,7 @@ final class CommitWindow {
 
   // Guarded by this, and ordered by age.
   private final SequencedSet<Permit> waitingPermits = new LinkedHashSet<>();
-  private final Set<Permit> grantedPermits = new LinkedHashSet<>();
+  private final SequencedSet<Permit> grantedPermits = new LinkedHashSet<>();
   private final LongArrayFIFOQueue successNanos = new LongArrayFIFOQueue();
 
   CommitWindow(LongSupplier clock, IntSupplier nodeCount) {
@@ -67,9 +66,18 @@ final class CommitWindow {
       grantedPermits.remove(permit);
       if (hasSucceeded) {
         successNanos.enqueue(clock.getAsLong());
+        removeOvertakenPermits(permit);
       }
     }
     grantPermits();
+  }
+
+  /** A commit that a much later one has overtaken waits for a reservation, and not in a queue. */
+  private void removeOvertakenPermits(Permit succeeded) {
+    while (!grantedPermits.isEmpty()
+        && succeeded.grantNanos - grantedPermits.getFirst().grantNanos >= TARGET_DELAY.toNanos()) {
+      grantedPermits.removeFirst();
+    }
   }
 
   /**

@@ -7,6 +7,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.context.GatewayContext;
 import org.nunatak.gateway.dictionary.TermResolver;
+import org.nunatak.gateway.read.RangeReader;
 import org.nunatak.gateway.snapshot.SnapshotService;
 import org.nunatak.protocol.Attribution;
 import org.nunatak.protocol.IdempotencyKey;
@@ -23,12 +24,18 @@ public final class Committer {
   private final TermResolver resolver;
   private final SnapshotService snapshots;
   private final KeyWatches keyWatches;
+  private final StaleReadFinder staleReadFinder;
 
-  public Committer(GatewayContext context, TermResolver resolver, SnapshotService snapshots) {
+  public Committer(
+      GatewayContext context,
+      RangeReader reader,
+      TermResolver resolver,
+      SnapshotService snapshots) {
     this.context = context;
     this.snapshots = snapshots;
     this.resolver = resolver;
     keyWatches = new KeyWatches(context);
+    staleReadFinder = new StaleReadFinder(context, reader);
   }
 
   /** Starts an attempt at the transaction {@code id}, whose client key is {@code key}, if any. */
@@ -37,6 +44,7 @@ public final class Committer {
     return new CommitAttempt(
         context,
         resolver,
+        staleReadFinder,
         id,
         key == null ? null : key.binding(),
         user,

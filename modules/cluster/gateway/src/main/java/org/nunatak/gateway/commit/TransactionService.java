@@ -6,6 +6,7 @@ import static com.google.common.base.Preconditions.checkState;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.context.GatewayContext;
 import org.nunatak.gateway.dictionary.ClusterTermResolver;
 import org.nunatak.gateway.dictionary.NewTermFinder;
@@ -128,11 +129,14 @@ public final class TransactionService {
     private final TransactionId id;
     private final long baseSnapshot;
 
-    /** The terms for which {@link #adds} and {@link #retractions} hold placeholders. */
+    /**
+     * The terms for which {@link #adds}, {@link #retractions} and {@link #reads} hold placeholders.
+     */
     private final TermBatch unknownTerms;
 
     private final long[] adds;
     private final long[] retractions;
+    private final @Nullable ReadSet reads;
     private final long startNanos;
     private final CommitAttempt attempt;
 
@@ -144,6 +148,7 @@ public final class TransactionService {
       unknownTerms = encoding.unknownTerms();
       adds = Placeholders.resolve(transaction.adds(), encoding.ids());
       retractions = Placeholders.resolve(transaction.retractions(), encoding.ids());
+      reads = resolveReads(transaction.reads(), encoding.ids());
       this.startNanos = startNanos;
       attempt = committer.startAttempt(id, key, transaction.user(), deadline);
     }
@@ -180,7 +185,12 @@ public final class TransactionService {
                   context.replica().getAppliedPosition())
               : baseSnapshot;
       return attempt
-          .submitRecord(createRecord(lookup.ids()), validatedPosition, lookup.newTerms())
+          .submitRecord(
+              createRecord(lookup.ids()),
+              validatedPosition,
+              lookup.newTerms(),
+              resolveReads(reads, lookup.ids()),
+              reads == null ? 0 : reads.snapshot())
           .thenCompose(result ->
               switch (result) {
                 case Submission.LookupRequired(long position) -> repeatLookup(position);
@@ -191,7 +201,7 @@ public final class TransactionService {
                               found.newTerms() == null,
                               "a term that was minted by position %s has no ID",
                               validation.position());
-                          return validateRecord(createRecord(found.ids()), validation);
+                          return validateRecord(found.ids(), validation);
                         });
                 default -> CompletableFuture.completedFuture(attempt.getCommit(result).timestamp());
               });
@@ -199,25 +209,27 @@ public final class TransactionService {
 
     /** Only an abort needs the current snapshot, which excludes all earlier acknowledgements. */
     private CompletableFuture<Long> validateRecord(
-        LogRecord.Commit record, Submission.ValidationRequired validation) {
+        long[] ids, Submission.ValidationRequired validation) {
       if (baseSnapshot != Transaction.CURRENT_SNAPSHOT) {
-        return validateRecord(record, baseSnapshot, validation);
+        return validateRecord(ids, baseSnapshot, validation);
       }
       return snapshots
           .openSnapshot(getRemainingTime())
           .thenCompose(snapshot ->
-              validateRecord(record, snapshot.getTimestamp(), validation)
+              validateRecord(ids, snapshot.getTimestamp(), validation)
                   .whenComplete((_, _) -> snapshot.close()));
     }
 
     private CompletableFuture<Long> validateRecord(
-        LogRecord.Commit record, long afterTimestamp, Submission.ValidationRequired validation) {
+        long[] ids, long afterTimestamp, Submission.ValidationRequired validation) {
+      LogRecord.Commit record = createRecord(ids);
       CommitAttempt.Validator validator =
           (after, through, replacements) ->
               collisionFinder.findCollisions(
                   record.retractions(), after, through, replacements, getRemainingTime());
       return attempt.validateAndCommit(
-          new CommitAttempt.Request(record, afterTimestamp, null, new long[0], validator),
+          new CommitAttempt.Request(
+              record, afterTimestamp, null, resolveReads(reads, ids), validator),
           validation);
     }
 
@@ -225,6 +237,10 @@ public final class TransactionService {
       return context
           .waitForAppliedOrTimeout(position)
           .thenCompose(_ -> newTermFinder.findNewTerms(unknownTerms, position, SearchStarts.NONE));
+    }
+
+    private static @Nullable ReadSet resolveReads(@Nullable ReadSet reads, long[] ids) {
+      return reads == null ? null : reads.resolvePlaceholders(ids);
     }
 
     private LogRecord.Commit createRecord(long[] ids) {

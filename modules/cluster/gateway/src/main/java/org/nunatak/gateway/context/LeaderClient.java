@@ -14,9 +14,7 @@ import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.protocol.LeaderMonitor;
 import org.nunatak.protocol.LeaderTracker;
 import org.nunatak.protocol.LeaderTracker.RelayProcess;
-import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.RelayMethods;
-import org.nunatak.protocol.RequestBinding;
 import org.nunatak.protocol.Retrier;
 import org.nunatak.protocol.RetryPolicy;
 import org.nunatak.protocol.Submission;
@@ -41,8 +39,8 @@ public final class LeaderClient {
   private static final int TIMEOUT_FACTOR_LIMIT = 4;
   private static final long NO_TERM = -1;
 
-  /** A longer list of graphs would delay heartbeats and commits. */
-  private static final int CONTROL_GRAPH_LIMIT = 1 << 12;
+  /** More IDs of graphs and patterns would delay heartbeats and commits. */
+  private static final int CONTROL_ID_LIMIT = 1 << 12;
 
   private final EventLoop loop;
   private final Transport transport;
@@ -83,29 +81,30 @@ public final class LeaderClient {
   }
 
   /**
-   * Submits a record. Fails with {@code UNAVAILABLE} only if none of {@code attempts} can be
-   * ordered.
+   * Sends {@code submission} with the first position of {@code attempts}. Fails with {@code
+   * UNAVAILABLE} only if none of {@code attempts} can be ordered.
    */
   public CompletableFuture<Submission.Result> submit(
-      LogRecord.Outcome record,
-      @Nullable RequestBinding binding,
-      String user,
-      long validatedPosition,
-      Submission.@Nullable Condition condition,
-      SubmissionAttempts attempts) {
+      Submission submission, SubmissionAttempts attempts) {
     boolean isBulk =
-        condition instanceof Submission.StagedOn
-            || (condition instanceof Submission.Fence fence
-                && fence.replacedGraphIds().length > CONTROL_GRAPH_LIMIT);
+        submission.condition() instanceof Submission.StagedOn
+            || countConditionIds(submission) > CONTROL_ID_LIMIT;
     return start(
         new Call<>(
             isBulk ? LeaderMethods.SUBMIT_BULK : LeaderMethods.SUBMIT,
             isBulk || !leaderTracker.relaysCommits() ? null : RelayMethods.FORWARD_SUBMISSION,
-            firstPosition ->
-                new Submission(record, binding, user, firstPosition, validatedPosition, condition),
+            submission::withFirstAttemptPosition,
             true,
             attempts,
             ATTEMPT_TIMEOUT));
+  }
+
+  private static int countConditionIds(Submission submission) {
+    Submission.Reads reads = submission.reads();
+    return (reads == null ? 0 : reads.patterns().length)
+        + (submission.condition() instanceof Submission.LoadScope scope
+            ? scope.adds().length + scope.retractions().length + scope.replacedGraphIds().length
+            : 0);
   }
 
   public static StoreException createPartitionedException() {

@@ -249,15 +249,11 @@ final class TermMinter {
       return context
           .leader()
           .submit(
-              reference,
-              null,
-              Attribution.NO_USER,
-              basePosition,
-              condition,
+              new Submission(reference, null, Attribution.NO_USER, 0, basePosition, condition),
               new SubmissionAttempts(context.startDeadline(TIMEOUT), null))
           .thenCompose(result ->
               switch (result) {
-                case Submission.ValidationRequired(long position, _) -> {
+                case Submission.ValidationRequired(long position, _, _) -> {
                   discardParts(_ -> true);
                   yield repeatAfter(context.waitForAppliedOrTimeout(position), ranges);
                 }

@@ -1,55 +1,86 @@
 package org.nunatak.sequencer.admission;
 
 import it.unimi.dsi.fastutil.HashCommon;
-import java.util.stream.IntStream;
-import org.nunatak.protocol.ChangeScope;
+import org.nunatak.protocol.PatternSet;
 import org.nunatak.sequencer.committed.PositionWindow;
 import org.nunatak.storage.key.IndexOrder;
 
 /**
- * The leader's bounded memory of recent changes. It proves the absence of a collision; where it
- * cannot, the gateway checks the SPO ranges, so a hash collision never aborts a transaction.
+ * The leader's bounded memory of recent changes. It proves that no statement of a pattern has
+ * changed; where it cannot, the gateway asks the replicas, so a hash collision never aborts a
+ * transaction.
  */
 final class ConflictWindow {
-  private final PositionWindow statements = new PositionWindow(1 << 15, 8);
-  private final long[] lastChangeBySlot = new long[ChangeScope.SLOT_COUNT];
-  private long lastUnknownChange;
+  private static final int WIDTH = IndexOrder.COLUMN_COUNT;
+  private static final int SLOT_COUNT = 1 << 15;
 
-  /** Records that any statement may have changed up to {@code position}. */
-  void addUnknownChanges(long position) {
-    statements.forgetThrough(position);
-    lastUnknownChange = position;
+  /** The combinations of columns by whose values the changes are hashed. */
+  private static final int[] MASKS = {
+    PatternSet.SUBJECT,
+    PatternSet.SUBJECT | PatternSet.PREDICATE,
+    PatternSet.PREDICATE | PatternSet.OBJECT,
+    PatternSet.OBJECT,
+    PatternSet.PREDICATE | PatternSet.GRAPH,
+    PatternSet.PREDICATE,
+    PatternSet.GRAPH
+  };
+
+  private final PositionWindow statements = new PositionWindow(1 << 15, 8);
+
+  /** For each of {@link #MASKS}, the position of the last change in each hash slot. */
+  private final long[][] lastChanges = new long[MASKS.length][SLOT_COUNT];
+
+  private final ScopeHistory unlistedChanges = new ScopeHistory();
+  private long lastListedChange;
+
+  /** Records that any statement of {@code patterns} may have changed up to {@code position}. */
+  void addUnlistedChanges(long[] patterns, long position) {
+    unlistedChanges.addPatterns(patterns, position);
   }
 
   void addChanges(long[] quads, long position) {
-    for (int offset = 0; offset < quads.length; offset += IndexOrder.COLUMN_COUNT) {
-      statements.put(hashQuad(quads, offset), position);
-      lastChangeBySlot[ChangeScope.getSlot(quads, offset)] = position;
+    for (int offset = 0; offset < quads.length; offset += WIDTH) {
+      statements.put(hashColumns(quads, offset, PatternSet.ALL_COLUMNS), position);
+      for (int index = 0; index < MASKS.length; index++) {
+        lastChanges[index][getSlot(quads, offset, MASKS[index])] = position;
+      }
+      lastListedChange = position;
     }
   }
 
-  /** Returns whether one of {@code quads} may have changed after {@code position}. */
-  boolean mayHaveChanged(long[] quads, long position) {
-    for (int offset = 0; offset < quads.length; offset += IndexOrder.COLUMN_COUNT) {
-      if (position < statements.getHorizon()
-          || statements.getAfter(hashQuad(quads, offset), position) != 0) {
+  /** Returns whether a match of {@code patterns} may have changed after {@code position}. */
+  boolean mayHaveChanged(long[] patterns, long position) {
+    for (int offset = 0; offset < patterns.length && position < lastListedChange; offset += WIDTH) {
+      if (mayHaveListedChange(patterns, offset, position)) {
         return true;
       }
     }
-    return false;
+    return unlistedChanges.overlapsAfter(patterns, position);
   }
 
-  /** Returns whether a statement in {@code scope} may have changed after {@code position}. */
-  boolean mayHaveChanged(ChangeScope scope, long position) {
-    return position < lastUnknownChange
-        || IntStream.range(0, ChangeScope.SLOT_COUNT)
-            .anyMatch(slot -> lastChangeBySlot[slot] > position && scope.containsSlot(slot));
+  private boolean mayHaveListedChange(long[] patterns, int offset, long position) {
+    int boundMask = PatternSet.getBoundMask(patterns, offset);
+    if (boundMask == PatternSet.ALL_COLUMNS) {
+      return position < statements.getHorizon()
+          || statements.getAfter(hashColumns(patterns, offset, boundMask), position) != 0;
+    }
+    for (int index = 0; index < MASKS.length; index++) {
+      if ((MASKS[index] & ~boundMask) == 0
+          && lastChanges[index][getSlot(patterns, offset, MASKS[index])] <= position) {
+        return false;
+      }
+    }
+    return true;
   }
 
-  private static long hashQuad(long[] quads, int offset) {
+  private static int getSlot(long[] quads, int offset, int mask) {
+    return (int) hashColumns(quads, offset, mask) & (SLOT_COUNT - 1);
+  }
+
+  private static long hashColumns(long[] quads, int offset, int mask) {
     long hash = 0;
-    for (int column = 0; column < IndexOrder.COLUMN_COUNT; column++) {
-      hash = HashCommon.murmurHash3(hash + quads[offset + column]);
+    for (int columns = mask; columns != 0; columns &= columns - 1) {
+      hash = HashCommon.murmurHash3(hash + quads[offset + Integer.numberOfTrailingZeros(columns)]);
     }
     return hash;
   }

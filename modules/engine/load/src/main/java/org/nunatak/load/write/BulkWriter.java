@@ -14,13 +14,15 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.bulk.BulkCommit;
+import org.nunatak.gateway.bulk.BulkCommits;
 import org.nunatak.gateway.bulk.BulkCommits.Receipt;
 import org.nunatak.gateway.bulk.BulkCommits.RetractionCheck;
-import org.nunatak.protocol.ChangeScope;
+import org.nunatak.gateway.commit.ReadSet;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.IdempotencyKey;
 import org.nunatak.protocol.KeySample;
 import org.nunatak.protocol.Keyspace;
+import org.nunatak.protocol.PatternSet;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.storage.key.IndexOrder;
@@ -37,6 +39,8 @@ public final class BulkWriter implements AutoCloseable {
   public static final int SAMPLE_COUNT = 2048;
 
   private static final int WIDTH = IndexOrder.COLUMN_COUNT;
+  private static final int PREDICATE_COLUMN = 1;
+  private static final int GRAPH_COLUMN = 3;
   private static final int ROWS_PER_SAMPLE = 1024;
 
   private final BulkWriters node;
@@ -49,7 +53,11 @@ public final class BulkWriter implements AutoCloseable {
   private final PendingQuads adds = new PendingQuads(false);
   private final PendingQuads retractions = new PendingQuads(true);
   private final List<CompletableFuture<Void>> sorts = new ArrayList<>();
-  private @Nullable ChangeScope retractionScope;
+
+  // The sorters fill these, each under its own lock.
+  private final PatternSet addScope = PatternSet.createScope();
+  private final PatternSet retractionScope = PatternSet.createScope();
+
   private boolean isReplacement;
   private final LongSet replacedGraphIds = new LongOpenHashSet();
 
@@ -69,14 +77,8 @@ public final class BulkWriter implements AutoCloseable {
       return;
     }
     synchronized (this) {
-      if (retractionScope == null) {
-        retractionScope = ChangeScope.createEmpty();
-      }
-      for (int index = 0; index < quadCount; index++) {
-        retractionScope.addQuad(quads, index * WIDTH);
-        if (isReplacement) {
-          replacedGraphIds.add(quads[index * WIDTH + WIDTH - 1]);
-        }
+      for (int index = 0; isReplacement && index < quadCount; index++) {
+        replacedGraphIds.add(quads[index * WIDTH + WIDTH - 1]);
       }
     }
     appendQuads(retractions, quads, quadCount);
@@ -122,6 +124,16 @@ public final class BulkWriter implements AutoCloseable {
    */
   public long commit(
       long baseSnapshot, @Nullable IdempotencyKey idempotencyKey, String user, Deadline deadline) {
+    return commit(baseSnapshot, null, idempotencyKey, user, deadline);
+  }
+
+  /** Like the other forms, and also fails with {@code CONFLICT} if {@code reads} no longer hold. */
+  public long commit(
+      long baseSnapshot,
+      @Nullable ReadSet reads,
+      @Nullable IdempotencyKey idempotencyKey,
+      String user,
+      Deadline deadline) {
     BulkCommit commit =
         node.getGateway().getBulkCommits().beginLoad(finishSorting(), Duration.ZERO);
     List<Receipt> receipts;
@@ -134,17 +146,35 @@ public final class BulkWriter implements AutoCloseable {
     }
     // A cancellation would claim that nothing was applied, so only the time limit still counts.
     return Futures.await(
-        commit.publishLoad(receipts, getRetractionCheck(baseSnapshot), idempotencyKey, user),
+        commit.publishLoad(
+            new BulkCommits.Publication(
+                receipts,
+                listPatterns(addScope),
+                getRetractionCheck(baseSnapshot),
+                reads,
+                idempotencyKey,
+                user)),
         deadline.createDetached());
   }
 
   /** Sorts all quads so far to disk and returns their key samples. A step of {@link #commit}. */
   public synchronized List<KeySample> finishSorting() {
+    sortPendingQuads();
+    return sampler.getSamples(SAMPLE_COUNT);
+  }
+
+  private synchronized void sortPendingQuads() {
     adds.startSort();
     retractions.startSort();
     sorts.forEach(Futures::await);
     sorts.clear();
-    return sampler.getSamples(SAMPLE_COUNT);
+  }
+
+  private long[] listPatterns(PatternSet scope) {
+    sortPendingQuads();
+    synchronized (scope) {
+      return scope.toArray();
+    }
   }
 
   /** Stages all quads so far in an open load. A step of {@link #commit}. */
@@ -162,13 +192,11 @@ public final class BulkWriter implements AutoCloseable {
 
   /** Returns the condition for publishing the retractions, or null if there are none. */
   public synchronized @Nullable RetractionCheck getRetractionCheck(long baseSnapshot) {
-    return retractionScope == null
+    long[] scope = listPatterns(retractionScope);
+    return scope.length == 0
         ? null
         : new RetractionCheck(
-            baseSnapshot,
-            retractionScope,
-            isReplacement,
-            replacedGraphIds.longStream().sorted().toArray());
+            baseSnapshot, scope, isReplacement, replacedGraphIds.longStream().sorted().toArray());
   }
 
   /**
@@ -196,8 +224,30 @@ public final class BulkWriter implements AutoCloseable {
     }
   }
 
+  /** Adds the graphs and predicates of rows that are sorted by predicate to {@code scope}. */
+  private static void extendScope(PatternSet scope, QuadSorter sorter, int firstRow, int endRow) {
+    PatternSet runScope = PatternSet.createScope();
+    long[] pattern = PatternSet.createUniversalPattern();
+    for (int row = firstRow; row < endRow; row++) {
+      long predicate = sorter.getColumn(row, PREDICATE_COLUMN);
+      long graph = sorter.getColumn(row, GRAPH_COLUMN);
+      if (predicate != pattern[PREDICATE_COLUMN] || graph != pattern[GRAPH_COLUMN]) {
+        pattern[PREDICATE_COLUMN] = predicate;
+        pattern[GRAPH_COLUMN] = graph;
+        runScope.addPattern(pattern, 0);
+      }
+    }
+    synchronized (scope) {
+      scope.addPatterns(runScope.toArray());
+    }
+  }
+
   private void writeRun(
       QuadSorter sorter, IndexOrder order, int firstRow, int endRow, boolean isRetraction) {
+    if (order == IndexOrder.POS) {
+      extendScope(isRetraction ? retractionScope : addScope, sorter, firstRow, endRow);
+    }
+
     int first = order.getQuadColumn(0);
     int second = order.getQuadColumn(1);
     int third = order.getQuadColumn(2);

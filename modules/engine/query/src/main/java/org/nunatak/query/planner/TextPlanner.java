@@ -1,6 +1,7 @@
 package org.nunatak.query.planner;
 
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.nunatak.expression.TextPredicate.Fragment;
 import org.nunatak.query.access.AccessPath;
 import org.nunatak.query.algebra.Pattern;
@@ -29,7 +30,7 @@ public final class TextPlanner {
    * @param plan the plan from {@code plans} that does not use the index
    */
   public static boolean findCandidates(
-      Plan plan, PlanCache plans, Bindings bindings, TextSearch search, long snapshot) {
+      Plan plan, PlanCache plans, Bindings bindings, TextSearch search, LongSupplier snapshot) {
     List<Pattern.Quad> quads = plans.getQuads();
     for (int index = 0; index < quads.size() && plan.totalCost() >= MIN_PLAN_NANOS; index++) {
       Pattern.Quad quad = quads.get(index);
@@ -39,7 +40,8 @@ public final class TextPlanner {
         if (text != null
             && rowCount >= MIN_PATTERN_ROW_COUNT
             && canSeekObjects(quad, restriction.slot(), bindings)) {
-          addCandidates(text, computeMatchLimit(plan, rowCount), bindings, search, snapshot);
+          addCandidates(
+              text, computeMatchLimit(plan, rowCount), bindings, search, snapshot.getAsLong());
         }
       }
     }

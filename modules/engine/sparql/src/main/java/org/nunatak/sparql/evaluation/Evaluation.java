@@ -6,6 +6,7 @@ import org.apache.jena.graph.Node;
 import org.apache.jena.sparql.algebra.Op;
 import org.apache.jena.sparql.algebra.op.OpSlice;
 import org.apache.jena.sparql.core.Var;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.QueryTerms;
 import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.protocol.TermShards;
@@ -13,6 +14,7 @@ import org.nunatak.query.PreparedQuery;
 import org.nunatak.query.QueryDataset;
 import org.nunatak.query.QueryEngine;
 import org.nunatak.query.QueryRequest;
+import org.nunatak.query.ReadRecorder;
 import org.nunatak.query.ResultSink;
 import org.nunatak.query.ServiceHandler;
 import org.nunatak.query.table.QueryMemory;
@@ -31,6 +33,7 @@ public final class Evaluation {
   private long[] parameterIds = NO_IDS;
   private long[] addedQuads = NO_IDS;
   private long[] retractedQuads = NO_IDS;
+  private @Nullable ReadRecorder readRecorder;
 
   Evaluation(
       QueryEngine engine, Snapshot snapshot, QueryTerms terms, ServiceHandler serviceHandler) {
@@ -69,6 +72,12 @@ public final class Evaluation {
   public Evaluation setOverlay(long[] added, long[] retracted) {
     addedQuads = added;
     retractedQuads = retracted;
+    return this;
+  }
+
+  /** Records the reads of statements. The dictionary must record the absent terms. */
+  public Evaluation setReadRecorder(ReadRecorder recorder) {
+    readRecorder = recorder;
     return this;
   }
 
@@ -120,6 +129,13 @@ public final class Evaluation {
 
   private QueryRequest createRequest() {
     return new QueryRequest(
-        snapshot, terms, parameterIds, dataset, addedQuads, retractedQuads, serviceHandler);
+        snapshot,
+        terms,
+        parameterIds,
+        dataset,
+        addedQuads,
+        retractedQuads,
+        serviceHandler,
+        readRecorder);
   }
 }

@@ -8,15 +8,12 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.commit.Transaction;
-import org.nunatak.gateway.dictionary.RequestDictionary;
 import org.nunatak.load.write.BulkWriter;
 import org.nunatak.load.write.BulkWriters;
 import org.nunatak.protocol.IdempotencyKey;
 import org.nunatak.protocol.Placeholders;
-import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.memory.MemoryAccount;
 import org.nunatak.runtime.memory.SizeLimit;
@@ -24,6 +21,7 @@ import org.nunatak.sparql.evaluation.Evaluation;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBatchBuilder;
+import org.nunatak.term.TermDictionary;
 
 /**
  * The net changes of one request. They stay on the heap, where later operations can read and undo
@@ -159,29 +157,30 @@ final class ChangeSet implements AutoCloseable {
         toIds(adds.keySet()), toIds(Sets.difference(retractions, adds.keySet())));
   }
 
-  /** Commits the changes and returns the commit timestamp. Blocks only for a bulk commit. */
-  CompletableFuture<Long> commitChanges(
-      long baseSnapshot, @Nullable IdempotencyKey key, String user, Deadline deadline) {
-    deadline.checkActive();
-    long[] addedIds = Longs.concat(toIds(adds.keySet()), deferredAdds.toLongArray());
-    int addCount = addedIds.length / WIDTH;
-    TermBatch terms = deferredTerms.buildView();
-    long[] retractedIds = toIds(retractions);
-    if (bulkWriter == null && addCount + retractions.size() <= Transaction.QUAD_LIMIT) {
-      Transaction transaction =
-          new Transaction(key, user, baseSnapshot, addedIds, retractedIds, terms);
-      return bulkWriters.getGateway().commit(transaction, deadline);
-    }
-    BulkWriter writer = getBulkWriter();
+  /** Returns whether the changes are too many for a {@link Transaction}. */
+  boolean isBulk() {
+    return bulkWriter != null
+        || adds.size() + deferredAdds.size() / WIDTH + retractions.size() > Transaction.QUAD_LIMIT;
+  }
 
-    writer.addQuads(
-        Placeholders.resolve(
-            addedIds,
-            new RequestDictionary(bulkWriters.getGateway().getTermResolver(), deadline)
-                .internTerms(terms)),
-        addCount);
-    writer.retractQuads(retractedIds, retractions.size());
-    return CompletableFuture.completedFuture(writer.commit(baseSnapshot, key, user, deadline));
+  /** Requires that the changes are not {@link #isBulk}. */
+  Transaction createTransaction(long baseSnapshot, @Nullable IdempotencyKey key, String user) {
+    return new Transaction(
+        key, user, baseSnapshot, listHeapAdds(), toIds(retractions), deferredTerms.buildView());
+  }
+
+  /** Moves the remaining changes to the bulk writer, and returns it. */
+  BulkWriter finishBulkWriter(TermDictionary dictionary) {
+    long[] addedIds =
+        Placeholders.resolve(listHeapAdds(), dictionary.internTerms(deferredTerms.buildView()));
+    BulkWriter writer = getBulkWriter();
+    writer.addQuads(addedIds, addedIds.length / WIDTH);
+    writer.retractQuads(toIds(retractions), retractions.size());
+    return writer;
+  }
+
+  private long[] listHeapAdds() {
+    return Longs.concat(toIds(adds.keySet()), deferredAdds.toLongArray());
   }
 
   @Override

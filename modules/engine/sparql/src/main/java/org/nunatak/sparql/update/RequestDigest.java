@@ -1,5 +1,6 @@
 package org.nunatak.sparql.update;
 
+import com.google.common.hash.HashCode;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
@@ -28,7 +29,7 @@ final class RequestDigest {
   private final @Nullable String keyValue;
   private final Hasher hasher = HASH_FUNCTION.newHasher();
   private boolean graphExisted;
-  private @Nullable IdempotencyKey key;
+  private @Nullable HashCode hash;
 
   /** Starts the digest of {@code operation} on {@code operand}, an update text or a graph. */
   RequestDigest(String operation, String operand, RequestOptions options) {
@@ -68,10 +69,13 @@ final class RequestDigest {
 
   /** Ends the digest and returns the bound key, or null if the request has none. */
   @Nullable IdempotencyKey getKey() {
-    if (key == null && keyValue != null) {
-      key = new IdempotencyKey(keyValue, new RequestBinding(hasher.hash().asLong(), graphExisted));
+    if (keyValue == null) {
+      return null;
     }
-    return key;
+    if (hash == null) {
+      hash = hasher.hash();
+    }
+    return new IdempotencyKey(keyValue, new RequestBinding(hash.asLong(), graphExisted));
   }
 
   private void addStrings(List<String> strings) {

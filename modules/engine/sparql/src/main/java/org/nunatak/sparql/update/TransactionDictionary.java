@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.function.BooleanSupplier;
+import org.nunatak.query.ReadRecorder;
 import org.nunatak.runtime.memory.HeapReservation;
 import org.nunatak.sparql.RequestOptions;
 import org.nunatak.term.TermBatch;
@@ -14,7 +15,7 @@ import org.nunatak.term.TermPartReader;
 
 /**
  * A dictionary that also finds the terms that its own transaction interned, which are newer than
- * the base snapshot.
+ * the base snapshot. It records the terms that it does not find.
  */
 final class TransactionDictionary implements TermDictionary {
   /** An entry of {@link #internedIds} in a table that is being doubled. */
@@ -24,6 +25,7 @@ final class TransactionDictionary implements TermDictionary {
   private final TermAdmission admission;
   private final BooleanSupplier retainsTerms;
   private final RequestOptions options;
+  private final ReadRecorder readRecorder;
 
   /**
    * The interned IDs, without their terms, which can exceed the heap. The key is the hash of the
@@ -36,7 +38,9 @@ final class TransactionDictionary implements TermDictionary {
       TermDictionary dictionary,
       TermAdmission admission,
       BooleanSupplier retainsTerms,
-      RequestOptions options) {
+      RequestOptions options,
+      ReadRecorder readRecorder) {
+    this.readRecorder = readRecorder;
     this.dictionary = dictionary;
     this.admission = admission;
     this.retainsTerms = retainsTerms;
@@ -68,6 +72,12 @@ final class TransactionDictionary implements TermDictionary {
             ids[termIndexes.getInt(next)] = candidateIds.getLong(next);
           }
         }
+      }
+    }
+
+    for (int index = 0; index < ids.length; index++) {
+      if (ids[index] == TermIds.UNBOUND) {
+        readRecorder.recordAbsentTerm(terms, index);
       }
     }
     return ids;

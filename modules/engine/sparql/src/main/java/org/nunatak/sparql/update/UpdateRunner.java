@@ -2,12 +2,18 @@ package org.nunatak.sparql.update;
 
 import static java.util.Objects.requireNonNull;
 
+import java.io.InputStream;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.apache.jena.graph.Node;
 import org.apache.jena.sparql.algebra.op.OpSlice;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.gateway.commit.ConflictRetry;
 import org.nunatak.load.parse.RdfFormat;
 import org.nunatak.load.parse.RdfSource;
 import org.nunatak.load.write.BulkWriters;
@@ -17,6 +23,7 @@ import org.nunatak.protocol.RequestBinding;
 import org.nunatak.protocol.Submission;
 import org.nunatak.query.PreparedQuery;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.runtime.memory.MemoryAccount;
 import org.nunatak.sparql.GraphChange;
 import org.nunatak.sparql.RdfDocument;
 import org.nunatak.sparql.RequestOptions;
@@ -25,6 +32,7 @@ import org.nunatak.sparql.evaluation.RemoteClient;
 import org.nunatak.sparql.syntax.DataUpdate;
 import org.nunatak.sparql.syntax.DefaultPrefixes;
 import org.nunatak.sparql.syntax.GraphPatterns;
+import org.nunatak.sparql.syntax.Nesting;
 import org.nunatak.sparql.syntax.QuerySyntax;
 import org.nunatak.sparql.syntax.ShapeCache;
 import org.nunatak.sparql.syntax.UpdateSyntax;
@@ -71,18 +79,27 @@ public final class UpdateRunner {
   /** Evaluates an update request, which blocks, and returns its future commit timestamp. */
   public CompletableFuture<Long> executeUpdate(String text, RequestOptions options) {
     RequestDigest digest = new RequestDigest("update", text, options);
-    CompletableFuture<Long> commit;
-    try {
-      commit = startCommit(text, options, digest);
-    } catch (StoreException failure) {
-      commit = CompletableFuture.failedFuture(failure);
-    }
-    return commit.exceptionallyCompose(
-        failure -> findFirstOutcome(StoreException.from(failure), digest.getKey(), options));
+    return evaluateUntilFinal(options, retry -> startCommit(text, options, digest, retry))
+        .exceptionallyCompose(
+            failure -> findFirstOutcome(StoreException.from(failure), digest.getKey(), options));
+  }
+
+  /** See {@link ConflictRetry#runUpdate}. Each evaluation releases the memory of the one before. */
+  private static <T> CompletableFuture<T> evaluateUntilFinal(
+      RequestOptions options, Function<ConflictRetry, CompletableFuture<T>> evaluation) {
+    MemoryAccount memory = options.deadline().getMemory();
+    long initialBytes = memory.getUsedBytes();
+    return ConflictRetry.runUpdate(
+        options.deadline(),
+        Thread::startVirtualThread,
+        retry -> {
+          memory.shrinkTo(initialBytes);
+          return Nesting.guardStack(() -> evaluation.apply(retry));
+        });
   }
 
   private CompletableFuture<Long> startCommit(
-      String text, RequestOptions options, RequestDigest digest) {
+      String text, RequestOptions options, RequestDigest digest, ConflictRetry retry) {
     try (UpdateTransaction transaction =
         new UpdateTransaction(runner, bulkWriters, options, digest)) {
       DataUpdate data =
@@ -91,20 +108,20 @@ public final class UpdateRunner {
         throw UpdateShape.createUnionDeletionFailure();
       }
       if (data != null && data.condition() == null) {
-        return transaction.commitData(data);
+        return transaction.commitData(data, retry);
       }
       ShapeCache.Match<PreparedQuery> condition =
           data == null ? null : findCondition(data, options);
       if (data != null && condition != null) {
         return transaction.hasSolution(condition.shape(), condition.parameters())
-            ? transaction.commitData(data)
-            : transaction.commitChanges();
+            ? transaction.commitData(data, retry)
+            : transaction.commitChanges(retry);
       }
 
       ShapeCache.Match<UpdateShape> match =
           shapeCache.findShape(text, options.baseIri(), options.deadline());
       match.shape().applyOperations(transaction, match.parameters());
-      return transaction.commitChanges();
+      return transaction.commitChanges(retry);
     }
   }
 
@@ -163,34 +180,89 @@ public final class UpdateRunner {
             options.deadline())) {
       return repeatGraphChange(documents, digest, options);
     }
+    GraphChange change =
+        replaces
+            ? replaceGraph(graph, documents, digest, options)
+            : appendGraph(graph, write == GraphWrite.CREATE, documents, digest, options);
+    IdempotencyKey key = digest.getKey();
+    return key == null
+        ? change
+        : new GraphChange(change.timestamp(), findFirstBinding(key, options).graphExisted());
+  }
+
+  /** Whether the graph exists affects only the status, so appends never conflict. */
+  private GraphChange appendGraph(
+      Node graph,
+      boolean mustBeNew,
+      List<RdfDocument> documents,
+      RequestDigest digest,
+      RequestOptions options) {
     try (UpdateTransaction transaction =
         new UpdateTransaction(runner, bulkWriters, options, digest)) {
       transaction.beginOperation(false, false);
-      boolean existed = graphIri == null || transaction.hasStatements(graph);
-      if (write == GraphWrite.CREATE && existed) {
+      boolean existed =
+          GraphPatterns.isDefaultGraph(graph) || transaction.hasStatementsUnchecked(graph);
+      if (mustBeNew && existed) {
         return repeatGraphChange(documents, digest, options);
       }
       digest.setGraphExisted(existed);
-      if (replaces && existed) {
-        transaction.prepareReplacement(graph);
+      readDocuments(graph, documents, digest, options, transaction::addDocument);
+      return new GraphChange(Futures.await(transaction.commitChanges(null)), existed);
+    }
+  }
+
+  private GraphChange replaceGraph(
+      Node graph, List<RdfDocument> documents, RequestDigest digest, RequestOptions options) {
+    AtomicBoolean isBodyRead = new AtomicBoolean();
+    try (DocumentBuffer buffer = new DocumentBuffer(options.deadline().getMemory())) {
+      return Futures.await(
+          evaluateUntilFinal(
+              options,
+              retry -> {
+                try (UpdateTransaction transaction =
+                    new UpdateTransaction(runner, bulkWriters, options, digest)) {
+                  boolean existed = transaction.prepareReplacement(graph);
+                  digest.setGraphExisted(existed);
+                  if (!documents.isEmpty()) {
+                    transaction.requireStatementsOf(graph);
+                  }
+                  Consumer<long[]> addQuads = transaction::addDocumentQuads;
+                  if (isBodyRead.getAndSet(true)) {
+                    buffer.getBatches().forEach(addQuads);
+                  } else {
+                    readDocuments(
+                        graph,
+                        documents,
+                        digest,
+                        options,
+                        (content, source) ->
+                            transaction.encodeDocument(
+                                content, source, addQuads.andThen(buffer::addQuads)));
+                  }
+                  return transaction
+                      .commitChanges(buffer.isComplete() ? retry : null)
+                      .thenApply(timestamp -> new GraphChange(timestamp, existed));
+                }
+              }));
+    }
+  }
+
+  private static void readDocuments(
+      Node graph,
+      List<RdfDocument> documents,
+      RequestDigest digest,
+      RequestOptions options,
+      BiConsumer<InputStream, RdfSource> parser) {
+    String graphIri = GraphPatterns.isDefaultGraph(graph) ? null : graph.getURI();
+    for (RdfDocument document : documents) {
+      RdfFormat format = RdfFormat.findByMediaType(document.mediaType());
+      if (format == null) {
+        throw new StoreException(
+            StoreException.Code.INVALID_INPUT, "unsupported media type " + document.mediaType());
       }
-      if (replaces && !documents.isEmpty()) {
-        transaction.requireStatementsOf(graph);
-      }
-      for (RdfDocument document : documents) {
-        RdfFormat format = RdfFormat.findByMediaType(document.mediaType());
-        if (format == null) {
-          throw new StoreException(
-              StoreException.Code.INVALID_INPUT, "unsupported media type " + document.mediaType());
-        }
-        String baseIri = graphIri != null ? graphIri : options.baseIri();
-        RdfSource source = RdfSource.of("request body", format, baseIri, graphIri);
-        digest.readDocument(document, content -> transaction.addDocument(content, source));
-      }
-      long timestamp = Futures.await(transaction.commitChanges());
-      IdempotencyKey key = digest.getKey();
-      return new GraphChange(
-          timestamp, key == null ? existed : findFirstBinding(key, options).graphExisted());
+      String baseIri = graphIri != null ? graphIri : options.baseIri();
+      RdfSource source = RdfSource.of("request body", format, baseIri, graphIri);
+      digest.readDocument(document, content -> parser.accept(content, source));
     }
   }
 

@@ -14,6 +14,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.jena.graph.Node;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.gateway.commit.ConflictRetry;
+import org.nunatak.gateway.commit.ReadSet;
 import org.nunatak.gateway.commit.Transaction;
 import org.nunatak.gateway.dictionary.RequestDictionary;
 import org.nunatak.gateway.snapshot.Snapshot;
@@ -28,6 +30,7 @@ import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.Placeholders;
 import org.nunatak.protocol.TermShards;
 import org.nunatak.query.PreparedQuery;
+import org.nunatak.query.ReadRecorder;
 import org.nunatak.query.ResultSink;
 import org.nunatak.runtime.AuditLog;
 import org.nunatak.runtime.memory.HeapReservation;
@@ -58,6 +61,7 @@ final class UpdateTransaction implements AutoCloseable {
   private final RequestOptions options;
   private final RequestDigest digest;
   private final ChangeSet changes;
+  private final ReadRecorder readRecorder = new ReadRecorder();
   private final DocumentEncoder documentEncoder;
   private final TermAdmission termAdmission;
   private final TermDictionary dictionary;
@@ -83,7 +87,8 @@ final class UpdateTransaction implements AutoCloseable {
             new RequestDictionary(runner.getGateway().getTermResolver(), options.deadline()),
             termAdmission,
             changes::retainsAdds,
-            options);
+            options,
+            readRecorder);
     if (options.snapshot().isPresent()) {
       // It must not be collected while documents arrive.
       requestSnapshot();
@@ -100,17 +105,16 @@ final class UpdateTransaction implements AutoCloseable {
     changes.beginOperation(laterOperationReads, laterOperationRetracts);
   }
 
-  /** Commits a request that consists of {@code data}, and returns the commit timestamp. */
-  CompletableFuture<Long> commitData(DataUpdate data) {
+  /** Like {@link #commitChanges}, for a request whose changes are {@code data}. */
+  CompletableFuture<Long> commitData(DataUpdate data, @Nullable ConflictRetry retry) {
     checkAddedTerms(data);
     Transaction transaction = createTransaction(data);
     if (transaction == null) {
       applyData(data);
-      return commitChanges();
+      return commitChanges(retry);
     }
     termAdmission.admitTerms(data.terms());
-    options.deadline().checkActive();
-    return keepSnapshotDuring(runner.getGateway().commit(transaction, options.deadline()));
+    return keepSnapshotDuring(commitTransaction(transaction, retry));
   }
 
   private static void checkAddedTerms(DataUpdate data) {
@@ -230,10 +234,15 @@ final class UpdateTransaction implements AutoCloseable {
     transferGraph(graph, null, true);
   }
 
-  /** Clears {@code graph}, which has statements, for the documents that are added next. */
-  void prepareReplacement(Node graph) {
-    changes.markReplacement();
-    clearGraph(graph);
+  /** Clears {@code graph} for the documents that are added next, and returns whether it existed. */
+  boolean prepareReplacement(Node graph) {
+    beginOperation(false, false);
+    boolean exists = GraphPatterns.isDefaultGraph(graph) || hasStatements(graph);
+    if (exists) {
+      changes.markReplacement();
+      clearGraph(graph);
+    }
+    return exists;
   }
 
   /**
@@ -270,6 +279,11 @@ final class UpdateTransaction implements AutoCloseable {
     return createEvaluation().hasStatements(graph);
   }
 
+  /** Like {@link #hasStatements}, if the answer does not affect the changes. */
+  boolean hasStatementsUnchecked(Node graph) {
+    return runner.createEvaluation(getSnapshot(), options).hasStatements(graph);
+  }
+
   /** Documents are parsed one at a time, so only the largest {@code byteCount} stays reserved. */
   void reserveParserMemory(long byteCount) {
     if (byteCount > reservedParserBytes) {
@@ -278,16 +292,21 @@ final class UpdateTransaction implements AutoCloseable {
     }
   }
 
-  void addDocument(InputStream content, RdfSource source) {
+  /** Adds a batch of the quads of a document. */
+  void addDocumentQuads(long[] quads) {
+    options.deadline().checkActive();
+    if (replacementCheck != null) {
+      replacementCheck.observeQuads(quads);
+    }
+    changes.addQuads(quads, quads.length / WIDTH);
+  }
 
-    Consumer<long[]> addQuads =
-        quads -> {
-          options.deadline().checkActive();
-          if (replacementCheck != null) {
-            replacementCheck.observeQuads(quads);
-          }
-          changes.addQuads(quads, quads.length / WIDTH);
-        };
+  void addDocument(InputStream content, RdfSource source) {
+    encodeDocument(content, source, this::addDocumentQuads);
+  }
+
+  /** Parses a document, and passes its quads to {@code addQuads} in batches. */
+  void encodeDocument(InputStream content, RdfSource source, Consumer<long[]> addQuads) {
     ParseBudget budget = options.createParseBudget();
     try {
       if (changes.retainsAdds()) {
@@ -304,23 +323,66 @@ final class UpdateTransaction implements AutoCloseable {
     }
   }
 
-  /** Returns the commit timestamp. The transaction may be closed before the future completes. */
-  CompletableFuture<Long> commitChanges() {
+  /**
+   * Returns the commit timestamp. The transaction may be closed before the future completes. Blocks
+   * only for a bulk commit.
+   *
+   * @param retry present if the caller can evaluate the request again
+   */
+  CompletableFuture<Long> commitChanges(@Nullable ConflictRetry retry) {
     if (replacementCheck != null) {
       replacementCheck.checkComplete();
     }
     CompletableFuture<Long> commit =
-        changes.commitChanges(
-            snapshot == null ? 0 : getSnapshot().getTimestamp(),
-            digest.getKey(),
-            options.user(),
-            options.deadline());
+        changes.isBulk()
+            ? CompletableFuture.completedFuture(commitInBulk(retry))
+            : commitTransaction(
+                changes.createTransaction(getBaseSnapshot(), digest.getKey(), options.user()),
+                retry);
     if (!clearedGraphs.isEmpty()
         || changes.getAddedCount() + changes.getRetractedCount() > Transaction.QUAD_LIMIT) {
       // The commit completes on a protocol thread, which must not wait for the log's output.
       commit.thenAcceptAsync(this::logCommit, Thread::startVirtualThread);
     }
     return keepSnapshotDuring(commit);
+  }
+
+  private CompletableFuture<Long> commitTransaction(
+      Transaction transaction, @Nullable ConflictRetry retry) {
+    options.deadline().checkActive();
+    ReadRecorder.Reads reads = readRecorder.getReads();
+    ReadSet readSet = createReadSet(reads.patterns(), options.deadline().isLongRequest(), retry);
+    return runner
+        .getGateway()
+        .commit(
+            readSet == null ? transaction : transaction.withReads(readSet, reads.terms()),
+            options.deadline());
+  }
+
+  private long commitInBulk(@Nullable ConflictRetry retry) {
+    options.deadline().checkActive();
+    ReadRecorder.Reads reads = readRecorder.getReads();
+    ReadSet readSet = createReadSet(internTerms(reads.terms(), reads.patterns()), true, retry);
+    return changes
+        .finishBulkWriter(dictionary)
+        .commit(getBaseSnapshot(), readSet, digest.getKey(), options.user(), options.deadline());
+  }
+
+  /** A request that names its snapshot asks for a conflict if anything that it read has changed. */
+  private @Nullable ReadSet createReadSet(
+      long[] patterns, boolean isLarge, @Nullable ConflictRetry retry) {
+    boolean isSnapshotFixed = options.snapshot().isPresent();
+    return patterns.length == 0
+        ? null
+        : new ReadSet(
+            getBaseSnapshot(),
+            patterns,
+            isLarge && !isSnapshotFixed,
+            isSnapshotFixed ? null : retry);
+  }
+
+  private long getBaseSnapshot() {
+    return snapshot == null ? 0 : getSnapshot().getTimestamp();
   }
 
   private void logCommit(long timestamp) {
@@ -356,7 +418,8 @@ final class UpdateTransaction implements AutoCloseable {
   }
 
   private Evaluation createEvaluation() {
-    return changes.applyOverlay(runner.createEvaluation(getSnapshot(), options, dictionary));
+    return changes.applyOverlay(
+        runner.createEvaluation(getSnapshot(), options, dictionary).setReadRecorder(readRecorder));
   }
 
   private Snapshot getSnapshot() {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
@@ -97,6 +98,33 @@ public final class LsmView implements StoreView {
       // A statement that was present at the base snapshot and still is, was added again.
       return timestamp <= baseSnapshot;
     };
+  }
+
+  @Override
+  public @Nullable Key findDifference(
+      IndexOrder order,
+      KeyInterval interval,
+      long afterTimestamp,
+      long throughTimestamp,
+      Predicate<long[]> quadFilter) {
+    VersionCursor changes =
+        selectChanges(order, afterTimestamp, throughTimestamp).openVersionCursor(interval);
+    SourceSelector oldVersions =
+        createSelector(order, new VersionFilter(-1, afterTimestamp, false));
+    long[] quad = new long[Rows.KEY_WIDTH];
+    while (changes.advance()) {
+      for (int column = 0; column < quad.length; column++) {
+        quad[order.getQuadColumn(column)] = changes.row[column];
+      }
+      if (changes.isNewKey() && quadFilter.test(quad)) {
+        long oldVersion = oldVersions.findNewestVersion(changes.row);
+        boolean wasAbsent = oldVersion < 0 || Rows.isRetraction(oldVersion);
+        if (wasAbsent != Rows.isRetraction(changes.getVersion())) {
+          return Key.of(quad, 0);
+        }
+      }
+    }
+    return null;
   }
 
   @Override

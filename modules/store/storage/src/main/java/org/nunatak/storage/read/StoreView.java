@@ -2,6 +2,7 @@ package org.nunatak.storage.read;
 
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
 import org.nunatak.storage.key.KeyInterval;
@@ -34,6 +35,17 @@ public interface StoreView extends AutoCloseable {
    */
   Predicate<long[]> createChangeTest(
       long afterTimestamp, long throughTimestamp, List<GraphReplacement> replacements);
+
+  /**
+   * Returns a statement of {@code interval} that is present at exactly one of the two timestamps
+   * and passes {@code quadFilter}, as its SPO key, or null if there is none.
+   */
+  @Nullable Key findDifference(
+      IndexOrder order,
+      KeyInterval interval,
+      long afterTimestamp,
+      long throughTimestamp,
+      Predicate<long[]> quadFilter);
 
   /** Encodes the versions in (after, through] for a prefix of {@code interval}. */
   VersionChunk exportVersions(

@@ -133,6 +133,10 @@ public final class ClientPool {
         retractions,
         baseSnapshot,
         fillerCount,
+        slot % 3 != 0
+            && retractions == 0
+            && baseSnapshot == Attempt.NO_TIMESTAMP
+            && fillerCount == 0,
         new ArrayList<>(1));
   }
 

@@ -27,6 +27,7 @@ import org.nunatak.verification.history.Write;
  */
 final class GroupTerms {
   private static final String FILLER_VIEW = "FILLER";
+  private static final String RANK_VIEW = "RANK";
 
   /** A term in SPARQL syntax, and as a cell of a parsed result. */
   private record Term(String syntax, Object cell) {
@@ -77,6 +78,13 @@ final class GroupTerms {
 
   String formatUpdate(Write write) {
     String insertion = "INSERT DATA { " + scopeToGraph(formatTriples(write.adds())) + " }";
+    if (write.isRanked()) {
+      return "INSERT { %s } WHERE { SELECT (COUNT(*) AS ?rank) { %s } } ;\n%s"
+          .formatted(
+              formatRankPattern("<" + prefix + "slot" + write.slot() + ">", "?rank"),
+              formatRankPattern("?s", "?o"),
+              insertion);
+    }
     return write.retractions() == 0
         ? insertion
         : "DELETE DATA { "
@@ -131,6 +139,7 @@ final class GroupTerms {
                     + " BIND("
                     + firstPredicate
                     + " AS ?p)"),
+            formatBranch(RANK_VIEW, formatRankPattern("?s", "?o")),
             formatBranch(
                 FILLER_VIEW,
                 "{ SELECT (COUNT(*) AS ?o) WHERE { ?filler <" + prefix + "filler> ?value } }"))
@@ -144,12 +153,18 @@ final class GroupTerms {
     }
     long[] views = new long[View.values().length];
     long fillerCount = -1;
+    Map<Integer, Long> ranksBySlot = new HashMap<>();
     String anomaly = null;
     try {
       for (List<@Nullable Object> row : SelectResult.parse(body).rows().getRows()) {
         Integer statement = statementIndexes.get(row.subList(1, row.size()));
         if (FILLER_VIEW.equals(row.getFirst())) {
           fillerCount = AnswerRows.getLong(row, 3);
+        } else if (RANK_VIEW.equals(row.getFirst())) {
+          int slot = Integer.parseInt(String.valueOf(row.get(1)).replace(prefix + "slot", ""));
+          if (ranksBySlot.put(slot, AnswerRows.getLong(row, 3)) != null) {
+            anomaly = "slot " + slot + " has two ranks";
+          }
         } else if (statement == null) {
           anomaly = "row " + row + " was never written";
         } else {
@@ -163,7 +178,8 @@ final class GroupTerms {
     } catch (IOException | RuntimeException e) {
       anomaly = "malformed result: " + e;
     }
-    return new Read(group, requestedSnapshot, attempt, views, fillerCount, anomaly);
+    return new Read(
+        group, requestedSnapshot, attempt, views, fillerCount, Map.copyOf(ranksBySlot), anomaly);
   }
 
   private Stream<Term> getTerms(int statement) {
@@ -178,6 +194,10 @@ final class GroupTerms {
         .mapToObj(statement ->
             getTerms(statement).map(Term::syntax).collect(Collectors.joining(" ", "", " .\n")))
         .collect(Collectors.joining());
+  }
+
+  private String formatRankPattern(String subject, String object) {
+    return scopeToGraph(subject + " <" + prefix + "rank> " + object);
   }
 
   private String scopeToGraph(String pattern) {

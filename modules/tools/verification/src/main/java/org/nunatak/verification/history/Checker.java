@@ -12,6 +12,7 @@ public interface Checker {
         new SnapshotContents(),
         new RealTimeOrder(),
         new RetractionConflicts(),
+        new SerializableUpdates(),
         new IdempotentRetries(),
         new MinorityRefusesWrites(),
         new DocumentedResponses());

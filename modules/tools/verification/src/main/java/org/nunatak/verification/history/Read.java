@@ -1,5 +1,6 @@
 package org.nunatak.verification.history;
 
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -7,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param requestedSnapshot the snapshot parameter, or {@link Attempt#NO_TIMESTAMP}
  * @param views the statements found, by ordinal of {@link View}
+ * @param ranksBySlot the rank of each visible {@link Write#isRanked} write
  * @param anomaly a duplicate row, a row that no client wrote, or a malformed result
  */
 public record Read(
@@ -15,6 +17,7 @@ public record Read(
     Attempt attempt,
     long[] views,
     long fillerCount,
+    Map<Integer, Long> ranksBySlot,
     @Nullable String anomaly) {
   public long getSnapshot() {
     return attempt.timestamp();

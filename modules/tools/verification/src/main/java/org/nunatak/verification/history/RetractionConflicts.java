@@ -4,8 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * A write aborts if, and only if, another commit changed a statement that it retracts after its
- * base.
+ * A write that reads nothing aborts if, and only if, another commit changed a statement that it
+ * retracts after its base.
  */
 final class RetractionConflicts implements Checker {
   @Override
@@ -25,7 +25,7 @@ final class RetractionConflicts implements Checker {
             .ifPresent(acknowledgement ->
                 checkCommit(write, acknowledgement.timestamp(), overlapping, violations));
         write.attempts().stream()
-            .filter(Attempt::isAborted)
+            .filter(attempt -> attempt.isAborted() && !write.isRanked())
             .findFirst()
             .ifPresent(abort -> checkAbort(write, abort, overlapping, known, violations));
       }

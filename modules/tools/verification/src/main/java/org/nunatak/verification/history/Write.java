@@ -10,6 +10,8 @@ import java.util.Optional;
  * @param adds the markers of {@code slot} and any shared statements
  * @param baseSnapshot the snapshot parameter, or {@link Attempt#NO_TIMESTAMP}
  * @param fillerCount the number of further triples, which make it a bulk load
+ * @param isRanked whether it also counts the ranks in its group, and adds that count as its own
+ *     rank
  */
 public record Write(
     int group,
@@ -18,6 +20,7 @@ public record Write(
     long retractions,
     long baseSnapshot,
     int fillerCount,
+    boolean isRanked,
     List<Attempt> attempts) {
   /** Returns the first successful attempt, if it reported a timestamp. */
   Optional<Attempt> findAcknowledgement() {

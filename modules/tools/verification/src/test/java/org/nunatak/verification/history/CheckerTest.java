@@ -3,6 +3,7 @@ package org.nunatak.verification.history;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -31,14 +32,27 @@ class CheckerTest {
                 retractions,
                 base,
                 0,
+                false,
                 List.of(attempts)));
   }
 
+  private void addRankedWrite(int slot, Attempt attempt) {
+    history
+        .writes()
+        .add(new Write(0, slot, Statements.getMarkers(slot), 0, NONE, 0, true, List.of(attempt)));
+  }
+
   private long[] addRead(long snapshot, long statements) {
+    return addRead(snapshot, statements, Map.of());
+  }
+
+  private long[] addRead(long snapshot, long statements, Map<Integer, Long> ranksBySlot) {
     long[] views = {
       statements, statements, statements, statements, Statements.computeJoin(statements)
     };
-    history.reads().add(new Read(0, NONE, createAttempt(200, snapshot), views, 0, null));
+    history
+        .reads()
+        .add(new Read(0, NONE, createAttempt(200, snapshot), views, 0, ranksBySlot, null));
     return views;
   }
 
@@ -115,7 +129,9 @@ class CheckerTest {
 
   @Test
   void rejectsAPartialLoad() {
-    history.writes().add(new Write(0, 0, FIRST, 0, NONE, 100, List.of(createAttempt(204, 10))));
+    history
+        .writes()
+        .add(new Write(0, 0, FIRST, 0, NONE, 100, false, List.of(createAttempt(204, 10))));
     addRead(10, FIRST);
     assertThat(getFailedCheckers()).containsExactly("SnapshotContents");
   }
@@ -139,6 +155,26 @@ class CheckerTest {
     addWrite(0, SHARED, 0, NONE, createAttempt(204, 10));
     addWrite(1, 0, SHARED, 9, createAttempt(204, 11));
     assertThat(getFailedCheckers()).containsExactly("RetractionConflicts");
+  }
+
+  @Test
+  void rejectsWriteSkew() {
+    addRankedWrite(1, createAttempt(204, 10));
+    addRankedWrite(0, createAttempt(204, 11));
+    addRead(11, FIRST | SECOND, Map.of(1, 0L, 0, 1L));
+    assertThat(getFailedCheckers()).isEmpty();
+
+    addRead(11, FIRST | SECOND, Map.of(1, 0L, 0, 0L));
+
+    assertThat(getFailedCheckers()).containsExactly("SerializableUpdates");
+  }
+
+  @Test
+  void rejectsAnAbortInsteadOfAnotherEvaluation() {
+    addRankedWrite(0, createAttempt(204, 10));
+    addRankedWrite(1, createAttempt(409, NONE));
+
+    assertThat(getFailedCheckers()).containsExactly("SerializableUpdates");
   }
 
   @Test

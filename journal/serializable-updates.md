@@ -1,0 +1,57 @@
+# Serializable updates
+
+## Problem
+
+Only retractions were checked. Twelve racing `INSERT { ... } WHERE { FILTER NOT EXISTS { ... } }` gave 225 owners to 20 identifiers, and two `PUT`s of a new graph left both documents.
+The fix must not slow `INSERT DATA` or updates of different subjects, and an update that reads much must neither starve nor stall the others.
+
+## Where reads are recorded
+
+A read set is a list of quad patterns with wildcards. The options below were compared by reading the code; only the last was built.
+
+| Option | Verdict |
+|---|---|
+| Graphs and predicates, as for large retractions | Every conditional update of `bench` reads and writes `revision`, so all would conflict |
+| The triple patterns of the algebra | No way of reading can bypass them. But `:a :p ?x . ?x :label ?l` would depend on all labels |
+| Key intervals in the gateway or on the replicas | Each cache, read copy and stage is another path to cover |
+| The lookups of each operator | Exact, but a new operator that forgets them fails silently |
+| The algebra's patterns, intersected with the lookups that pass a decorator of `StatementSource` | Chosen |
+
+The decorator sits where an update's own changes are overlaid, so a path around it also breaks requests of several operations. Stages and the text index do go around it. They get
+their timestamp from `QueryRequest.beginUnobservedRead`, which falls back to the algebra's patterns. `SerializableUpdateTest` runs random patterns at two snapshots and requires a conflict whenever the solutions differ.
+
+Operators skip a lookup if a constant has no ID, in at least three places. So the transaction's dictionary records each term that it did not find, as "any statement with this term", and that too is intersected with the algebra.
+The commit mints those terms in its own trip through the log, as it does for retractions. A separate check of the lexicon would have been a second kind of validation, and would abort for a term that was minted for another purpose.
+
+A wrong guess: that a two-pattern join from a constant always looks up. With statistics from a nearly empty store the plan scanned the predicate, so the read set depends on the plan.
+
+## How they are checked
+
+The leader keeps the position of the last change in seven tables of 32,768 slots, by S, SP, PO, O, PG, P and G. A pattern is unchanged if any table that it binds says so.
+Scanning the commits since the snapshot would be exact, but its cost grows with the delay, and so with overload.
+If the tables cannot rule out a change, the replicas compare presence at both timestamps. So adding a present statement never conflicts with a read, and neither does what a replacement has kept.
+
+## Starvation
+
+If commits keep changing what an update reads, then in timestamp order either it or they must wait.
+
+| Option | Verdict |
+|---|---|
+| Evaluate again until it succeeds | Starves |
+| Reserve the patterns for the next evaluation | Chosen for small updates. Alone, it would stall writers for a whole `COPY` of a live graph, and never let a 50 s `DROP` commit; both worked before |
+| Serialize the update at its snapshot, if no commit since has read what it writes | Chosen for large updates. For all updates, it would give up timestamp order where a wait of milliseconds keeps it |
+| Evaluate only the difference again | Needs incremental forms of all operators |
+
+`ReorderWindow` has the conditions. Every snapshot still equals a serial run of the updates in it, which `ReorderWindowTest` checks by replay. A query can see a commit before a reordered update that precedes it.
+
+Simulation of three nodes, an evaluation of 1 s, and 2,000 commits/s of which half change the predicate that it reads (`ContendedUpdateTest`):
+
+| | Evaluations | Longest matching commit | Longest other commit |
+|---|---|---|---|
+| Reservation | 2 | 1,017 ms | 6 ms |
+
+## Large retractions
+
+Reservations replace the pauses of [bug 73](bugs/73-large-retraction-starved.md). Its open case had two causes: every load counted as a change of everything, and a pause ended after 10 s for loads too.
+Large updates and uploads now send the graphs and predicates that they write, and a reservation holds overlapping loads for its whole lease. Commits still wait for at most 10 s.
+The first validation, which is the long one, now holds back nothing.

@@ -1,0 +1,119 @@
+package org.nunatak.gateway.commit;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.gateway.context.GatewayContext;
+import org.nunatak.protocol.LeaderMethods;
+import org.nunatak.runtime.Deadline;
+import org.nunatak.runtime.StoreException;
+
+/**
+ * Evaluates an update again after each conflict, while its deadline allows. Only the last conflict
+ * becomes the outcome of its idempotency key. The evaluations share one {@link Reservation}.
+ * Thread-safe.
+ */
+public final class ConflictRetry {
+  /** The time that remains, after the last evaluation, to log its conflict. */
+  private static final Duration ABORT_MARGIN = Duration.ofMillis(100);
+
+  private final Deadline deadline;
+  private @Nullable Reservation reservation;
+  private Duration remainingAtStart = Duration.ZERO;
+  private @Nullable Duration preparationTime;
+  private boolean isRetryGranted;
+
+  private ConflictRetry(Deadline deadline) {
+    this.deadline = deadline;
+  }
+
+  /**
+   * Calls {@code evaluation} on this thread, and after each conflict on {@code executor}. It must
+   * read a new snapshot, and pass its argument on in the {@link ReadSet} of its commit.
+   */
+  public static <T> CompletableFuture<T> runUpdate(
+      Deadline deadline,
+      Executor executor,
+      Function<ConflictRetry, CompletableFuture<T>> evaluation) {
+    ConflictRetry retry = new ConflictRetry(deadline);
+    return retry
+        .evaluateUpdate(executor, evaluation)
+        .whenComplete((_, _) -> retry.releaseReservation());
+  }
+
+  private <T> CompletableFuture<T> evaluateUpdate(
+      Executor executor, Function<ConflictRetry, CompletableFuture<T>> evaluation) {
+    synchronized (this) {
+      remainingAtStart = deadline.getRemaining();
+      preparationTime = null;
+      isRetryGranted = false;
+    }
+    CompletableFuture<T> result;
+    try {
+      result = evaluation.apply(this);
+    } catch (StoreException failure) {
+      result = CompletableFuture.failedFuture(failure);
+    }
+    return result.exceptionallyCompose(failure ->
+        isRetryDue(StoreException.from(failure))
+            ? CompletableFuture.completedFuture(this)
+                .thenComposeAsync(_ -> evaluateUpdate(executor, evaluation), executor)
+            : CompletableFuture.failedFuture(failure));
+  }
+
+  private synchronized boolean isRetryDue(StoreException failure) {
+    return isRetryGranted && failure.getCode() == StoreException.Code.CONFLICT;
+  }
+
+  /**
+   * Ends the preparation of the current evaluation's record, and returns the shared reservation.
+   */
+  synchronized Reservation beginCommit(GatewayContext context) {
+    if (preparationTime == null) {
+      preparationTime = getElapsedTime();
+    }
+    if (reservation == null) {
+      reservation = new Reservation(context);
+    }
+    return reservation;
+  }
+
+  /** Returns whether the conflict of the current evaluation leads to another one. */
+  synchronized boolean requestRetry() {
+    isRetryGranted =
+        !deadline.isCancelled()
+            && deadline
+                    .getRemaining()
+                    .compareTo(getElapsedTime().multipliedBy(2).plus(ABORT_MARGIN))
+                > 0;
+    return isRetryGranted;
+  }
+
+  /**
+   * Returns whether a reservation would hold back commits until the next evaluation is submitted.
+   */
+  synchronized boolean isReservationUseful() {
+    return requireNonNull(preparationTime)
+            .compareTo(LeaderMethods.ReservationRequest.COMMIT_HOLD_LIMIT)
+        < 0;
+  }
+
+  /** Returns the time since the current evaluation began. */
+  synchronized Duration getElapsedTime() {
+    return remainingAtStart.minus(deadline.getRemaining());
+  }
+
+  private void releaseReservation() {
+    Reservation held;
+    synchronized (this) {
+      held = reservation;
+    }
+    if (held != null) {
+      held.releasePatterns();
+    }
+  }
+}

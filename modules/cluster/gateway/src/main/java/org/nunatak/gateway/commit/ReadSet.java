@@ -1,0 +1,20 @@
+package org.nunatak.gateway.commit;
+
+import org.jspecify.annotations.Nullable;
+import org.nunatak.protocol.Placeholders;
+
+/**
+ * What an update has read. It commits only if that is serializable.
+ *
+ * @param patterns as in a {@link org.nunatak.protocol.PatternSet}; they cover every statement whose
+ *     presence or absence at {@code snapshot} has affected the update
+ * @param mayReorder whether it may be serialized at its snapshot, and not only at its commit
+ * @param retry present if a conflict leads to another evaluation
+ */
+public record ReadSet(
+    long snapshot, long[] patterns, boolean mayReorder, @Nullable ConflictRetry retry) {
+  /** Returns this set with {@code ids[i]} in place of the placeholder of term i. */
+  public ReadSet resolvePlaceholders(long[] ids) {
+    return new ReadSet(snapshot, Placeholders.resolve(patterns, ids), mayReorder, retry);
+  }
+}

@@ -1,0 +1,61 @@
+package org.nunatak.gateway.commit;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.nunatak.gateway.context.GatewayContext;
+import org.nunatak.protocol.LeaderMethods;
+import org.nunatak.protocol.PatternSet;
+import org.nunatak.protocol.Submission;
+import org.nunatak.runtime.Deadline;
+
+/** One request's use of {@link LeaderMethods#RESERVE_PATTERNS}. Its calls must not overlap. */
+final class Reservation {
+  private static final Duration MIN_LEASE = Duration.ofSeconds(1);
+  private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(1);
+  private static final int PATTERN_LIMIT = 1 << 13;
+
+  private final GatewayContext context;
+  private volatile long id = Submission.NO_RESERVATION;
+
+  Reservation(GatewayContext context) {
+    this.context = context;
+  }
+
+  long getId() {
+    return id;
+  }
+
+  /** Reserves {@code patterns} for a step that took {@code expectedDuration} the last time. */
+  CompletableFuture<Submission.ValidationRequired> reservePatterns(
+      long[] patterns, long validatedPosition, Duration expectedDuration, Deadline deadline) {
+    if (id == Submission.NO_RESERVATION) {
+      id = context.environment().getRandom().nextLong(1, Long.MAX_VALUE);
+    }
+    long leaseMillis = MIN_LEASE.plus(expectedDuration.multipliedBy(2)).toMillis();
+    return CompletableFuture.supplyAsync(
+            () ->
+                new LeaderMethods.ReservationRequest(
+                    id,
+                    new PatternSet(PATTERN_LIMIT).addPatterns(patterns).toArray(),
+                    leaseMillis,
+                    validatedPosition),
+            context.environment().getIoExecutor())
+        .thenCompose(request ->
+            context
+                .leader()
+                .call(LeaderMethods.RESERVE_PATTERNS, request, deadline.getRemaining()));
+  }
+
+  /** Does not wait for the leader, where the lease ends the reservation in any case. */
+  void releasePatterns() {
+    if (id != Submission.NO_RESERVATION) {
+      context
+          .leader()
+          .call(
+              LeaderMethods.RESERVE_PATTERNS,
+              new LeaderMethods.ReservationRequest(id, new long[0], 0, Long.MAX_VALUE),
+              RELEASE_TIMEOUT);
+      id = Submission.NO_RESERVATION;
+    }
+  }
+}

@@ -1,0 +1,129 @@
+package org.nunatak.sequencer.admission;
+
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.protocol.LogRecord;
+import org.nunatak.protocol.PatternSet;
+import org.nunatak.protocol.Submission;
+import org.nunatak.sequencer.leader.LeaderContext;
+import org.nunatak.storage.key.IndexOrder;
+import org.nunatak.storage.read.GraphReplacement;
+
+/**
+ * Decides whether appending a commit or a load keeps the log serializable: its retractions must
+ * collide with nothing, and its reads must still hold (journal/serializable-updates.md). It never
+ * aborts a record, but asks the sender to validate it on the replicas.
+ *
+ * <p>A submission is never accepted after a copy of it was refused for a real conflict. So a sender
+ * that finds one may abort, or evaluate its update again, while copies are still in the network.
+ */
+final class CommitValidator {
+  private static final int GRAPHS_PER_RECORD = 1 << 16;
+
+  private final LeaderContext context;
+  private final ReservationTable reservations;
+  private final ConflictWindow changes = new ConflictWindow();
+  private final ReorderWindow reorders;
+
+  CommitValidator(LeaderContext context, ReservationTable reservations) {
+    this.context = context;
+    this.reservations = reservations;
+    long startPosition = context.appender().getLastPosition();
+    changes.addUnlistedChanges(PatternSet.createUniversalPattern(), startPosition);
+    reorders = new ReorderWindow(startPosition);
+  }
+
+  /** Returns the request for a validation, or null if {@code submission} needs none. */
+  @Nullable CompletableFuture<Submission.Result> checkSubmission(Submission submission) {
+    WriteSet writes = WriteSet.of(submission);
+    Submission.Reads reads = submission.reads();
+    if (reads != null && mayHaveStaleReads(submission) && !reorders.canReorder(reads, writes)) {
+      return requireValidation(submission, true);
+    }
+    return mayHaveChanged(submission, writes.retractions(), submission.validatedPosition())
+        // Reads that are not validated along with the retractions would be stale next.
+        ? requireValidation(submission, reads != null && !reorders.canReorder(reads, writes))
+        : null;
+  }
+
+  /**
+   * Appends a submission that has just passed {@link #checkSubmission}, and returns its position.
+   */
+  long appendSubmission(Submission submission) {
+    boolean isReordered = mayHaveStaleReads(submission);
+    if (submission.condition() instanceof Submission.LoadScope scope) {
+      for (List<Long> graphIds :
+          Lists.partition(Longs.asList(scope.replacedGraphIds()), GRAPHS_PER_RECORD)) {
+        context
+            .appender()
+            .append(new LogRecord.ReplaceGraphs(scope.baseSnapshot(), Longs.toArray(graphIds)));
+      }
+    }
+    long position =
+        context.appender().append(submission.record(), submission.binding(), submission.user());
+
+    WriteSet writes = WriteSet.of(submission);
+    if (submission.record() instanceof LogRecord.Publish) {
+      changes.addUnlistedChanges(Longs.concat(writes.adds(), writes.retractions()), position);
+    } else {
+      changes.addChanges(writes.adds(), position);
+      changes.addChanges(writes.retractions(), position);
+    }
+    reorders.addCommit(submission.reads(), writes, isReordered, position);
+    reservations.recordWrite(submission, position);
+    return position;
+  }
+
+  CompletableFuture<Submission.Result> requireValidation(
+      Submission submission, boolean includesReads) {
+    return waitForHead()
+        .thenApply(position ->
+            new Submission.ValidationRequired(
+                position, listReplacements(submission), includesReads));
+  }
+
+  /**
+   * Returns a committed position after everything appended so far. It is the head of the log, so
+   * that the replicas see the watermark of the replacements.
+   */
+  CompletableFuture<Long> waitForHead() {
+    return context
+        .appender()
+        .waitForLastCommit()
+        .thenApply(_ -> context.committedLog().getHead().position());
+  }
+
+  private boolean mayHaveStaleReads(Submission submission) {
+    Submission.Reads reads = submission.reads();
+    return reads != null && mayHaveChanged(submission, reads.patterns(), reads.position());
+  }
+
+  private boolean mayHaveChanged(Submission submission, long[] patterns, long position) {
+    return changes.mayHaveChanged(
+        reservations.removeUnchangedPatterns(submission.reservationId(), patterns, position),
+        position);
+  }
+
+  private List<GraphReplacement> listReplacements(Submission submission) {
+    List<GraphReplacement> replacements =
+        context.committedLog().getReplacements().listAfter(submission.validatedPosition());
+    if (!(submission.record() instanceof LogRecord.Commit commit)) {
+      return replacements;
+    }
+    long[] quads = commit.retractions();
+    long[] graphIds =
+        IntStream.rangeClosed(1, quads.length / IndexOrder.COLUMN_COUNT)
+            .mapToLong(count -> quads[count * IndexOrder.COLUMN_COUNT - 1])
+            .distinct()
+            .sorted()
+            .toArray();
+    return replacements.stream()
+        .map(replacement -> replacement.restrictTo(graphIds))
+        .filter(replacement -> replacement.graphIds().length > 0)
+        .toList();
+  }
+}

@@ -1,0 +1,201 @@
+package org.nunatak.query;
+
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.protocol.PatternSet;
+import org.nunatak.protocol.Placeholders;
+import org.nunatak.query.access.RecordingSource;
+import org.nunatak.query.algebra.LogicalQuery;
+import org.nunatak.query.algebra.Operands;
+import org.nunatak.query.algebra.Pattern;
+import org.nunatak.query.algebra.Patterns;
+import org.nunatak.query.execution.Bindings;
+import org.nunatak.storage.key.IndexOrder;
+import org.nunatak.storage.key.Key;
+import org.nunatak.term.TermBatch;
+import org.nunatak.term.TermBatchBuilder;
+import org.nunatak.term.TermBytes;
+import org.nunatak.term.TermIds;
+import org.nunatak.term.TermKind;
+
+/**
+ * Collects patterns, as in a {@link PatternSet}, that cover every statement whose presence or
+ * absence has affected the queries of one transaction. Those run one at a time. Thread-safe.
+ *
+ * <p>The triple patterns of a query's algebra are such a cover, however the query runs. They are
+ * narrowed to its lookups of key prefixes and of terms that the store lacks, unless those are too
+ * many or {@link #recordUnobservedReads} was called.
+ */
+public final class ReadRecorder implements RecordingSource.Listener {
+  private static final int WIDTH = IndexOrder.COLUMN_COUNT;
+  private static final int PATTERN_LIMIT = 1 << 12;
+  private static final int TERM_BYTE_LIMIT = 64 << 10;
+
+  /** A triple pattern in a dataset of more graphs counts as reading all graphs. */
+  private static final int GRAPH_LIMIT = 16;
+
+  /** The most pairs of a triple pattern and a lookup that are intersected. */
+  private static final long PAIR_LIMIT = 1 << 20;
+
+  /** {@code patterns} hold {@link Placeholders} for {@code terms}, which had no ID. */
+  public record Reads(long[] patterns, TermBatch terms) {}
+
+  private final PatternSet patterns = new PatternSet(PATTERN_LIMIT);
+  private final TermBatchBuilder absentTerms = new TermBatchBuilder(0, 0);
+  private final Map<ByteBuffer, Long> placeholdersByTerm = new HashMap<>();
+
+  /** The lookups of the current query, or null if it may have read anything. */
+  private @Nullable Set<Key> lookups = new LinkedHashSet<>();
+
+  @Override
+  public synchronized boolean recordLookup(long[] pattern) {
+    // A local ID stands for a term that recordAbsentTerm has seen.
+    if (lookups != null && Arrays.stream(pattern).noneMatch(TermIds::isLocal)) {
+      lookups.add(Key.of(pattern, 0));
+      if (lookups.size() > PATTERN_LIMIT) {
+        recordUnobservedReads();
+      }
+    }
+    return lookups != null;
+  }
+
+  /** Records that the store lacks a term, so that the query may assume that no statement has it. */
+  public synchronized void recordAbsentTerm(TermBatch terms, int index) {
+    if (lookups == null) {
+      return;
+    }
+    long placeholder = findPlaceholder(terms, index);
+    TermKind kind = TermBytes.getKind(terms.data()[terms.getStart(index)]);
+    for (int column = 0; column < WIDTH; column++) {
+      if (column == Pattern.Quad.OBJECT || kind == TermKind.IRI || kind == TermKind.BLANK) {
+        long[] pattern = PatternSet.createUniversalPattern();
+        pattern[column] = placeholder;
+        recordLookup(pattern);
+      }
+    }
+  }
+
+  /** Records that the current query reads other than through its source and its dictionary. */
+  synchronized void recordUnobservedReads() {
+    lookups = null;
+  }
+
+  /** Ends the current query, whose local IDs must still be valid. */
+  synchronized void finishQuery(LogicalQuery query, Bindings bindings) {
+    List<long[]> triplePatterns = listTriplePatterns(query, bindings);
+    if (lookups == null || (long) lookups.size() * triplePatterns.size() > PAIR_LIMIT) {
+      triplePatterns.forEach(patterns::addPatterns);
+    } else {
+      for (Key lookup : lookups) {
+        triplePatterns.forEach(pattern -> addIntersection(lookup.toArray(), pattern));
+      }
+    }
+    lookups = new LinkedHashSet<>();
+  }
+
+  /** Returns the reads of all finished queries. */
+  public synchronized Reads getReads() {
+    long[] result = patterns.toArray();
+    if (absentTerms.getCount() == 0) {
+      return new Reads(result, TermBatch.EMPTY);
+    }
+    LongSet usedIds = new LongOpenHashSet(result);
+    TermBatch terms = absentTerms.buildView();
+    TermBatchBuilder usedTerms = new TermBatchBuilder();
+    long[] placeholders = new long[terms.getCount()];
+    for (int index = 0; index < placeholders.length; index++) {
+      if (usedIds.contains(Placeholders.create(index))) {
+        placeholders[index] = Placeholders.create(usedTerms.addTerm(terms, index));
+      }
+    }
+    return new Reads(Placeholders.resolve(result, placeholders), usedTerms.buildView());
+  }
+
+  /** Overwrites {@code lookup}. A placeholder differs from every ID that the query has seen. */
+  private void addIntersection(long[] lookup, long[] pattern) {
+    for (int column = 0; column < WIDTH; column++) {
+      if (lookup[column] == PatternSet.WILDCARD) {
+        lookup[column] = pattern[column];
+      } else if (pattern[column] != PatternSet.WILDCARD && pattern[column] != lookup[column]) {
+        return;
+      }
+    }
+    patterns.addPattern(lookup, 0);
+  }
+
+  private List<long[]> listTriplePatterns(LogicalQuery query, Bindings bindings) {
+    List<long[]> result = new ArrayList<>();
+    Patterns.visitPatterns(
+        query.pattern(),
+        pattern -> {
+          // Without a default case, a new kind of pattern must declare what it reads.
+          switch (pattern) {
+            case Pattern.Quad quad -> addTriplePattern(quad.operands(), bindings, result);
+            case Pattern.GraphName name ->
+                addTriplePattern(
+                    new int[] {Operands.NONE, Operands.NONE, Operands.NONE, name.operand()},
+                    bindings,
+                    result);
+            case Pattern.Join _,
+                Pattern.LeftJoin _,
+                Pattern.Union _,
+                Pattern.Extend _,
+                Pattern.Values _,
+                Pattern.Closure _,
+                Pattern.Service _,
+                Pattern.PerGraph _,
+                Pattern.Modifier _ -> {}
+          }
+        });
+    return result;
+  }
+
+  private void addTriplePattern(int[] operands, Bindings bindings, List<long[]> result) {
+    long[] pattern = PatternSet.createUniversalPattern();
+    for (int column = 0; column < WIDTH; column++) {
+      if (Operands.isConstant(operands[column])) {
+        pattern[column] = replaceLocalId(bindings.getConstant(operands[column]), bindings);
+      }
+    }
+    int graph = operands[Pattern.Quad.GRAPH];
+    long[] graphIds =
+        (graph == Operands.NONE ? bindings.defaultGraphs() : bindings.namedGraphs()).graphIds();
+    if (Operands.isConstant(graph) || graphIds == null || graphIds.length > GRAPH_LIMIT) {
+      result.add(pattern);
+      return;
+    }
+    for (long graphId : graphIds) {
+      pattern[Pattern.Quad.GRAPH] = replaceLocalId(graphId, bindings);
+      result.add(pattern.clone());
+    }
+  }
+
+  private long replaceLocalId(long id, Bindings bindings) {
+    if (!TermIds.isLocal(id)) {
+      return id;
+    }
+    TermBatch term = bindings.terms().getTerms(new long[] {id}, 1, TERM_BYTE_LIMIT);
+    return term.getCount() == 0 ? PatternSet.WILDCARD : findPlaceholder(term, 0);
+  }
+
+  /** Returns a wildcard once the absent terms exceed {@link #TERM_BYTE_LIMIT}. */
+  private long findPlaceholder(TermBatch terms, int index) {
+    if (terms.getLength(index) > TERM_BYTE_LIMIT) {
+      return PatternSet.WILDCARD;
+    }
+    ByteBuffer term = ByteBuffer.wrap(terms.copyTerm(index));
+    return absentTerms.getSizeInBytes() + terms.getLength(index) > TERM_BYTE_LIMIT
+        ? placeholdersByTerm.getOrDefault(term, PatternSet.WILDCARD)
+        : placeholdersByTerm.computeIfAbsent(
+            term, _ -> Placeholders.create(absentTerms.addTerm(terms, index)));
+  }
+}

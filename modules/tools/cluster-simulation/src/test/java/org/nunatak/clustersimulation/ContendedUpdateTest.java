@@ -1,0 +1,160 @@
+package org.nunatak.clustersimulation;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Comparators;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.nunatak.gateway.commit.Transaction;
+import org.nunatak.protocol.ClusterSettings;
+import org.nunatak.protocol.IdempotencyKey;
+import org.nunatak.protocol.PatternSet;
+import org.nunatak.simulatedruntime.Simulation;
+import org.nunatak.storage.key.Key;
+import org.nunatak.term.TermIds;
+
+/** An update that takes a second to read a predicate, beside commits that keep changing it. */
+final class ContendedUpdateTest {
+  private static final Duration EVALUATION_TIME = Duration.ofSeconds(1);
+  private static final Duration COMMIT_INTERVAL = Duration.ofNanos(500_000);
+  private static final Duration USUAL_LATENCY = Duration.ofMillis(100);
+  private static final long READ_PREDICATE = createId(1);
+  private static final long OTHER_PREDICATE = createId(2);
+  private static final long WRITTEN_PREDICATE = createId(3);
+
+  private final SettledCluster settled =
+      SettledCluster.startCluster(Scenario.createLarge(1, 3, ClusterSettings.DEFAULTS));
+  private final RunContext context = settled.context();
+  private final Simulation simulation = context.simulation();
+  private final Session updater =
+      context.cluster().listSessions().stream()
+          .filter(session -> session.getMember().getNodeId() != settled.status().leaderId())
+          .findFirst()
+          .orElseThrow();
+  private final Map<Long, Duration> longestLatencyByPredicate = new HashMap<>();
+  private long lastSubjectNumber = 100;
+  private int evaluationCount;
+
+  /** Until then, the snapshot may precede the leadership. */
+  @BeforeEach
+  void runFirstCommit() {
+    simulation.await(settled.workload().getWriters().runPlainTransaction(updater));
+  }
+
+  @Test
+  void aReservationHoldsBackOnlyMatchingCommitsForOneEvaluation() {
+    runCommitsDuring(startUpdate(List.of(createScan(READ_PREDICATE)), false), updater);
+
+    assertThat(evaluationCount).isEqualTo(2);
+    assertThat(longestLatencyByPredicate.get(OTHER_PREDICATE)).isLessThan(USUAL_LATENCY);
+    assertThat(longestLatencyByPredicate.get(READ_PREDICATE))
+        .isBetween(EVALUATION_TIME, EVALUATION_TIME.plus(USUAL_LATENCY));
+  }
+
+  @Test
+  void aReorderedUpdateHoldsBackNothing() {
+    runCommitsDuring(startUpdate(List.of(createScan(READ_PREDICATE)), true), updater);
+
+    assertThat(evaluationCount).isOne();
+    assertThat(Collections.max(longestLatencyByPredicate.values())).isLessThan(USUAL_LATENCY);
+  }
+
+  @Test
+  void hashCollisionsOfManyPatternsCauseNoEvaluation() {
+    List<Key> reads =
+        LongStream.range(0, 4_000)
+            .mapToObj(number ->
+                new Key(createId(1_000_000 + number), READ_PREDICATE, PatternSet.WILDCARD, 0))
+            .toList();
+
+    runCommitsDuring(startUpdate(reads, false), updater);
+
+    assertThat(evaluationCount).isOne();
+    assertThat(Collections.max(longestLatencyByPredicate.values())).isLessThan(USUAL_LATENCY);
+  }
+
+  @Test
+  void theReservationOfACrashedNodeEndsWithItsLease() {
+    Session other =
+        requireNonNull(
+            requireNonNull(context.cluster().findMember(settled.status().leaderId())).getSession());
+    startUpdate(List.of(createScan(READ_PREDICATE)), false);
+    simulation.runFor(EVALUATION_TIME.dividedBy(2));
+    simulation.await(startCommit(other, READ_PREDICATE));
+    simulation.runFor(EVALUATION_TIME);
+
+    updater.getMember().getMachine().crash();
+    simulation.await(startCommit(other, READ_PREDICATE));
+
+    assertThat(longestLatencyByPredicate.get(READ_PREDICATE))
+        .isBetween(EVALUATION_TIME, EVALUATION_TIME.multipliedBy(3));
+  }
+
+  private CompletableFuture<Long> startUpdate(List<Key> reads, boolean mayReorder) {
+    return settled
+        .workload()
+        .getWriters()
+        .runUpdate(
+            updater,
+            new IdempotencyKey("update", 1),
+            Duration.ofMinutes(1),
+            () -> {
+              evaluationCount++;
+              return settled
+                  .workload()
+                  .getReaders()
+                  .requestTimestamp(updater)
+                  .thenCompose(snapshot ->
+                      context
+                          .delay(EVALUATION_TIME)
+                          .thenApply(_ ->
+                              createChange(snapshot, WRITTEN_PREDICATE)
+                                  .withReads(reads, mayReorder)));
+            });
+  }
+
+  /** Half of the commits change {@link #READ_PREDICATE}. */
+  private void runCommitsDuring(CompletableFuture<Long> update, Session session) {
+    List<CompletableFuture<?>> commits = new ArrayList<>();
+    while (!update.isDone()) {
+      commits.add(startCommit(session, commits.size() % 2 == 0 ? READ_PREDICATE : OTHER_PREDICATE));
+      simulation.runFor(COMMIT_INTERVAL);
+    }
+    simulation.await(update);
+    commits.forEach(simulation::await);
+  }
+
+  private CompletableFuture<?> startCommit(Session session, long predicate) {
+    Change change = createChange(0, predicate);
+    context.history().registerCommit(change);
+    Transaction transaction = new Transaction(null, 0, Quads.flatten(change.adds()), new long[0]);
+    long startNanos = context.getNanoTime();
+    return session
+        .call("commit", gateway -> gateway.commit(transaction, Readers.TIMEOUT))
+        .thenRun(() ->
+            longestLatencyByPredicate.merge(
+                predicate, Duration.ofNanos(context.getNanoTime() - startNanos), Comparators::max));
+  }
+
+  private Change createChange(long snapshot, long predicate) {
+    long subject = createId(++lastSubjectNumber);
+    return new Change(snapshot, List.of(new Key(subject, predicate, subject, 0)), List.of());
+  }
+
+  private static Key createScan(long predicate) {
+    return new Key(PatternSet.WILDCARD, predicate, PatternSet.WILDCARD, 0);
+  }
+
+  private static long createId(long number) {
+    return TermIds.createId(TermIds.TAG_INTEGER, number);
+  }
+}
