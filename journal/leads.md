@@ -61,6 +61,8 @@ What was reproduced has a [bug file](bugs/README.md).
 | `TermFileFetcher.chooseFile` fills the copies for good; `LoadAnnouncer` waits too long | Not reproduced, with 12 limits on copies and one load on a narrow link |
 | Three nodes join three under a slow leader, and are killed | Not reproduced in one run: writes stopped as documented, and resumed |
 | Copies never finish on a slow link; the first layout ignores free space | Both reproduced; fixed |
+| `SERVICE` accepts an error in or after a result | Fixed: the whole response is checked before its first row is used (`ResultDocumentCheck`) |
+| After an upgrade from 0.1.0, a keyed retry gets 204 where the original had 201 | By the code: that release did not log whether the graph existed. The outcome and timestamp are right, so it stays |
 
 ## Not tried
 
@@ -74,11 +76,9 @@ Most suspected crashes and hangs of the first tests are untried. The testers of 
 - `LoadRowSource` and `TermMinter` have fixed timeouts of 10 s. Minting succeeded at 1 Mbit/s. At 2 Mbit/s, one load sent 37 MB instead of 22, and another was unfinished after 130 s; the cause was not isolated.
 - `/changes`, `/export` and `/backup` pass no deadline to their scans. Once, 64 concurrent sorts with `timeout=12` took 19 s to end.
 - With five replicas, after two emptied disks and a kill, one range was still moving after 60 s. An abandoned load may explain it, as it may one upgrade that had not settled after 43 s.
-- `SERVICE` accepted error text after a mock's complete result, and an `<error>` element inside `<results>`.
 - Paths in settings resolve `..` before symbolic links. Changing that would move the paths of upgraded nodes.
 - Concurrent queries that together fill the node's spill limit get 413 instead of 503. `ValuesStep` and `LookupStep.pushKeys` build batches of the largest size without a reservation.
 - Of 40 concurrent uploads of a collection with 10,000 items, nearly all get a timely 503.
-- After an upgrade from 0.1.0, a keyed retry got 204 where the original had 201, without a second commit.
 - `--request-timeout 36500d` is refused as "not a positive duration". `cluster start` cannot clear `allowed-remote-hosts` with an empty value, and by the code `cluster stop` kills after 60 s whatever `shutdown-timeout` is.
 - A blocked read does not count as a stalled disk. Once, a node's queries hung for 14 s while its `/health` was 200. Once, a large `PUT` to a node whose fsyncs all stalled got no answer in 200 s.
 - A request loses its snapshot if its node is paused or cut off for 30 s. A reviewer (a model) noted that this is a trade-off against the growth of old versions, not a necessity.

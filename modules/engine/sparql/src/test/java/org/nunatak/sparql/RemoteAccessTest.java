@@ -32,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.load.parse.ParserMemory;
 import org.nunatak.protocol.ClusterSettings;
@@ -141,6 +142,13 @@ class RemoteAccessTest {
                 "{'head':{'vars':['o']},'results':{'bindings':[{'o':%s}]}}"
                     .formatted(exchange.getRequestURI().getQuery())
                     .replace('\'', '"')));
+    allowed.createContext(
+        "/document",
+        exchange -> {
+          String text = exchange.getRequestURI().getQuery().replace('\'', '"');
+          ResultFormat format = text.startsWith("<") ? ResultFormat.XML : ResultFormat.JSON;
+          sendText(exchange, 200, format.getMediaType(), text);
+        });
     allowed.createContext(
         "/sparql",
         exchange -> {
@@ -754,6 +762,42 @@ class RemoteAccessTest {
 
   private static String getUrl(HttpServer server) {
     return "http://127.0.0.1:" + server.getAddress().getPort();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "JSON | \"\" | \"\" | Query timed out",
+        "JSON | \"\" | \"\" | {'error':'timeout'}",
+        "JSON | \"\" | ,'exception':'timeout' | \"\"",
+        "JSON | ,'error':'timeout' | \"\" | \"\"",
+        "XML | <error>timeout</error> | \"\" | \"\"",
+        "XML | Query timed out | \"\" | \"\"",
+        "XML | \"\" | <error/> | \"\"",
+        "XML | \"\" | \"\" | Query timed out"
+      })
+  void serviceFailsForAResultWithAnError(
+      ResultFormat format, String afterRows, String afterResults, String afterDocument) {
+    String template =
+        format == ResultFormat.JSON
+            ? "{'head':{'vars':['o']},'results':{'ordered':true,'bindings':[{'o':{'type':'uri','value':'urn:a'}}]%s}%s}%s"
+            : "<sparql xmlns='http://www.w3.org/2005/sparql-results#'><head><variable name='o'/></head>"
+                + "<results> <result><binding name='o'><uri>urn:a</uri></binding></result>%s</results>%s</sparql>%s";
+    assertThat(cluster.selectLines(createDocumentQuery(template.formatted("", "", " "))))
+        .containsExactly("<urn:a>");
+    String query = createDocumentQuery(template.formatted(afterRows, afterResults, afterDocument));
+    assertThatThrownBy(() -> cluster.selectLines(query)).hasMessageContaining("invalid result");
+    assertThat(cluster.selectLines(query.replace("SERVICE", "SERVICE SILENT"))).containsExactly("");
+  }
+
+  /** Returns a query whose SERVICE call gets {@code response}. */
+  private static String createDocumentQuery(String response) {
+    return "SELECT ?o { SERVICE <%s/document?%s> { ?s ?p ?o } }"
+        .formatted(
+            getUrl(allowed),
+            URLEncoder.encode(response, StandardCharsets.UTF_8).replace("+", "%20"));
   }
 
   private static void sendText(HttpExchange exchange, int status, String mediaType, String text)

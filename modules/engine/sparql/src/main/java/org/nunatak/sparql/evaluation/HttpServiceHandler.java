@@ -91,6 +91,11 @@ final class HttpServiceHandler implements ServiceHandler {
       }
       file.readContent(content -> {
         try (HeapReservation reservation = new HeapReservation(deadline)) {
+          new SolutionReader(url, content, reservation).checkDocument(format);
+        }
+      });
+      file.readContent(content -> {
+        try (HeapReservation reservation = new HeapReservation(deadline)) {
           new SolutionReader(url, content, reservation)
               .readSolutions(
                   format,

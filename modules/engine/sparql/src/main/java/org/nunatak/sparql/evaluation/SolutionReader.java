@@ -65,9 +65,25 @@ final class SolutionReader {
                     ARQ.getContext().copy().set(ARQ.inputGraphBNodeLabels, true)));
     while (runParser(rows::hasNext)) {
       consumer.accept(runParser(() -> readPart(rows)));
-      reservation.releaseBytes(partHeapBytes);
-      partHeapBytes = 0;
+      releasePart();
     }
+  }
+
+  /** Reads the whole response, and throws if it has anything but a result. */
+  void checkDocument(Lang format) {
+    runParser(() -> {
+      if (format.equals(ResultSetLang.RS_JSON)) {
+        ResultDocumentCheck.checkJson(content);
+      } else {
+        ResultDocumentCheck.checkXml(new ReservingInput(false, false), this::releasePart);
+      }
+      return true;
+    });
+  }
+
+  private void releasePart() {
+    reservation.releaseBytes(partHeapBytes);
+    partHeapBytes = 0;
   }
 
   private List<Binding> readPart(RowSet rows) {
