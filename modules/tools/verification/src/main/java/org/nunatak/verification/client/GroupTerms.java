@@ -196,8 +196,9 @@ final class GroupTerms {
         .collect(Collectors.joining());
   }
 
+  /** Ranks are in the default graph, where {@link View#BY_GRAPH} does not find them. */
   private String formatRankPattern(String subject, String object) {
-    return scopeToGraph(subject + " <" + prefix + "rank> " + object);
+    return subject + " <" + prefix + "rank> " + object;
   }
 
   private String scopeToGraph(String pattern) {
