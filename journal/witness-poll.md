@@ -28,8 +28,19 @@ So nothing is overwritten, and the cluster repairs itself when A returns.
 
 - Silent nodes are waited for during the 2 s that silent voters already got. That time starts when a majority of the voters has been heard, not at the start: a voter that
   has waited alone would otherwise vote the moment a partition heals.
-- A diverged node must not block restarts. Its report is dropped if the voter's lineage shows that its leadership ended earlier, or if a voter has committed that position.
+- A diverged node must not block restarts. Its report is dropped if either side finds that their histories have forked, or if a voter has committed that position.
 - The leader's check remains for nodes that answer late. It now refuses service whenever no client's change has followed the fork, however long its log has become.
+
+## A diverged node in an election
+
+An independent test returned a diverged node while the other nodes restarted, so that no leader could stop it first. `DivergedNodeTest` has both cases.
+
+| Diverged node | What happened | Cause | Fix |
+|---|---|---|---|
+| No voter, and ahead in a leadership that the cluster has lost | No voter ever voted again | To the voter, an unknown leadership looks like a later one | The request carries the voter's last entry, so the node that is ahead makes the comparison |
+| A voter with a higher term | It was elected, and the two other voters stopped as diverged | Terms do not order forked histories. Its status also raised their vote floors | `ForkFilter` drops the votes and entry IDs of a forked member |
+
+Ignoring all messages of a forked voter was not built: an unverified voter needs an answer from every voter, and a leader needs the higher term to stop the node.
 
 ## The remainder cannot be detected
 

@@ -17,7 +17,8 @@ sealed interface Message {
       long term,
       DiskVersion version,
       Map<Long, DiskVersion> knownVersions,
-      Message message) {}
+      Message message,
+      ForkFilter.@Nullable History history) {}
 
   /** Returns whether this kind of message spreads versions. Those of each commit do not. */
   default boolean carriesVersions() {
@@ -101,5 +102,19 @@ sealed interface Message {
       Voters voters,
       EntryId commitId,
       Voters committedVoters)
-      implements Message {}
+      implements Message {
+    Status withoutEntryIds() {
+      return new Status(
+          incarnation,
+          claimToken,
+          isLeader,
+          isVerified,
+          hasConflict,
+          EntryId.NONE,
+          EntryId.NONE,
+          voters,
+          EntryId.NONE,
+          committedVoters);
+    }
+  }
 }

@@ -28,14 +28,21 @@ final class RaftTransport {
   private final Peer self;
   private final LogStore store;
   private final VersionTable versions;
+  private ForkFilter forkFilter;
 
   RaftTransport(
       Transport transport, EventLoop loop, Peer self, LogStore store, VersionTable versions) {
+    forkFilter = new ForkFilter(new Witness(store, AppliedLog.EMPTY, self.nodeId()));
     this.versions = versions;
     this.transport = transport;
     this.loop = loop;
     this.self = self;
     this.store = store;
+  }
+
+  /** Must precede the first message. */
+  void setForkFilter(ForkFilter newForkFilter) {
+    forkFilter = newForkFilter;
   }
 
   /** Passes received messages to {@code handler} on the loop. */
@@ -46,7 +53,7 @@ final class RaftTransport {
           loop,
           envelope -> {
             try {
-              handler.accept(envelope);
+              handler.accept(forkFilter.filterEnvelope(envelope));
             } catch (RuntimeException failure) {
               // The transport would report it to the sender; it means a violated invariant here.
               failureHandler.accept(failure);
@@ -104,6 +111,7 @@ final class RaftTransport {
         store.getTerm(),
         versions.getAnnouncedVersion(),
         message.carriesVersions() ? versions.selectVersions(receiver.nodeId()) : Map.of(),
-        message);
+        message,
+        forkFilter.describeHistory(receiver.nodeId(), message));
   }
 }

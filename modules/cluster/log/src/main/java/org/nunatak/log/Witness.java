@@ -17,10 +17,10 @@ final class Witness {
   /**
    * Asks a node what it knows to be committed.
    *
-   * @param appliedPosition the position at which the sender knows the members
+   * @param appliedEnd the entry at which the sender knows the members
    * @param missingEntries committed entries for which the sender has found no voter yet
    */
-  record Request(long appliedPosition, List<CommittedEntry> missingEntries) {}
+  record Request(AppliedLog.End appliedEnd, List<CommittedEntry> missingEntries) {}
 
   /** Says that a voter's log covers {@code entry} with the entry {@code id}. */
   record Match(CommittedEntry entry, EntryId id) {}
@@ -31,12 +31,14 @@ final class Witness {
    * @param lastEntry the last entry that its replica or its log knows to be committed
    * @param members empty unless the node has applied more than the sender of the request
    * @param matches empty unless the node is a voter, since no other can be elected
+   * @param excludesSender whether its history contradicts what the sender has applied
    */
   record Report(
       AppliedLog.End appliedEnd,
       CommittedEntry lastEntry,
       List<Peer> members,
-      List<Match> matches) {}
+      List<Match> matches,
+      boolean excludesSender) {}
 
   private final LogStore store;
   private final AppliedLog appliedLog;
@@ -65,8 +67,22 @@ final class Witness {
         commitPosition > end.position()
             ? new CommittedEntry(commitPosition, store.readHash(commitPosition))
             : new CommittedEntry(end.position(), end.hash()),
-        end.position() > request.appliedPosition() ? appliedLog.listMembers() : List.of(),
-        matches);
+        end.position() > request.appliedEnd().position() ? appliedLog.listMembers() : List.of(),
+        matches,
+        excludesEnd(request.appliedEnd()));
+  }
+
+  AppliedLog.End getAppliedEnd() {
+    return appliedLog.getEnd();
+  }
+
+  /** Returns whether the committed entries of this node contradict those of another node. */
+  boolean excludesEnd(AppliedLog.End end) {
+    long position = end.position();
+    boolean isRetained =
+        position > store.getOutline().getBasePosition()
+            && position <= store.getKnownCommitPosition();
+    return isRetained ? store.readHash(position) != end.hash() : appliedLog.isOverwritten(end);
   }
 
   /**

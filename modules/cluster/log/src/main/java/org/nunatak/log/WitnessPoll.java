@@ -76,6 +76,7 @@ final class WitnessPoll {
     this.hasVoterReports = hasVoterReports;
     selfNodeId = raftTransport.getSelf().nodeId();
     localWitness = new Witness(store, appliedLog, selfNodeId);
+    raftTransport.setForkFilter(new ForkFilter(localWitness));
   }
 
   /** Thread-safe. */
@@ -124,7 +125,10 @@ final class WitnessPoll {
       store.getOutline().getVoters().getPeers().forEach(this::addPeer);
     }
     // The leader judges a node whose positions have been used again.
-    unmatchedReports.values().removeIf(report -> appliedLog.isOverwritten(report.appliedEnd()));
+    unmatchedReports
+        .values()
+        .removeIf(
+            report -> report.excludesSender() || appliedLog.isOverwritten(report.appliedEnd()));
     if (unmatchedReports.isEmpty()
         && hasVoterReports.getAsBoolean()
         && (graceTickCount >= Timing.STATUS_GRACE_TICKS
@@ -159,7 +163,7 @@ final class WitnessPoll {
 
   private Witness.Request createRequest() {
     return new Witness.Request(
-        appliedLog.getEnd().position(),
+        appliedLog.getEnd(),
         unmatchedReports.values().stream().map(Witness.Report::lastEntry).distinct().toList());
   }
 

@@ -25,9 +25,17 @@ public record ReplicaLog(Supplier<AppliedHistory> history, Supplier<ClusterState
 
   @Override
   public boolean isOverwritten(End other) {
-    Lineage lineage = history.get().lineage();
+    AppliedHistory applied = history.get();
+    Lineage lineage = applied.lineage();
     Lineage.Point point = new Lineage.Point(other.historyId(), other.position(), other.hash());
-    return lineage.findEnd(point.leadershipId()) > 0
+    Lineage.Mark mark = lineage.findMark(point.position());
+    // A point beyond the applied position may be in a later leadership.
+    boolean isComparable =
+        point.position() <= applied.position()
+            && point.leadershipId() > Lineage.NO_LEADERSHIP
+            && mark != null
+            && mark.leadershipId() > Lineage.NO_LEADERSHIP;
+    return (isComparable || lineage.findEnd(point.leadershipId()) > 0)
         && lineage.checkPoint(point) == Lineage.Verdict.CONTRADICTED;
   }
 }

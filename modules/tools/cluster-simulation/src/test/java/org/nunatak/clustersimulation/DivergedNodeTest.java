@@ -205,6 +205,45 @@ final class DivergedNodeTest {
     commitQuads(others.getFirst(), 1);
   }
 
+  /** Of three nodes, the diverged one is a log voter. */
+  @ParameterizedTest
+  @CsvSource({"4, 0, 5", "4, 1, 5", "4, 1, 400", "3, 0, 5", "3, 3, 5", "3, 0, 400", "3, 3, 400"})
+  void stopsIfItReturnsWhileTheOthersRestart(
+      int nodeCount, int lostLeadershipCount, int laterCommitCount) {
+    startCluster(nodeCount);
+    List<Runnable> rollbacks = takeDeviceSnapshots();
+    commitQuads(diverged, LOST_COMMIT_COUNT);
+    for (int count = 0; count < lostLeadershipCount; count++) {
+      replaceLeader();
+    }
+    rollBackOthers(rollbacks, laterCommitCount, false);
+    simulation.runFor(Duration.ofSeconds(1));
+
+    cluster.listMembers().forEach(cluster::startMember);
+    simulation.runFor(TIMEOUT);
+
+    assertThat(haltedMembers).as("halted by %s", haltCauses).containsExactly(diverged);
+    commitQuads(others.getFirst(), 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 400})
+  void aPartitionedVoterWithAHigherTermIsNotElected(int laterCommitCount) {
+    startCluster(3);
+    List<Runnable> rollbacks = takeDeviceSnapshots();
+    commitQuads(diverged, LOST_COMMIT_COUNT);
+    for (int count = 0; count < 3; count++) {
+      replaceLeader();
+    }
+    rollBackOthers(rollbacks, laterCommitCount, true);
+
+    simulation.getNetwork().heal();
+    simulation.runFor(TIMEOUT);
+
+    assertThat(haltedMembers).as("halted by %s", haltCauses).containsExactly(diverged);
+    commitQuads(others.getFirst(), 1);
+  }
+
   /** The new leader's own entries cover the position of one commit, but not those of 20. */
   @ParameterizedTest
   @ValueSource(ints = {1, 20})
