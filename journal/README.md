@@ -20,6 +20,7 @@ An entry describes the code as it was at the time; [docs/](../README.md#document
 - [When a voter may trust its files](voter-files.md)
 - [What a restarted voter asks the other nodes](witness-poll.md)
 - [Recognizing a diverged node however long it was away](lineage.md)
+- [One state machine for trust in a node's files](node-lifecycle.md)
 - [Commit protocol](commit-protocol.md)
 - [Serializable updates](serializable-updates.md)
 - [A key commits at most once](idempotency-keys.md)

@@ -1,5 +1,7 @@
 # When a voter may trust its files
 
+Since 0.4.0, [one state machine](node-lifecycle.md) applies these rules, without `origin`, the stop record and the renewal of stamps.
+
 ## Problem
 
 Three voters; C lags, A and B commit, B's disk loses that, A is paused, B and C start. At c011a3e they

@@ -1,6 +1,6 @@
 package org.nunatak.runtime;
 
-/** The node holds commits that the cluster's log lacks. See {@link DivergenceMarker}. */
+/** The node holds commits that the cluster's log lacks. A halt with it refuses later starts. */
 public final class DivergenceException extends RuntimeException {
   private static final long serialVersionUID = 1L;
 

@@ -2,6 +2,7 @@ package org.nunatak.runtime;
 
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
+import org.nunatak.runtime.lifecycle.NodeLifecycle;
 import org.nunatak.runtime.memory.NodeMemory;
 
 /**
@@ -30,6 +31,9 @@ public interface Environment {
 
   /** Returns the data directory of this node. */
   Disk getDisk();
+
+  /** Returns the state of this run of the node, which {@link #halt} fences. */
+  NodeLifecycle getLifecycle();
 
   /** Returns whether an fsync does not return, in which case the node counts as failed. */
   default boolean isDiskStalled() {

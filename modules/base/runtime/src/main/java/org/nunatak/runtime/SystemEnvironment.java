@@ -14,6 +14,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.nunatak.runtime.lifecycle.NodeLifecycle;
 import org.nunatak.runtime.memory.NodeMemory;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +35,7 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
 
   private final Disk disk;
   private final NodeMemory memory;
+  private final NodeLifecycle lifecycle;
   private final StolenCpuMeter stolenCpuMeter = new StolenCpuMeter();
   private final OverloadController overloadController =
       new OverloadController(System::nanoTime, Runtime.getRuntime().availableProcessors());
@@ -61,6 +63,7 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   public SystemEnvironment(Disk disk, NodeMemory memory, Consumer<Throwable> haltHandler) {
     this.disk = disk;
     this.memory = memory;
+    lifecycle = new NodeLifecycle(disk);
     this.haltHandler = haltHandler;
     ioExecutor = createPool("io-", IO_THREAD_COUNT, ThreadClass.PROTOCOL);
     ioExecutor.prestartAllCoreThreads();
@@ -114,6 +117,11 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   }
 
   @Override
+  public NodeLifecycle getLifecycle() {
+    return lifecycle;
+  }
+
+  @Override
   public Disk getDisk() {
     return disk;
   }
@@ -143,8 +151,7 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
     if (stopThreads()) {
       try {
         LOGGER.error("halting the node", cause);
-        DamageMarker.recordFailure(disk, cause);
-        DivergenceMarker.recordFailure(disk, cause);
+        lifecycle.fenceNode(cause);
       } finally {
         haltHandler.accept(cause);
       }

@@ -14,6 +14,9 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.nunatak.runtime.lifecycle.NodeLifecycle;
+import org.nunatak.runtime.lifecycle.NodeStateFile;
+import org.nunatak.runtime.lifecycle.NodeStateFile.Flag;
 
 class SystemEnvironmentTest {
   private final CompletableFuture<Throwable> haltCause = new CompletableFuture<>();
@@ -71,10 +74,10 @@ class SystemEnvironmentTest {
 
   @Test
   void marksTheDiskOnlyAfterAHaltForCorruption() {
-    DamageMarker.recordFailure(environment.getDisk(), new IllegalStateException("defect"));
-    assertThat(DamageMarker.isPresent(environment.getDisk())).isFalse();
+    new NodeLifecycle(environment.getDisk()).fenceNode(new IllegalStateException("defect"));
+    assertThat(NodeStateFile.hasFlag(environment.getDisk(), Flag.DAMAGED)).isFalse();
     environment.halt(new CompletionException(new CorruptDataException("bad block")));
-    assertThat(DamageMarker.isPresent(environment.getDisk())).isTrue();
+    assertThat(NodeStateFile.hasFlag(environment.getDisk(), Flag.DAMAGED)).isTrue();
   }
 
   @Test

@@ -6,8 +6,6 @@ import java.time.Duration;
 import java.util.function.Consumer;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.Transport;
-import org.nunatak.runtime.DamageMarker;
-import org.nunatak.runtime.DivergenceMarker;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.ProgramVersion;
 
@@ -154,8 +152,7 @@ public final class SimulatedNode {
   void handleHalt(Throwable cause) {
     kill();
     try {
-      DamageMarker.recordFailure(disk, cause);
-      DivergenceMarker.recordFailure(disk, cause);
+      process.getLifecycle().fenceNode(cause);
     } catch (PowerLossError lostPower) {
       powerOff();
     }

@@ -14,6 +14,7 @@ import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.EventLoop;
 import org.nunatak.runtime.OverloadController;
 import org.nunatak.runtime.SyncMonitor;
+import org.nunatak.runtime.lifecycle.NodeLifecycle;
 import org.nunatak.runtime.memory.NodeMemory;
 
 /** One run of a node's program. Its pending tasks vanish when it stops. */
@@ -23,6 +24,7 @@ final class SimulatedProcess implements Environment {
 
   private final Simulation simulation;
   private final SimulatedNode node;
+  private final NodeLifecycle lifecycle;
   private final SplittableRandom random;
   private final SyncMonitor syncMonitor;
   private final OverloadController overloadController;
@@ -36,6 +38,7 @@ final class SimulatedProcess implements Environment {
   SimulatedProcess(Simulation simulation, SimulatedNode node) {
     this.simulation = simulation;
     this.node = node;
+    lifecycle = new NodeLifecycle(node.getDisk());
     syncMonitor = new SyncMonitor(simulation::getNanoTime);
     random = new SplittableRandom(simulation.getRandom().nextLong());
     // As with System.nanoTime, the origin is arbitrary and differs between processes.
@@ -89,6 +92,11 @@ final class SimulatedProcess implements Environment {
   @Override
   public OverloadController getOverloadController() {
     return overloadController;
+  }
+
+  @Override
+  public NodeLifecycle getLifecycle() {
+    return lifecycle;
   }
 
   @Override

@@ -23,6 +23,8 @@ import org.nunatak.runtime.RecordFile;
 import org.nunatak.runtime.ScrubbedFile;
 import org.nunatak.runtime.UnsupportedFormatException;
 import org.nunatak.runtime.VerifiableFiles;
+import org.nunatak.runtime.lifecycle.LogEvidence;
+import org.nunatak.runtime.lifecycle.TrustPolicy;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -68,7 +70,7 @@ final class LogFiles implements AutoCloseable, VerifiableFiles {
     this.deletionExecutor = deletionExecutor;
     this.options = options;
     storedState = new ScrubbedFile(directory, STATE_FILE_NAME, STATE_FORMAT);
-    integrity = new IntegrityFiles(directory);
+    integrity = new IntegrityFiles(directory, this::createMark);
   }
 
   /** Returns the stored state, or null if the directory holds no log. */
@@ -84,7 +86,7 @@ final class LogFiles implements AutoCloseable, VerifiableFiles {
 
   /** Creates a verified log without entries. */
   void createLog(DurableState state) {
-    integrity.markVerified(this::saveMark);
+    integrity.markVerified();
     writeState(state, true);
   }
 
@@ -94,7 +96,8 @@ final class LogFiles implements AutoCloseable, VerifiableFiles {
    * @throws CorruptDataException if the files lack something that is known to have been synced
    */
   void recoverSegments(StateFile stateFile, Consumer<Entry> visitor) {
-    SyncMark mark = integrity.recoverMark();
+    LogInspector inspector = new LogInspector(directory);
+    SyncMark mark = inspector.getMark();
     voteRank = stateFile.state().getVoteRank();
     if (voteRank < mark.voteRank()) {
       throw new CorruptDataException(
@@ -114,7 +117,8 @@ final class LogFiles implements AutoCloseable, VerifiableFiles {
     checkSegmentsExistBefore(mark.segmentNumber() + (mark.segmentSize() > 0 ? 1 : 0));
     // The position of an earlier mark may refer to entries that have been dropped since.
     commitPosition = segments.containsKey(mark.segmentNumber()) ? mark.commitPosition() : 0;
-    integrity.beginRun(createMark(), this::saveMark);
+    LogEvidence evidence = inspector.readEvidence(createMark(mark.stampHash()));
+    integrity.beginRun(TrustPolicy.classifyLog(evidence), inspector.hasBeenUnverified());
   }
 
   /** Returns why the log may lack entries or votes that it had synced, or null if it cannot. */
@@ -131,9 +135,9 @@ final class LogFiles implements AutoCloseable, VerifiableFiles {
     integrity.clearUnverifiedHistory();
   }
 
-  /** See {@link IntegrityFiles#hasChangedStamps}. */
-  boolean hasChangedStamps() {
-    return integrity.hasChangedStamps();
+  /** See {@link IntegrityFiles#invalidateCopies}. */
+  void invalidateCopies() {
+    integrity.invalidateCopies();
   }
 
   /** Durably undoes {@link #markVerified}. */
@@ -143,7 +147,7 @@ final class LogFiles implements AutoCloseable, VerifiableFiles {
 
   /** Durably records that the log has all that this member ever promised to keep. */
   void markVerified() {
-    integrity.markVerified(this::saveMark);
+    integrity.markVerified();
   }
 
   /** Returns the position through which the stored entries are known to be committed. */
@@ -157,7 +161,7 @@ final class LogFiles implements AutoCloseable, VerifiableFiles {
    */
   void writeMark(long newCommitPosition) {
     commitPosition = newCommitPosition;
-    integrity.writeMark(createMark());
+    integrity.writeMark();
   }
 
   /** Thread-safe. */
@@ -217,7 +221,7 @@ final class LogFiles implements AutoCloseable, VerifiableFiles {
     }
     if (!hasNewVote) {
       // Of the state, the name of the run file covers only the term and the vote.
-      integrity.invalidateCopies(this::saveMark);
+      integrity.invalidateCopies();
     }
   }
 
@@ -285,20 +289,14 @@ final class LogFiles implements AutoCloseable, VerifiableFiles {
     }
   }
 
-  private SyncMark createMark() {
+  private SyncMark createMark(long stampHash) {
     Map.Entry<Long, RecordFile> last = segments.lastEntry();
     return new SyncMark(
-        integrity.getStampHash(),
+        stampHash,
         voteRank,
         last == null ? nextSegmentNumber : last.getKey(),
         last == null ? 0 : last.getValue().getSize(),
         commitPosition);
-  }
-
-  private void saveMark() {
-    writeMark(commitPosition);
-    syncMark();
-    directory.syncDirectory();
   }
 
   private void checkSegmentsExistBefore(long number) {

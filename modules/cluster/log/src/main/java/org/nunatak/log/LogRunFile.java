@@ -24,23 +24,32 @@ import org.nunatak.runtime.FileStamp;
  * <p>One thread at a time may call the methods.
  */
 final class LogRunFile {
-  static final String DIRECTORY_NAME = "run";
+  private static final String DIRECTORY_NAME = "run";
   private static final FileFormat FORMAT = new FileFormat("log run", 1);
 
   /**
-   * The last three components are those of a {@link SyncMark}.
+   * The vote rank, segment number and segment size are those of a {@link SyncMark}.
    *
    * @param serialNumber distinguishes a file from the one that it replaces
+   * @param wasUnverified see {@link ReplicatedLog#hasBeenUnverified}
    */
-  record Name(long serialNumber, long voteRank, long segmentNumber, long segmentSize) {
-    private static final Pattern PATTERN = Pattern.compile("[0-9a-f]{1,16}(-[0-9a-f]{1,16}){3}");
+  record Name(
+      long serialNumber,
+      long voteRank,
+      long segmentNumber,
+      long segmentSize,
+      boolean wasUnverified) {
+    private static final String UNVERIFIED_SUFFIX = "-restored";
+    private static final Pattern PATTERN =
+        Pattern.compile("[0-9a-f]{1,16}(-[0-9a-f]{1,16}){3}(" + UNVERIFIED_SUFFIX + ")?");
 
     private static Name parseName(String text) {
       long[] values =
           Arrays.stream(text.split("-", -1))
+              .limit(4)
               .mapToLong(digits -> Long.parseUnsignedLong(digits, 16))
               .toArray();
-      return new Name(values[0], values[1], values[2], values[3]);
+      return new Name(values[0], values[1], values[2], values[3], text.endsWith(UNVERIFIED_SUFFIX));
     }
 
     private boolean isAheadOf(SyncMark mark) {
@@ -51,14 +60,15 @@ final class LogRunFile {
 
     @Override
     public String toString() {
-      return "%x-%x-%x-%x".formatted(serialNumber, voteRank, segmentNumber, segmentSize);
+      return "%x-%x-%x-%x".formatted(serialNumber, voteRank, segmentNumber, segmentSize)
+          + (wasUnverified ? UNVERIFIED_SUFFIX : "");
     }
   }
 
   private final Disk logDirectory;
   private final Supplier<Disk> directory;
 
-  /** Null until this process has created a file. */
+  /** Null while this process has no file. */
   private volatile @Nullable Name currentName;
 
   LogRunFile(Disk logDirectory) {
@@ -84,16 +94,23 @@ final class LogRunFile {
   }
 
   /** Keeps the old file until {@code stampSaver} has durably recorded the stamp of the new one. */
-  void replaceFile(Consumer<FileStamp> stampSaver) {
+  void replaceFile(boolean wasUnverified, Consumer<FileStamp> stampSaver) {
     Disk disk = logDirectory.openDirectory(DIRECTORY_NAME);
     List<String> oldNames = disk.listNames();
     long serialNumber = listNames().stream().mapToLong(Name::serialNumber).max().orElse(0) + 1;
-    Name name = new Name(serialNumber, 0, 0, 0);
+    Name name = new Name(serialNumber, 0, 0, 0, wasUnverified);
     FORMAT.writeFile(disk, name.toString(), new byte[0]);
     currentName = name;
     stampSaver.accept(getStamp(name));
     oldNames.forEach(disk::delete);
     disk.syncDirectory();
+  }
+
+  /** Durably deletes the files, whose inodes no restore brings back. */
+  void deleteFiles() {
+    currentName = null;
+    logDirectory.delete(DIRECTORY_NAME);
+    logDirectory.syncDirectory();
   }
 
   /** Makes the name state {@code mark}, durably. */
@@ -103,7 +120,12 @@ final class LogRunFile {
       return;
     }
     Name name =
-        new Name(oldName.serialNumber(), mark.voteRank(), mark.segmentNumber(), mark.segmentSize());
+        new Name(
+            oldName.serialNumber(),
+            mark.voteRank(),
+            mark.segmentNumber(),
+            mark.segmentSize(),
+            oldName.wasUnverified());
     if (name.equals(oldName)) {
       return;
     }

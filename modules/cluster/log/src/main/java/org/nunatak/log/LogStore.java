@@ -123,17 +123,10 @@ final class LogStore {
     writer.markVerified();
   }
 
-  /**
-   * Keeps the log verified at its next start if the attributes of its files have changed. In case
-   * their contents have too, the state and the mark, which checks the segments, are written again.
-   */
-  void renewStamps() {
-    writer.checkStamps(() -> {
-      if (isVerified()) {
-        writer.writeState(state);
-        writer.markVerified();
-      }
-    });
+  /** Runs {@code callback} once a restore of any earlier copy would leave the log unverified. */
+  void invalidateCopies(Runnable callback) {
+    writer.invalidateCopies();
+    writer.runAfterSync(callback);
   }
 
   void setVote(long term, long votedNodeId) {

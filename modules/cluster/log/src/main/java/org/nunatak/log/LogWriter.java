@@ -91,13 +91,8 @@ final class LogWriter {
     queueWrite(files::markVerified);
   }
 
-  /** Runs {@code callback} on the loop if another program has changed the stamps of the files. */
-  void checkStamps(Runnable callback) {
-    markExecutor.execute(() -> {
-      if (files.hasChangedStamps()) {
-        loop.execute(callback);
-      }
-    });
+  void invalidateCopies() {
+    queueWrite(files::invalidateCopies);
   }
 
   /** Runs {@code callback} on the loop once everything queued so far is durable. */

@@ -59,7 +59,7 @@ public final class RaftLog implements ReplicatedLog {
     versions =
         new VersionTable(
             new VersionFiles(directory),
-            store.getOutline(),
+            store,
             environment.getIoExecutor(),
             eventExecutor,
             self.nodeId());
@@ -68,6 +68,7 @@ public final class RaftLog implements ReplicatedLog {
     witness = new Witness(store, appliedLog, self.nodeId());
     member =
         new RaftMember(
+            environment.getLifecycle(),
             store,
             versions,
             raftTransport,
@@ -308,6 +309,7 @@ public final class RaftLog implements ReplicatedLog {
       return;
     }
     event.run();
+    member.finishEvent();
     hasRecoveredEntries = member.hasRecoveredEntries();
     delivery.deliverEntries();
     store.trimCache();

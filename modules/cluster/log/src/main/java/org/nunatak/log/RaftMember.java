@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.rpc.Peer;
 import org.nunatak.runtime.DivergenceException;
 import org.nunatak.runtime.EventLoop;
+import org.nunatak.runtime.lifecycle.NodeLifecycle;
+import org.nunatak.runtime.lifecycle.VoterPhase;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,7 +26,8 @@ final class RaftMember implements Election.Listener {
   private final EventLoop loop;
   private final RandomGenerator random;
   private final Runnable stepDownListener;
-  private final RollbackGuard guard;
+  private final NodeLifecycle lifecycle;
+  private final StatusPoll statusPoll;
   private final WitnessPoll witnessPoll;
   private final Election election;
   private final long selfNodeId;
@@ -36,6 +39,7 @@ final class RaftMember implements Election.Listener {
   private boolean hasLeaderResigned;
 
   RaftMember(
+      NodeLifecycle lifecycle,
       LogStore store,
       VersionTable versions,
       RaftTransport raftTransport,
@@ -43,6 +47,7 @@ final class RaftMember implements Election.Listener {
       RandomGenerator random,
       Function<BooleanSupplier, WitnessPoll> pollFactory,
       Runnable stepDownListener) {
+    this.lifecycle = lifecycle;
     this.store = store;
     this.versions = versions;
     this.raftTransport = raftTransport;
@@ -51,13 +56,21 @@ final class RaftMember implements Election.Listener {
     this.stepDownListener = stepDownListener;
     selfNodeId = raftTransport.getSelf().nodeId();
     incarnation = random.nextLong(1, Long.MAX_VALUE);
-    guard = new RollbackGuard(store, versions, raftTransport, random, incarnation);
-    witnessPoll = pollFactory.apply(guard::isAdmitted);
+    witnessPoll = pollFactory.apply(() -> lifecycle.hasReached(VoterPhase.CONFIRMING));
+    statusPoll =
+        new StatusPoll(
+            lifecycle,
+            witnessPoll::isComplete,
+            store,
+            versions,
+            raftTransport,
+            random,
+            incarnation);
     election = new Election(store, raftTransport, random, this);
   }
 
   void start() {
-    guard.requestStatuses();
+    statusPoll.requestStatuses();
     if (store.getOutline().getVoters().getPeers().size() != 1) {
       election.postpone(Timing.ELECTION_RETRY_TICKS);
     }
@@ -65,11 +78,11 @@ final class RaftMember implements Election.Listener {
 
   /** Returns whether a rollback of the term has been ruled out. Thread-safe. */
   boolean isAdmitted() {
-    return guard.isAdmitted() && witnessPoll.isComplete();
+    return lifecycle.mayVote();
   }
 
   boolean hasRecoveredEntries() {
-    return witnessPoll.isComplete() && guard.hasRecoveredEntries();
+    return statusPoll.hasRecoveredEntries();
   }
 
   /** Returns the leader role, if this member has it. */
@@ -89,19 +102,18 @@ final class RaftMember implements Election.Listener {
   /** Returns whether this member needs ticks. A passive node does not. */
   boolean isActive() {
     return follower != null
-        || guard.isPolling()
+        || statusPoll.isPolling()
         || witnessPoll.isPolling()
         || !store.getOutline().getVoters().getPeers().isEmpty();
   }
 
   void handleTick() {
-    guard.handleTick();
+    statusPoll.handleTick();
     witnessPoll.handleTick();
     if (++tickCount % Timing.VERSION_PERIOD_TICKS == 0
-        && guard.isAdmitted()
+        && lifecycle.hasReached(VoterPhase.CONFIRMING)
         && store.getOutline().getVoters().getPeers().size() > 1) {
       versions.advanceVersion();
-      store.renewStamps();
     }
     if (leader == null) {
       election.handleTick();
@@ -114,6 +126,13 @@ final class RaftMember implements Election.Listener {
       resign(NO_SUCCESSOR);
     } else if (!leader.isOutgoing() || !tryTransferLeadership()) {
       requireNonNull(leader).handleTick();
+    }
+  }
+
+  /** Ends {@link VoterPhase#CONFIRMING} if the last event has completed the witness poll. */
+  void finishEvent() {
+    if (lifecycle.getVoterPhase() == VoterPhase.CONFIRMING) {
+      statusPoll.advancePhase();
     }
   }
 
@@ -141,7 +160,7 @@ final class RaftMember implements Election.Listener {
       handleStatus(sender, envelope.term(), status);
       witnessPoll.addSender(sender);
     } else if (!isAdmitted()) {
-      guard.requestStatus(sender);
+      statusPoll.requestStatus(sender);
       witnessPoll.addSender(sender);
     } else if (message instanceof Message.VoteRequest request
         && request.isPreVote()
@@ -172,7 +191,7 @@ final class RaftMember implements Election.Listener {
 
   @Override
   public boolean allowsCandidate(EntryId lastId) {
-    return witnessPoll.isComplete() && guard.allowsCandidate(lastId);
+    return statusPoll.allowsCandidate(lastId);
   }
 
   @Override
@@ -210,12 +229,12 @@ final class RaftMember implements Election.Listener {
             "Suspending this log member: {} has heard from another process with its node ID",
             reporter);
         incarnation = random.nextLong(1, Long.MAX_VALUE);
-        guard.restartPolling(incarnation);
+        statusPoll.restartPolling(incarnation);
         follower = null;
         election.abandonCandidacy();
         stepDown();
       }
-      guard.markUnverified(
+      statusPoll.markUnverified(
           "%s knows a later state of this node, which was rolled back or ran on a copy"
               .formatted(reporter));
     }
@@ -326,7 +345,7 @@ final class RaftMember implements Election.Listener {
           "the log of the leader %s lacks this log's committed entry %d"
               .formatted(sender, store.getKnownCommitPosition()));
     }
-    guard.handleStatus(sender.nodeId(), term, status);
+    statusPoll.handleStatus(sender.nodeId(), term, status);
     if (leader == null
         && leaderSilentTicks >= Timing.REMOVAL_CHECK_TICKS
         && provesRemoval(status)) {
@@ -334,7 +353,7 @@ final class RaftMember implements Election.Listener {
       // Candidates with outdated voters may still ask this node, so it remembers where it stood.
       store.raiseVoteFloor(status.commitId());
       store.resetEntries(LogBase.EMPTY);
-      guard.stopPolling();
+      statusPoll.stopPolling();
       follower = null;
       incarnation = random.nextLong(1, Long.MAX_VALUE);
       election.abandonCandidacy();

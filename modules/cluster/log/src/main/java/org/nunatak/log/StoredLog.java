@@ -1,16 +1,10 @@
 package org.nunatak.log;
 
-import java.io.UncheckedIOException;
 import java.util.List;
-import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.Disk;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Operates on the files of a log that is not open. */
 public final class StoredLog {
-  private static final Logger LOGGER = LoggerFactory.getLogger(StoredLog.class);
-
   private StoredLog() {}
 
   /** Returns whether a log has been created in {@code directory}. */
@@ -25,19 +19,6 @@ public final class StoredLog {
   public static void createReplacement(Disk directory) {
     try (LogFiles files = new LogFiles(directory, Runnable::run, LogOptions.DEFAULT)) {
       files.writeState(DurableState.INITIAL, true);
-    }
-  }
-
-  /**
-   * Lets the log stay verified if the attributes of its files change before it is opened again.
-   * Returns false if the files are not verified, or cannot be written.
-   */
-  public static boolean recordStop(Disk directory) {
-    try (IntegrityFiles files = new IntegrityFiles(directory)) {
-      return files.recordStop();
-    } catch (UncheckedIOException | CorruptDataException failure) {
-      LOGGER.warn("Cannot record the stop in {}: {}", directory, failure.getMessage());
-      return false;
     }
   }
 

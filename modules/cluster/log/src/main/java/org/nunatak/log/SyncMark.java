@@ -1,6 +1,7 @@
 package org.nunatak.log;
 
 import java.nio.ByteBuffer;
+import org.nunatak.runtime.FileFormat;
 
 /**
  * How much of a log had been synced at some time. The files never hold less unless they are
@@ -13,6 +14,8 @@ import java.nio.ByteBuffer;
  */
 record SyncMark(
     long stampHash, long voteRank, long segmentNumber, long segmentSize, long commitPosition) {
+  static final String FILE_NAME = "synced";
+  static final FileFormat FORMAT = new FileFormat("log sync mark", 1);
   static final SyncMark NONE = new SyncMark(0, 0, 0, 0, 0);
 
   /** Returns bytes of a fixed length, so that one mark can overwrite another. */

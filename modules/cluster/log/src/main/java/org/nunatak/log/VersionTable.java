@@ -15,7 +15,7 @@ import java.util.concurrent.Executor;
  */
 final class VersionTable {
   private final VersionFiles files;
-  private final LogOutline outline;
+  private final LogStore store;
   private final Executor ioExecutor;
   private final Executor eventExecutor;
   private final long selfNodeId;
@@ -34,12 +34,12 @@ final class VersionTable {
   /** Recovers the table. {@code eventExecutor} runs the callbacks on the event loop. */
   VersionTable(
       VersionFiles files,
-      LogOutline outline,
+      LogStore store,
       Executor ioExecutor,
       Executor eventExecutor,
       long selfNodeId) {
     this.files = files;
-    this.outline = outline;
+    this.store = store;
     this.ioExecutor = ioExecutor;
     this.eventExecutor = eventExecutor;
     this.selfNodeId = selfNodeId;
@@ -64,7 +64,8 @@ final class VersionTable {
             versions,
             nodeId ->
                 nodeId == receiverNodeId
-                    || (nodeId != selfNodeId && outline.getVoters().containsNode(nodeId))));
+                    || (nodeId != selfNodeId
+                        && store.getOutline().getVoters().containsNode(nodeId))));
   }
 
   /** Returns whether this run has a generation of its own, which may not be durable yet. */
@@ -121,7 +122,7 @@ final class VersionTable {
 
   /** Runs {@code callback} once the known generation of {@code nodeId} is durable. */
   void runAfterSave(long nodeId, Runnable callback) {
-    if (getVersion(nodeId).supersedes(durableVersions.getOrDefault(nodeId, DiskVersion.NONE))) {
+    if (hasUnsavedGeneration(nodeId)) {
       saveVersions(callback);
     } else {
       callback.run();
@@ -130,6 +131,10 @@ final class VersionTable {
 
   void close() {
     files.close();
+  }
+
+  private boolean hasUnsavedGeneration(long nodeId) {
+    return getVersion(nodeId).supersedes(durableVersions.getOrDefault(nodeId, DiskVersion.NONE));
   }
 
   private DiskVersion getVersion(long nodeId) {
@@ -141,7 +146,7 @@ final class VersionTable {
     if (versions.size() > VersionFiles.ENTRY_LIMIT) {
       versions.remove(
           versions.keySet().stream()
-              .filter(id -> id != selfNodeId && !outline.getVoters().containsNode(id))
+              .filter(id -> id != selfNodeId && !store.getOutline().getVoters().containsNode(id))
               .findFirst()
               .orElseThrow());
     }
@@ -162,9 +167,13 @@ final class VersionTable {
     Map<Long, DiskVersion> written = ImmutableMap.copyOf(versions);
     List<Runnable> callbacks = queuedCallbacks;
     queuedCallbacks = new ArrayList<>();
+    Runnable completion = () -> finishWrite(written, callbacks);
+    // An earlier copy of the table lacks the promise to ignore the previous run of that member.
+    boolean hasNewPeerRun =
+        written.keySet().stream().anyMatch(id -> id != selfNodeId && hasUnsavedGeneration(id));
     ioExecutor.execute(() -> {
       files.writeVersions(written);
-      eventExecutor.execute(() -> finishWrite(written, callbacks));
+      eventExecutor.execute(hasNewPeerRun ? () -> store.invalidateCopies(completion) : completion);
     });
   }
 

@@ -12,6 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.simulatedruntime.SimulatedDisk;
 
 /** A change of attributes leaves a voter verified, and an old copy in the same inodes does not. */
@@ -72,9 +73,9 @@ final class FileAttributesTest {
   @MethodSource("listSeeds")
   void anOldCopyInTheSameInodesWaitsForTheOtherHolderOfItsEntries(long seed) {
     boolean isCopiedWhileStopped = (seed & 1) != 0;
-    boolean isStoppedCleanly = (seed & 2) != 0;
+    boolean losesPower = (seed & 2) != 0;
     boolean deletesOtherFiles = (seed & 4) != 0;
-    boolean isStopRecordedAfterwards = (seed & 8) != 0;
+    boolean changesAttributesAfterwards = (seed & 8) != 0;
     startCluster(seed);
     if (isCopiedWhileStopped) {
       stopVictim(true);
@@ -86,7 +87,7 @@ final class FileAttributesTest {
     }
     lagging.machine.crash();
     cluster.commitEntries(3, List.of(leader, victim));
-    stopVictim(isStoppedCleanly);
+    stopVictim(losesPower);
     leader.machine.crash();
 
     if (deletesOtherFiles) {
@@ -97,8 +98,8 @@ final class FileAttributesTest {
           .keySet()
           .forEach(path -> disk.overwriteFile(path, backup.readFile(path)));
     }
-    if (isStopRecordedAfterwards) {
-      assertThat(StoredLog.recordStop(disk.openDirectory("log"))).isFalse();
+    if (changesAttributesAfterwards) {
+      disk.changeAttributes();
     }
     victim.start(false);
     lagging.start(false);
@@ -115,7 +116,7 @@ final class FileAttributesTest {
   @ParameterizedTest
   @CsvSource({"true, true", "true, false", "false, true", "false, false"})
   void aCopyIsUnverifiedIfOnlyDifferingFilesAreOverwritten(
-      boolean isCopiedWhileStopped, boolean isStoppedCleanly) {
+      boolean isCopiedWhileStopped, boolean losesPower) {
     startCluster(1);
     lagging.machine.crash();
     cluster.simulation.runFor(Duration.ofSeconds(2));
@@ -127,7 +128,7 @@ final class FileAttributesTest {
       victim.start(false);
     }
     cluster.commitEntries(3, List.of(leader, victim));
-    stopVictim(isStoppedCleanly);
+    stopVictim(losesPower);
     leader.machine.crash();
 
     overwriteDifferingFiles(backup);
@@ -190,9 +191,45 @@ final class FileAttributesTest {
       cluster.commitEntries(1, List.of(leader, lagging));
     }
     victim.machine.crash();
+    disk.changeAttributes();
     victim.start(false);
 
     assertThat(victim.log.hasBeenUnverified()).isFalse();
+  }
+
+  @Test
+  void aCopyThatLacksOnlyTheClaimOfAnotherVoterIsUnverified() {
+    startCluster(1);
+    cluster.simulation.runFor(Duration.ofSeconds(2));
+    SimulatedDisk backup = disk.copy();
+    lagging.start(false);
+    cluster.simulation.runFor(Duration.ofSeconds(2));
+    cluster.nodes.forEach(node -> node.machine.kill());
+    for (String path : List.of("log/state", "log/segment-0")) {
+      assertThat(disk.readFile(path)).isEqualTo(backup.readFile(path));
+    }
+
+    overwriteDifferingFiles(backup);
+
+    checkStartsUnverified();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void convertsTheMarkersOfThePreviousRelease(boolean wasRestored) {
+    startCluster(1);
+    lagging.machine.crash();
+    stopVictim(false);
+    List<String> markerPaths = List.of("log/origin", wasRestored ? "log/restored" : "log/stopped");
+    markerPaths.forEach(path -> disk.overwriteFile(path, new byte[16]));
+
+    for (int startCount = 0; startCount < 2; startCount++) {
+      victim.start(false);
+      cluster.commitEntries(1, List.of(leader, victim));
+
+      assertThat(victim.log.hasBeenUnverified()).isEqualTo(wasRestored);
+      assertThat(disk.getFileSizes().keySet()).doesNotContainAnyElementsOf(markerPaths);
+    }
   }
 
   private void overwriteDifferingFiles(SimulatedDisk backup) {
@@ -218,10 +255,11 @@ final class FileAttributesTest {
     disk = victim.machine.getDisk();
   }
 
-  private void stopVictim(boolean isClean) {
-    victim.machine.kill();
-    if (isClean) {
-      assertThat(StoredLog.recordStop(disk.openDirectory("log"))).isTrue();
+  private void stopVictim(boolean losesPower) {
+    if (losesPower) {
+      victim.machine.crash();
+    } else {
+      victim.machine.kill();
     }
   }
 }

@@ -166,12 +166,7 @@ final class RaftLogTest {
     assertThat(removed.machine.getDisk().getFileSizes().keySet())
         .map(path -> path.replaceFirst("run/.*", "run/NAME"))
         .containsExactly(
-            "log/origin",
-            "log/run/NAME",
-            "log/state",
-            "log/synced",
-            "log/versions-0",
-            "log/versions-1");
+            "log/run/NAME", "log/state", "log/synced", "log/versions-0", "log/versions-1");
 
     cluster.changeVoters(List.of(removed));
     cluster.commitEntries(5, List.of(removed));

@@ -136,7 +136,7 @@ final class VoterFilesTest {
       SimulatedDisk nodeDisk = node.machine.getDisk();
       nodeDisk.restoreFrom(nodeDisk.copy());
       if (isEarlierFormat) {
-        nodeDisk.deletePath("log/origin");
+        nodeDisk.deletePath("log/run");
         nodeDisk.deletePath("log/synced");
       }
       node.start(false);

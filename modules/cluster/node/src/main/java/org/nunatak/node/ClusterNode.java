@@ -27,6 +27,8 @@ import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.EventLoop;
+import org.nunatak.runtime.lifecycle.NodeStateFile;
+import org.nunatak.runtime.lifecycle.NodeStateFile.Flag;
 import org.nunatak.sequencer.ReplicaLog;
 import org.nunatak.sequencer.Sequencer;
 import org.nunatak.sequencer.relay.Relay;
@@ -52,7 +54,6 @@ final class ClusterNode implements Node {
   private final ReplicaStorage storage;
   private final LeaderTracker leaderTracker;
   private final Sequencer sequencer;
-  private final Disk logDirectory;
   private final Replica replica;
   private final NodeGateway gateway;
   private final IdentityUpdater identityUpdater;
@@ -89,7 +90,7 @@ final class ClusterNode implements Node {
             environment,
             directory,
             peer.nodeId(),
-            hasPeers && !UnreplicatedMarker.isPresent(environment.getDisk()),
+            hasPeers && !NodeStateFile.hasFlag(environment.getDisk(), Flag.UNREPLICATED),
             settings.memtableBytes(),
             settings.lexiconBytes());
     initialReplication = new InitialReplication(identity.initialNodeCount());
@@ -122,7 +123,6 @@ final class ClusterNode implements Node {
       storage.close();
       throw failure;
     }
-    logDirectory = directory.openDirectory(LOG_DIRECTORY_NAME);
     if (identity.isFounding()) {
       // Before the first commit, so that a log that goes missing is never founded again.
       identity.withKnownPeers(identity.knownPeers()).write(environment.getDisk());
@@ -191,6 +191,7 @@ final class ClusterNode implements Node {
     replica.addScrubbedFiles(identityUpdater.getIdentityFile());
     replica.addScrubbedFiles(versionFile.getFile());
     upgrades = new UpgradeCoordinator(environment, gateway, versionFile);
+    environment.getLifecycle().startServing();
     loop.execute(membership::tick);
   }
 
@@ -247,7 +248,8 @@ final class ClusterNode implements Node {
 
   @Override
   public boolean isReady() {
-    return leaderTracker.hasServingLeader()
+    return environment.getLifecycle().mayServe()
+        && leaderTracker.hasServingLeader()
         && !gateway.getLeaderClient().isLeaderUnreachable()
         && !environment.isDiskStalled()
         && replica.getClusterState().findNode(gateway.getNodeId()) != null
@@ -305,7 +307,6 @@ final class ClusterNode implements Node {
     identityUpdater.getIdentityFile().stopRepairs();
     versionFile.getFile().stopRepairs();
     sequencer.close();
-    StoredLog.recordStop(logDirectory);
     gateway.getReadCopies().close();
     storage.close();
   }

@@ -11,6 +11,8 @@ import org.nunatak.rpc.Peer;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.ScrubbedFile;
+import org.nunatak.runtime.lifecycle.NodeStateFile;
+import org.nunatak.runtime.lifecycle.NodeStateFile.Flag;
 
 /**
  * Writes what a member needs at its next start: its peers, and whether it has the only copy of some
@@ -40,7 +42,7 @@ final class IdentityUpdater {
     this.initialReplication = initialReplication;
     directoryNodeIds = NodeIdentity.listStoredNodeIds(environment.getDisk());
     identityFile = NodeIdentity.openFile(environment.getDisk());
-    isMarkedUnreplicated = UnreplicatedMarker.isPresent(environment.getDisk());
+    isMarkedUnreplicated = NodeStateFile.hasFlag(environment.getDisk(), Flag.UNREPLICATED);
   }
 
   NodeIdentity getIdentity() {
@@ -69,8 +71,8 @@ final class IdentityUpdater {
             && directoryNodeIds.stream()
                 .noneMatch(id -> id != identity.nodeId() && state.findNode(id) != null);
     boolean isUnreplicated = isUnreplicated();
-    boolean changesMarker = isUnreplicated != isMarkedUnreplicated;
-    if (!isChanged && !deletesOldStores && !changesMarker) {
+    boolean changesFlag = isUnreplicated != isMarkedUnreplicated;
+    if (!isChanged && !deletesOldStores && !changesFlag) {
       return CompletableFuture.completedFuture(null);
     }
     identity = updated;
@@ -79,10 +81,8 @@ final class IdentityUpdater {
     Disk disk = environment.getDisk();
     return CompletableFuture.runAsync(
             () -> {
-              if (changesMarker && isUnreplicated) {
-                UnreplicatedMarker.writeMarker(disk);
-              } else if (changesMarker) {
-                UnreplicatedMarker.deleteMarker(disk);
+              if (changesFlag) {
+                NodeStateFile.writeFlag(disk, Flag.UNREPLICATED, isUnreplicated);
               }
               if (isChanged) {
                 updated.write(identityFile);

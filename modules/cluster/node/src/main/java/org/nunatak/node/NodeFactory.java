@@ -17,11 +17,13 @@ import org.nunatak.rpc.Transport;
 import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.DivergenceException;
-import org.nunatak.runtime.DivergenceMarker;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.EventLoop;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.UnsupportedFormatException;
+import org.nunatak.runtime.lifecycle.NodeStateFile;
+import org.nunatak.runtime.lifecycle.NodeStateFile.Flag;
+import org.nunatak.runtime.lifecycle.TrustPolicy;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -176,32 +178,49 @@ public final class NodeFactory implements StartingNode {
 
   private void recoverIdentity() {
     ClusterVersionFile.checkSupported(disk, transport.getClusterVersion().getProgram());
-    DivergenceMarker.checkAbsent(disk);
-    NodeIdentity identity;
-    try {
-      identity = NodeIdentity.read(disk);
-      if (identity == null && hasData) {
-        throw new CorruptDataException("the data directory has a store but no identity file");
-      }
+    DirectoryInspector inspector = new DirectoryInspector(disk);
+    NodeIdentity identity = inspector.getIdentity();
+    switch (TrustPolicy.chooseStartAction(inspector.createEvidence(!settings.isStandalone()))) {
+      case DISCOVER_CLUSTER -> startEmptyNode();
+      case RESUME_IDENTITY ->
+          runAfterIdentityChecks(identity, () -> reopenNode(requireNonNull(identity)));
+      case REPLACE_IDENTITY ->
+          runAfterIdentityChecks(identity, () -> replaceIdentity(identity, inspector.getDamage()));
+      case REFUSE_DECOMMISSIONED ->
+          throw new StoreException(
+              StoreException.Code.INVALID_INPUT,
+              disk + " belongs to a decommissioned node; delete it to join as a new node");
+      case REFUSE_DIVERGED ->
+          throw new DivergenceException(
+              "an earlier run recorded that as 'diverged' in the name of the file 'node-state'");
+      case REFUSE_WITHOUT_PEERS -> throw inspector.getDamage();
+      case REFUSE_UNREPLICATED ->
+          throw new CorruptDataException(
+              "this node has the only copy of some data, so no other node can replace its files; put them back or restore a backup: "
+                  + inspector.getDamage().getMessage(),
+              inspector.getDamage());
+    }
+  }
 
-    } catch (CorruptDataException failure) {
-      replaceIdentity(null, failure);
+  /** Runs {@code step} unless a recovery was interrupted, or another process has the identity. */
+  private void runAfterIdentityChecks(@Nullable NodeIdentity identity, Runnable step) {
+    if (identity == null) {
+      step.run();
       return;
     }
-    if (identity == null) {
-      startEmptyNode();
-      return;
+    if (!identity.knownPeers().isEmpty()) {
+      settings.checkPeersAllowed();
     }
     SurvivorDirectory.finishRecovery(disk, identity);
     Peer lastAddress = identity.lastAddress();
     if (lastAddress == null || lastAddress.equals(createPeer(identity.nodeId()))) {
-      resumeIdentity(identity);
+      step.run();
     } else {
       Futures.onCompletion(
           discovery.checkVacated(
               identity.clusterId(), lastAddress, !identity.knownPeers().isEmpty()),
           loop,
-          _ -> runStep(() -> resumeIdentity(identity)),
+          _ -> runStep(step),
           future::completeExceptionally);
     }
   }
@@ -219,24 +238,10 @@ public final class NodeFactory implements StartingNode {
     }
   }
 
-  private void resumeIdentity(NodeIdentity identity) {
-    if (!identity.knownPeers().isEmpty()) {
-      settings.checkPeersAllowed();
-    }
-    if (identity.isFounding() || disk.exists(identity.getStoreDirectoryName())) {
-      reopenNode(identity);
-    } else {
-      replaceIdentity(
-          identity,
-          new CorruptDataException(
-              "the directory %s is missing".formatted(identity.getStoreDirectoryName())));
-    }
-  }
-
   private void reopenNode(NodeIdentity identity) {
     if (NodeIdentity.hasFirstVersion(disk)) {
-      // Its release did not mark every only copy. The marker goes once the cluster shows others.
-      UnreplicatedMarker.writeMarker(disk);
+      // Its release did not mark every only copy. The flag goes once the cluster shows others.
+      NodeStateFile.writeFlag(disk, Flag.UNREPLICATED, true);
     }
     NodeIdentity updated = identity.withLastAddress(createPeer(identity.nodeId()));
     if (!updated.equals(identity) || NodeIdentity.hasSecondVersion(disk)) {
@@ -248,20 +253,11 @@ public final class NodeFactory implements StartingNode {
   }
 
   /**
-   * Treats missing files as a lost disk, provided that there are other nodes to copy from. The
-   * identity stays until one of them has answered, so that the files can still be put back.
+   * Treats missing files as a lost disk, whose data other nodes have. The identity stays until one
+   * of them has answered, so that the files can still be put back.
    */
   private void replaceIdentity(@Nullable NodeIdentity damaged, CorruptDataException failure) {
     List<Peer> otherSeeds = joinList.listOtherSeeds();
-    if (damaged == null ? settings.isStandalone() : damaged.knownPeers().isEmpty()) {
-      throw failure;
-    }
-    if (UnreplicatedMarker.isPresent(disk)) {
-      throw new CorruptDataException(
-          "this node has the only copy of some data, so no other node can replace its files; put them back or restore a backup: "
-              + failure.getMessage(),
-          failure);
-    }
     LOGGER.error("the data directory is damaged; rejoining as a new node", failure);
     waitDescription = "the data directory is damaged, and the node waits for a member of a cluster";
     if (damaged == null) {
@@ -352,6 +348,7 @@ public final class NodeFactory implements StartingNode {
   }
 
   private void openNode(NodeIdentity identity) {
+    NodeStateFile.convertMarkers(disk);
     openedClusterId = identity.clusterId();
     waitDescription = STARTING_MESSAGE;
     future.complete(

@@ -15,10 +15,11 @@ import org.nunatak.replica.ReplicaSummary;
 import org.nunatak.rpc.Peer;
 import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.Disk;
-import org.nunatak.runtime.DivergenceMarker;
 import org.nunatak.runtime.OverlayDisk;
 import org.nunatak.runtime.ProgramVersion;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.runtime.lifecycle.NodeStateFile;
+import org.nunatak.runtime.lifecycle.NodeStateFile.Flag;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -66,7 +67,7 @@ public final class SurvivorDirectory {
         disk);
     Disk store = new OverlayDisk(disk).openDirectory(identity.getStoreDirectoryName());
     ReplicaSummary replica = ReplicaSummary.read(store, identity.nodeId());
-    boolean isDiverged = DivergenceMarker.isPresent(disk);
+    boolean isDiverged = NodeStateFile.hasFlag(disk, Flag.DIVERGED);
     return new SurvivorReport(
         identity.clusterId(),
         identity.nodeId(),
@@ -104,15 +105,15 @@ public final class SurvivorDirectory {
 
   /** Makes the node a member of the cluster of its stored {@code plan}. Can be repeated. */
   void applyPlan(RecoveryPlan plan, RandomGenerator random) {
-    // Other survivors may lack this node's ranges. The marker goes once the cluster shows copies.
-    UnreplicatedMarker.writeMarker(disk);
+    // Other survivors may lack this node's ranges. The flag goes once the cluster shows copies.
+    NodeStateFile.writeFlag(disk, Flag.UNREPLICATED, true);
     // Raises the version of the identity, which keeps earlier releases from the changed files.
     identity.write(disk);
     long nodeId = identity.nodeId();
     Disk store = disk.openDirectory(identity.getStoreDirectoryName());
     plan.createRewind(nodeId).applyTo(store, nodeId);
     continueLog(store, plan, random);
-    DivergenceMarker.deleteMarker(disk);
+    NodeStateFile.writeFlag(disk, Flag.DIVERGED, false);
     List<Peer> peers =
         plan.listMembers().stream()
             .map(NodeInfo::peer)

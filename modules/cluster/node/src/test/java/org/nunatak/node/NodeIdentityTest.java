@@ -16,6 +16,8 @@ import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.FileDisk;
 import org.nunatak.runtime.FileFormat;
 import org.nunatak.runtime.UnsupportedFormatException;
+import org.nunatak.runtime.lifecycle.NodeStateFile;
+import org.nunatak.runtime.lifecycle.NodeStateFile.Flag;
 
 class NodeIdentityTest {
   /** What releases 0.1.0 and 0.2.0 write, and read before any other file. */
@@ -44,7 +46,7 @@ class NodeIdentityTest {
   void aDirectoryOfAnEarlierReleaseMayHaveTheOnlyCopyDespiteAKnownPeer() throws IOException {
     LocalCluster.start(directory, 1).close();
     Disk disk = new FileDisk(directory.resolve("node-0"));
-    UnreplicatedMarker.deleteMarker(disk);
+    NodeStateFile.writeFlag(disk, Flag.UNREPLICATED, false);
     Peer address = NodeIdentity.read(disk).lastAddress();
     NodeIdentity identity =
         writeReleasedIdentity(disk, List.of(new Peer(1, address.host(), address.port())));

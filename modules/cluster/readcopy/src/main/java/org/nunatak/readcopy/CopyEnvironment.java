@@ -9,6 +9,7 @@ import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.EventLoop;
 import org.nunatak.runtime.OverloadController;
+import org.nunatak.runtime.lifecycle.NodeLifecycle;
 import org.nunatak.runtime.memory.NodeMemory;
 
 /**
@@ -88,6 +89,11 @@ final class CopyEnvironment implements Environment, EventLoop {
   @Override
   public OverloadController getOverloadController() {
     return node.getOverloadController();
+  }
+
+  @Override
+  public NodeLifecycle getLifecycle() {
+    return node.getLifecycle();
   }
 
   @Override

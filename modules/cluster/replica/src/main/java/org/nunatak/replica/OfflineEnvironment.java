@@ -12,6 +12,7 @@ import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.EventLoop;
 import org.nunatak.runtime.OverloadController;
+import org.nunatak.runtime.lifecycle.NodeLifecycle;
 import org.nunatak.runtime.memory.NodeMemory;
 
 /**
@@ -22,12 +23,14 @@ final class OfflineEnvironment implements Environment {
   private static final long MEMORY_BYTES = 64 << 20;
 
   private final Disk disk;
+  private final NodeLifecycle lifecycle;
   private final OverloadController overloadController = new OverloadController(() -> 0, 1);
   private final RandomGenerator random = new SplittableRandom(0);
   private @Nullable Throwable haltCause;
 
   OfflineEnvironment(Disk disk) {
     this.disk = disk;
+    lifecycle = new NodeLifecycle(disk);
   }
 
   /** Opens the files on the disk. Fails on damage instead of starting a repair. */
@@ -66,6 +69,11 @@ final class OfflineEnvironment implements Environment {
   @Override
   public Executor getBackgroundExecutor() {
     return Runnable::run;
+  }
+
+  @Override
+  public NodeLifecycle getLifecycle() {
+    return lifecycle;
   }
 
   @Override

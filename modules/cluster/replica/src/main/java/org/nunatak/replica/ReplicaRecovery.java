@@ -14,9 +14,10 @@ import org.nunatak.protocol.Span;
 import org.nunatak.protocol.SpanSet;
 import org.nunatak.protocol.TermShards;
 import org.nunatak.runtime.CorruptDataException;
-import org.nunatak.runtime.DamageMarker;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.Environment;
+import org.nunatak.runtime.lifecycle.NodeStateFile;
+import org.nunatak.runtime.lifecycle.NodeStateFile.Flag;
 import org.nunatak.storage.LsmStore;
 import org.nunatak.storage.StatementStore;
 import org.nunatak.storage.key.IndexOrder;
@@ -62,7 +63,7 @@ final class ReplicaRecovery {
     this.memtableBytes = memtableBytes;
     this.lexiconBytes = lexiconBytes;
     this.isReplicated = isReplicated;
-    verifiesAllFiles = DamageMarker.isPresent(environment.getDisk());
+    verifiesAllFiles = NodeStateFile.hasFlag(environment.getDisk(), Flag.DAMAGED);
   }
 
   ReplicaStorage recover() {
@@ -151,7 +152,7 @@ final class ReplicaRecovery {
       lexicon.deleteUnusedFiles();
     }
     if (verifiesAllFiles) {
-      DamageMarker.deleteMarker(environment.getDisk());
+      NodeStateFile.writeFlag(environment.getDisk(), Flag.DAMAGED, false);
     }
     BooleanSupplier isReplaceable =
         () -> applier.getState().hasOtherReplicas(applier.getState().coverage().stored(), nodeId);

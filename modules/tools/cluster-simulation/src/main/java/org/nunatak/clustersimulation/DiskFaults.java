@@ -2,6 +2,7 @@ package org.nunatak.clustersimulation;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -24,6 +25,7 @@ final class DiskFaults {
   private final RunContext context;
   private final TransientFaults transientFaults;
   private final RandomGenerator random;
+  private final TrustedFiles trustedFiles;
   private final Map<Member, Backup> backupsByMember = new HashMap<>();
   private final Set<Long> replaceableNodeIds = new HashSet<>(List.of(0L));
 
@@ -31,7 +33,8 @@ final class DiskFaults {
     this.context = context;
     this.transientFaults = transientFaults;
     random = context.getRandom();
-    context.cluster().setStartListener(this::checkIdentity);
+    trustedFiles = new TrustedFiles(context.recorder());
+    context.cluster().setStartListener(this::checkStart);
   }
 
   /** Makes writes or syncs fail for a while. Without a reboot, failed writes stay readable. */
@@ -173,12 +176,7 @@ final class DiskFaults {
     SimulatedDisk disk = member.getMachine().getDisk();
     Backup backup = findBackup(member);
     if (backup != null && random.nextInt(5) == 0) {
-      loseData(
-          "old copy",
-          member,
-          random.nextBoolean()
-              ? _ -> disk.restoreFrom(backup.disk())
-              : _ -> disk.restoreInPlace(backup.disk()));
+      restoreCopy(member, backup.disk());
       return;
     }
     String path = SimulatedFileDamage.pickFile(random, disk, pathPart);
@@ -191,13 +189,37 @@ final class DiskFaults {
             random, disk, backup == null ? new SimulatedDisk(0) : backup.disk(), path);
     context.recorder().traceEvent("damaged file, " + damage, member + " " + damagedPath);
     member.setDiskLossNanos(context.getNanoTime());
+    trustedFiles.recordDamage(member);
     member.markCorrupt();
     if (!damagedPath.contains("/")) {
       replaceableNodeIds.add(member.getNodeId());
     }
   }
 
-  private void checkIdentity(Member member, long nodeId) {
+  /** Restores {@code copy} into new files, or in place with or without deleting the run file. */
+  private void restoreCopy(Member member, SimulatedDisk copy) {
+    SimulatedDisk disk = member.getMachine().getDisk();
+    List<String> runFilePaths = member.listRunFilePaths(disk);
+    boolean isOutdated = Collections.disjoint(runFilePaths, member.listRunFilePaths(copy));
+    switch (random.nextInt(3)) {
+      case 0 -> loseData("old copy", member, _ -> disk.restoreFrom(copy));
+      case 1 -> loseData("old copy in place", member, _ -> disk.restoreInPlace(copy));
+      default -> {
+        SimulatedDisk merged = copy.copy();
+        merged.openDirectory(member.getStorePath()).openDirectory("log").openDirectory("run");
+        runFilePaths.forEach(path -> merged.overwriteFile(path, disk.readFile(path)));
+        loseData("old copy beside the run file", member, _ -> disk.restoreInPlace(merged));
+      }
+    }
+    if (isOutdated) {
+      trustedFiles.recordOutdatedCopy(member);
+    }
+  }
+
+  private void checkStart(Member member, long nodeId) {
+    if (nodeId == member.getNodeId()) {
+      trustedFiles.checkStart(member);
+    }
     context
         .recorder()
         .check(
@@ -217,6 +239,7 @@ final class DiskFaults {
     context.recorder().traceEvent(name, member);
     member.getMachine().crash();
     member.setDiskLossNanos(context.getNanoTime());
+    trustedFiles.recordDamage(member);
     damage.accept(member.getMachine().getDisk());
   }
 }

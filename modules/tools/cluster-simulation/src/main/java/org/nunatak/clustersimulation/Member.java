@@ -1,5 +1,6 @@
 package org.nunatak.clustersimulation;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.simulatedruntime.SimulatedDisk;
 import org.nunatak.simulatedruntime.SimulatedNode;
@@ -88,7 +89,14 @@ final class Member {
 
   /** Returns whether the log of the current identity counts as complete. */
   boolean hasVerifiedLog() {
-    return machine.getDisk().getFileSizes().containsKey(getStorePath() + "/log/origin");
+    return !listRunFilePaths(machine.getDisk()).isEmpty();
+  }
+
+  /** Returns the files of the current identity whose names state how much its log has synced. */
+  List<String> listRunFilePaths(SimulatedDisk disk) {
+    return disk.getFileSizes().keySet().stream()
+        .filter(path -> path.startsWith(getStorePath() + "/log/run/"))
+        .toList();
   }
 
   /** Returns whether the files of the current identity may have injected damage. */

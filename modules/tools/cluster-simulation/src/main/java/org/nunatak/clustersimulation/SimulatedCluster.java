@@ -129,6 +129,8 @@ final class SimulatedCluster {
     machine.kill();
     member.endSession();
     machine.restart();
+    // A container volume changes the owner and mode of all files before each start.
+    machine.getDisk().changeAttributes();
     TappedTransport transport =
         new TappedTransport(
             machine.getTransport(),

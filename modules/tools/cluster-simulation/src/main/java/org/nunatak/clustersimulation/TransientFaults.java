@@ -5,10 +5,8 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
-import org.nunatak.log.StoredLog;
 import org.nunatak.protocol.NodeInfo;
 import org.nunatak.simulatedruntime.Latency;
-import org.nunatak.simulatedruntime.PowerLossError;
 import org.nunatak.simulatedruntime.SimulatedNetwork;
 import org.nunatak.simulatedruntime.SimulatedNode;
 
@@ -164,25 +162,9 @@ final class TransientFaults {
               stopMembers(
                   "graceful restart",
                   List.of(member),
-                  random.nextBoolean() ? SimulatedNode::kill : _ -> stopAndChangeAttributes(member),
+                  SimulatedNode::kill,
                   Choices.drawDuration(random, 2000)))
           .whenComplete((_, _) -> pendingStopCount--);
-    }
-  }
-
-  private static void stopAndChangeAttributes(Member member) {
-    SimulatedNode machine = member.getMachine();
-    boolean canWrite =
-        member.getSession() != null && !member.hasFailingDisk() && !member.isCorrupt();
-    machine.kill();
-    try {
-      if (canWrite
-          && StoredLog.recordStop(
-              machine.getDisk().openDirectory(member.getStorePath()).openDirectory("log"))) {
-        machine.getDisk().changeAttributes();
-      }
-    } catch (PowerLossError _) {
-      // Another fault has scheduled it.
     }
   }
 

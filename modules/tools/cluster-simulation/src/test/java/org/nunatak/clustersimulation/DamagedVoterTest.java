@@ -8,7 +8,6 @@ import com.google.common.base.Throwables;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -112,7 +111,11 @@ final class DamagedVoterTest {
     member.getMachine().kill();
 
     soleDisk.deletePath(member.getStorePath() + "/log/state");
-    Set<String> expectedPaths = soleDisk.getFileSizes().keySet();
+    // The refusal adds a flag to the name of the state file.
+    List<String> expectedPaths =
+        soleDisk.getFileSizes().keySet().stream()
+            .map(path -> path.replace("node-state", "node-state+damaged"))
+            .toList();
     sole.cluster().startMember(member);
     sole.simulation().runFor(Duration.ofSeconds(5));
 

@@ -30,9 +30,11 @@ import org.nunatak.node.Node;
 import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.TermShards;
 import org.nunatak.runtime.CorruptDataException;
-import org.nunatak.runtime.DamageMarker;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.DiskFile;
+import org.nunatak.runtime.lifecycle.NodeLifecycle;
+import org.nunatak.runtime.lifecycle.NodeStateFile;
+import org.nunatak.runtime.lifecycle.NodeStateFile.Flag;
 import org.nunatak.simulatedruntime.SimulatedDisk;
 import org.nunatak.simulatedruntime.Simulation;
 import org.nunatak.term.TermBatch;
@@ -113,13 +115,17 @@ final class ReplicaRepairTest {
       disk.restoreFrom(intactDisk);
       member.markCorrupt();
       disk.deletePath(findLargestFile(member, suffix));
-      Map<String, Long> expectedSizes = disk.getFileSizes();
+      // The refusal adds a flag to the name of the state file.
+      List<String> expectedPaths =
+          disk.getFileSizes().keySet().stream()
+              .map(path -> path.replace("node-state", "node-state+damaged"))
+              .toList();
       context.cluster().startMember(member);
       simulation.runFor(Duration.ofSeconds(2));
 
       assertThat(haltCauses).as(suffix).hasSize(1);
       assertThat(haltCauses.removeLast()).rootCause().isInstanceOf(CorruptDataException.class);
-      assertThat(disk.getFileSizes().keySet()).as(suffix).containsAll(expectedSizes.keySet());
+      assertThat(disk.getFileSizes().keySet()).as(suffix).containsAll(expectedPaths);
     }
   }
 
@@ -456,7 +462,7 @@ final class ReplicaRepairTest {
     context.cluster().startMember(member);
     context.cluster().startMember(added);
     recovery.checkRecovery();
-    assertThat(disk.getFileSizes()).doesNotContainKey("unreplicated");
+    assertThat(NodeStateFile.readFlags(disk)).doesNotContain(Flag.UNREPLICATED);
   }
 
   @ParameterizedTest
@@ -654,7 +660,7 @@ final class ReplicaRepairTest {
       case FLIP -> disk.corruptByte(path, 30);
       case FLIP_AND_HALT -> {
         disk.corruptByte(path, 30);
-        DamageMarker.recordFailure(disk, new CorruptDataException(path));
+        new NodeLifecycle(disk).fenceNode(new CorruptDataException(path));
       }
       case TRUNCATE -> {
         try (DiskFile file = directory.openFile(name)) {

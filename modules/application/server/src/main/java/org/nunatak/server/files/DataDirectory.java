@@ -11,17 +11,17 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.FileDisk;
-import org.nunatak.runtime.FileFormat;
+import org.nunatak.runtime.lifecycle.NodeStateFile;
+import org.nunatak.runtime.lifecycle.NodeStateFile.Flag;
 
 /** The exclusive use of a node's directory. */
 public final class DataDirectory implements AutoCloseable {
   private static final String LOCK_FILE_NAME = "lock";
-  private static final String DECOMMISSIONED_FILE_NAME = "decommissioned";
-  private static final FileFormat DECOMMISSIONED_FORMAT = new FileFormat("decommission-marker", 1);
 
   private final Path directory;
   private final FileDisk disk;
@@ -33,10 +33,6 @@ public final class DataDirectory implements AutoCloseable {
   /** Durably creates the directory if necessary, and locks it. */
   public DataDirectory(Path directory) throws IOException {
     this.directory = directory;
-    if (isDecommissioned(directory)) {
-      throw new IOException(
-          directory + " belongs to a decommissioned node; delete it to join as a new node");
-    }
     try {
       disk = new FileDisk(directory, this::checkOwnership);
     } catch (UncheckedIOException e) {
@@ -58,7 +54,8 @@ public final class DataDirectory implements AutoCloseable {
   }
 
   public static boolean isDecommissioned(Path directory) {
-    return Files.exists(directory.resolve(DECOMMISSIONED_FILE_NAME));
+    String[] names = directory.toFile().list();
+    return names != null && NodeStateFile.parseFlags(List.of(names)).contains(Flag.DECOMMISSIONED);
   }
 
   /** Returns whether another process has locked {@code directory}. */
@@ -74,7 +71,7 @@ public final class DataDirectory implements AutoCloseable {
   /** Durably records that the node has left its cluster. */
   public void markDecommissioned() throws IOException {
     try {
-      DECOMMISSIONED_FORMAT.writeFile(disk, DECOMMISSIONED_FILE_NAME, new byte[0]);
+      NodeStateFile.writeFlag(disk, Flag.DECOMMISSIONED, true);
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }

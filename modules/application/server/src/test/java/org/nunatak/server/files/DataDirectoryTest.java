@@ -41,7 +41,7 @@ final class DataDirectoryTest {
     try (DataDirectory directory = new DataDirectory(path)) {
       assertThat(listSyncedPaths(directory::markDecommissioned))
           .satisfiesExactly(
-              file -> assertThat(file.toString()).startsWith(path + "/decommissioned"),
+              file -> assertThat(file.toString()).startsWith(path + "/node-state+decommissioned"),
               parent -> assertThat(parent).isEqualTo(path));
     }
     assertThat(DataDirectory.isDecommissioned(path)).isTrue();

@@ -3,27 +3,34 @@ package org.nunatak.log;
 import com.google.common.collect.Comparators;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.nunatak.rpc.Peer;
+import org.nunatak.runtime.lifecycle.NodeLifecycle;
+import org.nunatak.runtime.lifecycle.PeerEvidence;
+import org.nunatak.runtime.lifecycle.PeerEvidence.Answers;
+import org.nunatak.runtime.lifecycle.TrustPolicy;
+import org.nunatak.runtime.lifecycle.VoterPhase;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a restarted member from acting on a disk that was rolled back, or beside a copy of it.
+ * Collects the other voters' statuses after a start, and performs the {@link VoterPhase}
+ * transitions that {@link TrustPolicy} permits on them. See journal/node-lifecycle.md.
  *
- * <p>The member takes part in nothing until it has the status of all other voters. If its log is
- * verified (see {@link IntegrityFiles}), and no voter knows a later {@link DiskVersion} of it, a
- * majority suffices after a grace period. It then claims a new generation and asks again: a voter
- * that answers the claim ignores every other process with this node ID from then on. It then adopts
- * the highest term, without a vote in it. It supports no candidate, itself included, that lacks an
- * entry which it may once have acknowledged: one that any voter knows to be committed or, while
- * there is no leader to decide, any that a voter holds.
+ * <p>After the first round of statuses the member claims a new generation and asks again: a voter
+ * that answers the claim ignores every other process with this node ID from then on. The member
+ * then adopts the highest term, without a vote in it. It supports no candidate, itself included,
+ * that lacks an entry which it may once have acknowledged: one that any voter knows to be committed
+ * or, while there is no leader to decide, any that a voter holds.
  */
-final class RollbackGuard {
-  private static final Logger LOGGER = LoggerFactory.getLogger(RollbackGuard.class);
+final class StatusPoll {
+  private static final Logger LOGGER = LoggerFactory.getLogger(StatusPoll.class);
 
   private record Report(long term, Message.Status status, long tick) {}
 
+  private final NodeLifecycle lifecycle;
+  private final BooleanSupplier isHistoryConfirmed;
   private final LogStore store;
   private final VersionTable versions;
   private final RaftTransport raftTransport;
@@ -36,15 +43,17 @@ final class RollbackGuard {
   private long tickCount;
   private long earliestClaimTick;
   private boolean isMarkingUnverified;
-  private volatile boolean isAdmitted;
-  private boolean isCaughtUp;
 
-  RollbackGuard(
+  StatusPoll(
+      NodeLifecycle lifecycle,
+      BooleanSupplier isHistoryConfirmed,
       LogStore store,
       VersionTable versions,
       RaftTransport raftTransport,
       RandomGenerator random,
       long incarnation) {
+    this.lifecycle = lifecycle;
+    this.isHistoryConfirmed = isHistoryConfirmed;
     this.store = store;
     this.versions = versions;
     this.random = random;
@@ -55,34 +64,25 @@ final class RollbackGuard {
     votersLastId = store.getOutline().getLastId();
   }
 
-  /** Returns whether the member may handle Raft messages. */
-  boolean isAdmitted() {
-    return isAdmitted;
-  }
-
   /** Returns whether the log again has every committed entry that the member acknowledged. */
   boolean hasRecoveredEntries() {
-    return isCaughtUp && !store.getOutline().getLastId().isBefore(store.getState().voteFloor());
+    return isCaughtUp() && !store.getOutline().getLastId().isBefore(store.getState().voteFloor());
   }
 
   boolean isPolling() {
-    return !isCaughtUp && !voters.getPeers().isEmpty();
+    return !isCaughtUp() && !voters.getPeers().isEmpty();
   }
 
   /** Stops polling, once the vote floor covers all that the member ever acknowledged. */
   void stopPolling() {
-    isCaughtUp = true;
-    if (!store.isVerified()) {
-      LOGGER.info("The log is verified against the other voters");
-      store.markVerified();
+    if (!isCaughtUp()) {
+      enterPhase(VoterPhase.VOTING);
     }
   }
 
   /** Starts over as after a restart, because another process has claimed this node ID. */
   void restartPolling(long newIncarnation) {
-    isAdmitted = false;
-    isCaughtUp = false;
-    versions.dropClaim();
+    enterPhase(VoterPhase.POLLING);
     incarnation = newIncarnation;
     reports.clear();
     voters = store.getOutline().getVoters();
@@ -104,14 +104,14 @@ final class RollbackGuard {
 
   /** Returns whether the member may support a candidate whose log ends at {@code lastId}. */
   boolean allowsCandidate(EntryId lastId) {
-    return isAdmitted
+    return lifecycle.mayVote()
         && !lastId.isBefore(store.getState().voteFloor())
-        && (isCaughtUp || !lastId.isBefore(findUndecidedId()));
+        && (isCaughtUp() || !lastId.isBefore(findUndecidedId()));
   }
 
   void requestStatuses() {
     raftTransport.sendToOthers(voters, createRequest());
-    updateState();
+    advancePhase();
   }
 
   /** Asks the sender of an ignored message, who may know voters that this member does not. */
@@ -122,10 +122,10 @@ final class RollbackGuard {
   }
 
   void handleTick() {
-    if (!isCaughtUp && ++tickCount % Timing.STATUS_PERIOD_TICKS == 0) {
+    if (!isCaughtUp() && ++tickCount % Timing.STATUS_PERIOD_TICKS == 0) {
       if (store.isVerified()) {
         reports.values().removeIf(report -> tickCount - report.tick() > Timing.STATUS_EXPIRY_TICKS);
-      } else if (!isAdmitted
+      } else if (!lifecycle.hasReached(VoterPhase.CONFIRMING)
           && tickCount % Timing.WAIT_WARNING_TICKS == Timing.STATUS_GRACE_TICKS) {
         LOGGER.warn(
             "Not voting until the voters {} have answered: the log may be outdated, because {}",
@@ -137,11 +137,12 @@ final class RollbackGuard {
   }
 
   void handleStatus(long nodeId, long term, Message.Status status) {
-    if (isCaughtUp || (hasReported(nodeId) && !answersClaim(status))) {
+    if (isCaughtUp() || (hasReported(nodeId) && !answersClaim(status))) {
       return;
     }
     reports.put(nodeId, new Report(term, status, tickCount));
-    if (!isAdmitted && store.getOutline().getLastId().isBefore(status.commitId())) {
+    if (!lifecycle.hasReached(VoterPhase.CONFIRMING)
+        && store.getOutline().getLastId().isBefore(status.commitId())) {
       store.raiseVoteFloor(status.commitId());
     }
     boolean isNewer = votersLastId.isBefore(status.lastId()) || voters.getPeers().isEmpty();
@@ -150,59 +151,90 @@ final class RollbackGuard {
       raftTransport.sendToOthers(voters, createRequest());
     }
     votersLastId = Comparators.max(votersLastId, status.lastId());
-    updateState();
+    advancePhase();
+  }
+
+  /** Performs all transitions that the evidence permits. */
+  void advancePhase() {
+    VoterPhase phase = lifecycle.getVoterPhase();
+    VoterPhase next = TrustPolicy.chooseVoterPhase(phase, createEvidence());
+    if (next != phase) {
+      enterPhase(next);
+      advancePhase();
+    }
   }
 
   private Message.StatusRequest createRequest() {
     return new Message.StatusRequest(incarnation, store.getKnownCommitId());
   }
 
-  private void updateState() {
-    if (!versions.hasClaim()) {
-      if (!isMarkingUnverified && tickCount >= earliestClaimTick && hasRequiredReports()) {
-        versions.claimGeneration(random.nextLong(1, Long.MAX_VALUE), this::requestStatuses);
+  private boolean isCaughtUp() {
+    return lifecycle.hasReached(VoterPhase.VOTING);
+  }
+
+  private void enterPhase(VoterPhase phase) {
+    switch (phase) {
+      case POLLING -> versions.dropClaim();
+      case CLAIMING ->
+          versions.claimGeneration(random.nextLong(1, Long.MAX_VALUE), this::requestStatuses);
+      case CONFIRMING -> adoptHighestTerm();
+      case CATCHING_UP -> {}
+      case VOTING -> {
+        if (!store.isVerified()) {
+          LOGGER.info("The log is verified against the other voters");
+          store.markVerified();
+        }
       }
-    } else if (!isAdmitted
-        && !versions.getAnnouncedVersion().equals(DiskVersion.NONE)
-        && hasRequiredReports()) {
-      long term = findHighestTerm();
-      if (term > store.getTerm()
-          || (term == store.getTerm() && store.getState().votedNodeId() == DurableState.NO_VOTE)) {
-        // A vote for itself, which it never counts, stands for the one it may have forgotten.
-        store.setVote(term, selfNodeId);
-      }
-      isAdmitted = true;
     }
-    if (isAdmitted
-        && voters.hasMajority(this::hasReported)
-        && !store.getOutline().getLastId().isBefore(findUndecidedId())) {
-      stopPolling();
+    lifecycle.enterVoterPhase(phase);
+  }
+
+  private void adoptHighestTerm() {
+    long term = findHighestTerm();
+    if (term > store.getTerm()
+        || (term == store.getTerm() && store.getState().votedNodeId() == DurableState.NO_VOTE)) {
+      // A vote for itself, which it never counts, stands for the one it may have forgotten.
+      store.setVote(term, selfNodeId);
     }
   }
 
-  private boolean hasRequiredReports() {
+  private PeerEvidence createEvidence() {
+    return new PeerEvidence(
+        store.isVerified(),
+        classifyAnswers(),
+        voters.containsNode(selfNodeId),
+        tickCount >= Timing.STATUS_GRACE_TICKS,
+        voters.containsOnlyNode(selfNodeId) && votersLastId.isBefore(store.getState().voteFloor()),
+        hasUnknownVoters(),
+        isSuspended(),
+        isHistoryConfirmed.getAsBoolean(),
+        !store.getOutline().getLastId().isBefore(findUndecidedId()));
+  }
+
+  private Answers classifyAnswers() {
     if (!voters.hasMajority(this::hasReported)) {
-      return false;
+      return Answers.MINORITY;
     }
-    // A partial copy of the log may end before the other voters joined. They will call this member.
-    if (voters.containsOnlyNode(selfNodeId)
-        && votersLastId.isBefore(store.getState().voteFloor())) {
-      return false;
+    if (voters.getPeers().stream().allMatch(peer -> hasReported(peer.nodeId()))) {
+      return Answers.ALL;
     }
-    boolean hasAllReports = voters.getPeers().stream().allMatch(peer -> hasReported(peer.nodeId()));
-    if (store.isVerified()) {
-      return hasAllReports || tickCount >= Timing.STATUS_GRACE_TICKS;
-    }
-    // A removed voter has released its entries. Its floor shows that there are later voters.
-    if (reports.values().stream()
-        .anyMatch(report ->
-            report.status().voters().getPeers().isEmpty()
-                && votersLastId.isBefore(report.status().voteFloor()))) {
-      return false;
-    }
-    // A silent voter may be a leader or candidate that still counts this member's lost answer.
-    return hasAllReports
-        || (!voters.containsNode(selfNodeId) && voters.hasMajority(this::hasVerifiedReport));
+    return voters.hasMajority(this::hasVerifiedReport)
+        ? Answers.VERIFIED_MAJORITY
+        : Answers.MAJORITY;
+  }
+
+  /** A removed voter has released its entries. Its floor shows that there are later voters. */
+  private boolean hasUnknownVoters() {
+    return reports.values().stream()
+        .map(Report::status)
+        .anyMatch(status ->
+            status.voters().getPeers().isEmpty() && votersLastId.isBefore(status.voteFloor()));
+  }
+
+  private boolean isSuspended() {
+    return versions.hasClaim()
+        ? versions.getAnnouncedVersion().equals(DiskVersion.NONE)
+        : isMarkingUnverified || tickCount < earliestClaimTick;
   }
 
   private boolean hasReported(long nodeId) {
