@@ -6,8 +6,8 @@ import java.time.Duration;
  * Tracks a high percentile of the latency of short reads, after which a read is repeated on another
  * replica. That bounds the added messages on any network. Thread-safe; a lost update does no harm.
  */
-final class HedgeDelay {
-  static final Duration MAXIMUM = Duration.ofMillis(100);
+public final class HedgeDelay {
+  public static final Duration MAXIMUM = Duration.ofMillis(100);
 
   /** Shorter timers would cost more wakeups than they save time. */
   private static final Duration MINIMUM = Duration.ofMillis(5);
@@ -19,13 +19,13 @@ final class HedgeDelay {
   private volatile long delayNanos = INITIAL_DELAY.toNanos();
 
   /** The steps up and down cancel out when {@link #LATE_FRACTION} of the reads are late. */
-  void recordLatency(long latencyNanos) {
+  public void recordLatency(long latencyNanos) {
     long delay = delayNanos;
     double step = STEP_FRACTION * ((latencyNanos > delay ? 1 : 0) - LATE_FRACTION);
     delayNanos = Math.clamp((long) (delay * (1 + step)), MINIMUM.toNanos(), MAXIMUM.toNanos());
   }
 
-  Duration getDelay() {
+  public Duration getDelay() {
     return Duration.ofNanos(delayNanos);
   }
 }

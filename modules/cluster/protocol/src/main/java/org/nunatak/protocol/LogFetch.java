@@ -11,7 +11,7 @@ import org.nunatak.runtime.Tag;
  *
  * @param afterHash the log hash at {@code afterPosition}
  * @param afterLeadershipId see {@link Lineage.Point}
- * @param filterVersion the position at which the node's spans last changed, or {@link #UNFILTERED}
+ * @param filterVersion identifies the spans that the node follows, or is {@link #UNFILTERED}
  * @param filter those spans; omitted while the server is expected to remember them
  */
 public record LogFetch(

@@ -17,11 +17,11 @@ public record LogStream(LogFetch fetch, Peer subscriber, long number) {
       long number,
       long afterPosition,
       long afterHash,
-      boolean isUnfiltered,
+      long filterVersion,
       LogFetch.Response response) {
     public static Part of(long number, LogFetch fetch, LogFetch.Response response) {
       return new Part(
-          number, fetch.afterPosition(), fetch.afterHash(), fetch.isUnfiltered(), response);
+          number, fetch.afterPosition(), fetch.afterHash(), fetch.filterVersion(), response);
     }
   }
 

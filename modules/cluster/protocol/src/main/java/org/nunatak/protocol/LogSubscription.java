@@ -48,7 +48,7 @@ public final class LogSubscription {
     LogFetch createRequest(Source source);
 
     /** Handles a response to the current position, unless it shows a failed or lagging source. */
-    void handleResponse(LogFetch.Response response, boolean isUnfiltered);
+    void handleResponse(LogFetch.Response response, long filterVersion);
   }
 
   /** One request. {@code leaderPosition} was committed before it began. */
@@ -186,7 +186,7 @@ public final class LogSubscription {
     }
     if (subscriber.isReady() && subscriber.isAt(part.afterPosition(), part.afterHash())) {
       resetTimeoutIfFast();
-      subscriber.handleResponse(part.response(), part.isUnfiltered());
+      subscriber.handleResponse(part.response(), part.filterVersion());
       lastMessageNanos = loop.getNanoTime();
     } else {
       awaitedAttempt = null;
@@ -220,7 +220,7 @@ public final class LogSubscription {
       recordFailure(attempt);
       startPacing(attempt);
     } else if (subscriber.isAt(part.afterPosition(), part.afterHash())) {
-      subscriber.handleResponse(response, part.isUnfiltered());
+      subscriber.handleResponse(response, part.filterVersion());
       if (!subscriber.isAt(part.afterPosition(), part.afterHash())) {
         // Any awaited request is for an earlier position.
         awaitedAttempt = null;

@@ -13,6 +13,7 @@ import org.nunatak.term.TermIds;
 /** An immutable set of keys, stored as sorted spans that neither overlap nor touch. */
 public final class SpanSet {
   public static final SpanSet EMPTY = of(List.of());
+  public static final SpanSet ALL = of(Stream.of(Keyspace.values()).map(Span::ofAll).toList());
 
   private final List<Span> spans;
   private final Key[][] startsByKeyspace = new Key[Keyspace.values().length][];

@@ -12,6 +12,7 @@ import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.LogFetch;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.Span;
+import org.nunatak.protocol.SpanSet;
 import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.OverloadController;
@@ -111,7 +112,7 @@ final class CopySession implements AutoCloseable {
 
   /** Starts to follow the log and to fetch what plans name. */
   void start() {
-    context.replica().setLogListener(this::offerLog);
+    context.replica().setLogListener(this::offerLog, SpanSet.ALL);
     context.loop().execute(this::tick);
   }
 
@@ -162,7 +163,7 @@ final class CopySession implements AutoCloseable {
 
   @Override
   public void close() {
-    context.replica().setLogListener(null);
+    context.replica().setLogListener(null, SpanSet.EMPTY);
     loadPrefetcher.close();
     statements.close();
     termFiles.close();
@@ -179,8 +180,9 @@ final class CopySession implements AutoCloseable {
   }
 
   /** Runs on the replica's apply loop, which must never wait for the copies. */
-  private void offerLog(long afterPosition, long position, @Nullable List<LogFetch.Entry> entries) {
-    if (entries != null && queuedBytes.get() < MAX_QUEUED_BYTES) {
+  private void offerLog(
+      long afterPosition, long position, List<LogFetch.Entry> entries, SpanSet deliveredSpans) {
+    if (deliveredSpans.isComplete() && queuedBytes.get() < MAX_QUEUED_BYTES) {
       long byteCount = entries.stream().mapToLong(entry -> entry.payload().length + 1L).sum() + 1;
       queuedBytes.addAndGet(byteCount);
       context

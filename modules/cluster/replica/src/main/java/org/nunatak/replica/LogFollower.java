@@ -24,6 +24,10 @@ final class LogFollower implements LogSubscription.Subscriber {
 
   private volatile @Nullable Peer relay;
   private @Nullable LogListener listener;
+  private SpanSet listenerSpans = SpanSet.EMPTY;
+
+  /** Whether {@link #filterVersion} stands for a filter with the current {@link #listenerSpans}. */
+  private boolean isFilterCurrent = true;
 
   LogFollower(ReplicaContext context, Runnable relayChangeListener) {
     this.context = context;
@@ -35,11 +39,14 @@ final class LogFollower implements LogSubscription.Subscriber {
     return relay;
   }
 
-  /** Requests the whole log for {@code newListener}, or only this node's part if that is null. */
-  void setListener(@Nullable LogListener newListener) {
+  /** Also requests the changes of {@code spans}, and passes the log to {@code newListener}. */
+  void setListener(@Nullable LogListener newListener, SpanSet spans) {
     listener = newListener;
+    listenerSpans = spans;
+    isFilterCurrent = false;
     if (newListener != null) {
-      newListener.handleLog(0, context.getState().position(), null);
+      long position = context.getState().position();
+      newListener.handleLog(position, position, List.of(), spans);
     }
   }
 
@@ -62,9 +69,14 @@ final class LogFollower implements LogSubscription.Subscriber {
   @Override
   public LogFetch createRequest(Source source) {
     AppliedState state = context.getState();
-    if (filter != state.coverage().stored()) {
+    if (filter != state.coverage().stored() || !isFilterCurrent) {
       filter = state.coverage().stored();
-      filterVersion = state.position();
+      // The listener's spans can change more than once at one position.
+      filterVersion =
+          listener == null
+              ? state.position()
+              : context.environment().getRandom().nextLong(Long.MAX_VALUE);
+      isFilterCurrent = true;
       filterHolder = null;
     }
     Peer newRelay = source.isRelay() ? source.peer() : null;
@@ -72,7 +84,7 @@ final class LogFollower implements LogSubscription.Subscriber {
       relay = newRelay;
       relayChangeListener.run();
     }
-    if (listener != null) {
+    if (listenerSpans.isComplete()) {
       filterHolder = null;
       return new LogFetch(
           context.self().nodeId(),
@@ -82,7 +94,8 @@ final class LogFollower implements LogSubscription.Subscriber {
           LogFetch.UNFILTERED,
           null);
     }
-    List<Span> spans = source.equals(filterHolder) ? null : filter.getSpans();
+    List<Span> spans =
+        source.equals(filterHolder) ? null : filter.add(listenerSpans.getSpans()).getSpans();
     filterHolder = source;
     return new LogFetch(
         context.self().nodeId(),
@@ -94,14 +107,19 @@ final class LogFollower implements LogSubscription.Subscriber {
   }
 
   @Override
-  public void handleResponse(LogFetch.Response response, boolean isUnfiltered) {
+  public void handleResponse(LogFetch.Response response, long responseFilterVersion) {
     switch (response) {
       case LogFetch.Advance advance -> {
         if (listener != null) {
-          listener.handleLog(
-              context.getState().position(),
-              advance.position(),
-              isUnfiltered && advance instanceof LogFetch.Batch batch ? batch.entries() : null);
+          boolean isDelivered =
+              responseFilterVersion == LogFetch.UNFILTERED
+                  || (isFilterCurrent && responseFilterVersion == filterVersion);
+          long afterPosition = context.getState().position();
+          if (isDelivered && advance instanceof LogFetch.Batch batch) {
+            listener.handleLog(afterPosition, advance.position(), batch.entries(), listenerSpans);
+          } else {
+            listener.handleLog(afterPosition, advance.position(), List.of(), SpanSet.EMPTY);
+          }
         }
         context.writer().apply(advance);
       }

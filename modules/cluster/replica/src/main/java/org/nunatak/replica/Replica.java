@@ -204,9 +204,9 @@ public final class Replica {
     return context.storage().store.exportLoadRows(loadId, order, interval, byteLimit);
   }
 
-  /** Receives the whole log from now on and passes it to {@code listener}; null ends that. */
-  public void setLogListener(@Nullable LogListener listener) {
-    context.loop().execute(() -> follower.setListener(listener));
+  /** Also receives the changes of {@code spans}, and passes the log to {@code listener}. */
+  public void setLogListener(@Nullable LogListener listener, SpanSet spans) {
+    context.loop().execute(() -> follower.setListener(listener, spans));
   }
 
   /** Completes when everything applied so far is in a checkpoint. */

@@ -99,7 +99,7 @@ final class SlowLogStreamTest implements LogSubscription.Subscriber {
   }
 
   @Override
-  public void handleResponse(LogFetch.Response response, boolean isUnfiltered) {
+  public void handleResponse(LogFetch.Response response, long filterVersion) {
     assertThat(response).isInstanceOf(LogFetch.Idle.class);
   }
 }

@@ -27,6 +27,11 @@ public final class RoundTrace {
     return ScopedValue.where(CURRENT, this).call(request::get);
   }
 
+  /** Adds a round of one call that another node has made for the request. */
+  public void addCall(String cause) {
+    roundsByCause.merge(cause, new Rounds(1, 1), Rounds::add);
+  }
+
   /** Returns the rounds by the name of their method. */
   public Map<String, Rounds> getRoundsByCause() {
     return Collections.unmodifiableMap(roundsByCause);

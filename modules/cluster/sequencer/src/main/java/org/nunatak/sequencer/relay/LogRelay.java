@@ -124,7 +124,7 @@ final class LogRelay {
     }
 
     @Override
-    public void handleResponse(LogFetch.Response response, boolean isUnfiltered) {
+    public void handleResponse(LogFetch.Response response, long filterVersion) {
       if (!isRunning) {
         return;
       }
