@@ -49,6 +49,26 @@ Simulation of three nodes, an evaluation of 1 s, and 2,000 commits/s of which ha
 | | Evaluations | Longest matching commit | Longest other commit |
 |---|---|---|---|
 | Reservation | 2 | 1,017 ms | 6 ms |
+| Reordering | 1 | Under 100 ms, which the test requires | The same |
+
+Held commits would fill the gateway's `CommitWindow` and so block the others. A commit therefore leaves the window once one that started 100 ms later has succeeded.
+
+## Measurements
+
+Four processes with `--memory 768m` on a shared, busy machine; one run each, so the times are rough.
+
+| Case | Result |
+|---|---|
+| `bench`, 2,000 commits/s, a quarter with `WHERE` | No 409 in 30,000 commits; the longest took 194 ms |
+| Beside that, five updates that sum the predicate that every commit changes | 27 to 386 ms each; the longest commit took 199 ms |
+| Beside that, five updates that read all 500,000 statements | 132 to 617 ms each; the longest commit took 217 ms |
+| 12 and 100 clients increment one counter 1,000 times | No 409; 168 and 195 commits/s; the longest took 0.47 and 0.67 s |
+| `ConflictWindow.addChanges` for 25 statements, three alternating runs | 1.4 to 1.7 µs before, 2.5 to 2.8 µs after: 0.2% of a core at 2,000 commits/s |
+
+| Planted fault | Found by |
+|---|---|
+| The leader ignores reads | 6 of 6 seeds of `simulate`; `verify` in 1,532 of 2,832 reads |
+| Reordering ignores the reads of later commits | 1 of 6 seeds |
 
 ## Large retractions
 

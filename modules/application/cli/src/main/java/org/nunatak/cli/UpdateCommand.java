@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import org.nunatak.server.http.HttpExchange;
+import org.nunatak.server.http.Json;
+import org.nunatak.server.protocol.SparqlRoutes;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -20,26 +22,48 @@ final class UpdateCommand implements Callable<Integer> {
       description = "Runs with the same key commit at most once (default: a random key).")
   private String idempotencyKey = UUID.randomUUID().toString();
 
+  @Option(
+      names = "--counts",
+      description = "Also prints how many statements it added and retracted.")
+  private boolean printsCounts;
+
+  @Option(
+      names = "--dry-run",
+      description = "Prints how many statements it would add and retract, and commits nothing.")
+  private boolean isDryRun;
+
   @Override
   public Integer call() throws IOException {
-    NodeClient.Request request =
-        options
-            .createRequest("/update", "application/sparql-update")
-            .setHeader("Idempotency-Key", idempotencyKey);
-    String timestamp =
+    NodeClient.Request request = options.createRequest("/update", "application/sparql-update");
+    if (isDryRun) {
+      System.out.println(readReport(request.addParameter("dry-run", true)));
+      return 0;
+    }
+    request
+        .addParameter("counts", printsCounts ? true : null)
+        .setHeader("Idempotency-Key", idempotencyKey);
+    System.out.println(
         WriteRequests.sendWrite(
-            () -> readTimestamp(request), "Retry with --idempotency-key " + idempotencyKey);
-    System.out.println("Committed at " + timestamp);
+            () -> readReport(request), "Retry with --idempotency-key " + idempotencyKey));
     return 0;
   }
 
-  private static String readTimestamp(NodeClient.Request request) throws IOException {
+  private String readReport(NodeClient.Request request) throws IOException {
     try (NodeClient.Response response = request.send()) {
       String timestamp = response.getHeader(HttpExchange.SNAPSHOT_HEADER);
       if (timestamp == null) {
         throw new IOException("the response has no " + HttpExchange.SNAPSHOT_HEADER + " header");
       }
-      return timestamp;
+      String outcome = (isDryRun ? "Dry run at snapshot " : "Committed at ") + timestamp;
+      if (!isDryRun && !printsCounts) {
+        return outcome;
+      }
+      if (response.getHeader("Content-Type") == null) {
+        return outcome + "; for the counts, repeat it with --idempotency-key " + idempotencyKey;
+      }
+      SparqlRoutes.UpdateCounts counts =
+          Json.MAPPER.readValue(response.getBody(), SparqlRoutes.UpdateCounts.class);
+      return outcome + ": " + counts.added() + " added, " + counts.retracted() + " retracted";
     }
   }
 }

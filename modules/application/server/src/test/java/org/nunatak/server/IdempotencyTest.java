@@ -41,6 +41,25 @@ class IdempotencyTest {
   }
 
   @Test
+  void aRetryRepeatsTheCountsAndADryRunUsesNoKey() throws Exception {
+    CLUSTER.createClient(0).sendUpdate("INSERT DATA { <urn:counted> <urn:p> 1, 2 }");
+    String update =
+        "DELETE DATA { <urn:counted> <urn:p> 1, 9 }; INSERT DATA { <urn:counted> <urn:p> 2, 3, 4 }";
+
+    HttpResponse<String> dryRun = createClient(0, "counts").sendUpdate(update, "dry-run=true");
+    assertThat(CLUSTER.createClient(1).selectRows("SELECT ?o { <urn:counted> ?p ?o }"))
+        .containsExactlyInAnyOrder("1", "2");
+    HttpResponse<String> first = createClient(1, "counts").sendUpdate(update, "counts=true");
+    HttpResponse<String> retry = createClient(2, "counts").sendUpdate(update, "counts=true");
+
+    assertSameOutcome(first, retry, 200);
+    assertThat(List.of(dryRun, first, retry))
+        .allSatisfy(response ->
+            assertThat(response.body())
+                .isEqualToIgnoringWhitespace("{\"added\":2,\"retracted\":1}"));
+  }
+
+  @Test
   void bindsTheKeyOfAnAbortedUpdate() throws Exception {
     CLUSTER.createClient(0).sendUpdate("INSERT DATA { <urn:aborted> <urn:p> 1 }");
     String snapshot = "snapshot=" + getSnapshot(CLUSTER.createClient(0).sendQuery("ASK {}"));

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BiFunction;
@@ -124,6 +125,11 @@ public final class QueryEngine implements AutoCloseable {
     return coordinator;
   }
 
+  /** Returns the threads that answer the long reads of other nodes. */
+  public Executor getBulkReadExecutor() {
+    return bulkReadExecutor;
+  }
+
   public TextSearch getTextSearch() {
     return textSearch;
   }
@@ -213,6 +219,12 @@ public final class QueryEngine implements AutoCloseable {
     return new QueryMemory(memoryLimits, arrayPool, deadline);
   }
 
+  /** Returns the statements of {@code snapshot}, for reads that no transaction depends on. */
+  public StatementSource openSource(Snapshot snapshot, Deadline deadline) {
+    return openSource(
+        snapshot.getLocalRead(), snapshot.getCopyRead(), gateway.getReadCopies(), deadline);
+  }
+
   private StatementSource openSource(
       LocalRead read,
       @Nullable LocalRead copyRead,
@@ -233,7 +245,7 @@ public final class QueryEngine implements AutoCloseable {
     Bindings bindings = bindRequest(query, request);
     PlannedQuery planned = planQuery(query, bindings, bindings.source().isLocal());
     // The terms that a transaction has added may be newer than its snapshot.
-    if (request.addedQuads().length == 0
+    if ((request.overlay() == null || !request.overlay().hasAdds())
         && TextPlanner.findCandidates(
             planned.plan(), query.getPlans(), bindings, textSearch, request::beginUnobservedRead)) {
       planned = planQuery(query, bindings, bindings.source().isLocal());
@@ -254,17 +266,12 @@ public final class QueryEngine implements AutoCloseable {
   }
 
   private Bindings bindRequest(PreparedQuery query, QueryRequest request) {
-    StatementSource source =
-        openSource(
-            request.snapshot().getLocalRead(),
-            request.snapshot().getCopyRead(),
-            gateway.getReadCopies(),
-            request.terms().getDeadline());
+    StatementSource source = openSource(request.snapshot(), request.terms().getDeadline());
     if (request.readRecorder() != null) {
       source = new RecordingSource(source, request.readRecorder());
     }
-    if (request.addedQuads().length + request.retractedQuads().length > 0) {
-      source = new OverlaySource(source, request.addedQuads(), request.retractedQuads());
+    if (request.overlay() != null) {
+      source = new OverlaySource(source, request.overlay());
     }
     return new Bindings(
         source,

@@ -3,14 +3,14 @@ package org.nunatak.query;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.QueryTerms;
 import org.nunatak.gateway.snapshot.Snapshot;
+import org.nunatak.query.access.ChangeLog;
 
 /**
  * One execution of a prepared query.
  *
  * @param terms the dictionary of the execution, which also holds its deadline
  * @param parameterIds the ID in {@code terms} of each parameter
- * @param addedQuads the quads that the transaction has added and not yet committed
- * @param retractedQuads the quads that it has retracted; none of them is in {@code addedQuads}
+ * @param overlay the changes that the transaction has not yet committed, if any
  * @param readRecorder present if the transaction must be checked against what it reads
  */
 public record QueryRequest(
@@ -18,20 +18,17 @@ public record QueryRequest(
     QueryTerms terms,
     long[] parameterIds,
     QueryDataset dataset,
-    long[] addedQuads,
-    long[] retractedQuads,
+    ChangeLog.@Nullable Overlay overlay,
     ServiceHandler serviceHandler,
     @Nullable ReadRecorder readRecorder) {
-  /** Creates a request whose reads are not recorded. */
+  /** Creates a request outside any transaction. */
   public QueryRequest(
       Snapshot snapshot,
       QueryTerms terms,
       long[] parameterIds,
       QueryDataset dataset,
-      long[] addedQuads,
-      long[] retractedQuads,
       ServiceHandler serviceHandler) {
-    this(snapshot, terms, parameterIds, dataset, addedQuads, retractedQuads, serviceHandler, null);
+    this(snapshot, terms, parameterIds, dataset, null, serviceHandler, null);
   }
 
   /**

@@ -151,13 +151,7 @@ final class EngineCluster implements AutoCloseable {
       QueryTerms terms = new QueryTerms(gateway.getDictionary(), snapshot.getTimestamp(), deadline);
       return action.apply(
           new QueryRequest(
-              snapshot,
-              terms,
-              terms.resolveNodes(parameters),
-              dataset,
-              new long[0],
-              new long[0],
-              (_, _, _, _) -> {}));
+              snapshot, terms, terms.resolveNodes(parameters), dataset, (_, _, _, _) -> {}));
     }
   }
 

@@ -126,8 +126,6 @@ class WideRowBuffersTest {
                   request.terms(),
                   request.parameterIds(),
                   request.dataset(),
-                  request.addedQuads(),
-                  request.retractedQuads(),
                   (_, _, _, consumer) -> consumer.accept(solutions));
           cluster.getEngine().executeQuery(query, remoteRequest, (_, _) -> true);
           return true;

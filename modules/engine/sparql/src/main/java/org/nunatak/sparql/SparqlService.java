@@ -19,6 +19,7 @@ import org.nunatak.sparql.evaluation.RemoteClient;
 import org.nunatak.sparql.syntax.Nesting;
 import org.nunatak.sparql.syntax.QuerySyntax;
 import org.nunatak.sparql.syntax.ShapeCache;
+import org.nunatak.sparql.update.ChangeCounter;
 import org.nunatak.sparql.update.UpdateRunner;
 
 /**
@@ -30,6 +31,7 @@ public final class SparqlService {
   private final ShapeCache<QuerySyntax, QueryShape> queryCache;
   private final UpdateRunner updateRunner;
   private final GraphStore graphStore;
+  private final ChangeCounter changeCounter;
   private final SnapshotPredictor predictor = new SnapshotPredictor();
   private volatile Consumer<RoundTrace> traceListener = _ -> {};
 
@@ -44,6 +46,7 @@ public final class SparqlService {
             syntax -> new QueryShape(syntax, engine));
     updateRunner = new UpdateRunner(runner, bulkWriters, remoteClient, settings.defaultPrefixes());
     graphStore = new GraphStore(runner, updateRunner);
+    changeCounter = new ChangeCounter(gateway, engine.getBulkReadExecutor());
   }
 
   /** Sets the receiver of the rounds of each query that succeeds. */
@@ -168,6 +171,16 @@ public final class SparqlService {
    */
   public CompletableFuture<Long> executeUpdate(String text, RequestOptions options) {
     return Nesting.guardStack(() -> updateRunner.executeUpdate(text, options));
+  }
+
+  /** Returns what an update request would change, and commits nothing. */
+  public ChangeCounts previewUpdate(String text, RequestOptions options) {
+    return Nesting.guardStack(() -> updateRunner.previewUpdate(text, options));
+  }
+
+  /** Returns what the commit at {@code timestamp} has changed. Does not block. */
+  public CompletableFuture<ChangeCounts> countChanges(long timestamp, Deadline deadline) {
+    return changeCounter.countCommittedChanges(timestamp, deadline.getRemaining());
   }
 
   public GraphStore getGraphStore() {

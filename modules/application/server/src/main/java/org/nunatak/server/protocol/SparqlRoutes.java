@@ -21,6 +21,7 @@ import org.nunatak.server.http.Routes;
 import org.nunatak.server.monitoring.RequestMetrics;
 import org.nunatak.server.monitoring.RunningRequests;
 import org.nunatak.server.settings.SharedSettings;
+import org.nunatak.sparql.ChangeCounts;
 import org.nunatak.sparql.ParsedQuery;
 import org.nunatak.sparql.RequestOptions;
 import org.nunatak.sparql.SparqlService;
@@ -35,6 +36,9 @@ public record SparqlRoutes(
     SharedSettings settings,
     int bodyByteLimit,
     OverloadController overloadController) {
+
+  /** The response body of an update with {@code counts} or {@code dry-run}. */
+  public record UpdateCounts(long added, long retracted) {}
 
   private static final String FORM_TYPE = "application/x-www-form-urlencoded";
   private static final String QUERY_TYPE = "application/sparql-query";
@@ -58,7 +62,7 @@ public record SparqlRoutes(
   private static final Set<String> QUERY_PARAMETERS =
       listParameters("query", "explain", "download", "default-graph-uri", "named-graph-uri");
   private static final Set<String> UPDATE_PARAMETERS =
-      listParameters("update", "using-graph-uri", "using-named-graph-uri");
+      listParameters("update", "counts", "dry-run", "using-graph-uri", "using-named-graph-uri");
 
   public void addTo(Routes routes) {
     // The handlers check the names, once they have read those of a form.
@@ -182,32 +186,65 @@ public record SparqlRoutes(
                     Thread::startVirtualThread));
   }
 
-  private void executeUpdate(HttpExchange exchange, String text) {
+  private void executeUpdate(HttpExchange exchange, String text) throws IOException {
     exchange.requireRole(Role.WRITE);
     // A form sends its blank fields too.
     exchange.getParameters().removeIfEmpty("default-graph-uri");
     exchange.getParameters().checkNames(UPDATE_PARAMETERS);
     exchange.describe(RequestMetrics.UPDATE, text);
+    boolean returnsCounts = exchange.getParameters().getFlag("counts");
+    if (exchange.getParameters().getFlag("dry-run")) {
+      previewUpdate(exchange, text);
+      return;
+    }
+
     var registration = runningRequests.registerRequest(exchange, settings.getDefaultTimeout());
     CompletableFuture<Long> commit;
     try {
-      commit =
-          service.executeUpdate(
-              text,
-              createOptions(exchange, registration, "using-graph-uri", "using-named-graph-uri"));
+      commit = service.executeUpdate(text, createUpdateOptions(exchange, registration));
     } catch (RuntimeException | Error failure) {
       registration.close();
       throw failure;
     }
+    CompletableFuture<ChangeCounts> counts =
+        returnsCounts
+            ? commit.thenComposeAsync(
+                timestamp -> service.countChanges(timestamp, registration.getDeadline()),
+                Thread::startVirtualThread)
+            : null;
     exchange.deferResponse(
-        commit,
+        counts != null ? counts : commit,
         _ -> {
           try (registration) {
             exchange.setSnapshot(timelines.toTimestamp(Futures.await(commit)));
-            recordLatency(exchange, registration.getDeadline());
-            exchange.setStatus(204);
+            // An error after the commit would tell the client that nothing was applied.
+            if (counts != null && !counts.isCompletedExceptionally()) {
+              sendCounts(exchange, counts.join());
+            } else {
+              recordLatency(exchange, registration.getDeadline());
+              exchange.setStatus(204);
+            }
           }
         });
+  }
+
+  private void previewUpdate(HttpExchange exchange, String text) throws IOException {
+    try (var registration =
+        runningRequests.registerRequest(exchange, settings.getDefaultTimeout())) {
+      ChangeCounts counts =
+          service.previewUpdate(text, createUpdateOptions(exchange, registration));
+      exchange.setSnapshot(timelines.toTimestamp(counts.timestamp()));
+      sendCounts(exchange, counts);
+    }
+  }
+
+  private static void sendCounts(HttpExchange exchange, ChangeCounts counts) throws IOException {
+    exchange.sendJson(new UpdateCounts(counts.addedCount(), counts.retractedCount()));
+  }
+
+  private RequestOptions createUpdateOptions(
+      HttpExchange exchange, RunningRequests.Registration registration) {
+    return createOptions(exchange, registration, "using-graph-uri", "using-named-graph-uri");
   }
 
   private void recordLatency(HttpExchange exchange, Deadline deadline) {

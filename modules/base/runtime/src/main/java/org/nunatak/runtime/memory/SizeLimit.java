@@ -19,8 +19,6 @@ public enum SizeLimit {
   EXPANDED_IRIS(16),
   /** The bytes of the statements that one request spells out. */
   PARSED_STATEMENTS(8),
-  /** The changes of one update that its later operations can depend on. */
-  RETAINED_CHANGES(512, 0, 1_000_000),
   /** The bytes, outside the heap, of the stacks on which regular expressions match. */
   MATCHER_STACKS(64),
   /** The bytes of a new term. */

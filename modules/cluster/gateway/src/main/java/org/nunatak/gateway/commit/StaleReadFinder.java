@@ -15,6 +15,7 @@ import org.nunatak.rpc.RpcMethod;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
+import org.nunatak.storage.read.StoreView;
 
 /** Asks the replicas whether patterns have other matches at one timestamp than at another. */
 final class StaleReadFinder {
@@ -107,19 +108,18 @@ final class StaleReadFinder {
       LocalRead read, List<Span> spans, DifferenceQuery query) {
     context.getState().checkReadable(query.afterTimestamp());
     PatternSet patterns = PatternSet.of(query.patterns());
-    for (Span span : spans) {
-      Key key =
-          read.getView()
-              .findDifference(
-                  span.keyspace().getOrder(),
-                  span.interval(),
-                  query.afterTimestamp(),
-                  read.getTimestamp(),
-                  quad -> patterns.coversPattern(quad, 0));
-      if (key != null) {
-        return new CollisionFinder.Changes(List.of(key));
-      }
-    }
-    return new CollisionFinder.Changes(List.of());
+    return new CollisionFinder.Changes(
+        spans.stream()
+            .flatMap(span ->
+                read.getView()
+                    .streamDifferences(
+                        span.keyspace().getOrder(),
+                        span.interval(),
+                        query.afterTimestamp(),
+                        read.getTimestamp(),
+                        quad -> patterns.coversPattern(quad, 0)))
+            .limit(1)
+            .map(StoreView.Difference::quad)
+            .toList());
   }
 }

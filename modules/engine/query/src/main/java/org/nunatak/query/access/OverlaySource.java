@@ -2,10 +2,6 @@ package org.nunatak.query.access;
 
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.query.table.Buffers;
 import org.nunatak.storage.key.IndexOrder;
@@ -15,17 +11,11 @@ import org.nunatak.storage.key.KeyInterval;
 /** The statements of a snapshot with the uncommitted changes of a transaction applied. */
 public final class OverlaySource implements StatementSource {
   private final StatementSource base;
-  private final long[] addedQuads;
-  private final long[] retractedQuads;
+  private final ChangeLog.Overlay overlay;
 
-  /** For each order, the changed keys, with true for an add. */
-  private final Map<IndexOrder, NavigableMap<Key, Boolean>> changesByOrder =
-      new ConcurrentHashMap<>();
-
-  public OverlaySource(StatementSource base, long[] addedQuads, long[] retractedQuads) {
+  public OverlaySource(StatementSource base, ChangeLog.Overlay overlay) {
     this.base = base;
-    this.addedQuads = addedQuads;
-    this.retractedQuads = retractedQuads;
+    this.overlay = overlay;
   }
 
   @Override
@@ -35,8 +25,7 @@ public final class OverlaySource implements StatementSource {
 
   @Override
   public RowReader openReader(IndexOrder order) {
-    return new OverlayReader(
-        base.openReader(order), changesByOrder.computeIfAbsent(order, this::indexChanges));
+    return new OverlayReader(base.openReader(order), overlay.getChanges(order));
   }
 
   @Override
@@ -54,66 +43,50 @@ public final class OverlaySource implements StatementSource {
     return base.sampleKeys(order, intervals, count);
   }
 
-  private NavigableMap<Key, Boolean> indexChanges(IndexOrder order) {
-    NavigableMap<Key, Boolean> changes = new TreeMap<>();
-    putChanges(order, retractedQuads, false, changes);
-    putChanges(order, addedQuads, true, changes);
-    return changes;
-  }
-
-  private static void putChanges(
-      IndexOrder order, long[] quads, boolean isAdd, Map<Key, Boolean> changes) {
-    for (int offset = 0; offset < quads.length; offset += IndexOrder.COLUMN_COUNT) {
-      if (order.includesGraph(quads[offset + IndexOrder.COLUMN_COUNT - 1])) {
-        changes.put(order.getKey(quads, offset), isAdd);
-      }
-    }
-  }
-
   private record Row(Key key, int prefixIndex) {}
 
   private static final class OverlayReader implements RowReader {
     private static final int BASE_READ_ROW_COUNT = 256;
 
     private final RowReader base;
-    private final NavigableMap<Key, Boolean> changes;
-    private final ArrayDeque<Row> addedRows = new ArrayDeque<>();
+    private final SortedChanges changes;
     private final ArrayDeque<Row> baseRows = new ArrayDeque<>();
     private Prefixes prefixes = Prefixes.EMPTY_PREFIX;
     private boolean hasMoreBaseRows;
 
-    OverlayReader(RowReader base, NavigableMap<Key, Boolean> changes) {
+    /** The intervals of the current read, or null if it reads {@link #prefixes}. */
+    private @Nullable List<KeyInterval> intervals;
+
+    /**
+     * The current interval or prefix, whose unread changes are those from changeRow to
+     * changeEndRow.
+     */
+    private int intervalIndex;
+
+    private int changeRow;
+    private int changeEndRow;
+
+    OverlayReader(RowReader base, SortedChanges changes) {
       this.base = base;
       this.changes = changes;
     }
 
     @Override
     public void seekPrefixes(Prefixes newPrefixes, int firstIndex) {
-      startRead(newPrefixes);
+      startRead(newPrefixes, null, firstIndex);
       base.seekPrefixes(newPrefixes, firstIndex);
-      for (int index = firstIndex; index < newPrefixes.count(); index++) {
-        collectAddedRows(newPrefixes.getInterval(index), index);
-      }
     }
 
     @Override
-    public void seekIntervals(List<KeyInterval> intervals) {
-      startRead(Prefixes.EMPTY_PREFIX);
-      base.seekIntervals(intervals);
-      intervals.forEach(interval -> collectAddedRows(interval, 0));
+    public void seekIntervals(List<KeyInterval> newIntervals) {
+      startRead(Prefixes.EMPTY_PREFIX, newIntervals, 0);
+      base.seekIntervals(newIntervals);
     }
 
     @Override
     public int readRows(long[] @Nullable [] columns, int[] prefixIndexes, int limit) {
       for (int rowCount = 0; rowCount < limit; rowCount++) {
-        while (baseRows.isEmpty() && hasMoreBaseRows) {
-          readBaseRows();
-        }
-        boolean takesAddedRow =
-            baseRows.isEmpty()
-                || (!addedRows.isEmpty()
-                    && addedRows.getFirst().key().compareTo(baseRows.getFirst().key()) < 0);
-        Row row = (takesAddedRow ? addedRows : baseRows).pollFirst();
+        Row row = readRow();
         if (row == null) {
           return rowCount;
         }
@@ -127,19 +100,50 @@ public final class OverlaySource implements StatementSource {
       return limit;
     }
 
-    private void startRead(Prefixes newPrefixes) {
+    private void startRead(
+        Prefixes newPrefixes, @Nullable List<KeyInterval> newIntervals, int firstIndex) {
       prefixes = newPrefixes;
-      addedRows.clear();
+      intervals = newIntervals;
+      intervalIndex = firstIndex - 1;
+      changeRow = changeEndRow;
       baseRows.clear();
       hasMoreBaseRows = true;
     }
 
-    private void collectAddedRows(KeyInterval interval, int prefixIndex) {
-      for (var change : changes.subMap(interval.start(), interval.end()).entrySet()) {
-        if (change.getValue()) {
-          addedRows.add(new Row(change.getKey(), prefixIndex));
+    /** Merges the base rows with the changes, which replace those with the same key. */
+    private @Nullable Row readRow() {
+      while (true) {
+        while (baseRows.isEmpty() && hasMoreBaseRows) {
+          readBaseRows();
+        }
+        if (!seekChange()) {
+          return baseRows.pollFirst();
+        }
+        Key key = changes.getKey(changeRow);
+        int comparison = baseRows.isEmpty() ? -1 : key.compareTo(baseRows.getFirst().key());
+        if (comparison > 0) {
+          return baseRows.removeFirst();
+        }
+        if (comparison == 0) {
+          baseRows.removeFirst();
+        }
+        if (changes.isAdded(changeRow++)) {
+          return new Row(key, intervals == null ? intervalIndex : 0);
         }
       }
+    }
+
+    /** Moves to the next interval with an unread change, or returns false. */
+    private boolean seekChange() {
+      int intervalCount = intervals == null ? prefixes.count() : intervals.size();
+      while (changeRow >= changeEndRow && intervalIndex + 1 < intervalCount) {
+        intervalIndex++;
+        KeyInterval interval =
+            intervals == null ? prefixes.getInterval(intervalIndex) : intervals.get(intervalIndex);
+        changeRow = changes.findRow(interval.start());
+        changeEndRow = changes.findRow(interval.end());
+      }
+      return changeRow < changeEndRow;
     }
 
     private void readBaseRows() {
@@ -155,10 +159,7 @@ public final class OverlaySource implements StatementSource {
         Buffers.gatherValues(prefixes.columns()[column], indexes, rowCount, keys[column], 0);
       }
       for (int row = 0; row < rowCount; row++) {
-        Key key = Keys.readKey(keys, row);
-        if (!changes.containsKey(key)) {
-          baseRows.add(new Row(key, indexes[row]));
-        }
+        baseRows.add(new Row(Keys.readKey(keys, row), indexes[row]));
       }
     }
   }

@@ -12,6 +12,7 @@ import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.memory.MemoryAccount;
 import org.nunatak.runtime.memory.Priority;
+import org.nunatak.storage.segment.Block;
 
 /** The memory and spill files of one query. Thread-safe. Closing it releases all of them. */
 public final class QueryMemory implements AutoCloseable, TermMemory {
@@ -59,7 +60,7 @@ public final class QueryMemory implements AutoCloseable, TermMemory {
         && residentAccount.tryReserveBytes(byteCount, Priority.PREFERRED);
   }
 
-  void checkDeadline() {
+  public void checkDeadline() {
     deadline.checkActive();
   }
 

@@ -17,6 +17,7 @@ import org.nunatak.query.QueryRequest;
 import org.nunatak.query.ReadRecorder;
 import org.nunatak.query.ResultSink;
 import org.nunatak.query.ServiceHandler;
+import org.nunatak.query.access.ChangeLog;
 import org.nunatak.query.table.QueryMemory;
 import org.nunatak.sparql.syntax.GraphPatterns;
 import org.nunatak.term.TermBatch;
@@ -31,8 +32,7 @@ public final class Evaluation {
   private final ServiceHandler serviceHandler;
   private QueryDataset dataset = QueryDataset.STORED;
   private long[] parameterIds = NO_IDS;
-  private long[] addedQuads = NO_IDS;
-  private long[] retractedQuads = NO_IDS;
+  private ChangeLog.@Nullable Overlay overlay;
   private @Nullable ReadRecorder readRecorder;
 
   Evaluation(
@@ -69,9 +69,8 @@ public final class Evaluation {
   }
 
   /** Makes uncommitted changes visible. */
-  public Evaluation setOverlay(long[] added, long[] retracted) {
-    addedQuads = added;
-    retractedQuads = retracted;
+  public Evaluation setOverlay(ChangeLog.@Nullable Overlay changes) {
+    overlay = changes;
     return this;
   }
 
@@ -129,13 +128,6 @@ public final class Evaluation {
 
   private QueryRequest createRequest() {
     return new QueryRequest(
-        snapshot,
-        terms,
-        parameterIds,
-        dataset,
-        addedQuads,
-        retractedQuads,
-        serviceHandler,
-        readRecorder);
+        snapshot, terms, parameterIds, dataset, overlay, serviceHandler, readRecorder);
   }
 }

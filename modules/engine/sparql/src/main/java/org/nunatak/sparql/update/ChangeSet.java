@@ -1,6 +1,5 @@
 package org.nunatak.sparql.update;
 
-import com.google.common.collect.Sets;
 import com.google.common.primitives.Longs;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
@@ -8,16 +7,18 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.commit.Transaction;
 import org.nunatak.load.write.BulkWriter;
 import org.nunatak.load.write.BulkWriters;
 import org.nunatak.protocol.IdempotencyKey;
 import org.nunatak.protocol.Placeholders;
-import org.nunatak.runtime.StoreException;
+import org.nunatak.query.access.ChangeLog;
+import org.nunatak.query.access.SortedChanges;
+import org.nunatak.query.table.Batch;
+import org.nunatak.query.table.QueryMemory;
 import org.nunatak.runtime.memory.MemoryAccount;
-import org.nunatak.runtime.memory.SizeLimit;
-import org.nunatak.sparql.evaluation.Evaluation;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBatchBuilder;
@@ -25,12 +26,10 @@ import org.nunatak.term.TermDictionary;
 
 /**
  * The net changes of one request. They stay on the heap, where later operations can read and undo
- * them. Past the size of a log record they go to a {@link BulkWriter}, as far as no later operation
- * needs them. Within one operation, an add wins over a retraction.
+ * them. Past the size of a log record they go to a {@link BulkWriter}, or to a {@link ChangeLog}
+ * while a later operation needs them. Within one operation, an add wins over a retraction.
  */
 final class ChangeSet implements AutoCloseable {
-  /** The most changes that later operations can depend on. */
-  private static final int RETAINED_LIMIT = SizeLimit.RETAINED_CHANGES.getValue();
 
   /** The most added quads whose new terms get their IDs with the commit. */
   private static final int DEFERRED_LIMIT = 1_000;
@@ -51,6 +50,10 @@ final class ChangeSet implements AutoCloseable {
 
   private final BulkWriters bulkWriters;
   private final MemoryAccount memory;
+  private final Supplier<QueryMemory> tableMemory;
+
+  /** Whether the changes are only counted, so that none may go to a bulk writer. */
+  private final boolean isDryRun;
 
   /** Each added quad, with the last operation that added it. */
   private final Map<Quad, Integer> adds = new LinkedHashMap<>();
@@ -63,6 +66,15 @@ final class ChangeSet implements AutoCloseable {
 
   private final TermBatchBuilder deferredTerms = new TermBatchBuilder();
 
+  /**
+   * Once present, it has taken the contents and the place of {@link #adds} and {@link
+   * #retractions}.
+   */
+  private @Nullable ChangeLog log;
+
+  /** The copy of {@link #adds} and {@link #retractions} that the last overlay reads. */
+  private @Nullable ChangeLog heapCopy;
+
   private @Nullable BulkWriter bulkWriter;
   private long reservedCount;
   private long addedCount;
@@ -72,8 +84,14 @@ final class ChangeSet implements AutoCloseable {
   private boolean retainsAdds;
   private boolean retainsRetractions;
 
-  ChangeSet(BulkWriters bulkWriters, MemoryAccount memory) {
+  ChangeSet(
+      BulkWriters bulkWriters,
+      MemoryAccount memory,
+      Supplier<QueryMemory> tableMemory,
+      boolean isDryRun) {
     this.memory = memory;
+    this.tableMemory = tableMemory;
+    this.isDryRun = isDryRun;
     this.bulkWriters = bulkWriters;
   }
 
@@ -96,8 +114,12 @@ final class ChangeSet implements AutoCloseable {
 
   void addQuads(long[] ids, int quadCount) {
     addedCount += quadCount;
-    if (mustSpill(quadCount, retainsAdds)) {
-      getBulkWriter().addQuads(ids, quadCount);
+    if (!reserveHeap(quadCount)) {
+      if (retainsAdds || isDryRun) {
+        getLog().appendQuads(ids, quadCount, operationIndex, true);
+      } else {
+        getBulkWriter().addQuads(ids, quadCount);
+      }
       return;
     }
     for (int offset = 0; offset < quadCount * WIDTH; offset += WIDTH) {
@@ -108,6 +130,7 @@ final class ChangeSet implements AutoCloseable {
   /** Returns whether {@link #deferQuads} may take {@code quadCount} quads with {@code terms}. */
   boolean canDefer(int quadCount, TermBatch terms) {
     return !retainsAdds
+        && !isDryRun
         && (long) deferredTerms.getSizeInBytes() + terms.getByteCount() <= DEFERRED_BYTE_LIMIT
         && deferredAdds.size() / WIDTH + quadCount <= DEFERRED_LIMIT;
   }
@@ -126,7 +149,12 @@ final class ChangeSet implements AutoCloseable {
 
   void retractQuads(long[] ids, int quadCount) {
     retractedCount += quadCount;
-    boolean spills = mustSpill(quadCount, retainsRetractions);
+    boolean spills = !reserveHeap(quadCount);
+    // A retraction must also undo the adds in the log.
+    if (spills && (retainsRetractions || isDryRun || log != null)) {
+      getLog().appendQuads(ids, quadCount, operationIndex, false);
+      return;
+    }
     if (spills) {
       getBulkWriter().retractQuads(ids, quadCount);
     }
@@ -151,15 +179,20 @@ final class ChangeSet implements AutoCloseable {
     return retractedCount;
   }
 
-  /** Makes the changes so far visible to {@code evaluation}. */
-  Evaluation applyOverlay(Evaluation evaluation) {
-    return evaluation.setOverlay(
-        toIds(adds.keySet()), toIds(Sets.difference(retractions, adds.keySet())));
+  /** Returns the changes that later operations need, or null if there is none. */
+  ChangeLog.@Nullable Overlay createOverlay() {
+    if (heapCopy != null) {
+      heapCopy.close();
+    }
+    heapCopy = adds.isEmpty() && retractions.isEmpty() ? null : copyHeapChanges();
+    ChangeLog changes = log != null ? log : heapCopy;
+    return changes == null ? null : changes.createOverlay();
   }
 
   /** Returns whether the changes are too many for a {@link Transaction}. */
   boolean isBulk() {
     return bulkWriter != null
+        || log != null
         || adds.size() + deferredAdds.size() / WIDTH + retractions.size() > Transaction.QUAD_LIMIT;
   }
 
@@ -176,7 +209,31 @@ final class ChangeSet implements AutoCloseable {
     BulkWriter writer = getBulkWriter();
     writer.addQuads(addedIds, addedIds.length / WIDTH);
     writer.retractQuads(toIds(retractions), retractions.size());
+    if (log != null) {
+      writeChanges(log.createOverlay().getChanges(IndexOrder.SPO), writer);
+      log.close();
+    }
     return writer;
+  }
+
+  private static void writeChanges(SortedChanges changes, BulkWriter writer) {
+    for (int startRow = 0; startRow < changes.getRowCount(); startRow += Batch.MAX_ROW_COUNT) {
+      LongArrayList added = new LongArrayList();
+      LongArrayList retracted = new LongArrayList();
+      for (int row = startRow;
+          row < Math.min(startRow + Batch.MAX_ROW_COUNT, changes.getRowCount());
+          row++) {
+        long[] quad = changes.getKey(row).toArray();
+        if (changes.isAdded(row)) {
+          added.addElements(added.size(), quad);
+        }
+        if (changes.wasRetracted(row)) {
+          retracted.addElements(retracted.size(), quad);
+        }
+      }
+      writer.addQuads(added.elements(), added.size() / WIDTH);
+      writer.retractQuads(retracted.elements(), retracted.size() / WIDTH);
+    }
   }
 
   private long[] listHeapAdds() {
@@ -190,21 +247,33 @@ final class ChangeSet implements AutoCloseable {
     }
   }
 
-  private boolean mustSpill(int quadCount, boolean retained) {
+  /** Returns whether {@code quadCount} more changes may stay on the heap. */
+  private boolean reserveHeap(int quadCount) {
     long size = (long) adds.size() + retractions.size() + quadCount;
-    if (retained && size > RETAINED_LIMIT) {
-      throw new StoreException(
-          StoreException.Code.LIMIT_EXCEEDED,
-          ("an operation that later operations depend on exceeds the limit of %d changed"
-                  + " statements; send it last, or as a separate request")
-              .formatted(RETAINED_LIMIT));
-    }
-    boolean spills = !retained && size > Transaction.QUAD_LIMIT;
-    if (!spills && size > reservedCount) {
+    boolean fits = log == null && size <= Transaction.QUAD_LIMIT;
+    if (fits && size > reservedCount) {
       memory.reserveBytes((size - reservedCount) * BYTES_PER_CHANGE);
       reservedCount = size;
     }
-    return spills;
+    return fits;
+  }
+
+  private ChangeLog getLog() {
+    if (log == null) {
+      log = copyHeapChanges();
+      adds.clear();
+      retractions.clear();
+      memory.releaseBytes(reservedCount * BYTES_PER_CHANGE);
+    }
+    return log;
+  }
+
+  /** A quad that is in both collections was added last. */
+  private ChangeLog copyHeapChanges() {
+    ChangeLog copy = new ChangeLog(tableMemory.get());
+    copy.appendQuads(toIds(retractions), retractions.size(), 0, false);
+    adds.forEach((quad, index) -> copy.appendQuads(toIds(Set.of(quad)), 1, index, true));
+    return copy;
   }
 
   private BulkWriter getBulkWriter() {

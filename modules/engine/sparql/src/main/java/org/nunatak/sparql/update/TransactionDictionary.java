@@ -1,10 +1,14 @@
 package org.nunatak.sparql.update;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.query.ReadRecorder;
+import org.nunatak.query.table.LongMap;
+import org.nunatak.query.table.QueryMemory;
 import org.nunatak.runtime.memory.HeapReservation;
 import org.nunatak.sparql.RequestOptions;
 import org.nunatak.term.TermBatch;
@@ -18,20 +22,20 @@ import org.nunatak.term.TermPartReader;
  * the base snapshot. It records the terms that it does not find.
  */
 final class TransactionDictionary implements TermDictionary {
-  /** An entry of {@link #internedIds} in a table that is being doubled. */
-  private static final long BYTES_PER_TERM = 64;
 
   private final TermDictionary dictionary;
   private final TermAdmission admission;
   private final BooleanSupplier retainsTerms;
   private final RequestOptions options;
   private final ReadRecorder readRecorder;
+  private final Supplier<QueryMemory> tableMemory;
+  private final boolean isDryRun;
 
   /**
    * The interned IDs, without their terms, which can exceed the heap. The key is the hash of the
    * term, or after a collision the next free number. Guarded by this.
    */
-  private final Long2LongOpenHashMap internedIds = new Long2LongOpenHashMap(0);
+  private @Nullable LongMap internedIds;
 
   /** {@code retainsTerms} tells whether a later operation may look up what is interned now. */
   TransactionDictionary(
@@ -39,7 +43,11 @@ final class TransactionDictionary implements TermDictionary {
       TermAdmission admission,
       BooleanSupplier retainsTerms,
       RequestOptions options,
-      ReadRecorder readRecorder) {
+      ReadRecorder readRecorder,
+      Supplier<QueryMemory> tableMemory,
+      boolean isDryRun) {
+    this.tableMemory = tableMemory;
+    this.isDryRun = isDryRun;
     this.readRecorder = readRecorder;
     this.dictionary = dictionary;
     this.admission = admission;
@@ -53,10 +61,12 @@ final class TransactionDictionary implements TermDictionary {
     LongArrayList candidateIds = new LongArrayList(0);
     IntArrayList termIndexes = new IntArrayList(0);
     synchronized (this) {
-      for (int index = 0; index < ids.length && !internedIds.isEmpty(); index++) {
+      for (int index = 0; index < ids.length && internedIds != null; index++) {
         if (ids[index] == TermIds.UNBOUND) {
-          for (long key = hashTerm(terms, index); internedIds.containsKey(key); key++) {
-            candidateIds.add(internedIds.get(key));
+          for (long key = hashTerm(terms, index);
+              internedIds.getValue(key) != TermIds.UNBOUND;
+              key++) {
+            candidateIds.add(internedIds.getValue(key));
             termIndexes.add(index);
           }
         }
@@ -85,10 +95,13 @@ final class TransactionDictionary implements TermDictionary {
 
   @Override
   public long[] internTerms(TermBatch terms) {
+    if (isDryRun && !retainsTerms.getAsBoolean()) {
+      return findIdsOrHashes(terms);
+    }
     admission.admitTerms(terms);
     long[] ids = dictionary.internTerms(terms);
     if (retainsTerms.getAsBoolean()) {
-      options.deadline().getMemory().reserveBytes(BYTES_PER_TERM * recordIds(terms, ids));
+      recordIds(terms, ids);
     }
     return ids;
   }
@@ -98,19 +111,30 @@ final class TransactionDictionary implements TermDictionary {
     return dictionary.getTerms(ids, count, byteLimit);
   }
 
-  /** Returns the number of new entries. */
-  private synchronized int recordIds(TermBatch terms, long[] ids) {
-    int oldSize = internedIds.size();
+  /** Mints nothing. The ID of a new term matches no statement, and cannot be decoded. */
+  private long[] findIdsOrHashes(TermBatch terms) {
+    long[] ids = findIds(terms, options.snapshot().orElseThrow());
+    Arrays.setAll(
+        ids,
+        index ->
+            ids[index] != TermIds.UNBOUND
+                ? ids[index]
+                : TermIds.createId(TermIds.TAG_LOCAL, TermIds.getPayload(hashTerm(terms, index))));
+    return ids;
+  }
+
+  private synchronized void recordIds(TermBatch terms, long[] ids) {
+    if (internedIds == null) {
+      internedIds = new LongMap(tableMemory.get());
+    }
     for (int index = 0; index < ids.length; index++) {
       if (!TermIds.isInline(ids[index])) {
         long key = hashTerm(terms, index);
-        while (internedIds.getOrDefault(key, ids[index]) != ids[index]) {
+        while (internedIds.putIfAbsent(key, ids[index]) != ids[index]) {
           key++;
         }
-        internedIds.put(key, ids[index]);
       }
     }
-    return internedIds.size() - oldSize;
   }
 
   private static long hashTerm(TermBatch terms, int index) {

@@ -14,6 +14,7 @@ import org.apache.jena.graph.Node;
 import org.apache.jena.sparql.algebra.op.OpSlice;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.commit.ConflictRetry;
+import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.load.parse.RdfFormat;
 import org.nunatak.load.parse.RdfSource;
 import org.nunatak.load.write.BulkWriters;
@@ -24,6 +25,7 @@ import org.nunatak.protocol.Submission;
 import org.nunatak.query.PreparedQuery;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.memory.MemoryAccount;
+import org.nunatak.sparql.ChangeCounts;
 import org.nunatak.sparql.GraphChange;
 import org.nunatak.sparql.RdfDocument;
 import org.nunatak.sparql.RequestOptions;
@@ -101,28 +103,46 @@ public final class UpdateRunner {
   private CompletableFuture<Long> startCommit(
       String text, RequestOptions options, RequestDigest digest, ConflictRetry retry) {
     try (UpdateTransaction transaction =
-        new UpdateTransaction(runner, bulkWriters, options, digest)) {
-      DataUpdate data =
-          DataUpdate.parseRequest(text, prefixes, options.deadline().getMemory()::reserveBytes);
-      if (data != null && options.unionGraph() && data.deletesFromDefaultGraph()) {
-        throw UpdateShape.createUnionDeletionFailure();
-      }
-      if (data != null && data.condition() == null) {
-        return transaction.commitData(data, retry);
-      }
-      ShapeCache.Match<PreparedQuery> condition =
-          data == null ? null : findCondition(data, options);
-      if (data != null && condition != null) {
-        return transaction.hasSolution(condition.shape(), condition.parameters())
-            ? transaction.commitData(data, retry)
-            : transaction.commitChanges(retry);
-      }
-
-      ShapeCache.Match<UpdateShape> match =
-          shapeCache.findShape(text, options.baseIri(), options.deadline());
-      match.shape().applyOperations(transaction, match.parameters());
-      return transaction.commitChanges(retry);
+        new UpdateTransaction(runner, bulkWriters, options, digest, false)) {
+      DataUpdate data = evaluateRequest(text, transaction);
+      return data != null ? transaction.commitData(data, retry) : transaction.commitChanges(retry);
     }
+  }
+
+  /** Evaluates an update request at one snapshot, and commits nothing. */
+  public ChangeCounts previewUpdate(String text, RequestOptions options) {
+    try (Snapshot snapshot = runner.openSnapshot(options);
+        UpdateTransaction transaction =
+            new UpdateTransaction(
+                runner,
+                bulkWriters,
+                options.withSnapshot(snapshot.getTimestamp(), options.deadline()),
+                new RequestDigest("update", text, options),
+                true)) {
+      return transaction.countChanges(evaluateRequest(text, transaction));
+    }
+  }
+
+  /** Returns the changes if {@code text} spells them out, or else applies them and returns null. */
+  private @Nullable DataUpdate evaluateRequest(String text, UpdateTransaction transaction) {
+    RequestOptions options = transaction.getOptions();
+    DataUpdate data =
+        DataUpdate.parseRequest(text, prefixes, options.deadline().getMemory()::reserveBytes);
+    if (data != null && options.unionGraph() && data.deletesFromDefaultGraph()) {
+      throw UpdateShape.createUnionDeletionFailure();
+    }
+    if (data != null && data.condition() == null) {
+      return data;
+    }
+    ShapeCache.Match<PreparedQuery> condition = data == null ? null : findCondition(data, options);
+    if (condition != null) {
+      return transaction.hasSolution(condition.shape(), condition.parameters()) ? data : null;
+    }
+
+    ShapeCache.Match<UpdateShape> match =
+        shapeCache.findShape(text, options.baseIri(), options.deadline());
+    match.shape().applyOperations(transaction, match.parameters());
+    return null;
   }
 
   /** Returns null if the condition is malformed; the full parser then reports the position. */
@@ -198,7 +218,7 @@ public final class UpdateRunner {
       RequestDigest digest,
       RequestOptions options) {
     try (UpdateTransaction transaction =
-        new UpdateTransaction(runner, bulkWriters, options, digest)) {
+        new UpdateTransaction(runner, bulkWriters, options, digest, false)) {
       transaction.beginOperation(false, false);
       boolean existed =
           GraphPatterns.isDefaultGraph(graph) || transaction.hasStatementsUnchecked(graph);
@@ -220,7 +240,7 @@ public final class UpdateRunner {
               options,
               retry -> {
                 try (UpdateTransaction transaction =
-                    new UpdateTransaction(runner, bulkWriters, options, digest)) {
+                    new UpdateTransaction(runner, bulkWriters, options, digest, false)) {
                   boolean existed = transaction.prepareReplacement(graph);
                   digest.setGraphExisted(existed);
                   if (!documents.isEmpty()) {

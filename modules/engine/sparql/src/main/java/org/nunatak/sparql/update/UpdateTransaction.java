@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -32,27 +31,24 @@ import org.nunatak.protocol.TermShards;
 import org.nunatak.query.PreparedQuery;
 import org.nunatak.query.ReadRecorder;
 import org.nunatak.query.ResultSink;
+import org.nunatak.query.access.ChangeLog;
+import org.nunatak.query.table.QueryMemory;
 import org.nunatak.runtime.AuditLog;
-import org.nunatak.runtime.memory.HeapReservation;
+import org.nunatak.sparql.ChangeCounts;
 import org.nunatak.sparql.RequestOptions;
 import org.nunatak.sparql.evaluation.DatasetClause;
 import org.nunatak.sparql.evaluation.Evaluation;
 import org.nunatak.sparql.evaluation.QueryRunner;
 import org.nunatak.sparql.evaluation.TemplateTerms;
-import org.nunatak.sparql.results.TermRows;
 import org.nunatak.sparql.syntax.DataUpdate;
 import org.nunatak.sparql.syntax.GraphPatterns;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermDictionary;
-import org.nunatak.term.TermIds;
 
 /** The reads and writes of one request, at one base snapshot. */
 final class UpdateTransaction implements AutoCloseable {
   private static final int WIDTH = IndexOrder.COLUMN_COUNT;
-
-  /** The copies that interning makes of a term: its batch, its message and its log record. */
-  private static final long INTERN_COPY_COUNT = 4;
 
   /** The terms of INSERT DATA or DELETE DATA that are interned or committed at once. */
   private static final int DATA_BATCH_BYTES = 4 << 20;
@@ -65,21 +61,32 @@ final class UpdateTransaction implements AutoCloseable {
   private final DocumentEncoder documentEncoder;
   private final TermAdmission termAdmission;
   private final TermDictionary dictionary;
+  private final TemplateWriter templateWriter;
   private final List<Node> clearedGraphs = new ArrayList<>();
 
   /** Opened on first use: a request that only adds statements needs none, unless it names one. */
   private @Nullable CompletableFuture<Snapshot> snapshot;
 
+  private @Nullable QueryMemory tableMemory;
   private @Nullable ReplacementCheck replacementCheck;
   private long reservedParserBytes;
   private CompletableFuture<?> runningCommit = CompletableFuture.completedFuture(null);
 
+  /**
+   * With {@code isDryRun}, {@code options} must name a snapshot, and the last call is {@link
+   * #countChanges}.
+   */
   UpdateTransaction(
-      QueryRunner runner, BulkWriters bulkWriters, RequestOptions options, RequestDigest digest) {
+      QueryRunner runner,
+      BulkWriters bulkWriters,
+      RequestOptions options,
+      RequestDigest digest,
+      boolean isDryRun) {
     this.digest = digest;
     this.runner = runner;
     this.options = options;
-    changes = new ChangeSet(bulkWriters, options.deadline().getMemory());
+    changes =
+        new ChangeSet(bulkWriters, options.deadline().getMemory(), this::getTableMemory, isDryRun);
     documentEncoder = bulkWriters.getDocumentEncoder();
     termAdmission = new TermAdmission(runner.getGateway(), options.deadline());
     dictionary =
@@ -88,7 +95,10 @@ final class UpdateTransaction implements AutoCloseable {
             termAdmission,
             changes::retainsAdds,
             options,
-            readRecorder);
+            readRecorder,
+            this::getTableMemory,
+            isDryRun);
+    templateWriter = new TemplateWriter(changes, dictionary, options.deadline());
     if (options.snapshot().isPresent()) {
       // It must not be collected while documents arrive.
       requestSnapshot();
@@ -115,6 +125,22 @@ final class UpdateTransaction implements AutoCloseable {
     }
     termAdmission.admitTerms(data.terms());
     return keepSnapshotDuring(commitTransaction(transaction, retry));
+  }
+
+  /** Returns the effect that a commit would have, with {@code data} as further changes. */
+  ChangeCounts countChanges(@Nullable DataUpdate data) {
+    if (data != null) {
+      checkAddedTerms(data);
+      applyData(data);
+    }
+    ChangeLog.Overlay overlay = changes.createOverlay();
+    return overlay == null
+        ? new ChangeCounts(getBaseSnapshot(), 0, 0)
+        : ChangeCounter.countPendingChanges(
+            overlay.getChanges(IndexOrder.SPO),
+            runner.getEngine().openSource(getSnapshot(), options.deadline()),
+            getBaseSnapshot(),
+            options.deadline());
   }
 
   private static void checkAddedTerms(DataUpdate data) {
@@ -218,11 +244,13 @@ final class UpdateTransaction implements AutoCloseable {
     ResultSink deleter =
         modification
             .deleted()
-            .createInstantiator(evaluation, terms, (ids, count) -> retractQuads(terms, ids, count));
+            .createInstantiator(
+                evaluation, terms, (ids, count) -> templateWriter.retractQuads(terms, ids, count));
     ResultSink inserter =
         modification
             .inserted()
-            .createInstantiator(evaluation, terms, (ids, count) -> addQuads(terms, ids, count));
+            .createInstantiator(
+                evaluation, terms, (ids, count) -> templateWriter.addQuads(terms, ids, count));
     evaluation.runPlan(
         modification.plan(),
         (columns, rowCount) ->
@@ -362,7 +390,8 @@ final class UpdateTransaction implements AutoCloseable {
   private long commitInBulk(@Nullable ConflictRetry retry) {
     options.deadline().checkActive();
     ReadRecorder.Reads reads = readRecorder.getReads();
-    ReadSet readSet = createReadSet(internTerms(reads.terms(), reads.patterns()), true, retry);
+    ReadSet readSet =
+        createReadSet(templateWriter.internTerms(reads.terms(), reads.patterns()), true, retry);
     return changes
         .finishBulkWriter(dictionary)
         .commit(getBaseSnapshot(), readSet, digest.getKey(), options.user(), options.deadline());
@@ -404,7 +433,8 @@ final class UpdateTransaction implements AutoCloseable {
 
   @Override
   public void close() {
-    try (changes) {
+    try (changes;
+        QueryMemory _ = tableMemory) {
       if (snapshot != null) {
         snapshot.thenAccept(opened -> runningCommit.whenComplete((_, _) -> opened.close()));
       }
@@ -418,8 +448,18 @@ final class UpdateTransaction implements AutoCloseable {
   }
 
   private Evaluation createEvaluation() {
-    return changes.applyOverlay(
-        runner.createEvaluation(getSnapshot(), options, dictionary).setReadRecorder(readRecorder));
+    return runner
+        .createEvaluation(getSnapshot(), options, dictionary)
+        .setReadRecorder(readRecorder)
+        .setOverlay(changes.createOverlay());
+  }
+
+  /** Most requests never need it. */
+  private synchronized QueryMemory getTableMemory() {
+    if (tableMemory == null) {
+      tableMemory = runner.getEngine().createMemory(options.deadline());
+    }
+    return tableMemory;
   }
 
   private Snapshot getSnapshot() {
@@ -431,75 +471,5 @@ final class UpdateTransaction implements AutoCloseable {
       snapshot = runner.requestSnapshot(options);
     }
     return snapshot;
-  }
-
-  private void addQuads(TemplateTerms terms, long[] ids, int quadCount) {
-    decodeNewTerms(
-        terms,
-        ids,
-        quadCount,
-        (quads, newTerms) -> {
-          int count = quads.length / WIDTH;
-          if (newTerms.getCount() > 0 && changes.canDefer(count, newTerms)) {
-            changes.deferQuads(quads, count, newTerms);
-          } else {
-            changes.addQuads(internTerms(newTerms, quads), count);
-          }
-        });
-  }
-
-  /**
-   * Retracted terms are interned too, since retracting a statement that is absent at the snapshot
-   * can still collide with a later add.
-   */
-  private void retractQuads(TemplateTerms terms, long[] ids, int quadCount) {
-    decodeNewTerms(
-        terms,
-        ids,
-        quadCount,
-        (quads, newTerms) ->
-            changes.retractQuads(internTerms(newTerms, quads), quads.length / WIDTH));
-  }
-
-  /** Returns {@code quads} with store IDs in place of the placeholders for {@code newTerms}. */
-  private long[] internTerms(TermBatch newTerms, long[] quads) {
-    if (newTerms.getCount() == 0) {
-      return quads;
-    }
-    for (int index = 0; index < newTerms.getCount(); index++) {
-      ParseLimits.checkTermLength(newTerms.getLength(index));
-    }
-    try (HeapReservation reservation = new HeapReservation(options.deadline())) {
-      reservation.reserveBytes(INTERN_COPY_COUNT * newTerms.getByteCount());
-      return Placeholders.resolve(quads, dictionary.internTerms(newTerms));
-    }
-  }
-
-  /**
-   * Passes the quads on in parts, with placeholders for local IDs and new blank nodes, and with the
-   * terms of those.
-   */
-  private static void decodeNewTerms(
-      TemplateTerms terms, long[] ids, int quadCount, BiConsumer<long[], TermBatch> consumer) {
-    long[] newIds = new long[quadCount * WIDTH];
-    Arrays.setAll(
-        newIds, cell -> ids[cell] < 0 || TermIds.isLocal(ids[cell]) ? ids[cell] : TermIds.UNBOUND);
-    TermRows.decodeCells(
-        terms,
-        terms.getDeadline(),
-        newIds,
-        WIDTH,
-        quadCount,
-        (rows, firstRow) -> {
-          int[] termIndexes = rows.termIndexes();
-          long[] quads = new long[rows.rowCount() * WIDTH];
-          Arrays.setAll(
-              quads,
-              cell ->
-                  termIndexes[cell] < 0
-                      ? ids[firstRow * WIDTH + cell]
-                      : Placeholders.create(termIndexes[cell]));
-          consumer.accept(quads, rows.terms());
-        });
   }
 }

@@ -6,9 +6,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
@@ -101,7 +103,7 @@ public final class LsmView implements StoreView {
   }
 
   @Override
-  public @Nullable Key findDifference(
+  public Stream<Difference> streamDifferences(
       IndexOrder order,
       KeyInterval interval,
       long afterTimestamp,
@@ -111,6 +113,17 @@ public final class LsmView implements StoreView {
         selectChanges(order, afterTimestamp, throughTimestamp).openVersionCursor(interval);
     SourceSelector oldVersions =
         createSelector(order, new VersionFilter(-1, afterTimestamp, false));
+    Supplier<Optional<Difference>> next =
+        () -> findNextDifference(order, changes, oldVersions, quadFilter);
+    return Stream.iterate(next.get(), Optional::isPresent, _ -> next.get())
+        .map(Optional::orElseThrow);
+  }
+
+  private static Optional<Difference> findNextDifference(
+      IndexOrder order,
+      VersionCursor changes,
+      SourceSelector oldVersions,
+      Predicate<long[]> quadFilter) {
     long[] quad = new long[Rows.KEY_WIDTH];
     while (changes.advance()) {
       for (int column = 0; column < quad.length; column++) {
@@ -120,11 +133,11 @@ public final class LsmView implements StoreView {
         long oldVersion = oldVersions.findNewestVersion(changes.row);
         boolean wasAbsent = oldVersion < 0 || Rows.isRetraction(oldVersion);
         if (wasAbsent != Rows.isRetraction(changes.getVersion())) {
-          return Key.of(quad, 0);
+          return Optional.of(new Difference(Key.of(quad, 0), wasAbsent));
         }
       }
     }
-    return null;
+    return Optional.empty();
   }
 
   @Override

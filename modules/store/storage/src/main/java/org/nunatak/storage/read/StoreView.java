@@ -2,7 +2,7 @@ package org.nunatak.storage.read;
 
 import java.util.List;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
 import org.nunatak.storage.key.KeyInterval;
@@ -36,11 +36,14 @@ public interface StoreView extends AutoCloseable {
   Predicate<long[]> createChangeTest(
       long afterTimestamp, long throughTimestamp, List<GraphReplacement> replacements);
 
+  /** A statement, as its SPO key, that has appeared or disappeared. */
+  record Difference(Key quad, boolean isAdded) {}
+
   /**
-   * Returns a statement of {@code interval} that is present at exactly one of the two timestamps
-   * and passes {@code quadFilter}, as its SPO key, or null if there is none.
+   * Lazily returns the statements of {@code interval} that are present at exactly one of the two
+   * timestamps and pass {@code quadFilter}.
    */
-  @Nullable Key findDifference(
+  Stream<Difference> streamDifferences(
       IndexOrder order,
       KeyInterval interval,
       long afterTimestamp,
