@@ -13,24 +13,29 @@ public final class RecentRecords {
   private record Slot(long position, IndexedRecord record, int byteCount) {}
 
   private static final int SLOT_COUNT = 1 << 10;
-  private static final long PAYLOAD_BYTE_LIMIT = 4 << 20;
+  private static final long BYTE_LIMIT = 4 << 20;
 
   private final AtomicReferenceArray<@Nullable Slot> slots = new AtomicReferenceArray<>(SLOT_COUNT);
 
   // Used by the adding thread.
   private final Deque<Slot> slotsByAge = new ArrayDeque<>();
-  private long payloadBytes;
+  private long retainedBytes;
 
   /** Adds the record of {@code entry}. Only one thread may call this. */
   public void addRecord(LogEntry entry, IndexedRecord record) {
-    Slot slot = new Slot(entry.position(), record, entry.payload().length);
+    // Encoded quads can be many times smaller than decoded ones.
+    int quadBytes =
+        record.getRecord() instanceof LogRecord.Commit commit
+            ? (commit.adds().length + commit.retractions().length) * Long.BYTES
+            : 0;
+    Slot slot = new Slot(entry.position(), record, Math.max(quadBytes, entry.payload().length));
     slots.set(getIndex(slot.position()), slot);
     slotsByAge.add(slot);
-    payloadBytes += slot.byteCount();
+    retainedBytes += slot.byteCount();
     while (slotsByAge.size() > SLOT_COUNT
-        || (payloadBytes > PAYLOAD_BYTE_LIMIT && slotsByAge.size() > 1)) {
+        || (retainedBytes > BYTE_LIMIT && slotsByAge.size() > 1)) {
       Slot oldest = slotsByAge.remove();
-      payloadBytes -= oldest.byteCount();
+      retainedBytes -= oldest.byteCount();
       slots.compareAndSet(getIndex(oldest.position()), oldest, null);
     }
   }
