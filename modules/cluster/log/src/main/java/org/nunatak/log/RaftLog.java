@@ -63,9 +63,10 @@ public final class RaftLog implements ReplicatedLog {
             environment.getIoExecutor(),
             eventExecutor,
             self.nodeId());
-    raftTransport = new RaftTransport(transport, loop, self, store, versions);
     AppliedLog appliedLog = listener.getAppliedLog();
     witness = new Witness(store, appliedLog, self.nodeId());
+    raftTransport =
+        new RaftTransport(transport, loop, self, store, versions, new ForkFilter(witness));
     member =
         new RaftMember(
             environment.getLifecycle(),

@@ -28,21 +28,21 @@ final class RaftTransport {
   private final Peer self;
   private final LogStore store;
   private final VersionTable versions;
-  private ForkFilter forkFilter;
+  private final ForkFilter forkFilter;
 
   RaftTransport(
-      Transport transport, EventLoop loop, Peer self, LogStore store, VersionTable versions) {
-    forkFilter = new ForkFilter(new Witness(store, AppliedLog.EMPTY, self.nodeId()));
+      Transport transport,
+      EventLoop loop,
+      Peer self,
+      LogStore store,
+      VersionTable versions,
+      ForkFilter forkFilter) {
+    this.forkFilter = forkFilter;
     this.versions = versions;
     this.transport = transport;
     this.loop = loop;
     this.self = self;
     this.store = store;
-  }
-
-  /** Must precede the first message. */
-  void setForkFilter(ForkFilter newForkFilter) {
-    forkFilter = newForkFilter;
   }
 
   /** Passes received messages to {@code handler} on the loop. */

@@ -76,7 +76,6 @@ final class WitnessPoll {
     this.hasVoterReports = hasVoterReports;
     selfNodeId = raftTransport.getSelf().nodeId();
     localWitness = new Witness(store, appliedLog, selfNodeId);
-    raftTransport.setForkFilter(new ForkFilter(localWitness));
   }
 
   /** Thread-safe. */
