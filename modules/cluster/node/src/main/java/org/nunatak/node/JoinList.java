@@ -14,6 +14,11 @@ record JoinList(Peer self, List<Peer> seeds) {
     this(new Peer(Peer.ANY_NODE, settings.host(), settings.port()), settings.seeds());
   }
 
+  /** If all seeds are emptied, the others rejoin through the first one. */
+  boolean isFirstSeed() {
+    return seeds.indexOf(self) == 0;
+  }
+
   List<Peer> listOtherSeeds() {
     return seeds.stream().filter(seed -> !seed.equals(self)).toList();
   }

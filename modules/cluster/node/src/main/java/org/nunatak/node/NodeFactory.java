@@ -307,7 +307,9 @@ public final class NodeFactory implements StartingNode {
       loop.schedule(DISCOVERY_INTERVAL, () -> discoverCluster(otherSeeds));
     } else if (!candidates.isEmpty()) {
       joinCluster(candidates.getFirst());
-    } else if (announcement != null && announcement.leader() != null && isJoinable(announcement)) {
+    } else if (announcement != null
+        && (announcement.leader() != null || joinList.isFirstSeed())
+        && isJoinable(announcement)) {
       LOGGER.info(
           "joining the cluster of {}, which expects a node at this address", announcement.self());
       joinCluster(announcement);
