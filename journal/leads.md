@@ -64,6 +64,29 @@ What was reproduced has a [bug file](bugs/README.md).
 | `SERVICE` accepts an error in or after a result | Fixed: the whole response is checked before its first row is used (`ResultDocumentCheck`) |
 | After an upgrade from 0.1.0, a keyed retry gets 204 where the original had 201 | By the code: that release did not log whether the graph existed. The outcome and timestamp are right, so it stays |
 
+## The redesigned mechanisms of 0.4.0
+
+An independent tester (a model) read them and aimed faults at each promise. Scenarios ran on real processes, once or twice each, unless a row says otherwise.
+
+| Promise | Fault | Result |
+|---|---|---|
+| A diverged node stops, and does not disturb the others | It returns while the voters restart, or from a partition (simulation) | Two stops of service; [fixed](witness-poll.md#a-diverged-node-in-an-election) |
+| Emptied seeds rejoin | They were a majority of the voters (simulation) | They waited; [fixed](cluster-init.md) |
+| Overload gets 503, which applies nothing | 40 clients with large queries and 12 with large updates, on three nodes of 320m | No wrong answer or leaked account. With `distributed-queries always` a node ran out of heap in 4 of 4 runs, as in one run of 0.3.0: a known issue. `RecentRecords` held 18 MiB under a limit of 4, which is fixed. A later dump had no holder above 9 of 138 MiB: received stage pages, inline stage results, `VersionBatch`, `ConflictWindow` |
+| A key commits at most once | Attempts in a socket, the accept queue, behind 200 pipelined requests, or with half a head or body, across a pause, expiry and a restart of all voters | No second commit. A new key on a connection that was idle beyond the grace period got one 504, as documented |
+| A timestamp gives its old answer or an error | A pause, a killed leader and a join during `restore`; `recover` of that cluster with a lagging survivor; two quick recoveries; keyed retries after each | No wrong answer and no second commit |
+| `cluster init` creates one cluster | Four concurrent and repeated requests; a kill of the founder; emptied seeds beside a running member | Held |
+| A copied log is unverified, and `chmod` stops nothing | Restores by `cp -a`, `cp -r` and `tar`; `chmod` and `chown` with a voter down | Held. A single node whose replica is then ahead of its log asks for `recover` |
+| Earlier releases open whole | Four nodes of 0.1.0, 0.2.0 and 0.3.0, stopped or killed under writes, with a lagging node; their full, incremental and extended backups | Held, with old snapshots and keys |
+
+Only read, or not tried:
+
+- A node that knows no later leadership can read the lexicon of a diverged peer beyond the fork, and may cache those IDs.
+- A new leader that has sampled two clocks takes the one closer to the last record. After a long outage, that can be a clock that is behind.
+- A second `recover` from a survivor that has applied unconfirmed entries, but not the new timeline, may keep their old timestamps.
+- A voter whose log names only removed voters may never finish its poll, and then logs advice to run `recover`.
+- A rollback during a change of voters or under a stale leader; a late node racing the first write; restores by `rsync`; the editor in a browser; rolling upgrades.
+
 ## Not tried
 
 Most suspected crashes and hangs of the first tests are untried. The testers of this release's fixes added these, from reading the code or from single runs:
