@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * Advises the operating system's page cache, and observes whether this process misses it. Does
  * nothing on systems without {@code madvise}. See journal/page-cache.md.
  */
-final class PageCache {
+public final class PageCache {
   private static final int MADV_RANDOM = 1;
   private static final int MADV_WILLNEED = 3;
   private static final int RUSAGE_SELF = 0;
@@ -59,7 +59,7 @@ final class PageCache {
     return isCold;
   }
 
-  static void disableReadAhead(MemorySegment mapping) {
+  public static void disableReadAhead(MemorySegment mapping) {
     advisePages(mapping.address(), mapping.byteSize(), MADV_RANDOM);
   }
 

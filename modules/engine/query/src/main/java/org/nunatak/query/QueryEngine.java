@@ -99,7 +99,8 @@ public final class QueryEngine implements AutoCloseable {
     this.bulkReadExecutor =
         Executors.newFixedThreadPool(
             Math.max(1, coreCount / 2), ThreadClass.BACKGROUND.createDaemonFactory("query-read-"));
-    this.spanOperations = new SpanOperations(gateway, bulkReadExecutor);
+    this.spanOperations =
+        new SpanOperations(gateway, bulkReadExecutor, memoryLimits.spillDirectory());
     this.termsFactory =
         (snapshot, deadline) ->
             new QueryTerms(gateway.getDictionary(), snapshot.getTimestamp(), deadline);

@@ -1,19 +1,15 @@
 package org.nunatak.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import com.google.common.collect.HashMultiset;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import org.apache.jena.graph.Node;
 import org.apache.jena.graph.NodeFactory;
 import org.apache.jena.query.Query;
@@ -27,8 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.nunatak.gateway.dictionary.RowTerms;
-import org.nunatak.term.TermBatch;
+import org.nunatak.gateway.read.RoundTrace;
 
 /** Short queries on a cluster of two replica groups, whose paths cross many ranges. */
 class RemoteReadTest {
@@ -126,75 +121,32 @@ class RemoteReadTest {
     }
   }
 
-  /** No query reads the comment of an odd item, so only reading ahead can load it. */
+  /** Each attempt reads other comments, so no cache of the coordinator can have their terms. */
   @Test
-  void replicasLoadAndAttachTheTermsOfTheirRows() throws InterruptedException {
-    List<Node> unreadComments =
-        IntStream.range(0, ITEM_COUNT / 2).mapToObj(index -> createComment(2 * index + 1)).toList();
-    long[] unreadIds =
-        cluster
-            .getNodes()
-            .getGateway(0)
-            .getDictionary()
-            .findIds(TermBatch.fromNodes(unreadComments), 0);
-    // A scan starts at a subject that was read, so it can omit the first ones of a range.
-    int requiredCount = unreadIds.length * 9 / 10;
-
-    // Three nodes have all ranges at first, and a node with the whole lexicon reads nothing ahead.
-    for (int pollCount = 0; pollCount < 600 && hasLocalLexicon(); pollCount++) {
-      Thread.sleep(100);
+  void replicasStoreAndAttachTheTermsOfAllTheirRows() throws InterruptedException {
+    Set<String> causes = Set.of("lexicon.getTerms");
+    for (int attempt = 0;
+        attempt < COMMENT_STRIDE && causes.contains("lexicon.getTerms");
+        attempt++) {
+      Thread.sleep(200);
+      causes =
+          traceQueries("SELECT * { :item%d :comment ?comment }", attempt, COMMENT_STRIDE)
+              .getRoundsByCause()
+              .keySet();
     }
-    assumeFalse(hasLocalLexicon(), "the balancer has left the whole lexicon on a node");
+    assertThat(causes).doesNotContain("lexicon.getTerms");
+    traceQueries("SELECT * { :item%d :label ?a ; :next/:label ?b }", 7, 500);
+  }
 
-    // Reading ahead continues only while terms are missed, so each round reads new comments.
-    for (int firstIndex = 0;
-        firstIndex < COMMENT_STRIDE && collectAttachedTerms(unreadIds).size() < requiredCount;
-        firstIndex += 2) {
-      for (int index = firstIndex; index < ITEM_COUNT; index += COMMENT_STRIDE) {
-        assertAgreesWithJena("SELECT * { :item%d :comment ?comment }".formatted(index));
+  /** Checks {@code template} for every {@code stride}-th item, and returns the rounds. */
+  private static RoundTrace traceQueries(String template, int firstIndex, int stride) {
+    RoundTrace trace = new RoundTrace();
+    return trace.traceRequest(() -> {
+      for (int index = firstIndex; index < ITEM_COUNT; index += stride) {
+        assertAgreesWithJena(template.formatted(index));
       }
-      readLabels();
-      Thread.sleep(500);
-    }
-
-    Map<Long, Node> attached = collectAttachedTerms(unreadIds);
-    assumeFalse(
-        attached.size() < requiredCount && hasLocalLexicon(),
-        "the balancer has moved the whole lexicon to a node");
-    assertThat(attached.size())
-        .as("attached unread comments")
-        .isGreaterThanOrEqualTo(requiredCount);
-    for (int index = 0; index < unreadIds.length; index++) {
-      Node expected = unreadComments.get(index);
-      assertThat(attached.getOrDefault(unreadIds[index], expected)).isEqualTo(expected);
-    }
-    readLabels();
-  }
-
-  private static boolean hasLocalLexicon() {
-    return IntStream.range(0, 6).anyMatch(nodeIndex -> getRowTerms(nodeIndex).isLexiconLocal());
-  }
-
-  private static void readLabels() {
-    for (int index = 7; index < ITEM_COUNT; index += 500) {
-      assertAgreesWithJena("SELECT * { :item%d :label ?a ; :next/:label ?b }".formatted(index));
-    }
-  }
-
-  private static Map<Long, Node> collectAttachedTerms(long[] ids) {
-    Map<Long, Node> terms = new HashMap<>();
-    for (int nodeIndex = 0; nodeIndex < 6; nodeIndex++) {
-      RowTerms.Attachment attachment =
-          getRowTerms(nodeIndex).createAttachment(LongArrayList.wrap(ids), new LongArrayList());
-      for (int index = 0; index < attachment.ids().length; index++) {
-        terms.put(attachment.ids()[index], attachment.terms().getNode(index));
-      }
-    }
-    return terms;
-  }
-
-  private static RowTerms getRowTerms(int nodeIndex) {
-    return cluster.getNodes().getGateway(nodeIndex).getTermResolver().getRowTerms();
+      return trace;
+    });
   }
 
   private static void assertAgreesWithJena(String text) {

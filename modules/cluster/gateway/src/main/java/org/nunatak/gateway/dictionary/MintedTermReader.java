@@ -10,10 +10,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
-import org.nunatak.gateway.cache.CompressedTermCache;
 import org.nunatak.gateway.cache.TermCache;
 import org.nunatak.gateway.context.GatewayContext;
 import org.nunatak.gateway.context.ReadCopies;
@@ -45,7 +43,7 @@ final class MintedTermReader {
   /** Larger lookups come from loads, which would only displace what queries use. */
   private static final int CACHED_LOOKUP_SIZE = 1_000;
 
-  private static final int CACHEABLE_READ_BYTES = 64 << 10;
+  private static final int ROW_TERM_READ_BYTES = 64 << 10;
 
   /** Asks for the terms of a prefix of {@code ids} that has at most {@code byteLimit} bytes. */
   record TermRequest(long[] ids, int byteLimit) {}
@@ -55,12 +53,11 @@ final class MintedTermReader {
   private final GatewayContext context;
   private final Lexicon lexicon;
   private final AccountedCache<ByteBuffer, Long> idsByTerm;
-  private final CompressedTermCache storedRowTerms;
+  private final TermCache recentRowTerms;
   private final TermCache receivedTerms;
   private final ShardedRead<TermBatch, long[]> idRead;
   private final ShardedRead<TermRequest, TermBatch> termRead;
-  private final ShardedRead<long[], TermBatch> cacheableTermRead;
-  private final LongAdder missCount = new LongAdder();
+  private final ShardedRead<TermRequest, TermBatch> rowTermRead;
 
   MintedTermReader(GatewayContext context, RangeReader reader, long cacheBytes) {
     this.context = context;
@@ -70,10 +67,10 @@ final class MintedTermReader {
         new AccountedCache<>(
             memory,
             "term IDs",
-            cacheBytes / 16,
+            cacheBytes / 4,
             (term, _) -> term.remaining() + CACHE_ENTRY_OVERHEAD_BYTES);
-    receivedTerms = new TermCache(memory, cacheBytes / 16);
-    storedRowTerms = new CompressedTermCache(memory, cacheBytes - cacheBytes / 8);
+    receivedTerms = new TermCache(memory, cacheBytes / 2);
+    recentRowTerms = new TermCache(memory, cacheBytes / 4);
     idRead =
         new ShardedRead<>(
             context,
@@ -87,12 +84,13 @@ final class MintedTermReader {
             RpcMethod.of("lexicon.getTerms", TermRequest.class, TermBatch.class),
             (_, _, request) -> answerRequest(request),
             true);
-    cacheableTermRead =
+    rowTermRead =
         new ShardedRead<>(
             context,
             reader,
-            RpcMethod.of("lexicon.getCacheableTerms", long[].class, TermBatch.class),
-            (read, _, ids) -> readCacheableTerms(read.getLexicon(), ids));
+            RpcMethod.of("lexicon.getRowTerms", TermRequest.class, TermBatch.class),
+            (read, _, request) -> readRowTerms(read.getLexicon(), request),
+            true);
   }
 
   /** Returns whether this node has every shard, as a replica or as a copy. */
@@ -102,12 +100,7 @@ final class MintedTermReader {
   }
 
   RowTerms createRowTerms() {
-    return new RowTerms(this, storedRowTerms, receivedTerms);
-  }
-
-  /** Returns how many terms have been read from other nodes in small batches. */
-  long getMissCount() {
-    return missCount.sum();
+    return new RowTerms(this, recentRowTerms, receivedTerms);
   }
 
   /** Returns the ID of each term, or 0 if it is absent at a position from {@code position} on. */
@@ -238,9 +231,8 @@ final class MintedTermReader {
         known.addTerm(source, index);
         continue;
       }
-      if (!copies.copyRecentTerm(ids[index], known)
-          && receivedTerms.copyTerm(ids[index], known) <= 0) {
-        storedRowTerms.copyTerm(ids[index], known);
+      if (!copies.copyRecentTerm(ids[index], known)) {
+        receivedTerms.copyTerm(ids[index], known);
       }
       known.finishTerm();
       if (known.getSizeInBytes() > byteLimit) {
@@ -260,20 +252,21 @@ final class MintedTermReader {
     return new TermBatch(Arrays.copyOf(terms.data(), terms.getByteCount()), terms.offsets());
   }
 
-  /**
-   * Passes each replica's part of the terms of the distinct {@code ids} to {@code consumer}. A term
-   * that is too long to be cached is empty.
-   */
-  CompletableFuture<Void> fetchCacheableTerms(long[] ids, BiConsumer<long[], TermBatch> consumer) {
+  /** Implements {@link RowTerms#fetchTerms}, and passes each replica's part to {@code consumer}. */
+  CompletableFuture<Void> fetchRowTerms(
+      long[] ids, int byteLimit, BiConsumer<long[], TermBatch> consumer) {
     if (ids.length == 0) {
       return CompletableFuture.completedFuture(null);
     }
-    return cacheableTermRead.read(
+    return rowTermRead.read(
         IntStream.range(0, ids.length).toArray(),
         getShards(ids),
         RangeReader.ANY_SNAPSHOT,
-        selected -> selectIds(ids, selected),
-        (selected, terms) -> consumer.accept(selectIds(ids, selected), terms));
+        selected ->
+            new TermRequest(
+                selectIds(ids, selected), (int) ((long) byteLimit * selected.length / ids.length)),
+        (selected, terms) ->
+            consumer.accept(selectIds(ids, Arrays.copyOf(selected, terms.getCount())), terms));
   }
 
   /** {@code missingIds} are the IDs of the empty terms of {@code known}, in their order. */
@@ -303,8 +296,6 @@ final class MintedTermReader {
               }
               if (missingIds.length <= CACHED_LOOKUP_SIZE) {
                 receivedTerms.addTerms(fetchedIds, terms);
-                storedRowTerms.addTerms(fetchedIds, terms);
-                missCount.add(fetchedIds.length);
               }
             })
         .thenApply(_ -> mergeTerms(ids, known, fetchedTerms, byteLimit));
@@ -346,21 +337,26 @@ final class MintedTermReader {
     return selected;
   }
 
-  private static TermBatch readCacheableTerms(Lexicon lexicon, long[] ids) {
-    TermBatchBuilder cacheable = new TermBatchBuilder(ids.length, EXPECTED_TERM_BYTES * ids.length);
+  /** Returns a prefix of the terms. It has at least two, as many as one row needs. */
+  private static TermBatch readRowTerms(Lexicon lexicon, TermRequest request) {
+    long[] ids = request.ids();
+    TermBatchBuilder prefix = new TermBatchBuilder(ids.length, EXPECTED_TERM_BYTES * ids.length);
     lexicon.visitTerms(
         ids,
         ids.length,
-        CACHEABLE_READ_BYTES,
+        ROW_TERM_READ_BYTES,
         (id, terms, index) -> {
-          if (terms == null || terms.getLength(index) > CompressedTermCache.MAX_TERM_BYTES) {
-            cacheable.finishTerm();
+          if (prefix.getCount() >= 2 && prefix.getSizeInBytes() >= request.byteLimit()) {
+            return;
+          }
+          if (terms == null || terms.getLength(index) > RowTerms.MAX_TERM_BYTES) {
+            prefix.finishTerm();
           } else {
             checkKnown(id, terms, index);
-            cacheable.addTerm(terms, index);
+            prefix.addTerm(terms, index);
           }
         });
-    return cacheable.build();
+    return prefix.build();
   }
 
   /** A replica that lacks an ID is behind the one that revealed it. */

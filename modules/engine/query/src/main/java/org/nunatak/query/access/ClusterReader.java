@@ -8,7 +8,6 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.nunatak.gateway.cache.RowCache;
 import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.Span;
 import org.nunatak.query.access.ClusterSource.SpanResult;
@@ -26,6 +25,7 @@ final class ClusterReader implements RowReader {
   private static final int FIRST_PAGE_ROW_COUNT = 2048;
   private static final int MAX_PAGE_ROW_COUNT = 65_536;
   private static final int MAX_SHORT_PREFIX_COUNT = 2048;
+  private static final int MAX_PAGED_LOCAL_PREFIX_COUNT = 256;
   private static final int ROWS_PER_PREFIX = 4;
   private static final int MAX_BUFFERED_ROW_COUNT = 131_072;
 
@@ -57,7 +57,8 @@ final class ClusterReader implements RowReader {
 
   @Override
   public void seekPrefixes(Prefixes newPrefixes, int firstIndex) {
-    RowReader local = startRead(source.coverPrefixes(keyspace, newPrefixes, firstIndex));
+    RowReader local =
+        startRead(source.coverPrefixes(keyspace, newPrefixes, firstIndex), newPrefixes);
     if (local != null) {
       local.seekPrefixes(newPrefixes, firstIndex);
     } else {
@@ -69,7 +70,7 @@ final class ClusterReader implements RowReader {
   @Override
   public void seekIntervals(List<KeyInterval> intervals) {
     prefixes = Prefixes.EMPTY_PREFIX;
-    RowReader local = startRead(source.cutIntervals(keyspace, intervals));
+    RowReader local = startRead(source.cutIntervals(keyspace, intervals), prefixes);
     if (local != null) {
       local.seekIntervals(intervals);
     }
@@ -107,9 +108,9 @@ final class ClusterReader implements RowReader {
   }
 
   /** Starts a read of {@code spans}, and returns the local reader if it serves all of them. */
-  private @Nullable RowReader startRead(List<Span> spans) {
+  private @Nullable RowReader startRead(List<Span> spans, Prefixes probes) {
     clearRead();
-    LocalData.Store store = source.getLocalData().findStore(spans);
+    LocalData.Store store = findDirectStore(spans, probes);
     if (store != null) {
       delegate = localReaders.computeIfAbsent(store, this::openLocalReader);
     } else {
@@ -166,21 +167,22 @@ final class ClusterReader implements RowReader {
     pieces = newPieces;
   }
 
-  /** Lets this node load the terms near those of {@code probes} that it stores. */
-  void recordLookup(Prefixes probes) {
-    if (order == IndexOrder.SPO) {
-      source.getOperations().termLoader.recordLookup(probes, star);
-    }
+  /** Returns whether a read of {@code probes} would use a local cursor, and no pages. */
+  boolean readsDirectly(Prefixes probes, int firstIndex) {
+    return findDirectStore(source.coverPrefixes(keyspace, probes, firstIndex), probes) != null;
   }
 
-  boolean servesNode(long node, long predicate) {
-    return source.getLocalData().findStore(List.of(RowCache.createSpan(order, node, predicate)))
-        != null;
-  }
-
-  boolean servesPrefixes(Prefixes probes, int firstIndex) {
-    return source.getLocalData().findStore(source.coverPrefixes(keyspace, probes, firstIndex))
-        != null;
+  /** A few subjects of this node's replica are read in pages too, which bring their terms. */
+  private LocalData.@Nullable Store findDirectStore(List<Span> spans, Prefixes probes) {
+    LocalData.Store store = source.getLocalData().findStore(spans);
+    boolean needsPages =
+        store != null
+            && store.isReplica()
+            && order == IndexOrder.SPO
+            && probes.length() > 0
+            && probes.count() <= MAX_PAGED_LOCAL_PREFIX_COUNT
+            && source.needsTerms();
+    return needsPages ? null : store;
   }
 
   /**
@@ -213,11 +215,12 @@ final class ClusterReader implements RowReader {
         pageRowLimit == FIRST_PAGE_ROW_COUNT && probes.count() <= MAX_SHORT_PREFIX_COUNT;
     return source.readSpans(
         isShort ? source.getOperations().shortRead : source.getOperations().bulkRead,
-        SpanHandlers::readPages,
+        source.getOperations()::readPages,
         spans,
         group ->
             Request.create(probes, group, columnMask, limit, requestedStar)
-                .withRunFilter(probes.count() == 1 ? runFilter : null),
+                .withOptions(
+                    probes.count() == 1 ? runFilter : null, isShort && source.needsTerms()),
         reply -> {
           source.getOperations().rowTerms.acceptAttachment(reply.terms());
           reply.levels().forEach(levelConsumer);

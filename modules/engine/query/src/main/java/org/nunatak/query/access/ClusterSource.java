@@ -10,7 +10,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.nunatak.gateway.cache.RowCache;
 import org.nunatak.gateway.context.ReadCopies;
 import org.nunatak.gateway.read.RangeReader;
 import org.nunatak.protocol.Futures;
@@ -36,7 +35,6 @@ public final class ClusterSource implements StatementSource {
   private final SpanOperations operations;
   private final long snapshot;
   private final LocalData local;
-  private final @Nullable ReadCopies copies;
   private final @Nullable SeekSampler sampler;
   private final RangeMap rangeMap;
   private final Deadline deadline;
@@ -58,7 +56,6 @@ public final class ClusterSource implements StatementSource {
     this.operations = operations;
     this.snapshot = read.getTimestamp();
     this.local = new LocalData(read, copyRead);
-    this.copies = copies;
     this.sampler = copies == null ? null : new SeekSampler(copies::recordLookup);
     this.rangeMap = rangeMap;
     this.deadline = deadline;
@@ -100,11 +97,11 @@ public final class ClusterSource implements StatementSource {
   private RowReader openRemoteStarReader(IndexOrder order, Star star) {
     ClusterReader reader = new ClusterReader(this, order, star);
     if (order == IndexOrder.SPO) {
-      return new StarReader(reader, subjectStars, openCachedRows(), order, star);
+      return new StarReader(reader, subjectStars, order, star);
     }
-    return star.followedPredicate() == Star.NO_PREDICATE && openCachedRows() == null
+    return star.followedPredicate() == Star.NO_PREDICATE
         ? reader
-        : new StarReader(reader, objectStars, openCachedRows(), order, star);
+        : new StarReader(reader, objectStars, order, star);
   }
 
   @Override
@@ -189,9 +186,9 @@ public final class ClusterSource implements StatementSource {
     return operations;
   }
 
-  @Nullable CachedRows openCachedRows() {
-    RowCache cache = copies == null ? null : copies.getRowCache();
-    return cache == null ? null : new CachedRows(cache, operations.rowTerms, snapshot);
+  /** Returns whether decoding an ID may take a message. */
+  boolean needsTerms() {
+    return !operations.rowTerms.isLexiconLocal();
   }
 
   LocalData getLocalData() {

@@ -13,7 +13,7 @@ import org.nunatak.storage.key.Key;
 /** The statements that this node can read at one snapshot: its replicas and its read copies. */
 final class LocalData {
   /** A read and the source over it. */
-  record Store(LocalRead read, LocalSource source) {}
+  record Store(LocalRead read, LocalSource source, boolean isReplica) {}
 
   /** The copies come first, because the balancer need not see reads that they can take. */
   private final List<Store> stores = new ArrayList<>(2);
@@ -23,9 +23,9 @@ final class LocalData {
   LocalData(LocalRead replicaRead, @Nullable LocalRead copyRead) {
     copiedSpans = copyRead == null ? SpanSet.EMPTY : copyRead.getServedSpans();
     if (copyRead != null) {
-      stores.add(new Store(copyRead, new LocalSource(copyRead)));
+      stores.add(new Store(copyRead, new LocalSource(copyRead), false));
     }
-    stores.add(new Store(replicaRead, new LocalSource(replicaRead)));
+    stores.add(new Store(replicaRead, new LocalSource(replicaRead), true));
   }
 
   /** Returns a store that serves all of {@code order}, or null. */

@@ -53,7 +53,7 @@ final class PageBuilder {
     }
     Key resumeKey = null;
     if (rowCount == limit) {
-      resumeKey = rowCount == 0 ? span.start() : Keys.getSuccessor(getLastKey());
+      resumeKey = rowCount == 0 ? span.start() : Keys.getSuccessor(getKey(rowCount - 1));
     }
     PackedIds[] pageColumns = new PackedIds[columns.length];
     for (int column = 0; column < columns.length; column++) {
@@ -97,8 +97,7 @@ final class PageBuilder {
     return prefixIndexes.length - rowCount;
   }
 
-  private Key getLastKey() {
-    int row = rowCount - 1;
+  Key getKey(int row) {
     return new Key(getValue(row, 0), getValue(row, 1), getValue(row, 2), getValue(row, 3));
   }
 }

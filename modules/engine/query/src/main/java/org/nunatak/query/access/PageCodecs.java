@@ -54,6 +54,7 @@ final class PageCodecs {
     output.writeVarLong(request.limit());
     writeStar(request.star(), output);
     writeRunFilter(request.runFilter(), output);
+    output.writeByte(request.needsTerms() ? 1 : 0);
     output.writeVarLong(request.probes().size());
     for (Probe probe : request.probes()) {
       Prefixes prefixes = probe.prefixes();
@@ -73,6 +74,7 @@ final class PageCodecs {
     int limit = (int) input.readVarLong();
     Star star = readStar(input);
     RunFilter runFilter = readRunFilter(input);
+    boolean needsTerms = input.readByte() != 0;
     Probe[] probes = new Probe[input.readCount(1)];
     for (int index = 0; index < probes.length; index++) {
       int firstIndex = (int) input.readVarLong();
@@ -88,7 +90,7 @@ final class PageCodecs {
       }
       probes[index] = new Probe(firstIndex, new Prefixes(columns, length, count));
     }
-    return new Request(Arrays.asList(probes), columnMask, limit, star, runFilter);
+    return new Request(Arrays.asList(probes), columnMask, limit, star, runFilter, needsTerms);
   }
 
   private static void writeRunFilter(@Nullable RunFilter filter, ByteWriter output) {

@@ -1,19 +1,22 @@
 package org.nunatak.query.access;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongCollection;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.gateway.dictionary.RowTerms;
 import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.Span;
 import org.nunatak.query.access.SpanMessages.Level;
 import org.nunatak.query.access.SpanMessages.Page;
 import org.nunatak.query.access.SpanMessages.Probe;
 import org.nunatak.query.access.SpanMessages.Request;
+import org.nunatak.query.rowterms.RowTermStore;
 import org.nunatak.replica.LocalRead;
 import org.nunatak.storage.key.IndexOrder;
+import org.nunatak.storage.key.Key;
 import org.nunatak.storage.key.KeyInterval;
 import org.nunatak.storage.read.StatementCursor;
 import org.nunatak.term.TermIds;
@@ -32,22 +35,19 @@ final class PageRead {
   private final Request request;
   private final Star star;
   private final StatementCursor cursor;
-  private final boolean collectsTermIds;
-  private final LongOpenHashSet termIds = new LongOpenHashSet();
+  private final RowTermStore.@Nullable AttachmentBuilder attachment;
   private final LongArrayList targets = new LongArrayList();
   private int visitedRowCount;
 
-  PageRead(LocalRead read, Keyspace keyspace, Request request, boolean collectsTermIds) {
+  PageRead(LocalRead read, Keyspace keyspace, Request request, RowTermStore termStore) {
     this.read = read;
     this.keyspace = keyspace;
     this.request = request;
     order = keyspace.getOrder();
     star = request.star();
     cursor = read.openCursor(order);
-    this.collectsTermIds =
-        collectsTermIds
-            && (order == IndexOrder.SPO || star.decodedPredicates().length > 0)
-            && (request.columnMask() >> Star.TARGET_COLUMN & 1) != 0;
+    attachment =
+        request.needsTerms() && order == IndexOrder.SPO ? termStore.startAttachment() : null;
   }
 
   /** Returns one page per span. */
@@ -100,9 +100,9 @@ final class PageRead {
     }
   }
 
-  /** Returns the minted IDs in the rows read so far that the query is expected to decode. */
-  LongCollection getTermIds() {
-    return termIds;
+  /** Returns the terms in the rows read so far that the query is expected to decode. */
+  RowTerms.Attachment buildAttachment() {
+    return attachment == null ? RowTerms.Attachment.EMPTY : attachment.buildAttachment();
   }
 
   private boolean servesNode(long node) {
@@ -114,11 +114,11 @@ final class PageRead {
   private Page readPage(Probe probe, KeyInterval interval, int limit) {
     PageBuilder builder = new PageBuilder(cursor, probe, limit);
     Page page = builder.readPage(interval, request.columnMask());
-    if (collectsTermIds) {
+    if (attachment != null) {
       int rowCount = Math.min(page.rowCount(), MAX_DECODED_ROW_COUNT - visitedRowCount);
       visitedRowCount += rowCount;
       for (int row = 0; row < rowCount; row++) {
-        collectTermIds(builder, row);
+        addTerms(builder.getKey(row), probe.prefixes().length() < Star.TARGET_COLUMN, attachment);
       }
     }
     if (star.followedPredicate() != Star.NO_PREDICATE) {
@@ -131,18 +131,17 @@ final class PageRead {
     return page;
   }
 
-  private void collectTermIds(PageBuilder builder, int row) {
-    long node = builder.getValue(row, Star.getNodeColumn(order));
-    if (star.decodesNodes() && TermIds.isMinted(node)) {
-      termIds.add(node);
+  /** A read of all predicates has no star, and usually serves to describe its subjects. */
+  private void addTerms(
+      Key key, boolean readsAllPredicates, RowTermStore.AttachmentBuilder target) {
+    if (readsAllPredicates || star.decodesNodes()) {
+      target.addTerm(key, key.first());
     }
-    long target = builder.getValue(row, Star.TARGET_COLUMN);
-    if (TermIds.isMinted(target)
-        && (TermIds.isLiteral(target)
-            || Arrays.binarySearch(
-                    star.decodedPredicates(), builder.getValue(row, Star.getPredicateColumn(order)))
-                >= 0)) {
-      termIds.add(target);
+    if ((request.columnMask() >> Star.TARGET_COLUMN & 1) != 0
+        && (readsAllPredicates
+            || TermIds.isLiteral(key.third())
+            || Arrays.binarySearch(star.decodedPredicates(), key.second()) >= 0)) {
+      target.addTerm(key, key.third());
     }
   }
 }

@@ -2,11 +2,9 @@ package org.nunatak.query.access;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.nunatak.gateway.dictionary.RowTerms;
 import org.nunatak.protocol.Span;
 import org.nunatak.query.access.SpanMessages.Counts;
 import org.nunatak.query.access.SpanMessages.Estimates;
-import org.nunatak.query.access.SpanMessages.Pages;
 import org.nunatak.query.access.SpanMessages.Probe;
 import org.nunatak.query.access.SpanMessages.Request;
 import org.nunatak.query.access.SpanMessages.Samples;
@@ -16,11 +14,6 @@ import org.nunatak.storage.key.KeyInterval;
 /** Answers the {@link SpanMessages} on a replica. */
 final class SpanHandlers {
   private SpanHandlers() {}
-
-  static Pages readPages(LocalRead read, List<Span> spans, Request request) {
-    PageRead pageRead = new PageRead(read, spans.getFirst().keyspace(), request, false);
-    return new Pages(pageRead.readPages(spans), pageRead.readLevels(), RowTerms.Attachment.EMPTY);
-  }
 
   static Estimates estimateRowCounts(LocalRead read, List<Span> spans, Request request) {
     List<Counts> counts = new ArrayList<>(spans.size());

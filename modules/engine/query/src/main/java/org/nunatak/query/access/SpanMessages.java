@@ -26,15 +26,21 @@ final class SpanMessages {
    * @param columnMask the bit set of the key columns to return
    * @param limit the most rows in all pages together, or the most sample keys per span
    * @param runFilter lets the pages of a read with one prefix omit rows
+   * @param needsTerms whether the sender would have to ask other nodes for the terms of the rows
    */
   record Request(
-      List<Probe> probes, int columnMask, int limit, Star star, @Nullable RunFilter runFilter) {
+      List<Probe> probes,
+      int columnMask,
+      int limit,
+      Star star,
+      @Nullable RunFilter runFilter,
+      boolean needsTerms) {
     Request(List<Probe> probes, int columnMask, int limit, Star star) {
-      this(probes, columnMask, limit, star, null);
+      this(probes, columnMask, limit, star, null, false);
     }
 
-    Request withRunFilter(@Nullable RunFilter filter) {
-      return filter == null ? this : new Request(probes, columnMask, limit, star, filter);
+    Request withOptions(@Nullable RunFilter newRunFilter, boolean newNeedsTerms) {
+      return new Request(probes, columnMask, limit, star, newRunFilter, newNeedsTerms);
     }
 
     static Request create(

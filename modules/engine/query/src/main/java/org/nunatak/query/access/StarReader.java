@@ -17,7 +17,7 @@ final class StarReader implements RowReader {
 
   private final ClusterReader reader;
   private final StarCache cache;
-  private final @Nullable CachedRows cachedRows;
+
   private final IndexOrder order;
   private final Star star;
   private final int nodeColumn;
@@ -34,13 +34,8 @@ final class StarReader implements RowReader {
   private boolean isDisabled;
 
   /** {@code star} includes the predicate of every prefix, and no other in the POS order. */
-  StarReader(
-      ClusterReader reader,
-      StarCache cache,
-      @Nullable CachedRows cachedRows,
-      IndexOrder order,
-      Star star) {
-    this.cachedRows = cachedRows;
+  StarReader(ClusterReader reader, StarCache cache, IndexOrder order, Star star) {
+
     this.reader = reader;
     this.cache = cache;
     this.order = order;
@@ -117,15 +112,8 @@ final class StarReader implements RowReader {
   private boolean seekStars() {
     Rows[] found = new Rows[prefixes.count()];
     long[] missingNodes = findRows(found);
-    if (missingNodes.length > 0) {
-      reader.recordLookup(prefixes);
-      if (reader.servesPrefixes(prefixes, prefixIndex)) {
-        return false;
-      }
-      if (cachedRows != null && missingNodes.length <= CachedRows.MAX_NODE_COUNT) {
-        cachedRows.copyStars(order, star, missingNodes, cache);
-        missingNodes = findRows(found);
-      }
+    if (missingNodes.length > 0 && reader.readsDirectly(prefixes, prefixIndex)) {
+      return false;
     }
     if (missingNodes.length > 0 && !fetchRows(missingNodes, found)) {
       isDisabled = true;
@@ -175,16 +163,6 @@ final class StarReader implements RowReader {
   }
 
   private Rows[] addStars(long[] nodes, List<SpanMessages.Page> pages) {
-    Rows[] stars = cache.addPages(order, star, nodes, pages);
-    if (cachedRows != null
-        && nodes.length <= CachedRows.MAX_NODE_COUNT
-        && cachedRows.drawAdmission()) {
-      for (int i = 0; i < nodes.length; i++) {
-        if (!reader.servesNode(nodes[i], star.predicates()[0])) {
-          cachedRows.addStar(order, nodes[i], stars[i]);
-        }
-      }
-    }
-    return stars;
+    return cache.addPages(order, star, nodes, pages);
   }
 }

@@ -39,11 +39,9 @@ public final class SubjectStars {
         int subject = Math.max(CONSTANT_SUBJECT, lookup.getQuad().operands()[Pattern.Quad.SUBJECT]);
         lookup.setStar(IndexOrder.SPO, addLookup(lookup, subject, Star.NO_PREDICATE));
       } else if (step instanceof LookupStep lookup && lookup.hasPrefix(Pattern.Quad.OBJECT)) {
-        int[] operands = lookup.getQuad().operands();
-        long[] predicates = {operands[Pattern.Quad.PREDICATE]};
-        long[] decoded =
-            isDecodedOnly(operands[Pattern.Quad.SUBJECT]) ? predicates : Buffers.NO_LONGS;
-        lookup.setStar(IndexOrder.POS, new Star(predicates, Star.NO_PREDICATE, false, decoded));
+        long[] predicates = {lookup.getQuad().operands()[Pattern.Quad.PREDICATE]};
+        lookup.setStar(
+            IndexOrder.POS, new Star(predicates, Star.NO_PREDICATE, false, Buffers.NO_LONGS));
       } else if (step instanceof ClosureStep closure
           && closure.allowsRepetition()
           && closure.getChildren().getFirst().steps().size() == 1

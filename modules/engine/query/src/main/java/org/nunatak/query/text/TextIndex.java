@@ -5,15 +5,14 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.stream.IntStream;
 import org.nunatak.lexicon.Lexicon;
+import org.nunatak.query.table.DerivedFiles;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermIds;
 
@@ -29,9 +28,6 @@ final class TextIndex {
   static final int MIN_SEGMENT_TERM_COUNT = 1024;
 
   private static final int SLICE_BYTES = 16 << 10;
-
-  /** The index is expendable, so it leaves this share of the disk to the data. */
-  private static final int RESERVED_DISK_DIVISOR = 20;
 
   /**
    * An immutable version of the index.
@@ -146,17 +142,8 @@ final class TextIndex {
 
   /** The mapping outlives the file's name, and ends when the segment is unreachable. */
   private TextSegment moveToFile(TextSegment segment) throws IOException {
-    Files.createDirectories(directory);
-    if (directory.toFile().getUsableSpace()
-        < Math.min(4L << 30, directory.toFile().getTotalSpace() / RESERVED_DISK_DIVISOR)) {
-      throw new IOException("the disk of %s is nearly full".formatted(directory));
-    }
-    try (FileChannel file =
-        FileChannel.open(
-            Files.createTempFile(directory, "text-", ".tmp"),
-            StandardOpenOption.READ,
-            StandardOpenOption.WRITE,
-            StandardOpenOption.DELETE_ON_CLOSE)) {
+    DerivedFiles.checkFreeSpace(directory);
+    try (FileChannel file = DerivedFiles.createFile(directory, "text-")) {
       ByteBuffer bytes = segment.bytes().getMemory().asByteBuffer();
       while (bytes.hasRemaining()) {
         // The channel copies a heap buffer to a direct one of the same size, which it keeps.

@@ -1,0 +1,160 @@
+package org.nunatak.query.rowterms;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.gateway.dictionary.RowTerms;
+import org.nunatak.lexicon.TermCompressor;
+import org.nunatak.query.table.Buffers;
+import org.nunatak.replica.LocalRead;
+import org.nunatak.storage.key.IndexOrder;
+import org.nunatak.storage.key.Key;
+import org.nunatak.storage.key.KeyInterval;
+import org.nunatak.storage.read.StatementCursor;
+import org.nunatak.term.TermIds;
+
+/** Scans SPO rows, fetches their terms and writes them in pages. Used by one thread. */
+final class ExtentBuilder {
+  private static final int BATCH_ROW_COUNT = 1024;
+
+  /** Stands for a term that no page can hold, so that it does not count as missing. */
+  private static final byte[] TOO_LONG = new byte[0];
+
+  private final PageFile file;
+  private final TermCompressor compressor;
+  private final Function<long[], List<RowTerms.Attachment>> fetchTerms;
+
+  /** {@code fetchTerms} is a blocking form of {@link RowTerms#fetchTerms}. */
+  ExtentBuilder(
+      PageFile file,
+      TermCompressor compressor,
+      Function<long[], List<RowTerms.Attachment>> fetchTerms) {
+    this.file = file;
+    this.compressor = compressor;
+    this.fetchTerms = fetchTerms;
+  }
+
+  /**
+   * Builds the extent of a non-empty prefix of {@code interval} with about {@code rowLimit} rows at
+   * most. The terms that {@code previous} holds are not fetched again.
+   */
+  Extent buildExtent(LocalRead read, KeyInterval interval, int rowLimit, @Nullable Extent previous)
+      throws IOException {
+    List<Key> triples = readTriples(read, interval, rowLimit);
+    Long2ObjectMap<byte[]> termsById =
+        previous == null ? new Long2ObjectOpenHashMap<>() : readTerms(previous);
+    addMissingTerms(triples, termsById);
+
+    List<ByteBuffer> pages = new ArrayList<>();
+    LongArrayList firstTriples = LongArrayList.of(0, 0, 0);
+    Long2ObjectMap<byte[]> pageTerms = new Long2ObjectOpenHashMap<>();
+    int pageBytes = TermPage.HEADER_BYTES;
+    int rowCount = 0;
+    for (Key triple : triples) {
+      long[] ids = getStoredIds(triple);
+      if (!termsById.keySet().containsAll(LongArrayList.wrap(ids))) {
+        break;
+      }
+      if (pageBytes + countNewBytes(ids, termsById, pageTerms) > TermPage.PAGE_BYTES) {
+        pages.add(TermPage.encodeTerms(pageTerms));
+        firstTriples.addAll(LongArrayList.of(triple.first(), triple.second(), triple.third()));
+        pageTerms.clear();
+        pageBytes = TermPage.HEADER_BYTES;
+      }
+      pageBytes += countNewBytes(ids, termsById, pageTerms);
+      for (long id : ids) {
+        pageTerms.put(id, termsById.get(id));
+      }
+      rowCount++;
+    }
+    pages.add(TermPage.encodeTerms(pageTerms));
+
+    KeyInterval built = interval;
+    if (rowCount < triples.size() || rowCount >= rowLimit) {
+      Key last = triples.get(Math.max(0, rowCount - 1));
+      built =
+          interval.intersect(
+              new KeyInterval(Key.MIN, new Key(last.first(), last.second(), last.third() + 1, 0)));
+    }
+    long estimatedRowCount = read.getView().estimateRowCount(IndexOrder.SPO, built);
+    return new Extent(
+        built,
+        firstTriples.toLongArray(),
+        file.writePages(pages),
+        estimatedRowCount,
+        new AtomicLong());
+  }
+
+  private static int countNewBytes(
+      long[] ids, Long2ObjectMap<byte[]> termsById, Long2ObjectMap<byte[]> pageTerms) {
+    int byteCount = 0;
+    for (long id : ids) {
+      byteCount += pageTerms.containsKey(id) ? 0 : TermPage.ENTRY_BYTES + termsById.get(id).length;
+    }
+    return byteCount;
+  }
+
+  private static long[] getStoredIds(Key triple) {
+    long subject = RowTermStore.getStoredId(triple.first());
+    long object = RowTermStore.getStoredId(triple.third());
+    if (subject == TermIds.UNBOUND) {
+      return object == TermIds.UNBOUND ? Buffers.NO_LONGS : new long[] {object};
+    }
+    return object == TermIds.UNBOUND ? new long[] {subject} : new long[] {subject, object};
+  }
+
+  private static List<Key> readTriples(LocalRead read, KeyInterval interval, int rowLimit) {
+    StatementCursor cursor = read.openUnsampledCursor(IndexOrder.SPO);
+    cursor.seek(interval.start().toArray(), interval.end().toArray());
+    long[][] columns = new long[IndexOrder.COLUMN_COUNT][BATCH_ROW_COUNT];
+    List<Key> triples = new ArrayList<>();
+    for (int rowCount = BATCH_ROW_COUNT;
+        rowCount == BATCH_ROW_COUNT && triples.size() < rowLimit; ) {
+      rowCount = cursor.read(columns, 0, BATCH_ROW_COUNT);
+      for (int row = 0; row < rowCount; row++) {
+        triples.add(new Key(columns[0][row], columns[1][row], columns[2][row], 0));
+      }
+    }
+    return triples;
+  }
+
+  private Long2ObjectMap<byte[]> readTerms(Extent extent) {
+    Long2ObjectMap<byte[]> termsById = new Long2ObjectOpenHashMap<>();
+    TermPage page = new TermPage();
+    for (int pageNumber : extent.pageNumbers()) {
+      file.readPage(pageNumber, page);
+      for (int index = 0; index < page.getCount(); index++) {
+        termsById.put(page.getId(index), page.copyTerm(index));
+      }
+    }
+    return termsById;
+  }
+
+  private void addMissingTerms(List<Key> triples, Long2ObjectMap<byte[]> termsById) {
+    LongLinkedOpenHashSet missingIds = new LongLinkedOpenHashSet();
+    for (Key triple : triples) {
+      for (long id : getStoredIds(triple)) {
+        if (!termsById.containsKey(id)) {
+          missingIds.add(id);
+        }
+      }
+    }
+    for (RowTerms.Attachment part : fetchTerms.apply(missingIds.toLongArray())) {
+      compressor.sampleTerms(part.terms());
+      for (int index = 0; index < part.ids().length; index++) {
+        byte[] encoded =
+            part.terms().isUnbound(index) ? TOO_LONG : compressor.encodeTerm(part.terms(), index);
+        termsById.put(
+            part.ids()[index], encoded.length > TermPage.MAX_ENCODED_BYTES ? TOO_LONG : encoded);
+      }
+    }
+  }
+}

@@ -1,0 +1,161 @@
+package org.nunatak.query.rowterms;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.gateway.Gateway;
+import org.nunatak.gateway.dictionary.RowTerms;
+import org.nunatak.lexicon.TermCompressor;
+import org.nunatak.runtime.Deadline;
+import org.nunatak.runtime.ThreadClass;
+import org.nunatak.runtime.memory.MemoryAccount;
+import org.nunatak.storage.key.Key;
+import org.nunatak.term.IriTemplates;
+import org.nunatak.term.TermBatchBuilder;
+import org.nunatak.term.TermIds;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The terms of this node's SPO rows, on disk in the order of those rows, so that the terms of a
+ * subject cost one page. They are derived from the lexicon in the background, and again after each
+ * start. A reply leaves out what they lack. See journal/row-terms.md. Thread-safe.
+ */
+public final class RowTermStore implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RowTermStore.class);
+  private static final Duration INTERVAL = Duration.ofMillis(500);
+  private static final Duration DISK_RETRY_INTERVAL = Duration.ofSeconds(30);
+  private static final int MAX_ATTACHMENT_BYTES = 256 << 10;
+
+  /** Every node soon knows the first templates, which it fetches in one call. */
+  private static final int COMMON_TEMPLATE_COUNT = 256;
+
+  private final RowTerms rowTerms;
+  private final PageFile file;
+  private final ExtentTable extents;
+  private final TermCompressor compressor = new TermCompressor();
+  private final TermDemand demand = new TermDemand();
+  private final Deadline lifetime = Deadline.createUnlimited();
+  private final Thread thread;
+
+  /** Keeps the terms in a temporary file in {@code directory}. */
+  public RowTermStore(Gateway gateway, Path directory) {
+    rowTerms = gateway.getTermResolver().getRowTerms();
+    file = new PageFile(directory);
+    extents = new ExtentTable(file);
+    thread =
+        ThreadClass.BACKGROUND
+            .createDaemonFactory("row-terms-")
+            .newThread(() -> maintainUntilClosed(gateway));
+    thread.start();
+  }
+
+  /** Returns the minted ID whose term a node needs to decode {@code id}, or 0 if there is none. */
+  static long getStoredId(long id) {
+    if (TermIds.isTemplated(id) && IriTemplates.getTemplateIndex(id) >= COMMON_TEMPLATE_COUNT) {
+      return IriTemplates.getTemplateId(id);
+    }
+    return TermIds.isMinted(id) ? id : TermIds.UNBOUND;
+  }
+
+  public AttachmentBuilder startAttachment() {
+    return new AttachmentBuilder();
+  }
+
+  @Override
+  public void close() {
+    lifetime.cancel();
+    thread.interrupt();
+    Uninterruptibles.joinUninterruptibly(thread);
+  }
+
+  private void maintainUntilClosed(Gateway gateway) {
+    try (file;
+        MemoryAccount memory = gateway.getMemory().getSystemAccount().openChild("row terms")) {
+      ExtentMaintainer maintainer =
+          new ExtentMaintainer(gateway, file, extents, compressor, demand, memory, lifetime);
+      while (true) {
+        rowTerms.loadRecentTerms(demand.takeMissingIds());
+        Thread.sleep(buildExtents(maintainer));
+      }
+    } catch (InterruptedException closed) {
+      Thread.currentThread().interrupt();
+    } catch (IOException failure) {
+      LOGGER.debug("cannot close the file of row terms", failure);
+    }
+  }
+
+  /** Works for about one interval at most, and returns the length of the pause that follows. */
+  private Duration buildExtents(ExtentMaintainer maintainer) {
+    try {
+      long endNanos = System.nanoTime() + INTERVAL.toNanos();
+      boolean hasWork = demand.hasRecentRequest();
+      while (hasWork && System.nanoTime() - endNanos < 0) {
+        hasWork = maintainer.buildNextExtent();
+      }
+    } catch (IOException failure) {
+      LOGGER.debug("cannot write row terms", failure);
+      return DISK_RETRY_INTERVAL;
+    } catch (RuntimeException failure) {
+      LOGGER.debug("cannot read rows or their terms", failure);
+    }
+    return INTERVAL;
+  }
+
+  /** Collects the terms of one reply. Used by one thread. */
+  public final class AttachmentBuilder {
+    private final LongOpenHashSet requestedIds = new LongOpenHashSet();
+    private final LongArrayList ids = new LongArrayList();
+    private final TermBatchBuilder terms = new TermBatchBuilder(8, 256);
+    private @Nullable TermPage page;
+    private int pageNumber = -1;
+
+    /** Adds the term of {@code rowId}, which is the subject or object of the row {@code key}. */
+    public void addTerm(Key key, long rowId) {
+      long id = getStoredId(rowId);
+      if (id == TermIds.UNBOUND
+          || terms.getSizeInBytes() >= MAX_ATTACHMENT_BYTES
+          || !requestedIds.add(id)) {
+        return;
+      }
+      Extent extent = extents.findExtent(key);
+      if (extent == null) {
+        demand.addUncoveredKey(key);
+        return;
+      }
+      byte[] encoded = readPage(extent.findPageNumber(key)).findTerm(id);
+      int length =
+          encoded == null
+              ? rowTerms.copyRecentTerm(id, terms)
+              : encoded.length == 0 ? 0 : compressor.decodeTerm(encoded, terms);
+      if (length > 0) {
+        ids.add(id);
+        terms.finishTerm();
+      } else if (length < 0 && demand.addMissingId(id)) {
+        extent.missCount().incrementAndGet();
+      }
+    }
+
+    public RowTerms.Attachment buildAttachment() {
+      if (!requestedIds.isEmpty()) {
+        demand.recordRequest();
+      }
+      return ids.isEmpty()
+          ? RowTerms.Attachment.EMPTY
+          : new RowTerms.Attachment(ids.toLongArray(), terms.build());
+    }
+
+    private TermPage readPage(int newPageNumber) {
+      page = page == null ? new TermPage() : page;
+      if (newPageNumber != pageNumber) {
+        pageNumber = newPageNumber;
+        file.readPage(pageNumber, page);
+      }
+      return page;
+    }
+  }
+}

@@ -1,0 +1,64 @@
+package org.nunatak.query.rowterms;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class PageFileTest {
+  @Test
+  void pagesRoundTripAndFreedOnesAreReused(@TempDir Path directory) throws IOException {
+    Random random = new Random(1);
+    try (PageFile file = new PageFile(directory)) {
+      for (int iteration = 0; iteration < 200; iteration++) {
+        Long2ObjectMap<byte[]> expected = generateTerms(random);
+        int[] pageNumbers = file.writePages(List.of(TermPage.encodeTerms(expected)));
+        assertThat(pageNumbers).containsExactly(0);
+        TermPage page = new TermPage();
+        file.readPage(0, page);
+        assertThat(page.getCount()).isEqualTo(expected.size());
+        for (long id = 0; id <= 500; id++) {
+          assertThat(page.findTerm(id)).isEqualTo(expected.get(id));
+        }
+        file.freePages(pageNumbers);
+      }
+    }
+  }
+
+  @Test
+  void aPageWithAnyDamagedByteReadsAsEmpty() {
+    ByteBuffer bytes = TermPage.encodeTerms(generateTerms(new Random(2)));
+    TermPage page = new TermPage();
+    for (int offset = 0; offset < TermPage.PAGE_BYTES; offset++) {
+      bytes.put(offset, (byte) ~bytes.get(offset));
+      page.copyFrom(MemorySegment.ofBuffer(bytes), 0);
+      assertThat(page.getCount()).as("offset %d", offset).isZero();
+      bytes.put(offset, (byte) ~bytes.get(offset));
+    }
+    page.copyFrom(MemorySegment.ofBuffer(bytes), 0);
+    assertThat(page.getCount()).isPositive();
+  }
+
+  /** Returns terms that fill a page to within one entry. */
+  private static Long2ObjectMap<byte[]> generateTerms(Random random) {
+    Long2ObjectMap<byte[]> termsById = new Long2ObjectOpenHashMap<>();
+    int lengthLimit = 1 << random.nextInt(12);
+    for (int freeBytes = TermPage.PAGE_BYTES - TermPage.HEADER_BYTES;
+        freeBytes >= TermPage.ENTRY_BYTES; ) {
+      freeBytes -= TermPage.ENTRY_BYTES;
+      byte[] term = new byte[Math.min(freeBytes, random.nextInt(lengthLimit))];
+      random.nextBytes(term);
+      termsById.put(random.nextInt(1, 500), term);
+      freeBytes -= term.length;
+    }
+    return termsById;
+  }
+}
