@@ -258,6 +258,26 @@ class SerializableUpdateTest {
         .isTrue();
   }
 
+  @Test
+  void racingLargeUpdatesAreEvaluatedAgainUnderTheirKeys() {
+    String values =
+        IntStream.range(0, 225).mapToObj(Integer::toString).collect(Collectors.joining(" "));
+
+    runClients(
+        3,
+        client ->
+            cluster.runUpdate(
+                ("INSERT { :writer%d :number ?n } WHERE { VALUES ?x { %s } VALUES ?y { %s }"
+                        + " BIND(1000 * ?x + ?y AS ?n) FILTER NOT EXISTS { ?writer :number 0 } }")
+                    .formatted(client, values, values),
+                TestCluster.createOptions(OptionalLong.empty(), "large " + client)));
+
+    assertThat(
+            cluster.selectLines(
+                "SELECT (COUNT(*) AS ?count) { ?writer :number ?n } GROUP BY ?writer"))
+        .containsExactly(String.valueOf(225 * 225));
+  }
+
   private static boolean hasConflict(String update, long snapshot) {
     try {
       cluster.runUpdate(update, TestCluster.createOptions(OptionalLong.of(snapshot), null));
@@ -280,9 +300,13 @@ class SerializableUpdateTest {
   }
 
   private static void runClients(IntConsumer client) {
+    runClients(CLIENT_COUNT, client);
+  }
+
+  private static void runClients(int clientCount, IntConsumer client) {
     Futures.await(
         Futures.collect(
-            IntStream.range(0, CLIENT_COUNT)
+            IntStream.range(0, clientCount)
                 .mapToObj(index ->
                     CompletableFuture.runAsync(
                         () -> client.accept(index), Thread::startVirtualThread))
