@@ -70,6 +70,7 @@ final class CommitTraffic {
   private final Simulation simulation;
   private final RandomGenerator random;
   private final LongArrayList latencyNanos = new LongArrayList();
+  private List<Member> clientMembers = List.of();
   private double separateTermFraction;
   private int committedTermCount;
   private boolean reusesTerms;
@@ -79,6 +80,10 @@ final class CommitTraffic {
   private int repeatedLookupCount;
 
   CommitTraffic(long seed, int nodeCount) {
+    this(seed, nodeCount, /* termCacheBytes= */ 16 << 20);
+  }
+
+  CommitTraffic(long seed, int nodeCount, int termCacheBytes) {
     ClusterSettings defaults = ClusterSettings.DEFAULTS;
     ClusterSettings settings =
         new ClusterSettings(
@@ -102,7 +107,7 @@ final class CommitTraffic {
         .addSubmissionListener((_, _, response) ->
             repeatedLookupCount += response instanceof Submission.LookupRequired ? 1 : 0);
     context.cluster().setHaltListener(new NoInternalErrors(context)::checkHalt);
-    context.cluster().setTermCacheBytes(16 << 20);
+    context.cluster().setTermCacheBytes(termCacheBytes);
     context.cluster().start();
     waitUntilSettled();
     spreadRanges(nodeCount);
@@ -116,6 +121,11 @@ final class CommitTraffic {
 
   RunContext getContext() {
     return context;
+  }
+
+  /** Sends all later requests to {@code members}. */
+  void setClientMembers(List<Member> members) {
+    clientMembers = members;
   }
 
   /** Makes a fraction of the commits intern their terms first, as a wide update does. */
@@ -287,8 +297,10 @@ final class CommitTraffic {
     waitUntilSettled();
   }
 
-  private Session pickSession() {
-    return context.cluster().pickSession();
+  Session pickSession() {
+    return clientMembers.isEmpty()
+        ? context.cluster().pickSession()
+        : Choices.pick(random, clientMembers).getSession();
   }
 
   private long drawId() {
@@ -308,7 +320,7 @@ final class CommitTraffic {
             .toList());
   }
 
-  private static Map<String, Long> subtractCounts(
+  static Map<String, Long> subtractCounts(
       Map<String, Long> after, Map<String, Long> before) {
     after.replaceAll((name, count) -> count - before.getOrDefault(name, 0L));
     return after;

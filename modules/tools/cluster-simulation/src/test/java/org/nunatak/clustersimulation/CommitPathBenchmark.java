@@ -1,0 +1,126 @@
+package org.nunatak.clustersimulation;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Predicate;
+import org.nunatak.protocol.LeaderMethods;
+import org.nunatak.protocol.LeaderTracker;
+import org.nunatak.protocol.TermProbe;
+import org.nunatak.rpc.Peer;
+import org.nunatak.simulatedruntime.SimulatedNetwork;
+
+/**
+ * Measures commits and snapshots in simulated time, with a cost per packet and a lexicon that no
+ * gateway can follow. Clients use the nodes that are neither log voters nor slow.
+ *
+ * <p>Arguments: the number of nodes, then steps. {@code COMMITS/SNAPSHOTS} measures those rates per
+ * second. {@code slow-members} slows a tenth of the nodes down, and {@code slow-voter} a follower.
+ */
+final class CommitPathBenchmark {
+  private static final int SLOWDOWN_FACTOR = 3;
+  private static final Duration RUN_DURATION = Duration.ofSeconds(1);
+
+  private final CommitTraffic traffic;
+  private final List<Member> members;
+  private final List<Member> clientMembers = new ArrayList<>();
+  private final Member leader;
+
+  private CommitPathBenchmark(int nodeCount) {
+    traffic = new CommitTraffic(Long.getLong("seed", 1), nodeCount, /* termCacheBytes= */ 1 << 13);
+    members = traffic.getContext().cluster().listMembers();
+    leader = traffic.findLeader();
+    clientMembers.addAll(selectMembers(member -> !isVoter(member)));
+    traffic.setClientMembers(clientMembers);
+    traffic.chargePackets();
+    traffic.runCommits(500, Duration.ofSeconds(3));
+  }
+
+  public static void main(String[] arguments) {
+    CommitPathBenchmark benchmark = new CommitPathBenchmark(Integer.parseInt(arguments[0]));
+    List.of(arguments).subList(1, arguments.length).forEach(benchmark::runStep);
+  }
+
+  private void runStep(String step) {
+    switch (step) {
+      case "slow-members" ->
+          slowMembersDown(member -> !isVoter(member) && !isRelay(member), members.size() / 10);
+      case "slow-voter" -> slowMembersDown(this::isFollower, 1);
+      default -> {
+        String[] rates = step.split("/", 2);
+        measureRates(Integer.parseInt(rates[0]), Integer.parseInt(rates[1]));
+      }
+    }
+  }
+
+  private void slowMembersDown(Predicate<Member> isCandidate, int count) {
+    for (Member member : Choices.pickSeveral(new Random(1), selectMembers(isCandidate), count)) {
+      member.getMachine().setSlowdownFactor(SLOWDOWN_FACTOR);
+      clientMembers.remove(member);
+    }
+    System.out.printf("%d more nodes are %d times slower%n", count, SLOWDOWN_FACTOR);
+  }
+
+  private void measureRates(int commitRate, int snapshotRate) {
+    Duration warmUpDuration = RUN_DURATION.dividedBy(2);
+    SnapshotTraffic warmUp = new SnapshotTraffic(traffic, snapshotRate, warmUpDuration);
+    traffic.runCommits(commitRate, warmUpDuration);
+
+    SimulatedNetwork network = traffic.getContext().simulation().getNetwork();
+    Map<String, Long> countsBefore = network.getPacketCountsByHost();
+    SnapshotTraffic snapshots = new SnapshotTraffic(traffic, snapshotRate, RUN_DURATION);
+    CommitTraffic.Result commits = traffic.runCommits(commitRate, RUN_DURATION);
+    warmUp.finishRequests();
+    snapshots.finishRequests();
+    Map<String, Long> packetCounts =
+        CommitTraffic.subtractCounts(network.getPacketCountsByHost(), countsBefore);
+    System.out.printf(
+        "%5d commits/s: p50 %5.1f p99 %5.1f ms | %6d snapshots/s: p50 %5.1f p99 %5.1f ms, %.2f probes"
+            + " | packets/s: leader %5d follower %5d relay %5d | %d group reports/s, %d failures%n",
+        commitRate,
+        commits.getLatencyMillis(0.5),
+        commits.getLatencyMillis(0.99),
+        snapshotRate,
+        snapshots.getLatencyMillis(0.5),
+        snapshots.getLatencyMillis(0.99),
+        commits.messageCounts().getOrDefault(TermProbe.METHOD.name(), 0L) / 2.0 / snapshotRate,
+        findHighestCount(packetCounts, leader::equals),
+        findHighestCount(packetCounts, this::isFollower),
+        findHighestCount(packetCounts, CommitPathBenchmark::isRelay),
+        commits.messageCounts().get(LeaderMethods.REPORT_GROUP_PROGRESS.name()),
+        commits.failureCount());
+  }
+
+  private long findHighestCount(Map<String, Long> countsByHost, Predicate<Member> hasRole) {
+    return selectMembers(hasRole).stream()
+        .mapToLong(member -> countsByHost.get(member.getMachine().getHost()))
+        .max()
+        .orElse(0);
+  }
+
+  private List<Member> selectMembers(Predicate<Member> condition) {
+    return members.stream().filter(condition).toList();
+  }
+
+  private boolean isFollower(Member member) {
+    return isVoter(member) && !member.equals(leader);
+  }
+
+  private static boolean isVoter(Member member) {
+    return member
+        .getSession()
+        .getNode()
+        .getGateway()
+        .getClusterState()
+        .getLogVoters()
+        .contains(member.getNodeId());
+  }
+
+  private static boolean isRelay(Member member) {
+    LeaderTracker tracker = member.getSession().getNode().getGateway().getLeaderTracker();
+    Peer relay = tracker.getRelay();
+    return relay != null && relay.nodeId() == member.getNodeId();
+  }
+}
