@@ -153,10 +153,11 @@ class Cluster:
         leader_flags = self.fetch_metric("nunatak_leader")
         leader = leader_flags.index(max(leader_flags))
         log = self.get_directory(leader).with_suffix(".log").read_text(errors="replace")
-        internal_ports = re.findall(r"delegating snapshots to .*port=(\d+)", log)
-        if victim_kind == "leader" or not internal_ports:
+        delegations = re.findall(r"delegating snapshots to (.*)", log)
+        if victim_kind == "leader" or not delegations:
             return "leader", [leader]
-        delegate = self.workload.ports.index(int(internal_ports[-1]) - 1000)
+        internal_port = random.choice(re.findall(r"port=(\d+)", delegations[-1]))
+        delegate = self.workload.ports.index(int(internal_port) - 1000)
         return victim_kind, [delegate] if victim_kind == "delegate" else [leader, delegate]
 
     def inject_fault(self, kind: str) -> None:

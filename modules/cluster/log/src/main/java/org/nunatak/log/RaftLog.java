@@ -188,14 +188,6 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
-  public void repeatVoters() {
-    Leader leader = member.getLeaderRole();
-    if (leader != null) {
-      leader.appendEntry(Entry.NO_PAYLOAD, store.getOutline().getVoters());
-    }
-  }
-
-  @Override
   public long getFirstPosition() {
     return store.getState().base().lastId().position() + 1;
   }

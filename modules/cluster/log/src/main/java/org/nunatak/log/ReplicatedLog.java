@@ -105,12 +105,6 @@ public interface ReplicatedLog extends AutoCloseable, VerifiableFiles {
   /** Durably resets {@link #hasBeenUnverified}, unless the log is still unverified. */
   void clearUnverifiedHistory();
 
-  /**
-   * On the leader, appends an entry that names the current voters again. No change of voters may be
-   * uncommitted.
-   */
-  void repeatVoters();
-
   /** Returns the first retained position. Thread-safe. */
   long getFirstPosition();
 

@@ -14,26 +14,36 @@ import org.nunatak.runtime.Empty;
  * @param voterChangeBound the node's log has no entry that names voters after this position
  * @param generations by node ID, the latest run that the node knows of each log member and of
  *     itself
- * @param offer present if the node is the leader or its delegate
+ * @param offer present if the node is the leader or one of its delegates
  */
 public record TermProbe(
     long term, long voterChangeBound, Map<Long, Long> generations, @Nullable Offer offer) {
   public static final RpcMethod<Empty, TermProbe> METHOD =
       RpcMethod.of("log.probe", Empty.class, TermProbe.class);
 
+  /** The part that a voter has in issuing snapshots. */
+  public enum Role {
+    LEADER,
+    /** A leader whose followers should be probed in its place. */
+    DELEGATING_LEADER,
+    /** A follower that repeats the last position which its leader has sent it. */
+    DELEGATE
+  }
+
   /**
-   * A timestamp that is at least every one acknowledged or issued in {@code term} before the probe.
-   *
-   * @param delegate the follower that issues snapshots for the leader
-   * @param isDelegated whether the offer comes from that follower
+   * A committed timestamp. A leader's is at least every one acknowledged or issued in {@code term}
+   * before the probe. So is the highest of the offers of delegates that are a majority of {@code
+   * voters}.
    */
-  public record Offer(
-      long term,
-      long snapshot,
-      List<Peer> voters,
-      long leaderId,
-      @Nullable Peer delegate,
-      boolean isDelegated) {}
+  public record Offer(long term, long snapshot, List<Peer> voters, long leaderId, Role role) {
+    public boolean isDelegated() {
+      return role == Role.DELEGATE;
+    }
+
+    public int getMajoritySize() {
+      return voters.size() / 2 + 1;
+    }
+  }
 
   /** Returns the latest known generation of {@code nodeId}, or 0. */
   public long getGeneration(long nodeId) {
@@ -41,9 +51,23 @@ public record TermProbe(
   }
 
   /**
-   * Returns whether this node knows of no later leader, and of no entry that ends the delegation.
+   * Returns whether this node knows of no later leader. Of a delegate's offer, it must also be a
+   * delegate, and know of no later position and of no entry that ends the delegation.
    */
   public boolean confirms(Offer other) {
-    return term <= other.term() && (!other.isDelegated() || voterChangeBound <= other.snapshot());
+    return other.isDelegated()
+        ? offer != null
+            && offer.isDelegated()
+            && term == other.term()
+            && Math.max(offer.snapshot(), voterChangeBound) <= other.snapshot()
+        : term <= other.term();
+  }
+
+  /** Returns whether this node is a delegate that will never offer less than {@code other}. */
+  public boolean hasReached(Offer other) {
+    return offer != null
+        && offer.isDelegated()
+        && term == other.term()
+        && offer.snapshot() >= other.snapshot();
   }
 }

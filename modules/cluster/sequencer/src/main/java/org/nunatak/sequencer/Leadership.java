@@ -77,8 +77,7 @@ final class Leadership {
     lineage = new LineageCoordinator(context, leadershipId);
     heartbeats = new HeartbeatSender(self, transport, context, slowNodes, lineage);
     this.context = context;
-    snapshots =
-        new SnapshotCoordinator(transport, context, slowNodes, this::scheduleAcknowledgements);
+    snapshots = new SnapshotCoordinator(transport, context, this::scheduleAcknowledgements);
     acknowledgements =
         new AcknowledgementTracker(
             context.committedLog(), context.nodes(), snapshots.getIssuer(), context.timer());
@@ -156,6 +155,8 @@ final class Leadership {
             "handing over the leadership, because this node is slower than the other voters");
         context.log().transferLeadership();
       }
+    }
+    if (service.isActive()) {
       snapshots.tick();
     }
   }

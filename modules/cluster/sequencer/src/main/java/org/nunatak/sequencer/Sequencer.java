@@ -203,11 +203,9 @@ public final class Sequencer implements AutoCloseable {
   /** An unchanged term shows that the voters in {@code offer} are those of its leadership. */
   private TermProbe createProbe(TermProbe.@Nullable Offer offer) {
     long term = log.getTerm();
-    // A rolled-back log may have lost the entry that ended a delegation.
-    long voterChangeBound = log.hasRecoveredEntries() ? log.getVoterChangeBound() : Long.MAX_VALUE;
     return new TermProbe(
         term,
-        voterChangeBound,
+        log.getVoterChangeBound(),
         log.getGenerations(),
         offer != null && offer.term() == term ? offer : null);
   }
@@ -220,7 +218,9 @@ public final class Sequencer implements AutoCloseable {
     transport.register(
         SnapshotDelegate.UPDATE,
         Runnable::run,
-        update -> CompletableFuture.completedFuture(snapshotDelegate.handleUpdate(update)));
+        update ->
+            CompletableFuture.completedFuture(
+                snapshotDelegate.handleUpdate(update, log.getTerm())));
     register(LeaderMethods.GET_STATUS, (leader, _) -> leader.getStatusCollector().getStatus());
     register(LeaderMethods.GET_SUMMARY, (leader, id) -> leader.getStatusCollector().getSummary(id));
     register(LeaderMethods.SUBMIT, (leader, request) -> leader.getAdmission().submit(request));

@@ -320,8 +320,7 @@ final class CommitTraffic {
             .toList());
   }
 
-  static Map<String, Long> subtractCounts(
-      Map<String, Long> after, Map<String, Long> before) {
+  static Map<String, Long> subtractCounts(Map<String, Long> after, Map<String, Long> before) {
     after.replaceAll((name, count) -> count - before.getOrDefault(name, 0L));
     return after;
   }

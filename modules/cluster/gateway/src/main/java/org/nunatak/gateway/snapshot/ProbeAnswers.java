@@ -1,11 +1,8 @@
 package org.nunatak.gateway.snapshot;
 
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.TermProbe;
 import org.nunatak.rpc.Peer;
@@ -14,9 +11,6 @@ import org.nunatak.rpc.Peer;
  * Decides when the answers to the probes of one {@link SnapshotRequest} prove a snapshot current.
  */
 final class ProbeAnswers {
-  /** A current offer, and the voters that the next request should probe first. */
-  record Confirmation(TermProbe.Offer offer, List<Peer> nextTargets) {}
-
   private record Answer(long nodeId, TermProbe probe) {}
 
   private final List<Answer> answers = new ArrayList<>();
@@ -25,33 +19,62 @@ final class ProbeAnswers {
    * Adds the answer to a probe that was sent after the request began. Returns null while no offer
    * is confirmed.
    */
-  @Nullable Confirmation addAnswer(long nodeId, TermProbe probe, LongPredicate isUnresponsive) {
+  TermProbe.@Nullable Offer addAnswer(long nodeId, TermProbe probe) {
     answers.add(new Answer(nodeId, probe));
     for (Answer answer : answers) {
       TermProbe.Offer offer = answer.probe().offer();
-      if (offer != null) {
-        Set<Peer> confirmers = listConfirmers(offer);
-        if (confirmers.size() >= getMajority(offer)) {
-          return new Confirmation(offer, chooseTargets(offer, confirmers, isUnresponsive));
-        }
+      if (offer != null && isCurrent(offer) && isStable(offer)) {
+        return offer;
       }
     }
     return null;
   }
 
-  /** Returns the confirming voters in the order of their answers. */
-  private Set<Peer> listConfirmers(TermProbe.Offer offer) {
-    Set<Peer> confirmers = new LinkedHashSet<>();
+  /**
+   * Returns the followers that are not known to have reached a current offer of a delegate, or none
+   * if there is no such offer.
+   */
+  List<Peer> listLaggingFollowers() {
     for (Answer answer : answers) {
-      for (Peer voter : offer.voters()) {
-        if (voter.nodeId() == answer.nodeId()
-            && answer.probe().confirms(offer)
-            && !isSuperseded(answer)) {
-          confirmers.add(voter);
-        }
+      TermProbe.Offer offer = answer.probe().offer();
+      if (offer != null && offer.isDelegated() && isCurrent(offer)) {
+        return offer.voters().stream()
+            .filter(voter -> voter.nodeId() != offer.leaderId())
+            .filter(voter -> !hasAnswer(voter, probe -> probe.hasReached(offer)))
+            .toList();
       }
     }
-    return confirmers;
+    return List.of();
+  }
+
+  /** Returns whether nothing later than {@code offer} was revealed before the request began. */
+  private boolean isCurrent(TermProbe.Offer offer) {
+    return countVoters(offer, probe -> probe.confirms(offer)) >= offer.getMajoritySize();
+  }
+
+  /** Returns whether a majority, with the leader, has {@code offer}, so no later one is lower. */
+  private boolean isStable(TermProbe.Offer offer) {
+    return !offer.isDelegated()
+        || countVoters(offer, probe -> probe.hasReached(offer)) + 1 >= offer.getMajoritySize();
+  }
+
+  private int countVoters(TermProbe.Offer offer, Predicate<TermProbe> condition) {
+    int voterCount = 0;
+    for (Peer voter : offer.voters()) {
+      voterCount += hasAnswer(voter, condition) ? 1 : 0;
+    }
+    return voterCount;
+  }
+
+  private boolean hasAnswer(Peer voter, Predicate<TermProbe> condition) {
+    for (Answer answer : answers) {
+      if (answer.nodeId() == voter.nodeId()
+          && condition.test(answer.probe())
+          && !isSuperseded(answer)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** A process whose node ID a copy has taken over does not know what the copy has voted for. */
@@ -63,27 +86,5 @@ final class ProbeAnswers {
       }
     }
     return false;
-  }
-
-  /**
-   * Chooses the issuer and the fastest others. A leader that has delegated goes after the followers
-   * that may answer.
-   */
-  private static List<Peer> chooseTargets(
-      TermProbe.Offer offer, Set<Peer> confirmers, LongPredicate isUnresponsive) {
-    Peer delegate = offer.delegate();
-    long issuerId = delegate == null ? offer.leaderId() : delegate.nodeId();
-    List<Peer> targets = new ArrayList<>(confirmers);
-    offer.voters().stream()
-        .filter(voter -> !confirmers.contains(voter) && !isUnresponsive.test(voter.nodeId()))
-        .forEach(targets::add);
-    targets.sort(
-        Comparator.comparing((Peer peer) -> peer.nodeId() != issuerId)
-            .thenComparing(peer -> peer.nodeId() == offer.leaderId()));
-    return targets.subList(0, getMajority(offer));
-  }
-
-  private static int getMajority(TermProbe.Offer offer) {
-    return offer.voters().size() / 2 + 1;
   }
 }

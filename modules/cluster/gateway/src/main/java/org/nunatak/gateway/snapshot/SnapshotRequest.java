@@ -17,50 +17,38 @@ import org.nunatak.runtime.Cancellable;
 import org.nunatak.runtime.Empty;
 
 /**
- * Obtains one current snapshot in one round trip, by probing the leader or its delegate and other
- * voters at the same time. It starts with the voters that answered first last time, and asks all of
- * them if that is slow.
+ * Obtains one current snapshot, normally in one round trip, by probing a majority of the voters at
+ * the same time. It asks all of them if that is slow.
  */
 final class SnapshotRequest {
-  private static final Duration FIRST_RETRY_DELAY = Duration.ofMillis(5);
   private static final Duration LAST_RETRY_DELAY = Duration.ofMillis(40);
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
   static final Duration TIMEOUT = Duration.ofSeconds(5);
 
-  /**
-   * A current snapshot, all voters and those to probe first next time, and the time that the
-   * request took.
-   */
-  record Result(long snapshot, List<Peer> voters, List<Peer> nextTargets, Duration latency) {
-    static final Result NONE = new Result(0, List.of(), List.of(), Duration.ZERO);
-  }
-
   private final GatewayContext context;
-  private final List<Peer> firstTargets;
+  private final ProbeTargets probeTargets;
   private final long startNanos;
-  private final CompletableFuture<Result> future = new CompletableFuture<>();
+  private final CompletableFuture<Long> future = new CompletableFuture<>();
   private volatile @Nullable Cancellable timer;
 
   // Guarded by this. Any answer counts, because every probe was sent after the request began.
   private final ProbeAnswers answers = new ProbeAnswers();
   private final Set<Peer> awaitedPeers = new HashSet<>();
   private List<Peer> voters;
+  private boolean hasProbedLaggingFollowers;
 
-  private SnapshotRequest(GatewayContext context, Result previous) {
+  private SnapshotRequest(GatewayContext context, ProbeTargets probeTargets, List<Peer> voters) {
     this.context = context;
-    voters = previous.voters();
-    firstTargets = previous.nextTargets();
+    this.probeTargets = probeTargets;
+    this.voters = voters;
     startNanos = context.loop().getNanoTime();
   }
 
-  static CompletableFuture<Result> start(GatewayContext context, Result previous) {
-    SnapshotRequest request = new SnapshotRequest(context, previous);
-    // On a slow network a fixed delay would send most requests to all voters.
-    Duration retryDelay =
-        Comparators.min(
-            FIRST_RETRY_DELAY.plus(previous.latency().multipliedBy(2)),
-            LAST_RETRY_DELAY.dividedBy(2));
-    request.probe(previous.nextTargets(), previous.nextTargets().isEmpty(), retryDelay);
+  static CompletableFuture<Long> start(GatewayContext context, ProbeTargets probeTargets) {
+    ProbeTargets.Choice choice = probeTargets.chooseTargets(context.loop().getNanoTime());
+    SnapshotRequest request = new SnapshotRequest(context, probeTargets, choice.voters());
+    Duration retryDelay = Comparators.min(choice.retryDelay(), LAST_RETRY_DELAY.dividedBy(2));
+    request.probe(choice.targets(), choice.targets().isEmpty(), retryDelay);
     return request.future;
   }
 
@@ -78,12 +66,7 @@ final class SnapshotRequest {
       }
       peers.stream().filter(awaitedPeers::add).forEach(targets::add);
     }
-    for (Peer peer : targets) {
-      context
-          .transport()
-          .call(peer, TermProbe.METHOD, Empty.INSTANCE, PROBE_TIMEOUT)
-          .whenComplete((answer, _) -> handleAnswer(peer, answer));
-    }
+    targets.forEach(this::sendProbe);
     if (!future.isDone()) {
       Duration nextDelay = Comparators.min(retryDelay.multipliedBy(2), LAST_RETRY_DELAY);
       timer = context.loop().schedule(retryDelay, () -> retry(nextDelay));
@@ -104,18 +87,40 @@ final class SnapshotRequest {
     }
   }
 
-  private void handleAnswer(Peer peer, @Nullable TermProbe answer) {
-    Result result = recordAnswer(peer, answer);
-    if (result != null) {
-      Cancellable currentTimer = timer;
-      if (currentTimer != null) {
-        currentTimer.cancel();
-      }
-      future.complete(result);
-    }
+  private void sendProbe(Peer peer) {
+    long sendNanos = context.loop().getNanoTime();
+    probeTargets.recordProbe(peer, sendNanos);
+    context
+        .transport()
+        .call(peer, TermProbe.METHOD, Empty.INSTANCE, PROBE_TIMEOUT)
+        .whenComplete((answer, _) -> {
+          if (answer != null) {
+            probeTargets.recordAnswer(peer, context.loop().getNanoTime() - sendNanos);
+          }
+          handleAnswer(peer, answer);
+        });
   }
 
-  private synchronized @Nullable Result recordAnswer(Peer peer, @Nullable TermProbe answer) {
+  private void handleAnswer(Peer peer, @Nullable TermProbe answer) {
+    TermProbe.Offer offer = recordAnswer(peer, answer);
+    if (future.isDone()) {
+      return;
+    }
+    if (offer == null) {
+      selectLaggingFollowers().forEach(this::sendProbe);
+      return;
+    }
+    Cancellable currentTimer = timer;
+    if (currentTimer != null) {
+      currentTimer.cancel();
+    }
+    probeTargets.recordConfirmation(offer);
+    future.complete(offer.snapshot());
+  }
+
+  /** Returns a confirmed offer, if there is one now. */
+  private synchronized TermProbe.@Nullable Offer recordAnswer(
+      Peer peer, @Nullable TermProbe answer) {
     awaitedPeers.remove(peer);
     if (answer == null) {
       return null;
@@ -124,20 +129,16 @@ final class SnapshotRequest {
     if (offer != null && !voters.containsAll(offer.voters())) {
       voters = Stream.concat(voters.stream(), offer.voters().stream()).distinct().toList();
     }
-    ProbeAnswers.Confirmation confirmation =
-        answers.addAnswer(peer.nodeId(), answer, this::isUnresponsive);
-    return confirmation == null
-        ? null
-        : new Result(
-            confirmation.offer().snapshot(),
-            confirmation.offer().voters(),
-            confirmation.nextTargets(),
-            Duration.ofNanos(context.loop().getNanoTime() - startNanos));
+    return answers.addAnswer(peer.nodeId(), answer);
   }
 
-  /** Returns whether a voter without an answer is suspected, or was probed before the others. */
-  private boolean isUnresponsive(long nodeId) {
-    return context.leaderTracker().isSuspected(nodeId)
-        || firstTargets.stream().anyMatch(target -> target.nodeId() == nodeId);
+  /** The leader's last update was on its way to them, so one more probe normally finds it. */
+  private synchronized List<Peer> selectLaggingFollowers() {
+    if (hasProbedLaggingFollowers) {
+      return List.of();
+    }
+    List<Peer> followers = answers.listLaggingFollowers();
+    hasProbedLaggingFollowers = !followers.isEmpty();
+    return followers.stream().filter(awaitedPeers::add).toList();
   }
 }

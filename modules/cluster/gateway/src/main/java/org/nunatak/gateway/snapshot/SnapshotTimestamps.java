@@ -37,12 +37,11 @@ final class SnapshotTimestamps {
   private record StartedRequest(long number, CompletableFuture<Long> timestamp) {}
 
   private final GatewayContext context;
+  private final ProbeTargets probeTargets = new ProbeTargets();
   private final AtomicLong highestAnsweredNumber = new AtomicLong();
 
   /** Written before the request's first message is sent. */
   private volatile StartedRequest lastRequest = new StartedRequest(0, new CompletableFuture<>());
-
-  private volatile SnapshotRequest.Result lastResult = SnapshotRequest.Result.NONE;
 
   // Guarded by this.
   private @Nullable CompletableFuture<Long> nextTimestamp;
@@ -148,15 +147,13 @@ final class SnapshotTimestamps {
   }
 
   private CompletableFuture<Long> askVoters(long requestNumber) {
-    return SnapshotRequest.start(context, lastResult)
-        .whenComplete((result, failure) -> {
+    return SnapshotRequest.start(context, probeTargets)
+        .whenComplete((timestamp, failure) -> {
           if (failure == null) {
-            lastResult = result;
-            recordAnswer(requestNumber, result.snapshot());
+            recordAnswer(requestNumber, timestamp);
           }
           endRequest();
-        })
-        .thenApply(SnapshotRequest.Result::snapshot);
+        });
   }
 
   private CompletableFuture<Long> askRelay(Peer relay, long requestNumber) {

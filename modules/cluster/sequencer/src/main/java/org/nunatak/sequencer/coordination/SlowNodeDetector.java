@@ -13,8 +13,8 @@ import org.nunatak.protocol.NodeInfo;
 import org.nunatak.protocol.PeerHealth;
 
 /**
- * Finds the slow machines that clients of other nodes depend on: relays, the snapshot delegate and
- * the leader itself. Majorities and hedged reads already mask any other (journal/peer-health.md).
+ * Finds the slow machines that clients of other nodes depend on: relays and the leader itself.
+ * Majorities and hedged reads already mask any other (journal/peer-health.md).
  *
  * <p>A node is slow if its round trips are, and contended if its host withholds much more CPU time
  * than most. Contention shows before a node has a role, so it only ranks the candidates for one.
@@ -60,7 +60,7 @@ public final class SlowNodeDetector {
             .collect(Collectors.toUnmodifiableSet());
   }
 
-  double getStolenFraction(long nodeId) {
+  private double getStolenFraction(long nodeId) {
     return stolenFractionsByNode.getOrDefault(nodeId, 0.0);
   }
 
@@ -76,10 +76,6 @@ public final class SlowNodeDetector {
     }
     lastHandoverNanos = nowNanos;
     return true;
-  }
-
-  boolean isSlow(long nodeId) {
-    return slowNodeIds.contains(nodeId);
   }
 
   public void stopWatching() {

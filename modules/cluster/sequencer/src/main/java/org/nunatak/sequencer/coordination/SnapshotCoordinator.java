@@ -1,27 +1,22 @@
 package org.nunatak.sequencer.coordination;
 
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.TermProbe;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.Transport;
 import org.nunatak.sequencer.leader.LeaderContext;
-import org.nunatak.sequencer.leader.NodeTracker;
 import org.nunatak.sequencer.snapshot.SnapshotDelegate;
 import org.nunatak.sequencer.snapshot.SnapshotIssuer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Connects the {@link SnapshotIssuer} to the log and the network, and chooses its delegate. */
+/** Connects the {@link SnapshotIssuer} to the log and the network, and starts delegations. */
 public final class SnapshotCoordinator implements SnapshotIssuer.Host {
   private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotCoordinator.class);
 
-  /** Commits wait for the delegate, so this bounds the stall that its failure causes. */
-  private static final Duration UPDATE_TIMEOUT = Duration.ofMillis(100);
+  private static final Duration UPDATE_TIMEOUT = Duration.ofSeconds(2);
 
   private static final Duration DELEGATION_INTERVAL = Duration.ofSeconds(1);
 
@@ -31,19 +26,13 @@ public final class SnapshotCoordinator implements SnapshotIssuer.Host {
   private final Transport transport;
   private final LeaderContext context;
   private final Runnable progressListener;
-  private final SlowNodeDetector slowNodes;
   private final long term;
   private final SnapshotIssuer issuer;
-  private @Nullable Peer lastDelegate;
   private long lastCheckNanos;
   private long lastCheckPosition;
 
   public SnapshotCoordinator(
-      Transport transport,
-      LeaderContext context,
-      SlowNodeDetector slowNodes,
-      Runnable progressListener) {
-    this.slowNodes = slowNodes;
+      Transport transport, LeaderContext context, Runnable progressListener) {
     this.transport = transport;
     this.context = context;
     this.progressListener = progressListener;
@@ -61,21 +50,19 @@ public final class SnapshotCoordinator implements SnapshotIssuer.Host {
   public CompletableFuture<TermProbe.Offer> createOffer() {
     return issuer
         .issueSnapshot()
-        .thenApply(snapshot -> createOffer(snapshot, issuer.getDelegate(), false));
+        .thenApply(snapshot ->
+            createOffer(
+                snapshot,
+                issuer.isDelegating() ? TermProbe.Role.DELEGATING_LEADER : TermProbe.Role.LEADER));
   }
 
-  private TermProbe.Offer createOffer(long snapshot, @Nullable Peer delegate, boolean isDelegated) {
+  private TermProbe.Offer createOffer(long snapshot, TermProbe.Role role) {
     return new TermProbe.Offer(
-        term,
-        snapshot,
-        context.log().getLatestVoters(),
-        context.nodes().getLeaderId(),
-        delegate,
-        isDelegated);
+        term, snapshot, context.log().getLatestVoters(), context.nodes().getLeaderId(), role);
   }
 
   public void tick() {
-    issuer.sendUpdate();
+    issuer.sendUpdates();
     long elapsedNanos = context.loop().getNanoTime() - lastCheckNanos;
     if (elapsedNanos < DELEGATION_INTERVAL.toNanos()) {
       return;
@@ -84,37 +71,19 @@ public final class SnapshotCoordinator implements SnapshotIssuer.Host {
     double entryRate = (getCommittedPosition() - lastCheckPosition) * 1e9 / elapsedNanos;
     lastCheckNanos += elapsedNanos;
     lastCheckPosition = getCommittedPosition();
-    Peer delegate = issuer.getDelegate();
-    if (delegate != null) {
-      if (slowNodes.isSlow(delegate.nodeId())
-          || (slowNodes.isContended(delegate.nodeId())
-              && chooseDelegate()
-                  .filter(peer -> !slowNodes.isContended(peer.nodeId()))
-                  .isPresent())) {
-        issuer.revokeDelegation();
-      }
-    } else if (context.getState().getNodes().size() > context.settings().relayThreshold()
+    List<Peer> followers =
+        context.log().getLatestVoters().stream()
+            .filter(peer -> peer.nodeId() != context.nodes().getLeaderId())
+            .toList();
+    // A single follower is no majority.
+    if (!issuer.isDelegating()
+        && followers.size() > 1
+        && context.getState().getNodes().size() > context.settings().relayThreshold()
         && entryRate > DELEGATION_ROUND_RATE * context.settings().directRoundSize()
         && !context.log().hasJointVoters()) {
-      chooseDelegate()
-          .ifPresent(peer -> {
-            LOGGER.info("delegating snapshots to {}", peer);
-            lastDelegate = peer;
-            issuer.startDelegation(peer);
-          });
+      LOGGER.info("delegating snapshots to {}", followers);
+      issuer.startDelegation(followers);
     }
-  }
-
-  private Optional<Peer> chooseDelegate() {
-    NodeTracker nodes = context.nodes();
-    List<Long> suspectedIds = nodes.getSuspectedNodeIds();
-    return context.log().getLatestVoters().stream()
-        .filter(
-            peer -> peer.nodeId() != nodes.getLeaderId() && !suspectedIds.contains(peer.nodeId()))
-        .filter(peer -> !slowNodes.isSlow(peer.nodeId()))
-        .min(
-            Comparator.comparing((Peer peer) -> peer.equals(lastDelegate))
-                .thenComparingDouble(peer -> slowNodes.getStolenFraction(peer.nodeId())));
   }
 
   @Override
@@ -128,14 +97,9 @@ public final class SnapshotCoordinator implements SnapshotIssuer.Host {
   }
 
   @Override
-  public void repeatVoters() {
-    context.log().repeatVoters();
-  }
-
-  @Override
   public CompletableFuture<Long> sendUpdate(Peer delegate, long bootId, long snapshot) {
     SnapshotDelegate.Update update =
-        new SnapshotDelegate.Update(bootId, createOffer(snapshot, delegate, true));
+        new SnapshotDelegate.Update(bootId, createOffer(snapshot, TermProbe.Role.DELEGATE));
     return transport
         .call(delegate, SnapshotDelegate.UPDATE, update, UPDATE_TIMEOUT)
         .whenCompleteAsync((_, _) -> {}, context.loop());

@@ -15,7 +15,7 @@ public final class SnapshotDelegate {
    */
   public record Update(long bootId, TermProbe.Offer offer) {}
 
-  /** Returns the boot ID of the receiver. */
+  /** Returns the boot ID of the receiver, or {@link #NO_BOOT_ID} if it is in another term. */
   public static final RpcMethod<Update, Long> UPDATE =
       RpcMethod.ofControl("log.delegateSnapshot", Update.class, Long.class);
 
@@ -32,7 +32,11 @@ public final class SnapshotDelegate {
     return offer;
   }
 
-  public synchronized long handleUpdate(Update update) {
+  /** {@code term} is that of the local log, which has none until it has ruled out a rollback. */
+  public synchronized long handleUpdate(Update update, long term) {
+    if (update.offer().term() != term) {
+      return NO_BOOT_ID;
+    }
     TermProbe.Offer current = offer;
     // A later term starts with an entry of its own, so positions order the offers of all terms.
     if (update.bootId() == bootId

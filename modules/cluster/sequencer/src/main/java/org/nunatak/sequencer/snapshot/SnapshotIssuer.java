@@ -1,5 +1,6 @@
 package org.nunatak.sequencer.snapshot;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.PositionWaiters;
@@ -7,10 +8,10 @@ import org.nunatak.rpc.Peer;
 import org.nunatak.runtime.StoreException;
 
 /**
- * Holds the snapshot of one leadership. A busy leader delegates the queries' probes to a follower,
- * which offers only positions that the leader has sent it. The leader then acknowledges and issues
- * only what that follower has confirmed. A committed entry that names voters ends the delegation,
- * because every majority then refuses its offers. See journal/snapshots.md.
+ * Holds the snapshot of one leadership. A busy leader delegates the queries' probes to its
+ * followers, which offer only positions that the leader has sent them. The leader then acknowledges
+ * and issues only what a majority of the voters has. A change of voters ends the delegation,
+ * because every majority refuses its offers once that is committed. See journal/snapshots.md.
  *
  * <p>Confined to the control loop, apart from the methods that say otherwise.
  */
@@ -22,9 +23,6 @@ public final class SnapshotIssuer {
     /** See {@link ReplicatedLog#getVoterChangeBound}. */
     long getVoterChangeBound();
 
-    /** See {@link ReplicatedLog#repeatVoters}. */
-    void repeatVoters();
-
     /**
      * Completes on the control loop with the delegate's boot ID, or fails if it does not answer in
      * time.
@@ -35,15 +33,24 @@ public final class SnapshotIssuer {
     void onProgress();
   }
 
-  private static final class Delegation {
+  private static final class Delegate {
     final Peer peer;
-    final long voterChangeBound;
     long bootId = SnapshotDelegate.NO_BOOT_ID;
-    boolean isSending;
 
-    Delegation(Peer peer, long voterChangeBound) {
+    /** No process of this follower will offer less. */
+    long confirmedPosition;
+
+    Delegate(Peer peer) {
       this.peer = peer;
-      this.voterChangeBound = voterChangeBound;
+    }
+  }
+
+  private record Delegation(List<Delegate> delegates, long voterChangeBound) {
+    /** Returns the position that enough followers have to form a majority with the leader. */
+    long findMajorityPosition() {
+      long[] positions =
+          delegates.stream().mapToLong(delegate -> delegate.confirmedPosition).sorted().toArray();
+      return positions[positions.length / 2];
     }
   }
 
@@ -72,9 +79,8 @@ public final class SnapshotIssuer {
   }
 
   /** Thread-safe. */
-  public @Nullable Peer getDelegate() {
-    Delegation current = delegation;
-    return current == null ? null : current.peer;
+  public boolean isDelegating() {
+    return delegation != null;
   }
 
   /** Returns a snapshot that is also at least every earlier one. Thread-safe. */
@@ -91,29 +97,15 @@ public final class SnapshotIssuer {
   }
 
   /**
-   * Delegates to the follower {@code peer}, unless a delegation or a change of voters is in
-   * progress.
+   * Delegates to {@code followers}, which are all voters but the leader, unless a delegation or a
+   * change of voters is in progress.
    */
-  public void startDelegation(Peer peer) {
+  public void startDelegation(List<Peer> followers) {
     if (isIssuingAlone() && host.getVoterChangeBound() <= host.getCommittedPosition()) {
-      delegation = new Delegation(peer, host.getVoterChangeBound());
-      sendUpdate();
-    }
-  }
-
-  public void revokeDelegation() {
-    Delegation ended = delegation;
-    if (ended != null) {
-      delegation = null;
-      if (host.getVoterChangeBound() == ended.voterChangeBound) {
-        host.repeatVoters();
-      }
-      // A deposed leader appends nothing, and must never issue alone again.
-      revocationPosition =
-          host.getVoterChangeBound() == ended.voterChangeBound
-              ? Long.MAX_VALUE
-              : host.getVoterChangeBound();
-      onCommitted();
+      delegation =
+          new Delegation(
+              followers.stream().map(Delegate::new).toList(), host.getVoterChangeBound());
+      sendUpdates();
     }
   }
 
@@ -121,33 +113,24 @@ public final class SnapshotIssuer {
     if (isIssuingAlone()) {
       setSnapshot(sentPosition);
     } else if (host.getCommittedPosition() > sentPosition) {
-      sendUpdate();
+      sendUpdates();
     }
   }
 
-  /**
-   * Sends the committed position to the delegate, if there is one. This also detects its failure.
-   */
-  public void sendUpdate() {
+  /** Sends the committed position to the delegates, if there are any. */
+  public void sendUpdates() {
     Delegation current = delegation;
-    if (current == null || current.isSending) {
+    if (current == null) {
       return;
     }
-    if (host.getVoterChangeBound() != current.voterChangeBound) {
-      revokeDelegation();
+    if (host.getVoterChangeBound() != current.voterChangeBound()) {
+      delegation = null;
+      revocationPosition = host.getVoterChangeBound();
+      onCommitted();
       return;
     }
-
-    current.isSending = true;
-    long position = host.getCommittedPosition();
-    sentPosition = position;
-    host.sendUpdate(current.peer, current.bootId, position)
-        .whenComplete((bootId, _) -> {
-          if (current.equals(delegation)) {
-            handleAnswer(current, position, bootId);
-            host.onProgress();
-          }
-        });
+    sentPosition = host.getCommittedPosition();
+    current.delegates().forEach(delegate -> sendUpdate(current, delegate));
   }
 
   public void close(StoreException failure) {
@@ -156,17 +139,26 @@ public final class SnapshotIssuer {
     waiters.failAll(failure);
   }
 
-  private void handleAnswer(Delegation current, long position, @Nullable Long bootId) {
-    current.isSending = false;
-    if (bootId != null && current.bootId == SnapshotDelegate.NO_BOOT_ID) {
-      current.bootId = bootId;
-      sendUpdate();
-    } else if (bootId != null && bootId == current.bootId) {
-      setSnapshot(position);
-      onCommitted();
-    } else {
-      revokeDelegation();
-    }
+  private void sendUpdate(Delegation current, Delegate delegate) {
+    long position = sentPosition;
+    long expectedBootId = delegate.bootId;
+    host.sendUpdate(delegate.peer, expectedBootId, position)
+        .thenAccept(bootId -> {
+          if (!current.equals(delegation) || bootId == SnapshotDelegate.NO_BOOT_ID) {
+            return;
+          }
+          if (bootId == expectedBootId) {
+            delegate.confirmedPosition = Math.max(delegate.confirmedPosition, position);
+            long majorityPosition = current.findMajorityPosition();
+            if (majorityPosition > snapshot) {
+              setSnapshot(majorityPosition);
+              host.onProgress();
+            }
+          } else if (bootId != delegate.bootId) {
+            delegate.bootId = bootId;
+            sendUpdate(current, delegate);
+          }
+        });
   }
 
   private boolean isIssuingAlone() {

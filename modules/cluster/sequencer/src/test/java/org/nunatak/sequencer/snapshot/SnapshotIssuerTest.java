@@ -3,77 +3,112 @@ package org.nunatak.sequencer.snapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.nunatak.protocol.TermProbe;
 import org.nunatak.rpc.Peer;
 
 final class SnapshotIssuerTest implements SnapshotIssuer.Host {
-  private static final Peer FOLLOWER = new Peer(2, "follower", 1);
+  private static final List<Peer> FOLLOWERS =
+      IntStream.range(0, 4).mapToObj(index -> new Peer(2 + index, "follower", index)).toList();
+  private static final long TERM = 1;
 
   private record Call(SnapshotDelegate.Update update, CompletableFuture<Long> answer) {}
 
-  private final Deque<Call> calls = new ArrayDeque<>();
+  private final List<Deque<Call>> callsByIndex = new ArrayList<>();
+  private final List<SnapshotDelegate> delegates = new ArrayList<>();
   private final Random random = new Random(1);
-  private SnapshotDelegate delegate = new SnapshotDelegate(random);
   private long committedPosition = 10;
   private long voterChangeBound = 1;
   private final SnapshotIssuer issuer = new SnapshotIssuer(this);
 
   @BeforeEach
   void startDelegation() {
-    issuer.startDelegation(FOLLOWER);
-    answerCalls();
+    for (int index = 0; index < FOLLOWERS.size(); index++) {
+      callsByIndex.add(new ArrayDeque<>());
+      delegates.add(new SnapshotDelegate(random));
+    }
+    issuer.startDelegation(FOLLOWERS);
+    IntStream.range(0, FOLLOWERS.size()).forEach(index -> answerCalls(index, TERM));
   }
 
   @Test
-  void acknowledgesAndIssuesOnlyWhatTheDelegateHasConfirmed() {
+  void acknowledgesAndIssuesOnlyWhatAMajorityHas() {
     commitThrough(20);
     CompletableFuture<Long> issued = issuer.issueSnapshot();
+    answerCalls(0, TERM);
     assertThat(issuer.tryAdvance(15)).isFalse();
     assertThat(issued).isNotDone();
 
-    answerCalls();
-    assertThat(delegate.getOffer().snapshot()).isEqualTo(20);
+    answerCalls(3, TERM);
+
+    assertThat(delegates.get(3).getOffer().snapshot()).isEqualTo(20);
     assertThat(issuer.tryAdvance(15)).isTrue();
     assertThat(issued).isCompletedWithValue(20L);
   }
 
   @Test
-  void aFailedDelegateBlocksUntilTheRevocationIsCommitted() {
+  void failedUpdatesAndFollowersInOtherTermsConfirmNothing() {
     commitThrough(20);
-    calls.remove().answer().completeExceptionally(new TimeoutException());
-    CompletableFuture<Long> issued = issuer.issueSnapshot();
-    commitThrough(voterChangeBound - 1);
+    answerCalls(0, TERM);
+    callsByIndex.get(1).remove().answer().completeExceptionally(new TimeoutException());
+    answerCalls(2, Long.MAX_VALUE);
     assertThat(issuer.tryAdvance(15)).isFalse();
-    assertThat(issued).isNotDone();
 
-    commitThrough(voterChangeBound);
-    assertThat(issued).isCompletedWithValue(20L);
-    assertThat(issuer.tryAdvance(22)).isTrue();
+    issuer.sendUpdates();
+    answerCalls(1, TERM);
+
+    assertThat(issuer.tryAdvance(20)).isTrue();
   }
 
   @Test
-  void aRestartedDelegateOffersNothingAndIsRevoked() {
+  void aRestartedDelegateIgnoresTheUpdatesForItsPreviousProcess() {
     commitThrough(20);
-    delegate = new SnapshotDelegate(random);
-    answerCalls();
-    assertThat(delegate.getOffer()).isNull();
-    assertThat(issuer.getDelegate()).isNull();
+    Call delayedCall = callsByIndex.get(0).remove();
+    commitThrough(30);
+    callsByIndex.get(0).clear();
+    answerCalls(1, TERM);
+    SnapshotDelegate restarted = new SnapshotDelegate(random);
+    delegates.set(0, restarted);
+
+    delayedCall.answer().complete(restarted.handleUpdate(delayedCall.update(), TERM));
+    assertThat(restarted.getOffer()).isNull();
     assertThat(issuer.tryAdvance(15)).isFalse();
+
+    answerCalls(0, TERM);
+    assertThat(restarted.getOffer().snapshot()).isEqualTo(30);
+    assertThat(issuer.tryAdvance(30)).isTrue();
+  }
+
+  @Test
+  void aChangeOfVotersBlocksUntilItIsCommitted() {
+    commitThrough(20);
+    CompletableFuture<Long> issued = issuer.issueSnapshot();
+    voterChangeBound = 25;
+    commitThrough(24);
+    assertThat(issuer.tryAdvance(15)).isFalse();
+    assertThat(issued).isNotDone();
+
+    commitThrough(25);
+
+    assertThat(issued).isCompletedWithValue(20L);
+    assertThat(issuer.tryAdvance(22)).isTrue();
   }
 
   @Test
   void noPositionAfterAChangeOfVotersIsDelegated() {
     voterChangeBound = 12;
     commitThrough(20);
-    assertThat(calls).isEmpty();
-    assertThat(voterChangeBound).isEqualTo(12);
+
+    assertThat(callsByIndex).allMatch(Deque::isEmpty);
+    assertThat(issuer.isDelegating()).isFalse();
     assertThat(issuer.tryAdvance(20)).isTrue();
   }
 
@@ -82,10 +117,11 @@ final class SnapshotIssuerTest implements SnapshotIssuer.Host {
     issuer.onCommitted();
   }
 
-  private void answerCalls() {
+  private void answerCalls(int index, long term) {
+    Deque<Call> calls = callsByIndex.get(index);
     while (!calls.isEmpty()) {
       Call call = calls.remove();
-      call.answer().complete(delegate.handleUpdate(call.update()));
+      call.answer().complete(delegates.get(index).handleUpdate(call.update(), term));
     }
   }
 
@@ -100,13 +136,10 @@ final class SnapshotIssuerTest implements SnapshotIssuer.Host {
   }
 
   @Override
-  public void repeatVoters() {
-    voterChangeBound = committedPosition + 5;
-  }
-
-  @Override
   public CompletableFuture<Long> sendUpdate(Peer peer, long bootId, long snapshot) {
-    TermProbe.Offer offer = new TermProbe.Offer(1, snapshot, List.of(), 1, peer, true);
+    TermProbe.Offer offer =
+        new TermProbe.Offer(TERM, snapshot, List.of(), 1, TermProbe.Role.DELEGATE);
+    Deque<Call> calls = callsByIndex.get(FOLLOWERS.indexOf(peer));
     calls.add(new Call(new SnapshotDelegate.Update(bootId, offer), new CompletableFuture<>()));
     return calls.getLast().answer();
   }

@@ -14,7 +14,7 @@ import org.nunatak.runtime.Empty;
 import org.nunatak.simulatedruntime.Simulation;
 
 /** Voters fail while the leader has delegated its snapshots. */
-final class RevokedDelegateTest {
+final class SnapshotDelegationTest {
   private static final Duration PROBE_INTERVAL = Duration.ofNanos(100_000);
   private static final int PROBE_COUNT = 5000;
 
@@ -23,26 +23,22 @@ final class RevokedDelegateTest {
   private final SimulatedCluster cluster = settled.context().cluster();
   private final Member leader = cluster.findMember(settled.status().leaderId());
 
-  /**
-   * The entry that ends a snapshot delegation is on a bare majority, one voter of which loses it.
-   */
+  /** An acknowledged position is on a bare majority, one voter of which loses it. */
   @Test
-  void aRolledBackVoterNeverConfirmsTheRevokedOffer() {
-    Member delegate = commitUntilDelegation();
-    List<Member> followers =
-        settled.status().metadata().logVoters().stream()
-            .map(cluster::findMember)
-            .filter(member -> !member.equals(leader) && !member.equals(delegate))
-            .toList();
-    Member rolledBack = followers.getFirst();
-    Member lagging = followers.getLast();
+  void aRolledBackVoterNeverConfirmsAnOutdatedOffer() {
+    commitUntilDelegation();
+    List<Member> followers = listFollowers();
+    Member rolledBack = followers.get(0);
+    Member delegate = followers.get(1);
+    Member lagging = followers.get(2);
     Runnable rollback = rolledBack.getMachine().getDisk().takeDeviceSnapshot();
     simulation.getNetwork().blockLink(leader.getMachine(), delegate.getMachine());
     simulation.getNetwork().blockLink(leader.getMachine(), lagging.getMachine());
+    var _ = settled.workload().getWriters().runPlainTransaction(leader.getSession());
     simulation.runFor(Duration.ofMillis(300));
-    TermProbe.Offer revokedOffer = simulation.await(sendProbe(delegate, delegate)).offer();
-    assertThat(simulation.await(sendProbe(delegate, lagging)).confirms(revokedOffer)).isTrue();
-    assertThat(simulation.await(sendProbe(delegate, rolledBack)).confirms(revokedOffer)).isFalse();
+    TermProbe.Offer outdatedOffer = simulation.await(sendProbe(delegate, delegate)).offer();
+    assertThat(simulation.await(sendProbe(delegate, lagging)).confirms(outdatedOffer)).isTrue();
+    assertThat(simulation.await(sendProbe(delegate, rolledBack)).confirms(outdatedOffer)).isFalse();
 
     rolledBack.getMachine().crash();
     rolledBack.setDiskLossNanos(simulation.getNanoTime());
@@ -54,27 +50,31 @@ final class RevokedDelegateTest {
       simulation.runFor(PROBE_INTERVAL);
     }
 
-    assertThat(answers).noneMatch(answer -> answer.confirms(revokedOffer));
-    assertThat(answers.getLast().term()).isEqualTo(revokedOffer.term());
-    assertThat(answers.getLast().voterChangeBound()).isLessThan(Long.MAX_VALUE);
+    assertThat(answers).noneMatch(answer -> answer.confirms(outdatedOffer));
+    assertThat(answers.getLast().term()).isEqualTo(outdatedOffer.term());
+    assertThat(answers.getLast().offer().snapshot()).isGreaterThan(outdatedOffer.snapshot());
   }
 
   @Test
   void aFollowerThatDoesNotAnswerDelaysAtMostOneSnapshotOfTheLeader() {
-    Member delegate = commitUntilDelegation();
+    commitUntilDelegation();
     // The first request learns the voters.
     measureSnapshotLatency();
-    for (long nodeId : settled.status().metadata().logVoters()) {
-      if (nodeId != leader.getNodeId() && nodeId != delegate.getNodeId()) {
-        simulation
-            .getNetwork()
-            .blockLink(leader.getMachine(), cluster.findMember(nodeId).getMachine());
-        assertThat(Stream.generate(this::measureSnapshotLatency).limit(5))
-            .filteredOn(latency -> latency.toMillis() >= 5)
-            .hasSizeLessThanOrEqualTo(1);
-        simulation.getNetwork().heal();
-      }
+
+    for (Member follower : listFollowers()) {
+      simulation.getNetwork().blockLink(leader.getMachine(), follower.getMachine());
+      assertThat(Stream.generate(this::measureSnapshotLatency).limit(5))
+          .filteredOn(latency -> latency.toMillis() >= 5)
+          .hasSizeLessThanOrEqualTo(1);
+      simulation.getNetwork().heal();
     }
+  }
+
+  private List<Member> listFollowers() {
+    return settled.status().metadata().logVoters().stream()
+        .map(cluster::findMember)
+        .filter(member -> !member.equals(leader))
+        .toList();
   }
 
   private Duration measureSnapshotLatency() {
@@ -83,13 +83,13 @@ final class RevokedDelegateTest {
     return Duration.ofNanos(simulation.getNanoTime() - startNanos);
   }
 
-  private Member commitUntilDelegation() {
+  private void commitUntilDelegation() {
     for (int count = 0; count < 1000; count++) {
       simulation.await(settled.workload().getWriters().runPlainTransaction(leader.getSession()));
       TermProbe.Offer offer = simulation.await(sendProbe(leader, leader)).offer();
       simulation.runFor(Duration.ofMillis(20));
-      if (offer.delegate() != null) {
-        return cluster.findMember(offer.delegate().nodeId());
+      if (offer.role() == TermProbe.Role.DELEGATING_LEADER) {
+        return;
       }
     }
     throw new AssertionError("the leader has not delegated after 1000 commits");
