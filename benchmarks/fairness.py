@@ -27,7 +27,14 @@ COMMITS_PER_SECOND = 50
 HEAVY_QUERY = "SELECT * { ?s ?p ?o } ORDER BY ?o ?s OFFSET 2500000 LIMIT 10"
 SLOW_READ_BYTES = 16 << 10
 SLOW_READ_INTERVAL_SECONDS = 0.1
-CONNECTION_COUNTS = {"nothing": 0, "heavy-queries": 40, "slow-readers": 100, "short-queries": 500}
+LONG_TEXT = f"ASK {{ VALUES ?v {{ {' '.join(map(str, range(50_000)))} }} FILTER(?v < 0) }}"
+CONNECTION_COUNTS = {
+    "nothing": 0,
+    "heavy-queries": 40,
+    "slow-readers": 100,
+    "short-queries": 500,
+    "long-texts": 8,
+}
 
 
 class Connection:
@@ -85,7 +92,11 @@ async def send_flood(scenario: str, ports: list[int], subjects: list[str], secon
 
     async def run_client(port: int) -> None:
         connection = Connection(FLOOD_ADDRESS, port)
-        queries = {"heavy-queries": HEAVY_QUERY, "slow-readers": "SELECT * { ?s ?p ?o }"}
+        queries = {
+            "heavy-queries": HEAVY_QUERY,
+            "slow-readers": "SELECT * { ?s ?p ?o }",
+            "long-texts": LONG_TEXT,
+        }
         while True:
             query = queries.get(scenario) or create_query(subjects)
             status, _ = await connection.send_request("query", query, scenario == "slow-readers")

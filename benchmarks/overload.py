@@ -1,16 +1,18 @@
 #!/usr/bin/env python3
-"""Overloads a node of your own on this machine, one route at a time, and checks that it survives.
+"""Overloads a node of your own on this machine, and checks that it survives.
 
 Usage: overload.py PORT [CONNECTION_COUNT [SCENARIO...]]
 
 The node must listen on 127.0.0.1 without credentials, and should hold a recent load of a million
 statements or more. Some scenarios write to it. For each scenario this prints the statuses, the time
 to a 503, the outcomes of point queries meanwhile, and the memory that stays reserved afterwards.
+Each scenario uses one route, except for `mixed`, which sends all requests together.
 """
 
 import asyncio
 import collections
 import gzip
+import random
 import re
 import socket
 import struct
@@ -47,7 +49,18 @@ def create_scenarios():
     select = "/sparql?query=" + quote("SELECT * { ?s ?p ?o }")
     gzip_header = "Accept-Encoding: gzip\r\n"
     upload = "/data?graph=urn:overload"
+    heavy_queries = {
+        "sort": "SELECT * { ?s ?p ?o } ORDER BY ?o ?s OFFSET 500000 LIMIT 10",
+        "distinct": "SELECT (COUNT(*) AS ?n) { SELECT DISTINCT ?s ?v { ?s ?p ?o . ?o ?q ?v } }",
+        "group": "SELECT ?s (COUNT(*) AS ?n) (GROUP_CONCAT(?o) AS ?all) { ?s ?p ?o } GROUP BY ?s",
+        "strings": "SELECT DISTINCT (CONCAT(STR(?s), UCASE(STR(?o))) AS ?text) { ?s ?p ?o }",
+        "path": "SELECT (COUNT(*) AS ?n) { ?s (!<urn:none>)+ ?o }",
+        "describe": "DESCRIBE ?s { ?s a ?type }",
+    }
+    copy = b"INSERT { GRAPH <urn:overload> { ?s a ?type } } WHERE { ?s a ?type }"
     return {
+        **{name: create_get("/sparql?query=" + quote(text)) for name, text in heavy_queries.items()},
+        "copy": create_post("/update", UPDATE_TYPE, copy),
         "idle": b"",
         "unfinished-url": b"GET /sparql?query=" + b"x" * 250_000,
         "pipelined": create_post("/sparql", QUERY_TYPE, b"ASK {}" + b" " * 30_000) * 100,
@@ -150,12 +163,15 @@ def wait_for_release(port):
     return reserved_bytes
 
 
-async def run_scenario(port, connection_count, name, request):
+async def run_scenario(port, connection_count, name, requests):
     connections = []
     point_statuses = collections.Counter()
     point_queries = asyncio.create_task(count_point_queries(port, point_statuses))
     outcomes = await asyncio.gather(
-        *(send_request(port, request, connections) for _ in range(connection_count))
+        *(
+            send_request(port, request, connections)
+            for request in random.choices(requests, k=connection_count)
+        )
     )
     await asyncio.sleep(HOLD_SECONDS)
     point_queries.cancel()
@@ -176,7 +192,9 @@ async def run_scenario(port, connection_count, name, request):
 def main():
     port = int(sys.argv[1])
     connection_count = int(sys.argv[2]) if len(sys.argv) > 2 else 5000
-    scenarios = create_scenarios()
+    requests = create_scenarios()
+    scenarios = {name: [request] for name, request in requests.items()}
+    scenarios["mixed"] = list(requests.values())
     for name in sys.argv[3:] or scenarios:
         asyncio.run(run_scenario(port, connection_count, name, scenarios[name]))
 

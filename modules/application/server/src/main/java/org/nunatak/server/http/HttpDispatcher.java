@@ -15,12 +15,17 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.runtime.ThreadClass;
 import org.nunatak.runtime.memory.NodeMemory;
 import org.nunatak.runtime.memory.Priority;
 import org.nunatak.runtime.memory.RequestAccount;
@@ -57,6 +62,19 @@ public final class HttpDispatcher {
   /** A probe is no reason to hold back the only user of a node. */
   private static final Set<String> MONITORING_PATHS = Set.of("/health", "/metrics", "/status");
 
+  /** Parsing so much takes many milliseconds, for which a virtual thread would keep its carrier. */
+  private static final long LARGE_BODY_BYTES = 128 << 10;
+
+  private static final int LARGE_REQUEST_THREAD_LIMIT = 64;
+
+  private final Executor largeRequestThreads =
+      new ThreadPoolExecutor(
+          0,
+          LARGE_REQUEST_THREAD_LIMIT,
+          10,
+          TimeUnit.SECONDS,
+          new SynchronousQueue<>(),
+          ThreadClass.REQUEST.createDaemonFactory("large-request-"));
   private final AccessPolicy accessPolicy;
   private final AdmissionController admission;
   private final NodeMemory memory;
@@ -231,7 +249,11 @@ public final class HttpDispatcher {
       activeRequestIds.add(requestId);
     }
     Context context = requireNonNull(Vertx.currentContext());
-    Runnable handler = () -> runHandler(request, route, exchange, context);
+    Runnable work = () -> runHandler(request, route, exchange, context);
+    Runnable handler =
+        RequestFraming.getContentLength(request) < LARGE_BODY_BYTES
+            ? work
+            : () -> runPreemptibly(work);
     if (MONITORING_PATHS.contains(route.path())) {
       handlers.addHandler(handler);
     } else {
@@ -240,6 +262,18 @@ public final class HttpDispatcher {
           handler,
           reason -> finishRequest(request, exchange, () -> sendRefusal(request, reason)));
     }
+  }
+
+  /** Runs {@code work} on a platform thread and waits for it, or else on the calling thread. */
+  private void runPreemptibly(Runnable work) {
+    CompletableFuture<Void> completion;
+    try {
+      completion = CompletableFuture.runAsync(work, largeRequestThreads);
+    } catch (RejectedExecutionException _) {
+      work.run();
+      return;
+    }
+    completion.join();
   }
 
   private void refuseRequest(HttpServerRequest request, HttpExchange exchange, String reason) {
