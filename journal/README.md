@@ -86,6 +86,8 @@ An entry describes the code as it was at the time; [docs/](../README.md#document
 - [Admission of HTTP requests](http-admission.md)
 - [JVM options of a node](jvm-options.md)
 - [One owner of overload control](overload-control.md)
+- [One tree of memory accounts](memory-accounts.md)
+- [Fair shares](fair-shares.md)
 - [Thread scheduling](thread-scheduling.md)
 - [Thread hand-offs on the commit and snapshot paths](thread-hand-offs.md)
 - [Warm-up](warm-up.md)

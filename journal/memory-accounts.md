@@ -1,0 +1,47 @@
+# One tree of memory accounts
+
+## Problem
+
+Each request that had ended a node got a limit of its own: tables, operators, partitions, terms, spill versions, plans, requests.
+By 0.3.0 these summed to about 181% of the heap, and nineteen files read the heap size. Each scenario passed alone, and nothing bounded a mix.
+The small pools also refused work beside a mostly free heap: of 100 slow readers on four nodes of 1 GiB, 72 to 88 requests got 503; now 0 to 4 do.
+
+## Design
+
+`NodeMemory` has a system reserve of 25% of the heap, 50% for requests and caches, and 25% of headroom. [Limits](../docs/limits.md#memory) has the policy.
+
+| Question | Choice | Rejected, from the code and without a trial |
+|---|---|---|
+| How code finds its account | `Deadline.getMemory`, since the deadline already reaches every thread of a request | A further parameter through all layers. A thread-local, which helper threads lose |
+| Shared state | A request takes 32 KiB at a time, by one atomic addition for its user and one for the node. Its children share its lock. The first 128 KiB of a decoding step are not counted | A lock on the node, which a preempted background thread could hold |
+| May a request that holds memory wait? | Yes, for 0.8 s, unless the earlier waiters and it cannot all fit | Never waiting. Long terms are held for milliseconds, so concurrent queries would fail where they can take turns |
+| Many threads of one query on long terms | `StepMemory`: beyond an eighth of the request's limit, one thread at a time | The node-wide overdraft of 0.3.0, which set a quarter of the heap aside |
+| Sharing optional memory | A user may have four times what then remains free, like the dynamic thresholds of switch buffers. It needs no count of users | Equal parts, which the first user has exceeded before the second arrives |
+| Spilling | An optional reservation fails, and its table spills | Revoking a table from another thread. Tables have one owner and no lock |
+| Whom to cancel | The largest request of the largest user, if over twice the waiter | Always the largest: equal requests would cancel each other just before they finish |
+
+A cancelled request gets 503, which promises that nothing was applied. So `Gateway.commit` first calls `preventShedding`, which also turns an earlier cancellation into 504.
+
+The old request pool silently capped a reservation at 6% of the heap. Without that cap, its estimate of 100 bytes per character of a query
+would have refused texts that fit. It is now 200 bytes per token and 12 per character.
+
+## Measurements
+
+`benchmarks/overload.py ... mixed` on one node with a million triples. Live heap is that after a full collection, sampled every 5 s; the system reserve is mostly unused here.
+
+| `--memory`; heap; connections | Most live heap | Reserved at that sample | Leaked | Point queries meanwhile | Anonymous resident memory |
+|---|---|---|---|---|---|
+| `256m`; 120 MiB; 300, three times | 72 MiB | 77 MiB | 0 | 641 answered, 3 got 503 | Up to 272 MiB |
+| `4g`; 3,000 MiB; 2,000, twice | 743 MiB | 1,452 MiB | 0 | 135 answered | Up to 3,307 MiB |
+
+Peak rate of short queries on one node with three cores, alternating: 13.9, 15.5 and 16.1 thousand per second on 0.3.0, and 18.2, 14.3 and 11.3 now.
+The machine was too busy for that to resolve 3%. In a profile at that peak, accounts, admission and the query scheduler together had 80 of 4,042 Java samples, or 2%, including the cache lookups and scheduling that 0.3.0 has too.
+
+## Open
+
+- At `256m` the JVM itself takes about 150 MiB instead of the planned 102, so the process exceeds its setting. A smaller heap would lower the limits on stored terms.
+- Memtables are reserved at their full size, and not by their use. Terms recorded during a copy (up to 1/16 of the heap), the memtables of read copies,
+  shard tails, Bloom filters and a restore's large frames keep to their own sizes, but come out of the headroom.
+- `LargeBufferPermit` and `MatcherStacks` are still semaphores of the process.
+- A wait ends within a second, but a request can start to wait late. With 2,000 heavy requests of one user on eight cores, 503s came after up to 20 s.
+- A first try for `DuplicateFilterMemoryTest`, ending trials once the query's memory is half full, was dropped unmeasured: it has the defect of [an earlier attempt](bugs/new-partition-arrays.md).
