@@ -8,6 +8,7 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.Cancellable;
+import org.nunatak.runtime.CommitTimer;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.DiskSpeed;
 import org.nunatak.runtime.Environment;
@@ -82,6 +83,11 @@ final class SimulatedProcess implements Environment {
   @Override
   public Executor getBackgroundExecutor() {
     return task -> runAfter(drawDelayNanos(BACKGROUND_LATENCY), task);
+  }
+
+  @Override
+  public CommitTimer getCommitTimer() {
+    return simulation::recordCommitPhase;
   }
 
   @Override

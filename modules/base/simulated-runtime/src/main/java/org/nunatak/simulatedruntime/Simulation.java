@@ -8,6 +8,7 @@ import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.Cancellable;
+import org.nunatak.runtime.CommitTimer;
 
 /**
  * A single-threaded world of nodes with virtual time. Equal seeds and calls give equal runs.
@@ -44,6 +45,7 @@ public final class Simulation {
           left.timeNanos != right.timeNanos
               ? Long.compare(left.timeNanos, right.timeNanos)
               : Long.compare(left.sequence, right.sequence));
+  private CommitTimer commitTimer = CommitTimer.NONE;
   private long nowNanos;
   private long scheduledEventCount;
   private long traceHash;
@@ -60,6 +62,15 @@ public final class Simulation {
     SimulatedNode node = new SimulatedNode(this, host, PORT);
     network.addNode(node);
     return node;
+  }
+
+  /** Sets the receiver of the commit phases of all nodes. */
+  public void setCommitTimer(CommitTimer timer) {
+    commitTimer = timer;
+  }
+
+  void recordCommitPhase(CommitTimer.Phase phase, long durationNanos) {
+    commitTimer.recordPhase(phase, durationNanos);
   }
 
   public SimulatedNetwork getNetwork() {

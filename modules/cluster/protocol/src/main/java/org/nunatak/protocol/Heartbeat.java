@@ -16,6 +16,7 @@ import org.nunatak.rpc.Peer;
  * @param suspects the nodes that have missed several heartbeats
  * @param slowDiskNodeIds the nodes with a slow disk that no range needs for its majority
  * @param lowDiskSpaceNodeIds the nodes that last reported less than {@link #RESERVED_DISK_BYTES}
+ * @param laggingNodeIds the nodes that usually report the log later than most, which reads avoid
  * @param relayCount the number of relays, which is 0 in a small cluster
  * @param relaysCommits whether commits are so frequent that relays should batch them
  * @param relay the relay of the receiving node; log voters have none
@@ -33,6 +34,7 @@ public record Heartbeat(
     List<Suspect> suspects,
     List<Long> slowDiskNodeIds,
     List<Long> lowDiskSpaceNodeIds,
+    List<Long> laggingNodeIds,
     int relayCount,
     boolean relaysCommits,
     @Nullable Peer relay,
@@ -65,6 +67,7 @@ public record Heartbeat(
         suspects,
         slowDiskNodeIds,
         lowDiskSpaceNodeIds,
+        laggingNodeIds,
         relayCount,
         relaysCommits,
         newRelay,

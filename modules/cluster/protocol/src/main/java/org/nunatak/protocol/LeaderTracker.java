@@ -215,6 +215,7 @@ public final class LeaderTracker {
       lastHeartbeatNanos = loop.getNanoTime();
       lastHeartbeat = heartbeat;
       peerHealth.setSuspectedNodes(heartbeat.getSuspectedNodeIds(), PARTITION_TIMEOUT);
+      peerHealth.setLaggingNodes(heartbeat.laggingNodeIds());
       listeners.forEach(listener -> listener.accept(heartbeat));
     }
     return CompletableFuture.completedFuture(Empty.INSTANCE);

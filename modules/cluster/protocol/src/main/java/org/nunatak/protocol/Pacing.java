@@ -10,8 +10,14 @@ import java.time.Duration;
 public final class Pacing {
   private static final Duration BASE_INTERVAL = Duration.ofMillis(1);
 
-  /** Bounds each kind of message at the leader or a relay to under 10,000 per second. */
+  /** Bounds the snapshot requests of all relays to under 10,000 per second. */
   private static final Duration INTERVAL_PER_RELAY = Duration.ofNanos(100_000);
+
+  /** Bounds the snapshot requests at a relay, which has about one member per relay, to 4,000/s. */
+  private static final Duration MEMBER_INTERVAL_PER_RELAY = Duration.ofNanos(250_000);
+
+  /** About the duration of a round that only waits for the previous one's commit. */
+  private static final Duration UNPACED_ROUND_DURATION = Duration.ofMillis(5);
 
   /** Bounds the batches and reports of all relays to about 5,000 per second at the leader. */
   private static final Duration MIN_ROUND_INTERVAL_PER_RELAY = Duration.ofNanos(500_000);
@@ -47,7 +53,20 @@ public final class Pacing {
         MIN_ROUND_INTERVAL_PER_RELAY.multipliedBy(relayCount));
   }
 
+  /** Returns the entries of a paced round, at the rate that puts {@code entryCount} in another. */
+  public static double scaleRoundSize(int entryCount, int relayCount) {
+    double ratio =
+        (double) getRoundInterval(relayCount).toNanos() / UNPACED_ROUND_DURATION.toNanos();
+    return entryCount * Math.max(1, ratio);
+  }
+
   /** Returns the interval for the snapshot requests of a node that uses its relay. */
+  public static Duration getMemberInterval(int relayCount) {
+    return Comparators.max(
+        getInterval(relayCount), MEMBER_INTERVAL_PER_RELAY.multipliedBy(relayCount));
+  }
+
+  /** Returns the interval for the snapshot requests of a busy relay or log voter. */
   public static Duration getInterval(int relayCount) {
     return relayCount == 0
         ? Duration.ZERO

@@ -27,6 +27,7 @@ public final class PeerHealth {
   private static final double SLOW_READ_RATIO = 2;
 
   private static final int SLOWNESS_PENALTY = 2;
+  private static final int LAG_PENALTY = 8;
   private static final int FAILURE_PENALTY = 100;
   private static final int UNRESPONSIVENESS_PENALTY = 10_000;
   private static final int READ_AVERAGE_LENGTH = 64;
@@ -37,6 +38,7 @@ public final class PeerHealth {
   private final Map<Long, PeerState> statesByNode = new ConcurrentHashMap<>();
   private final HedgeDelay hedgeDelay = new HedgeDelay();
   private volatile Suspicions suspicions = new Suspicions(Set.of(), 0);
+  private volatile Set<Long> laggingNodeIds = Set.of();
   private volatile Set<Long> watchedNodeIds = Set.of();
 
   /** A moving average over short remote reads. A lost update does no harm. */
@@ -71,6 +73,7 @@ public final class PeerHealth {
         (double) peer.getReadLatencyNanos(nowNanos) / Math.max(1, meanReadLatencyNanos);
     return peer.getPendingRequestCount()
         + SLOWNESS_PENALTY * Math.max(0, latencyRatio - SLOW_READ_RATIO)
+        + (laggingNodeIds.contains(nodeId) ? LAG_PENALTY : 0)
         + (peer.hasRecentFailure(nowNanos) || !peer.isConnected() ? FAILURE_PENALTY : 0)
         + (isUnresponsive(nodeId) ? UNRESPONSIVENESS_PENALTY : 0);
   }
@@ -120,6 +123,10 @@ public final class PeerHealth {
 
   boolean isWatched(long nodeId) {
     return watchedNodeIds.contains(nodeId);
+  }
+
+  void setLaggingNodes(List<Long> nodeIds) {
+    laggingNodeIds = Set.copyOf(nodeIds);
   }
 
   void setSuspectedNodes(List<Long> nodeIds, Duration validity) {

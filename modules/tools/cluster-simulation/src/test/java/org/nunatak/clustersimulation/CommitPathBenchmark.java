@@ -2,7 +2,9 @@ package org.nunatak.clustersimulation;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.Predicate;
@@ -10,6 +12,7 @@ import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.protocol.LeaderTracker;
 import org.nunatak.protocol.TermProbe;
 import org.nunatak.rpc.Peer;
+import org.nunatak.runtime.CommitTimer;
 import org.nunatak.simulatedruntime.SimulatedNetwork;
 
 /**
@@ -17,7 +20,8 @@ import org.nunatak.simulatedruntime.SimulatedNetwork;
  * gateway can follow. Clients use the nodes that are neither log voters nor slow.
  *
  * <p>Arguments: the number of nodes, then steps. {@code COMMITS/SNAPSHOTS} measures those rates per
- * second. {@code slow-members} slows a tenth of the nodes down, and {@code slow-voter} a follower.
+ * second. {@code slow-members} slows a tenth of the nodes down, {@code slow-in-zone} does so within
+ * one zone, so that every range keeps a fast majority, and {@code slow-voter} slows a follower.
  */
 final class CommitPathBenchmark {
   private static final int SLOWDOWN_FACTOR = 3;
@@ -45,8 +49,11 @@ final class CommitPathBenchmark {
 
   private void runStep(String step) {
     switch (step) {
-      case "slow-members" ->
-          slowMembersDown(member -> !isVoter(member) && !isRelay(member), members.size() / 10);
+      case "slow-members" -> slowMembersDown(CommitPathBenchmark::hasNoRole, members.size() / 10);
+      case "slow-in-zone" ->
+          slowMembersDown(
+              member -> hasNoRole(member) && member.getZone().equals(leader.getZone()),
+              members.size() / 10);
       case "slow-voter" -> slowMembersDown(this::isFollower, 1);
       default -> {
         String[] rates = step.split("/", 2);
@@ -60,6 +67,7 @@ final class CommitPathBenchmark {
       member.getMachine().setSlowdownFactor(SLOWDOWN_FACTOR);
       clientMembers.remove(member);
     }
+    traffic.runCommits(1000, Duration.ofSeconds(3));
     System.out.printf("%d more nodes are %d times slower%n", count, SLOWDOWN_FACTOR);
   }
 
@@ -68,6 +76,13 @@ final class CommitPathBenchmark {
     SnapshotTraffic warmUp = new SnapshotTraffic(traffic, snapshotRate, warmUpDuration);
     traffic.runCommits(commitRate, warmUpDuration);
 
+    Map<CommitTimer.Phase, LongSummaryStatistics> nanosByPhase =
+        new EnumMap<>(CommitTimer.Phase.class);
+    traffic
+        .getContext()
+        .simulation()
+        .setCommitTimer((phase, nanos) ->
+            nanosByPhase.computeIfAbsent(phase, _ -> new LongSummaryStatistics()).accept(nanos));
     SimulatedNetwork network = traffic.getContext().simulation().getNetwork();
     Map<String, Long> countsBefore = network.getPacketCountsByHost();
     SnapshotTraffic snapshots = new SnapshotTraffic(traffic, snapshotRate, RUN_DURATION);
@@ -91,6 +106,9 @@ final class CommitPathBenchmark {
         findHighestCount(packetCounts, CommitPathBenchmark::isRelay),
         commits.messageCounts().get(LeaderMethods.REPORT_GROUP_PROGRESS.name()),
         commits.failureCount());
+    nanosByPhase.forEach(
+        (phase, nanos) -> System.out.printf("  %s %.1f", phase, nanos.getAverage() / 1e6));
+    System.out.printf(" ms; %d repeated lookups%n", commits.repeatedLookupCount());
   }
 
   private long findHighestCount(Map<String, Long> countsByHost, Predicate<Member> hasRole) {
@@ -106,6 +124,10 @@ final class CommitPathBenchmark {
 
   private boolean isFollower(Member member) {
     return isVoter(member) && !member.equals(leader);
+  }
+
+  private static boolean hasNoRole(Member member) {
+    return !isVoter(member) && !isRelay(member);
   }
 
   private static boolean isVoter(Member member) {

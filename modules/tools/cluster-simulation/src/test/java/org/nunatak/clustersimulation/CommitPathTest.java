@@ -3,6 +3,7 @@ package org.nunatak.clustersimulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.nunatak.protocol.LeaderMethods;
@@ -34,6 +35,34 @@ final class CommitPathTest {
     // Four round trips of 3 ms, two fsyncs, and the wait for a round.
     assertThat(result.getLatencyMillis(0.5)).isLessThan(17);
     assertThat(result.failureCount()).isZero();
+  }
+
+  @Test
+  void neitherCommitsNorSnapshotsWaitForAPausedFollower() {
+    CommitTraffic traffic = new CommitTraffic(1, 20);
+    SimulatedCluster cluster = traffic.getContext().cluster();
+    List<Long> voterIds =
+        traffic.pickSession().getNode().getGateway().getClusterState().getLogVoters();
+    long leaderId = traffic.findLeader().getNodeId();
+    traffic.setClientMembers(
+        cluster.listMembers().stream()
+            .filter(member -> !voterIds.contains(member.getNodeId()))
+            .toList());
+    Duration warmUpDuration = Duration.ofSeconds(4);
+    SnapshotTraffic warmUp = new SnapshotTraffic(traffic, 500, warmUpDuration);
+    traffic.runCommits(500, warmUpDuration);
+    warmUp.finishRequests();
+
+    for (long followerId : voterIds.stream().filter(nodeId -> nodeId != leaderId).toList()) {
+      cluster.findMember(followerId).getMachine().pause(Duration.ofMillis(250));
+      SnapshotTraffic snapshots = new SnapshotTraffic(traffic, 3000, Duration.ofMillis(500));
+      CommitTraffic.Result commits = traffic.runCommits(1000, Duration.ofMillis(500));
+      snapshots.finishRequests();
+
+      assertThat(commits.getLatencyMillis(1)).isLessThan(40);
+      assertThat(snapshots.getLatencyMillis(0.5)).isLessThan(4);
+      assertThat(snapshots.getLatencyMillis(1)).isLessThan(30);
+    }
   }
 
   @Test

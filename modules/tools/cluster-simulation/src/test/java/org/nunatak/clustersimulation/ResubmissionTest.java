@@ -96,6 +96,7 @@ final class ResubmissionTest {
                   List.of(),
                   List.of(),
                   List.of(),
+                  List.of(),
                   1,
                   true,
                   peer,

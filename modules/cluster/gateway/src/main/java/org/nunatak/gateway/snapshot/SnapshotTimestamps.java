@@ -21,8 +21,8 @@ import org.nunatak.runtime.Empty;
  * request at a time, and in a large one by pacing its requests and sending them to its relay.
  */
 final class SnapshotTimestamps {
-  /** All nodes together send about 8,000 unbatched requests per second at most. */
-  private static final long COST_NANOS_PER_NODE = 120_000;
+  /** All nodes together send about 6,700 unbatched requests per second at most. */
+  private static final long COST_NANOS_PER_NODE = 150_000;
 
   /** The number of readers by which a node may exceed its share. */
   private static final int BURST_READER_COUNT = 8;
@@ -136,9 +136,12 @@ final class SnapshotTimestamps {
   }
 
   private Duration getInterval(int relayCount, boolean isBypassing) {
-    return isBypassing
-        ? Pacing.getBypassInterval(relayCount, context.getState())
-        : Pacing.getInterval(relayCount);
+    if (isBypassing) {
+      return Pacing.getBypassInterval(relayCount, context.getState());
+    }
+    return findRemoteRelay() == null
+        ? Pacing.getInterval(relayCount)
+        : Pacing.getMemberInterval(relayCount);
   }
 
   private @Nullable Peer findRemoteRelay() {

@@ -11,6 +11,7 @@ import org.nunatak.protocol.Heartbeat;
 import org.nunatak.protocol.LeaderTracker;
 import org.nunatak.protocol.NodeInfo;
 import org.nunatak.protocol.Pacing;
+import org.nunatak.protocol.ProgressReport;
 import org.nunatak.protocol.RelayMethods;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.Transport;
@@ -37,6 +38,7 @@ public final class HeartbeatSender {
   private final LeaderContext context;
   private final SlowNodeDetector slowNodes;
   private final LineageCoordinator lineage;
+  private final LagDetector lagDetector = new LagDetector();
   private final long startNanos;
   private final Map<Long, Long> relayedReportNanosByNode = new HashMap<>();
   private final Map<Long, Peer> relaysByNode = new HashMap<>();
@@ -81,7 +83,9 @@ public final class HeartbeatSender {
     long position = context.committedLog().getHead().position();
     // Rounds grow when commits are frequent, and when the leader is slow.
     boolean relaysCommits =
-        position - lastPosition > roundCount * context.settings().directRoundSize();
+        position - lastPosition
+            > roundCount
+                * Pacing.scaleRoundSize(context.settings().directRoundSize(), groups.size());
     lastPosition = position;
     roundCount = 0;
     Heartbeat heartbeat =
@@ -100,6 +104,7 @@ public final class HeartbeatSender {
                 .toList(),
             context.nodes().getSlowDiskNodeIds(),
             context.nodes().findLowDiskSpaceNodeIds(),
+            updateLaggingNodes(),
             groups.size(),
             relaysCommits,
             null,
@@ -124,6 +129,18 @@ public final class HeartbeatSender {
             peer, LeaderTracker.HEARTBEAT, heartbeat.withRelay(relay, Heartbeat.NOT_RELAYED));
       }
     }
+  }
+
+  /** Compares only the members of relays, because their reports take equally long paths. */
+  private List<Long> updateLaggingNodes() {
+    Map<Long, Long> positionsByNode = new HashMap<>();
+    for (long nodeId : relaysByNode.keySet()) {
+      ProgressReport progress = context.nodes().getProgress(nodeId);
+      if (progress != null) {
+        positionsByNode.put(nodeId, progress.durablePosition());
+      }
+    }
+    return lagDetector.addSample(positionsByNode);
   }
 
   private void updateGroups(Set<Long> suspectedIds) {

@@ -1,7 +1,8 @@
 package org.nunatak.sequencer.relay;
 
+import com.google.common.primitives.Longs;
 import java.time.Duration;
-import java.util.Collections;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -11,7 +12,8 @@ import org.nunatak.protocol.ProgressReport;
 
 /**
  * The reports that a relay has yet to send. One round of the log makes each member report once, so
- * they go out when the slowest member has advanced, or when it is late (journal/relays.md).
+ * they go out when all members have advanced, or just after three quarters have. So a slow member
+ * does not delay the reports of the others (journal/commit-tails.md).
  */
 final class ProgressBuffer {
   /** The relay's own report is a round trip ahead of the others, so it waits for theirs. */
@@ -21,6 +23,9 @@ final class ProgressBuffer {
   private final Map<Long, ProgressReport> reportsByNode = new LinkedHashMap<>();
   private final Map<Long, Long> durablePositionsByMember = new HashMap<>();
   private long groupPosition;
+
+  /** The position that three quarters of the members have reached. */
+  private long quartilePosition;
 
   ProgressBuffer(long selfId) {
     this.selfId = selfId;
@@ -38,10 +43,16 @@ final class ProgressBuffer {
         report.nodeId(), report, (previous, next) -> next.supersedes(previous) ? next : previous);
     durablePositionsByMember.replace(report.nodeId(), report.durablePosition());
     long previousPosition = groupPosition;
-    groupPosition =
-        durablePositionsByMember.isEmpty() ? 0 : Collections.min(durablePositionsByMember.values());
+    long previousQuartilePosition = quartilePosition;
+    long[] positions = Longs.toArray(durablePositionsByMember.values());
+    Arrays.sort(positions);
+    groupPosition = positions.length == 0 ? 0 : positions[0];
+    quartilePosition = positions.length == 0 ? 0 : positions[positions.length / 4];
     if (groupPosition > previousPosition) {
       return Duration.ZERO;
+    }
+    if (quartilePosition > previousQuartilePosition) {
+      return roundInterval.dividedBy(16);
     }
     return report.nodeId() == selfId ? OWN_REPORT_DELAY : roundInterval.dividedBy(2);
   }

@@ -40,6 +40,16 @@ class ProgressBufferTest {
     assertThat(addReport(2, 20)).isZero();
   }
 
+  @Test
+  void barelyWaitsForTheSlowestQuarter() {
+    buffer.setMembers(Set.of(2L, 3L, 4L, 5L));
+    addReport(2, 10);
+
+    assertThat(addReport(3, 10)).isEqualTo(ROUND_INTERVAL.dividedBy(2));
+    assertThat(addReport(4, 10)).isEqualTo(ROUND_INTERVAL.dividedBy(16));
+    assertThat(addReport(5, 10)).isZero();
+  }
+
   private Duration addReport(long nodeId, long position) {
     return buffer.addReport(
         new ProgressReport(
