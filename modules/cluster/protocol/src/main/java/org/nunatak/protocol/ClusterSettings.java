@@ -21,7 +21,8 @@ import java.time.Duration;
  * @param copyBytesPerSecond the rate at which a node receives, and sends, copies of ranges that are
  *     not urgent; 0 is no limit. Each node applies its own value
  * @param relayThreshold the node count above which the cluster uses relays
- * @param directRoundSize the log entries per round above which commits travel through the relays
+ * @param directRoundSize the log entries per round of up to 5 ms above which commits travel through
+ *     the relays
  * @param keyLifetime how long an idempotency key stays used; at most {@code retention}
  */
 public record ClusterSettings(

@@ -67,6 +67,8 @@ public final class LogSubscription {
   private @Nullable Peer lastLeader;
   private long lastAttemptNumber;
   private long lastMessageNanos;
+  private long lastTickNanos;
+  private boolean hasPostponedTimeout;
   private boolean isPacing;
 
   /** Whether the awaited attempt transfers a large entry, which no other source would do faster. */
@@ -91,6 +93,7 @@ public final class LogSubscription {
     this.streamMethods = streamMethods;
     this.subscriber = subscriber;
     isReplica = streamMethods.equals(LogStream.TO_REPLICA);
+    lastTickNanos = loop.getNanoTime();
     // A stream to the previous process may still be open.
     lastAttemptNumber = random.nextInt();
     // The handler only queues the part, so that a failure to apply it halts the node.
@@ -106,8 +109,13 @@ public final class LogSubscription {
   /** Abandons a slow source, and resumes fetching after a failure or backpressure. */
   public void tick() {
     long timeoutNanos = RESPONSE_TIMEOUT.toNanos() << Math.min(timeoutCount, 4);
+    long nowNanos = loop.getNanoTime();
+    // After a pause of this node, the source's messages may still be queued behind this tick.
+    hasPostponedTimeout = !hasPostponedTimeout && nowNanos - lastTickNanos > timeoutNanos / 2;
+    lastTickNanos = nowNanos;
     if (awaitedAttempt != null
-        && loop.getNanoTime() - lastMessageNanos > timeoutNanos
+        && !hasPostponedTimeout
+        && nowNanos - lastMessageNanos > timeoutNanos
         && (!isTransferring
             || leaderTracker.isSuspected(awaitedAttempt.source().peer().nodeId()))) {
       timeoutCount++;
