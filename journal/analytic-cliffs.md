@@ -94,6 +94,22 @@ loading and compilation; see [jvm-options.md](jvm-options.md).
 Subqueries that repeat a join, as BSBM 5 and 8 do, evaluate it each time. One response is still
 sent at about 800 MB/s, so 50 million rows of JSON take 19 to 20 s as before.
 
+## Ontologies in named graphs
+
+One node, 1.5 million generated quads: three hierarchies and gene annotations in four graphs. Rows are from `explain=analyze`; the machine was too busy for times.
+
+| Query | Cause | Change | Before; after |
+|---|---|---|---|
+| `COUNT(DISTINCT ?p)` of all statements | Only `DISTINCT` and `GROUP BY` asked for an order, so the scan used SPO and found no runs | So does the only argument of aggregates that ignore duplicates | 1,513,311; 70 rows |
+| `CONTAINS` with `VALUES ?p` | A lookup has no key range, so the text index was unused | `PredicateExpansion` | 420,079; 11 strings tested |
+| `subClassOf*` in `GRAPH ?g` from 170 terms | The planner assumed 1,000 graphs, which makes evaluating the path over the whole store look cheaper | The count comes from a sample | 296,877; 1,179 estimated rows, of 3,866 |
+
+The third took 22 s on real ontologies. That plan did not appear on the generated graph, so only the estimate is known to be corrected.
+
+Not changed: a walk down from a class with few children and 300,000 descendants is estimated at 15 rows, and beats the walk up from 125 taxa.
+Assuming the square root of the edge count would correct that case, but makes every small subtree look like a large query. It needs a decision at run time.
+`?p IN (...)` is not expanded, since two members can be equal. `isBlank` has no key range, and a distinct count inside `GRAPH ?g` still reads GSPO.
+
 ## A difference that was Jena's
 
 One random query on the large graph returned 77 rows against Jena's 36. On a smaller graph with the same query,

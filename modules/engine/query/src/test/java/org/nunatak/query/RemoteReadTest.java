@@ -104,6 +104,8 @@ class RemoteReadTest {
         "SELECT DISTINCT ?c { GRAPH ?g { ?s :class ?c } }",
         "SELECT DISTINCT ?c { GRAPH :item1 { ?s :class ?c } }",
         "SELECT DISTINCT ?p { ?s ?p ?o }",
+        "SELECT (COUNT(DISTINCT ?p) AS ?n) { ?s ?p ?o }",
+        "SELECT (COUNT(DISTINCT ?o) AS ?n) { ?s ?p ?o }",
         "SELECT DISTINCT ?o { ?s :parent ?o }",
         "SELECT DISTINCT ?s { ?s ?p ?o }",
         "SELECT DISTINCT ?p ?o { ?s ?p ?o }"

@@ -27,6 +27,8 @@ class TextSearchTest {
       List.of(
           "?s :label ?l",
           "?s ?p ?l",
+          "VALUES ?p { :label :title :absent :title } ?s ?p ?l",
+          "VALUES ?p { :label :title } ?s ?p ?l ; :group ?g FILTER(?p != :title || ?g = 2)",
           "GRAPH ?g { ?s ?p ?l }",
           "?s :label|:title ?l ; :group ?g",
           "?t :group 1 OPTIONAL { ?t :label ?l }",

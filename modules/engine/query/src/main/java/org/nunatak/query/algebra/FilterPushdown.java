@@ -92,6 +92,15 @@ final class FilterPushdown {
 
   private static Pattern addCondition(
       List<Pattern> items, List<Condition> conditions, Condition condition) {
+    if (condition instanceof Condition.Computed(_, Restriction restriction, _)
+        && restriction != null
+        && restriction.text() != null) {
+      List<Pattern> expandedItems = PredicateExpansion.expandItems(items, restriction.slot());
+      if (expandedItems != null) {
+        return filterPattern(
+            pushCondition(Patterns.createJoin(expandedItems, List.of()), condition), conditions);
+      }
+    }
     List<Pattern> newItems = new ArrayList<>(items);
     int[] binders =
         IntStream.range(0, items.size())

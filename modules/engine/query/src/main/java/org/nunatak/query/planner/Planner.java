@@ -369,7 +369,7 @@ final class Planner {
       case Pattern.GraphName name -> {
         boolean isBound =
             !Operands.isVariable(name.operand()) || input.possible().contains(name.operand());
-        double newRowCount = isBound ? rowCount : rowCount * ASSUMED_TABLE_ROW_COUNT;
+        double newRowCount = isBound ? rowCount : rowCount * costs.estimateGraphCount();
         yield input.addStep(
             () -> new GraphNameStep(name.operand()), newRowCount, newRowCount * Costs.SEEK);
       }

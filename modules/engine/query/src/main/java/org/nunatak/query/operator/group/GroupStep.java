@@ -103,7 +103,9 @@ public final class GroupStep extends Step {
         && calls.stream().allMatch(c -> c.ignoresDuplicates() || c.function() == null)) {
       inputSlots = inputSlots.add(Batch.WEIGHT_SLOT);
     }
-    int sortSlot = keySlots.length == 1 ? keySlots[0] : Demand.NO_SLOT;
+    // In the order of the only argument of DISTINCT, MIN or MAX, a scan skips runs of equal values.
+    int[] sortSlots = keySlots.length == 0 && ignoresDuplicates ? inputSlots.toArray() : keySlots;
+    int sortSlot = sortSlots.length == 1 ? sortSlots[0] : Demand.NO_SLOT;
     Demand inputDemand = pipeline.applyDemand(new Demand(inputSlots, ignoresDuplicates, sortSlot));
     return Demand.of(demand.slots().union(inputDemand.slots()), false);
   }
