@@ -65,10 +65,20 @@ Four processes with `--memory 768m` on a shared, busy machine; one run each, so 
 | 12 and 100 clients increment one counter 1,000 times | No 409; 168 and 195 commits/s; the longest took 0.47 and 0.67 s |
 | `ConflictWindow.addChanges` for 25 statements, three alternating runs | 1.4 to 1.7 µs before, 2.5 to 2.8 µs after: 0.2% of a core at 2,000 commits/s |
 
+Peak commit rate of `bench` with 150 clients, on seven nodes in one process and a saturated machine; alternating runs of 15 s after 35 s of warm-up:
+
+| | Commits/s | Remote calls that validate reads | 409 |
+|---|---|---|---|
+| Before | 3,192; 3,990; 4,065 | | 0 |
+| After | 3,593; 4,461; 3,647 | 1 per second, for about 1,000 updates with `WHERE` | 0 |
+
+An earlier run of a later commit, with 15 s of warm-up and a load average of 128 on 32 cores, reached only 1,524 of 2,000 commits/s.
+
 | Planted fault | Found by |
 |---|---|
 | The leader ignores reads | 6 of 6 seeds of `simulate`; `verify` in 1,532 of 2,832 reads |
 | Reordering ignores the reads of later commits | 1 of 6 seeds |
+| Stages read without widening the read set | The random patterns of `SerializableUpdateTest` |
 
 ## Large retractions
 
