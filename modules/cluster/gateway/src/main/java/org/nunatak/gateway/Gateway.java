@@ -7,6 +7,7 @@ import org.nunatak.gateway.bulk.BulkCommits;
 import org.nunatak.gateway.commit.Transaction;
 import org.nunatak.gateway.context.ReadCopies;
 import org.nunatak.gateway.dictionary.TermResolver;
+import org.nunatak.gateway.read.ForwardedReads;
 import org.nunatak.gateway.read.RangeReader;
 import org.nunatak.gateway.snapshot.CommitHistory;
 import org.nunatak.gateway.snapshot.Snapshot;
@@ -18,6 +19,7 @@ import org.nunatak.protocol.LeaderTracker;
 import org.nunatak.protocol.PeerMonitor;
 import org.nunatak.protocol.Retrier;
 import org.nunatak.protocol.Submission;
+import org.nunatak.rpc.RpcMethod;
 import org.nunatak.rpc.Transport;
 import org.nunatak.runtime.Cancellable;
 import org.nunatak.runtime.Deadline;
@@ -92,6 +94,10 @@ public interface Gateway {
   TermResolver getTermResolver();
 
   RangeReader getRangeReader();
+
+  /** Registers a kind of short read that one node may send for another. */
+  <Q, R> ForwardedReads<Q, R> registerForwardedReads(
+      RpcMethod<Q, R> method, ForwardedReads.Handler<Q, R> handler);
 
   ReadCopies getReadCopies();
 

@@ -15,6 +15,7 @@ import org.nunatak.gateway.context.ReadCopies;
 import org.nunatak.gateway.dictionary.BlockingDictionary;
 import org.nunatak.gateway.dictionary.ClusterTermResolver;
 import org.nunatak.gateway.dictionary.TermResolver;
+import org.nunatak.gateway.read.ForwardedReads;
 import org.nunatak.gateway.read.RangeReader;
 import org.nunatak.gateway.read.RoutingRangeReader;
 import org.nunatak.gateway.snapshot.CommitHistory;
@@ -30,6 +31,7 @@ import org.nunatak.protocol.Retrier;
 import org.nunatak.protocol.Submission;
 import org.nunatak.replica.Replica;
 import org.nunatak.rpc.Peer;
+import org.nunatak.rpc.RpcMethod;
 import org.nunatak.rpc.Transport;
 import org.nunatak.runtime.Cancellable;
 import org.nunatak.runtime.Deadline;
@@ -188,6 +190,12 @@ public final class NodeGateway implements Gateway {
   @Override
   public RangeReader getRangeReader() {
     return reader;
+  }
+
+  @Override
+  public <Q, R> ForwardedReads<Q, R> registerForwardedReads(
+      RpcMethod<Q, R> method, ForwardedReads.Handler<Q, R> handler) {
+    return new ForwardedReads<>(context, method, handler);
   }
 
   @Override

@@ -8,19 +8,27 @@ import java.util.function.Supplier;
 
 /**
  * The rounds of reads from other nodes that one request starts on its own thread, by cause. A round
- * is one read, with one call to each node that it needs; hedges and retries are not counted.
+ * is one read, with one call to each node that it needs; hedges and retries are not counted. A hop
+ * is one message on the way, so half a round.
  */
 public final class RoundTrace {
+  public static final int HOPS_PER_ROUND = 2;
+
   private static final ScopedValue<RoundTrace> CURRENT = ScopedValue.newInstance();
 
   /** The rounds of one kind of read, and the calls that they consist of. */
-  public record Rounds(int roundCount, int callCount) {
+  public record Rounds(int hopCount, int callCount) {
+    public double roundCount() {
+      return hopCount / (double) HOPS_PER_ROUND;
+    }
+
     Rounds add(Rounds other) {
-      return new Rounds(roundCount + other.roundCount, callCount + other.callCount);
+      return new Rounds(hopCount + other.hopCount, callCount + other.callCount);
     }
   }
 
   private final Map<String, Rounds> roundsByCause = new TreeMap<>();
+  private int hopCount;
 
   /** Calls {@code request} on this thread and adds its rounds to this trace. */
   public <T> T traceRequest(Supplier<T> request) {
@@ -37,25 +45,47 @@ public final class RoundTrace {
     return Collections.unmodifiableMap(roundsByCause);
   }
 
-  public int getRoundCount() {
-    int roundCount = 0;
-    for (Rounds rounds : roundsByCause.values()) {
-      roundCount += rounds.roundCount();
+  public double getRoundCount() {
+    return hopCount / (double) HOPS_PER_ROUND;
+  }
+
+  /** Returns the hops for which the current request has waited. */
+  public static int getCurrentHopCount() {
+    return CURRENT.isBound() ? CURRENT.get().hopCount : 0;
+  }
+
+  /** Records that the request uses a reply that took {@code arrivalHop} hops from its start. */
+  public static void recordArrival(String cause, int arrivalHop, int callCount) {
+    int addedHopCount = Math.max(0, arrivalHop - getCurrentHopCount());
+    if (addedHopCount + callCount > 0) {
+      recordRounds(cause, new Rounds(addedHopCount, callCount));
     }
-    return roundCount;
   }
 
   /** Returns a line such as {@code Read rounds 3: query.read 3 (7 calls)}. */
   public String formatSummary() {
     StringJoiner causes = new StringJoiner(", ", ": ", "").setEmptyValue("");
     roundsByCause.forEach((cause, rounds) ->
-        causes.add("%s %d (%d calls)".formatted(cause, rounds.roundCount(), rounds.callCount())));
-    return "Read rounds " + getRoundCount() + causes + "\n";
+        causes.add(
+            "%s %s (%d calls)"
+                .formatted(cause, formatRounds(rounds.hopCount()), rounds.callCount())));
+    return "Read rounds " + formatRounds(hopCount) + causes + "\n";
   }
 
   static void recordRound(String cause, int callCount) {
-    if (callCount > 0 && CURRENT.isBound()) {
-      CURRENT.get().roundsByCause.merge(cause, new Rounds(1, callCount), Rounds::add);
+    if (callCount > 0) {
+      recordRounds(cause, new Rounds(HOPS_PER_ROUND, callCount));
     }
+  }
+
+  private static void recordRounds(String cause, Rounds rounds) {
+    if (CURRENT.isBound()) {
+      CURRENT.get().hopCount += rounds.hopCount();
+      CURRENT.get().roundsByCause.merge(cause, rounds, Rounds::add);
+    }
+  }
+
+  private static String formatRounds(int hopCount) {
+    return hopCount / HOPS_PER_ROUND + (hopCount % HOPS_PER_ROUND == 0 ? "" : ".5");
   }
 }

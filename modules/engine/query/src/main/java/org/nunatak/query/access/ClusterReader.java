@@ -6,12 +6,13 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.gateway.read.RoundTrace;
 import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.Span;
 import org.nunatak.query.access.ClusterSource.SpanResult;
 import org.nunatak.query.access.SpanMessages.Page;
+import org.nunatak.query.access.SpanMessages.ReadAhead;
 import org.nunatak.query.access.SpanMessages.Request;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
@@ -149,7 +150,7 @@ final class ClusterReader implements RowReader {
       columnMask |= columns[column] == null ? 0 : 1 << column;
     }
     List<SpanResult<Page>> results =
-        requestPages(prefixes, selectSpans(), columnMask, star.withoutPath(), _ -> {});
+        requestPages(prefixes, selectSpans(), columnMask, star.withoutSuccessors(), false);
     ArrayDeque<Piece> newPieces = new ArrayDeque<>();
     int next = 0;
     for (Piece piece : pieces) {
@@ -190,11 +191,11 @@ final class ClusterReader implements RowReader {
    * null and leaves this reader at the start of a read of {@code probes}, with the pages that it
    * has.
    */
-  @Nullable List<Page> readInOneRound(Prefixes probes, Consumer<SpanMessages.Level> levelConsumer) {
-    int columnMask = (1 << IndexOrder.COLUMN_COUNT) - (1 << probes.length());
+  @Nullable List<Page> readInOneRound(Prefixes probes, boolean mayForward) {
+
     List<SpanResult<Page>> results =
         requestPages(
-            probes, source.coverPrefixes(keyspace, probes, 0), columnMask, star, levelConsumer);
+            probes, source.coverPrefixes(keyspace, probes, 0), Star.COLUMN_MASK, star, mayForward);
     if (Iterables.all(results, result -> result.value().resumeKey() == null)) {
       return Lists.transform(results, SpanResult::value);
     }
@@ -205,25 +206,31 @@ final class ClusterReader implements RowReader {
   }
 
   private List<SpanResult<Page>> requestPages(
-      Prefixes probes,
-      List<Span> spans,
-      int columnMask,
-      Star requestedStar,
-      Consumer<SpanMessages.Level> levelConsumer) {
+      Prefixes probes, List<Span> spans, int columnMask, Star requestedStar, boolean mayForward) {
     int limit = pageRowLimit + ROWS_PER_PREFIX * probes.count();
     boolean isShort =
         pageRowLimit == FIRST_PAGE_ROW_COUNT && probes.count() <= MAX_SHORT_PREFIX_COUNT;
+    boolean needsTerms = isShort && source.needsTerms();
+    int hopCount = RoundTrace.getCurrentHopCount();
+    // The reply of this node takes no hop.
+    ReadAhead localReadAhead = new ReadAhead(needsTerms, null, hopCount - 1);
+    int remoteSpanCount =
+        mayForward && isShort ? source.getLocalData().countRemoteSpans(spans) : Integer.MAX_VALUE;
     return source.readSpans(
         isShort ? source.getOperations().shortRead : source.getOperations().bulkRead,
-        source.getOperations()::readPages,
+        (read, group, request) ->
+            new PageRead(source.getOperations(), read, localReadAhead).readPages(group, request),
         spans,
         group ->
             Request.create(probes, group, columnMask, limit, requestedStar)
                 .withOptions(
-                    probes.count() == 1 ? runFilter : null, isShort && source.needsTerms()),
+                    probes.count() == 1 ? runFilter : null,
+                    new ReadAhead(
+                        needsTerms,
+                        group.size() >= remoteSpanCount ? source.getStars().openAddress() : null,
+                        hopCount + 1)),
         reply -> {
-          source.getOperations().rowTerms.acceptAttachment(reply.terms());
-          reply.levels().forEach(levelConsumer);
+          source.getStars().addReadAhead(reply);
           return reply.pages();
         });
   }

@@ -1,5 +1,6 @@
 package org.nunatak.query.access;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.context.ReadCopies;
 import org.nunatak.gateway.read.RangeReader;
@@ -38,8 +40,7 @@ public final class ClusterSource implements StatementSource {
   private final @Nullable SeekSampler sampler;
   private final RangeMap rangeMap;
   private final Deadline deadline;
-  private final StarCache subjectStars = new StarCache();
-  private final StarCache objectStars = new StarCache();
+  private final Supplier<QueryStars> stars;
   private final AtomicLong messageCount = new AtomicLong();
 
   /** The answer for one span. */
@@ -59,6 +60,7 @@ public final class ClusterSource implements StatementSource {
     this.sampler = copies == null ? null : new SeekSampler(copies::recordLookup);
     this.rangeMap = rangeMap;
     this.deadline = deadline;
+    this.stars = Suppliers.memoize(() -> new QueryStars(operations, snapshot));
   }
 
   /** Returns the number of replies received from other nodes. */
@@ -96,12 +98,11 @@ public final class ClusterSource implements StatementSource {
 
   private RowReader openRemoteStarReader(IndexOrder order, Star star) {
     ClusterReader reader = new ClusterReader(this, order, star);
-    if (order == IndexOrder.SPO) {
-      return new StarReader(reader, subjectStars, order, star);
-    }
-    return star.followedPredicate() == Star.NO_PREDICATE
-        ? reader
-        : new StarReader(reader, objectStars, order, star);
+    return new StarReader(this, reader, order, star);
+  }
+
+  QueryStars getStars() {
+    return stars.get();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.nunatak.query.access;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,22 @@ final class LocalData {
       }
     }
     return null;
+  }
+
+  /** Returns those {@code nodes} of the star of {@code link} that no store serves. */
+  LongArrayList selectRemoteNodes(Star.Link link, long[] nodes) {
+    LongArrayList remoteNodes = new LongArrayList(nodes);
+    remoteNodes.removeIf(
+        (long node) -> findStore(List.of(link.star().createSpan(link.order(), node))) != null);
+    return remoteNodes;
+  }
+
+  int countRemoteSpans(List<Span> spans) {
+    int count = 0;
+    for (Span span : spans) {
+      count += findStore(List.of(span)) == null ? 1 : 0;
+    }
+    return count;
   }
 
   /** Returns the first key after {@code key} at which copied keys start or end. */

@@ -1,19 +1,27 @@
 package org.nunatak.query.access;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.dictionary.RowTerms;
+import org.nunatak.gateway.read.ReplyAddress;
+import org.nunatak.query.access.SpanMessages.Announcement;
 import org.nunatak.query.access.SpanMessages.Level;
 import org.nunatak.query.access.SpanMessages.Page;
 import org.nunatak.query.access.SpanMessages.Pages;
 import org.nunatak.query.access.SpanMessages.Probe;
+import org.nunatak.query.access.SpanMessages.ReadAhead;
 import org.nunatak.query.access.SpanMessages.Request;
+import org.nunatak.query.access.SpanMessages.StarRequest;
 import org.nunatak.query.table.Buffers;
 import org.nunatak.runtime.ByteReader;
 import org.nunatak.runtime.ByteWriter;
 import org.nunatak.runtime.Codec;
+import org.nunatak.runtime.Codecs;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
 import org.nunatak.term.TermBatch;
@@ -27,6 +35,11 @@ final class PageCodecs {
       createCodec(PageCodecs::writeRequest, PageCodecs::readRequest);
   static final Codec<Pages> PAGES = createCodec(PageCodecs::writePages, PageCodecs::readPages);
 
+  static final Codec<StarRequest> STAR_REQUEST =
+      createCodec(PageCodecs::writeStarRequest, PageCodecs::readStarRequest);
+
+  private static final Codec<ReplyAddress> ADDRESS = Codecs.of(ReplyAddress.class);
+  private static final List<IndexOrder> ORDERS = List.of(IndexOrder.values());
   private static final int INITIAL_BYTE_COUNT = 512;
 
   private PageCodecs() {}
@@ -54,7 +67,7 @@ final class PageCodecs {
     output.writeVarLong(request.limit());
     writeStar(request.star(), output);
     writeRunFilter(request.runFilter(), output);
-    output.writeByte(request.needsTerms() ? 1 : 0);
+    writeReadAhead(request.readAhead(), output);
     output.writeVarLong(request.probes().size());
     for (Probe probe : request.probes()) {
       Prefixes prefixes = probe.prefixes();
@@ -74,7 +87,7 @@ final class PageCodecs {
     int limit = (int) input.readVarLong();
     Star star = readStar(input);
     RunFilter runFilter = readRunFilter(input);
-    boolean needsTerms = input.readByte() != 0;
+    ReadAhead readAhead = readReadAhead(input);
     Probe[] probes = new Probe[input.readCount(1)];
     for (int index = 0; index < probes.length; index++) {
       int firstIndex = (int) input.readVarLong();
@@ -90,7 +103,44 @@ final class PageCodecs {
       }
       probes[index] = new Probe(firstIndex, new Prefixes(columns, length, count));
     }
-    return new Request(Arrays.asList(probes), columnMask, limit, star, runFilter, needsTerms);
+    return new Request(Arrays.asList(probes), columnMask, limit, star, runFilter, readAhead);
+  }
+
+  private static void writeReadAhead(ReadAhead readAhead, ByteWriter output) {
+    output.writeByte(readAhead.needsTerms() ? 1 : 0);
+    output.writeBytes(
+        readAhead.address() == null ? new byte[0] : ADDRESS.encode(readAhead.address()));
+    output.writeVarLong(readAhead.hopCount());
+  }
+
+  private static ReadAhead readReadAhead(ByteReader input) {
+    boolean needsTerms = input.readByte() != 0;
+    byte[] address = input.readBytes();
+    return new ReadAhead(
+        needsTerms,
+        address.length == 0 ? null : ADDRESS.decode(address),
+        (int) input.readVarLong());
+  }
+
+  private static void writeStarRequest(StarRequest request, ByteWriter output) {
+    output.writeByte(request.order().ordinal());
+    writeStar(request.star(), output);
+    output.writeLongs(request.nodes());
+    output.writeLongs(request.visitedNodes());
+    output.writeByte(request.needsTerms() ? 1 : 0);
+    output.writeByte(request.mayForward() ? 1 : 0);
+    output.writeVarLong(request.hopCount());
+  }
+
+  private static StarRequest readStarRequest(ByteReader input) {
+    return new StarRequest(
+        ORDERS.get(input.readByte()),
+        readStar(input),
+        input.readLongs(),
+        input.readLongs(),
+        input.readByte() != 0,
+        input.readByte() != 0,
+        (int) input.readVarLong());
   }
 
   private static void writeRunFilter(@Nullable RunFilter filter, ByteWriter output) {
@@ -121,11 +171,33 @@ final class PageCodecs {
     output.writeVarLong(star.followedPredicate());
     output.writeByte(star.decodesNodes() ? 1 : 0);
     output.writeLongs(star.decodedPredicates());
+    output.writeVarLong(star.links().size());
+    for (Star.Link link : star.links()) {
+      output.writeVarLong(link.predicate());
+      output.writeByte(link.order().ordinal());
+      writeStar(link.star(), output);
+    }
   }
 
   private static Star readStar(ByteReader input) {
     return new Star(
-        input.readLongs(), input.readVarLong(), input.readByte() != 0, input.readLongs());
+        input.readLongs(),
+        input.readVarLong(),
+        input.readByte() != 0,
+        input.readLongs(),
+        readList(
+            input,
+            () ->
+                new Star.Link(input.readVarLong(), ORDERS.get(input.readByte()), readStar(input))));
+  }
+
+  private static <T> List<T> readList(ByteReader input, Supplier<T> readElement) {
+    int count = input.readCount(1);
+    List<T> elements = new ArrayList<>(count);
+    for (int index = 0; index < count; index++) {
+      elements.add(readElement.get());
+    }
+    return elements;
   }
 
   private static void writePages(Pages pages, ByteWriter output) {
@@ -135,30 +207,53 @@ final class PageCodecs {
     }
     output.writeVarLong(pages.levels().size());
     for (Level level : pages.levels()) {
+      output.writeByte(level.order().ordinal());
+      output.writeLongs(level.predicates());
       output.writeLongs(level.nodes());
       writePage(level.page(), output);
+    }
+    output.writeVarLong(pages.announcements().size());
+    for (Announcement announcement : pages.announcements()) {
+      output.writeSignedVarLong(announcement.ticket());
+      output.writeByte(announcement.order().ordinal());
+      output.writeLongs(announcement.predicates());
+      output.writeLongs(announcement.nodes());
     }
     TermBatch terms = pages.terms().terms();
     output.writeLongs(pages.terms().ids());
     output.writeInts(terms.offsets());
     output.writeBytes(terms.data());
+    output.writeVarLong(pages.arrivalHop());
   }
 
   private static Pages readPages(ByteReader input) {
-    Page[] pages = new Page[input.readCount(1)];
-    for (int index = 0; index < pages.length; index++) {
-      pages[index] = readPage(input);
-    }
-    Level[] levels = new Level[input.readCount(1)];
-    for (int index = 0; index < levels.length; index++) {
-      levels[index] = new Level(input.readLongs(), readPage(input));
-    }
+    List<Page> pages = readList(input, () -> readPage(input));
+    List<Level> levels =
+        readList(
+            input,
+            () ->
+                new Level(
+                    ORDERS.get(input.readByte()),
+                    input.readLongs(),
+                    input.readLongs(),
+                    readPage(input)));
+    List<Announcement> announcements =
+        readList(
+            input,
+            () ->
+                new Announcement(
+                    input.readSignedVarLong(),
+                    ORDERS.get(input.readByte()),
+                    input.readLongs(),
+                    input.readLongs()));
     long[] termIds = input.readLongs();
     int[] termOffsets = input.readInts();
     return new Pages(
-        Arrays.asList(pages),
-        Arrays.asList(levels),
-        new RowTerms.Attachment(termIds, new TermBatch(input.readBytes(), termOffsets)));
+        pages,
+        levels,
+        announcements,
+        new RowTerms.Attachment(termIds, new TermBatch(input.readBytes(), termOffsets)),
+        (int) input.readVarLong());
   }
 
   private static void writePage(Page page, ByteWriter output) {

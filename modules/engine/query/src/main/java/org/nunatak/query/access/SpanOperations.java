@@ -6,19 +6,25 @@ import java.util.concurrent.Executor;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.dictionary.RowTerms;
 import org.nunatak.gateway.read.RangeReader;
+import org.nunatak.gateway.read.ReplyAddress;
 import org.nunatak.protocol.Span;
 import org.nunatak.query.access.SpanMessages.Estimates;
 import org.nunatak.query.access.SpanMessages.Pages;
+import org.nunatak.query.access.SpanMessages.ReadAhead;
 import org.nunatak.query.access.SpanMessages.Request;
 import org.nunatak.query.access.SpanMessages.Samples;
+import org.nunatak.query.access.SpanMessages.StarRequest;
 import org.nunatak.query.rowterms.RowTermStore;
 import org.nunatak.replica.LocalRead;
 import org.nunatak.rpc.RpcMethod;
+import org.nunatak.runtime.Codecs;
 
 /** The kinds of range reads that queries send and that this node answers. */
 public final class SpanOperations implements AutoCloseable {
   final RowTerms rowTerms;
-  private final RowTermStore termStore;
+  final RowTermStore termStore;
+  final PathHints pathHints;
+  final StarForwarder forwarder;
   final RangeReader.Operation<Request, Pages> shortRead;
   final RangeReader.Operation<Request, Pages> bulkRead;
   final RangeReader.Operation<Request, Estimates> estimate;
@@ -32,6 +38,8 @@ public final class SpanOperations implements AutoCloseable {
     RangeReader reader = gateway.getRangeReader();
     rowTerms = gateway.getTermResolver().getRowTerms();
     termStore = new RowTermStore(gateway, temporaryDirectory);
+    pathHints = new PathHints(gateway.getMemory());
+    forwarder = new StarForwarder(gateway, pathHints, this::readStars);
     Executor shortExecutor = Runnable::run;
     shortRead =
         reader.registerWithCopies(
@@ -45,12 +53,13 @@ public final class SpanOperations implements AutoCloseable {
             this::readPages);
     estimate =
         reader.register(
-            RpcMethod.of("query.estimate", Request.class, Estimates.class),
+            new RpcMethod<>(
+                "query.estimate", PageCodecs.REQUEST, Codecs.of(Estimates.class), false),
             shortExecutor,
             SpanHandlers::estimateRowCounts);
     sample =
         reader.register(
-            RpcMethod.of("query.sample", Request.class, Samples.class),
+            new RpcMethod<>("query.sample", PageCodecs.REQUEST, Codecs.of(Samples.class), false),
             shortExecutor,
             SpanHandlers::sampleKeys);
   }
@@ -60,8 +69,14 @@ public final class SpanOperations implements AutoCloseable {
     termStore.close();
   }
 
-  Pages readPages(LocalRead read, List<Span> spans, Request request) {
-    PageRead pageRead = new PageRead(read, spans.getFirst().keyspace(), request, termStore);
-    return new Pages(pageRead.readPages(spans), pageRead.readLevels(), pageRead.buildAttachment());
+  private Pages readPages(LocalRead read, List<Span> spans, Request request) {
+    return new PageRead(this, read, request.readAhead()).readPages(spans, request);
+  }
+
+  private Pages readStars(LocalRead read, ReplyAddress address, StarRequest request) {
+    ReadAhead readAhead =
+        new ReadAhead(
+            request.needsTerms(), request.mayForward() ? address : null, request.hopCount());
+    return new PageRead(this, read, readAhead).readStars(request);
   }
 }

@@ -1,7 +1,12 @@
 package org.nunatak.query.access;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.IntToLongFunction;
+import java.util.function.Predicate;
+import org.nunatak.protocol.Keyspace;
+import org.nunatak.protocol.Span;
 import org.nunatak.query.table.Buffers;
 import org.nunatak.storage.key.IndexOrder;
 
@@ -15,30 +20,72 @@ import org.nunatak.storage.key.IndexOrder;
  * @param decodesNodes whether the result holds the nodes
  * @param decodedPredicates the sorted predicates whose targets the result holds. Literals are
  *     assumed to be decoded in any case
+ * @param links the lookups that later steps make from the targets
  */
 public record Star(
-    long[] predicates, long followedPredicate, boolean decodesNodes, long[] decodedPredicates) {
+    long[] predicates,
+    long followedPredicate,
+    boolean decodesNodes,
+    long[] decodedPredicates,
+    List<Link> links) {
+  /** Says that the targets of {@code predicate} are the nodes of {@code star} in {@code order}. */
+  public record Link(long predicate, IndexOrder order, Star star) {}
+
   public static final long NO_PREDICATE = 0;
 
   /** A read with no knowledge of later steps. */
-  static final Star NONE = new Star(Buffers.NO_LONGS, NO_PREDICATE, false, Buffers.NO_LONGS);
+  static final Star NONE =
+      new Star(Buffers.NO_LONGS, NO_PREDICATE, false, Buffers.NO_LONGS, List.of());
 
   /** The key column of the other end of a statement, in both the SPO and the POS order. */
   static final int TARGET_COLUMN = 2;
 
+  /** The key columns that a read of stars returns: the target and the graph. */
+  static final int COLUMN_MASK = 3 << TARGET_COLUMN;
+
   /** Returns the star in which {@code getConstant} has replaced each operand by its ID. */
   public Star resolveOperands(IntToLongFunction getConstant) {
+    List<Link> resolvedLinks = new ArrayList<>(links.size());
+    for (Link link : links) {
+      resolvedLinks.add(
+          new Link(
+              getConstant.applyAsLong((int) link.predicate),
+              link.order,
+              link.star.resolveOperands(getConstant)));
+    }
     return new Star(
         resolveAll(predicates, getConstant),
         followedPredicate == NO_PREDICATE
             ? NO_PREDICATE
             : getConstant.applyAsLong((int) followedPredicate),
         decodesNodes,
-        resolveAll(decodedPredicates, getConstant));
+        resolveAll(decodedPredicates, getConstant),
+        resolvedLinks);
   }
 
-  Star withoutPath() {
-    return new Star(predicates, NO_PREDICATE, decodesNodes, decodedPredicates);
+  /** Returns the star with only those links, at any depth, that satisfy {@code filter}. */
+  public Star retainLinks(Predicate<Link> filter) {
+    List<Link> retained = new ArrayList<>();
+    for (Link link : links) {
+      if (filter.test(link)) {
+        retained.add(new Link(link.predicate, link.order, link.star.retainLinks(filter)));
+      }
+    }
+    return new Star(predicates, followedPredicate, decodesNodes, decodedPredicates, retained);
+  }
+
+  /** Returns the number of links at all depths. */
+  public int countLinks() {
+    return links.stream().mapToInt(link -> 1 + link.star.countLinks()).sum();
+  }
+
+  /** Returns whether later lookups start from the targets of this star. */
+  boolean hasSuccessors() {
+    return followedPredicate != NO_PREDICATE || !links.isEmpty();
+  }
+
+  Star withoutSuccessors() {
+    return new Star(predicates, NO_PREDICATE, decodesNodes, decodedPredicates, List.of());
   }
 
   static int getNodeColumn(IndexOrder order) {
@@ -58,6 +105,12 @@ public record Star(
       columns[getPredicateColumn(order)][index] = predicates[index % predicates.length];
     }
     return new Prefixes(columns, TARGET_COLUMN, count);
+  }
+
+  /** Returns the keys from the first to the last prefix of {@code node}. */
+  Span createSpan(IndexOrder order, long node) {
+    Prefixes prefixes = createPrefixes(order, new long[] {node});
+    return Span.of(Keyspace.of(order), prefixes.getStart(0), prefixes.getEnd(prefixes.count() - 1));
   }
 
   private static long[] resolveAll(long[] operands, IntToLongFunction getConstant) {

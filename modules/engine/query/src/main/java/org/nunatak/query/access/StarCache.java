@@ -16,9 +16,23 @@ final class StarCache {
    * All statements of a node that have one of {@code predicates}: rows {@code start} to {@code end}
    * of key columns, of which the node's is null.
    *
+   * @param arrivalHop see {@link SpanMessages.Pages}
    * @param next the rows of the same node with other predicates
    */
-  record Rows(long[] predicates, long[][] columns, int start, int end, @Nullable Rows next) {}
+  record Rows(
+      long[] predicates,
+      long[][] columns,
+      int start,
+      int end,
+      int arrivalHop,
+      @Nullable Rows next) {
+    void addTargetsTo(StarTargets targets) {
+      for (int row = start; row < end; row++) {
+        targets.addTarget(
+            columns[Star.getPredicateColumn(targets.order)][row], columns[Star.TARGET_COLUMN][row]);
+      }
+    }
+  }
 
   private final Long2ObjectOpenHashMap<Rows> rowsByNode = new Long2ObjectOpenHashMap<>();
   private int rowCount;
@@ -32,10 +46,15 @@ final class StarCache {
   }
 
   /**
-   * Adds the complete {@code pages} of the prefixes that {@code star} creates for {@code nodes},
+   * Adds the complete {@code pages} of the prefixes that a {@link Star} creates for {@code nodes},
    * after discarding all others if the cache is full. Returns the rows of each node.
    */
-  Rows[] addPages(IndexOrder order, Star star, long[] nodes, List<SpanMessages.Page> pages) {
+  Rows[] addPages(
+      IndexOrder order,
+      long[] predicates,
+      long[] nodes,
+      List<SpanMessages.Page> pages,
+      int arrivalHop) {
     int pageRowCount = 0;
     for (SpanMessages.Page page : pages) {
       pageRowCount += page.rowCount();
@@ -47,18 +66,18 @@ final class StarCache {
       page.copyRows(0, page.rowCount(), columns, prefixIndexes, offset);
       offset += page.rowCount();
     }
-    long[] predicates = star.predicates();
+
     long[] predicateColumn = new long[pageRowCount];
     for (int row = 0; row < pageRowCount; row++) {
       predicateColumn[row] = predicates[prefixIndexes[row] % predicates.length];
     }
     columns[Star.getPredicateColumn(order)] = predicateColumn;
-    return addRows(nodes, predicates, columns, prefixIndexes);
+    return addRows(nodes, predicates, columns, prefixIndexes, arrivalHop);
   }
 
   /** Adds key {@code columns} whose rows have the prefixes of {@link Star#createPrefixes}. */
-  synchronized Rows[] addRows(
-      long[] nodes, long[] predicates, long[][] columns, int[] prefixIndexes) {
+  private synchronized Rows[] addRows(
+      long[] nodes, long[] predicates, long[][] columns, int[] prefixIndexes, int arrivalHop) {
     if (rowCount > MAX_ROW_COUNT) {
       rowsByNode.clear();
       rowCount = 0;
@@ -71,7 +90,8 @@ final class StarCache {
       while (row < prefixIndexes.length && prefixIndexes[row] < (index + 1) * predicates.length) {
         row++;
       }
-      added[index] = new Rows(predicates, columns, start, row, rowsByNode.get(nodes[index]));
+      added[index] =
+          new Rows(predicates, columns, start, row, arrivalHop, rowsByNode.get(nodes[index]));
       rowsByNode.put(nodes[index], added[index]);
     }
     return added;

@@ -1,6 +1,8 @@
 package org.nunatak.query.access;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.query.access.StarCache.Rows;
@@ -15,6 +17,7 @@ final class StarReader implements RowReader {
   /** A larger batch amortizes its messages, and later filters may discard most of its subjects. */
   private static final int MAX_PREFIX_COUNT = 2048;
 
+  private final ClusterSource source;
   private final ClusterReader reader;
   private final StarCache cache;
 
@@ -34,10 +37,11 @@ final class StarReader implements RowReader {
   private boolean isDisabled;
 
   /** {@code star} includes the predicate of every prefix, and no other in the POS order. */
-  StarReader(ClusterReader reader, StarCache cache, IndexOrder order, Star star) {
+  StarReader(ClusterSource source, ClusterReader reader, IndexOrder order, Star star) {
+    this.source = source;
 
     this.reader = reader;
-    this.cache = cache;
+    this.cache = source.getStars().getCache(order);
     this.order = order;
     this.star = star;
     nodeColumn = Star.getNodeColumn(order);
@@ -52,6 +56,7 @@ final class StarReader implements RowReader {
     boolean isApplicable =
         !isDisabled
             && newPrefixes.length() >= Star.TARGET_COLUMN
+            && newPrefixes.count() > firstIndex
             && newPrefixes.count() <= MAX_PREFIX_COUNT;
     rowsByPrefix = null;
     if (!isApplicable || !seekStars()) {
@@ -115,15 +120,62 @@ final class StarReader implements RowReader {
     if (missingNodes.length > 0 && reader.readsDirectly(prefixes, prefixIndex)) {
       return false;
     }
-    if (missingNodes.length > 0 && !fetchRows(missingNodes, found)) {
-      isDisabled = true;
-      // If the prefixes of the stars are the requested ones, the reader continues after its pages.
-      return star.predicates().length == 1
-          && prefixes.length() == Star.TARGET_COLUMN
-          && missingNodes.length == prefixes.count();
+    long predicate = prefixes.columns()[predicateColumn][0];
+    int uncachedCount = missingNodes.length;
+    if (uncachedCount > 0 && source.getStars().awaitAnnouncedRows(order, predicate, missingNodes)) {
+      missingNodes = findRows(found);
+    }
+    if (missingNodes.length > 0) {
+      long[] nodes = source.getOperations().pathHints.addLikelyNodes(order, star, missingNodes);
+      if (!fetchRows(nodes, found)) {
+        isDisabled = true;
+        // If the stars have exactly the requested prefixes, the reader continues after its pages.
+        return star.predicates().length == 1
+            && prefixes.length() == Star.TARGET_COLUMN
+            && missingNodes.length == prefixes.count()
+            && nodes.length == missingNodes.length;
+      }
     }
     rowsByPrefix = found;
+    inspectRows(found);
     return true;
+  }
+
+  /** Traces the rows of a read, learns its path edges, and starts the lookups that follow it. */
+  private void inspectRows(Rows[] found) {
+    int arrivalHop = 0;
+    for (int i = prefixIndex; i < found.length; i++) {
+      arrivalHop = Math.max(arrivalHop, found[i].arrivalHop());
+    }
+    source.getStars().traceArrival(arrivalHop);
+    if (prefixIndex == 0 && PathHints.isApplicable(order, star, found.length)) {
+      StarTargets targets = new StarTargets(order, star);
+      for (int i = 0; i < found.length; i++) {
+        found[i].addTargetsTo(targets);
+        source
+            .getOperations()
+            .pathHints
+            .recordEdges(
+                prefixes.columns()[nodeColumn][i],
+                star.followedPredicate(),
+                targets.takePathNodes(new LongOpenHashSet(1)));
+      }
+    }
+    // The next lookup reads one link by itself. Several would take one round each.
+    if (prefixIndex == 0 && star.links().size() > 1) {
+      StarTargets targets = new StarTargets(order, star);
+      for (Rows rows : found) {
+        rows.addTargetsTo(targets);
+      }
+      for (Star.Link link : star.links()) {
+        source
+            .getStars()
+            .prefetchStars(
+                link,
+                source.getLocalData().selectRemoteNodes(link, targets.getLinkedNodes(link)),
+                source.needsTerms());
+      }
+    }
   }
 
   /** Fills the null elements of {@code found} from the query's cache; returns the missing nodes. */
@@ -142,27 +194,18 @@ final class StarReader implements RowReader {
   }
 
   /** Fills the null elements of {@code found}, and returns false if one round does not suffice. */
-  private boolean fetchRows(long[] missingNodes, Rows[] found) {
+  private boolean fetchRows(long[] nodes, Rows[] found) {
     List<SpanMessages.Page> pages =
-        reader.readInOneRound(
-            star.createPrefixes(order, missingNodes),
-            level -> addStars(level.nodes(), List.of(level.page())));
+        reader.readInOneRound(star.createPrefixes(order, nodes), star.hasSuccessors());
     if (pages == null) {
       return false;
     }
-    Rows[] fetched = addStars(missingNodes, pages);
-    for (int i = prefixIndex, next = 0; i < found.length; i++) {
+    Rows[] fetched = cache.addPages(order, star.predicates(), nodes, pages, 0);
+    for (int i = prefixIndex; i < found.length; i++) {
       if (found[i] == null) {
-        while (missingNodes[next] != prefixes.columns()[nodeColumn][i]) {
-          next++;
-        }
-        found[i] = fetched[next];
+        found[i] = fetched[Arrays.binarySearch(nodes, prefixes.columns()[nodeColumn][i])];
       }
     }
     return true;
-  }
-
-  private Rows[] addStars(long[] nodes, List<SpanMessages.Page> pages) {
-    return cache.addPages(order, star, nodes, pages);
   }
 }

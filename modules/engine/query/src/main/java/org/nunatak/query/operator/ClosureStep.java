@@ -51,6 +51,11 @@ public final class ClosureStep extends Step {
     return prefersForward ? closure.end() : closure.start();
   }
 
+  /** Returns the end from which the preferred search starts. */
+  int getSourceOperand() {
+    return prefersForward ? closure.start() : closure.end();
+  }
+
   /** Returns the variables that every output row binds. */
   public SlotSet getEndSlots() {
     return SlotSet.of(closure.start(), closure.end());

@@ -1,0 +1,160 @@
+package org.nunatak.gateway.read;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.MapMaker;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.gateway.context.GatewayContext;
+import org.nunatak.protocol.HedgePolicy;
+import org.nunatak.protocol.NodeInfo;
+import org.nunatak.protocol.Span;
+import org.nunatak.replica.LocalRead;
+import org.nunatak.rpc.Peer;
+import org.nunatak.rpc.RpcMethod;
+
+/**
+ * One kind of read that a node sends for another, which gets the reply directly. Every message is
+ * one-way and may be lost or duplicated, so the receiver of the replies must be able to read the
+ * same keys itself. Thread-safe.
+ */
+public final class ForwardedReads<Q, R> {
+  /** Answers on the network thread, and only for keys that {@code read} serves. */
+  public interface Handler<Q, R> {
+    R handleRead(LocalRead read, ReplyAddress address, Q request);
+  }
+
+  /** Receives replies on the network thread, until it is unreachable. */
+  public interface Mailbox<R> {
+    /** {@code response} is null if the replica could not answer. */
+    void acceptReply(long ticket, @Nullable R response);
+  }
+
+  /** A request or its reply. The envelope of a request has one span, that of a reply none. */
+  record Message(long readerNodeId, long mailboxId, long ticket, ReadEnvelope envelope) {}
+
+  private final GatewayContext context;
+  private final ReplicaChooser chooser;
+  private final RpcMethod<Q, R> method;
+  private final Handler<Q, R> handler;
+  private final ReadServer server;
+  private final RpcMethod<Message, Boolean> requestMethod;
+  private final RpcMethod<Message, Boolean> replyMethod;
+  private final Map<Long, Mailbox<R>> mailboxesById = new MapMaker().weakValues().makeMap();
+
+  /** Starts at random, so that the IDs of different processes do not collide. */
+  private final AtomicLong lastId;
+
+  public ForwardedReads(GatewayContext context, RpcMethod<Q, R> method, Handler<Q, R> handler) {
+    this.context = context;
+    this.chooser = new ReplicaChooser(context);
+    this.method = method;
+    this.handler = handler;
+    server = new ReadServer(context, Runnable::run);
+    lastId = new AtomicLong(context.environment().getRandom().nextLong());
+    requestMethod = RpcMethod.of(method.name(), Message.class, Boolean.class);
+    replyMethod = RpcMethod.of(method.name() + ".reply", Message.class, Boolean.class);
+    context.transport().register(requestMethod, Runnable::run, this::handleRequest);
+    context.transport().register(replyMethod, Runnable::run, this::handleReply);
+  }
+
+  public ReplyAddress openMailbox(long snapshot, Mailbox<R> mailbox) {
+    long mailboxId = lastId.incrementAndGet();
+    mailboxesById.put(mailboxId, mailbox);
+    return new ReplyAddress(
+        context.self().nodeId(),
+        mailboxId,
+        snapshot,
+        context.leaderTracker().getKnownPoint(snapshot));
+  }
+
+  /** Cuts {@code spans} at range boundaries, and groups them by the replica that should answer. */
+  public Map<Peer, List<Span>> assignSpans(List<Span> spans, long snapshot) {
+    Map<Peer, List<Span>> spansByPeer = new LinkedHashMap<>();
+    chooser
+        .assignSpans(spans, snapshot, Set.of(), false)
+        .forEach((target, group) -> spansByPeer.put(target.peer(), group));
+    return spansByPeer;
+  }
+
+  /** Sends a read that needs at least {@code span}, and returns the ticket of its reply. */
+  public long sendRead(Peer replica, ReplyAddress address, Span span, Q request) {
+    long ticket = lastId.incrementAndGet();
+    ReadEnvelope envelope =
+        new ReadEnvelope(
+            address.readerPoint(),
+            address.snapshot(),
+            ReadEnvelope.packSpans(List.of(span)),
+            method.requestCodec().encode(request));
+    context
+        .transport()
+        .send(
+            replica,
+            requestMethod,
+            new Message(address.nodeId(), address.mailboxId(), ticket, envelope));
+    return ticket;
+  }
+
+  /** Returns the time after which a reply is late. */
+  public Duration getReplyTimeout() {
+    return new HedgePolicy(context.peers().getHealth(), false).getCheckInterval();
+  }
+
+  private CompletableFuture<Boolean> handleRequest(Message message) {
+    ReadEnvelope request = message.envelope();
+    ReplyAddress address =
+        new ReplyAddress(
+            message.readerNodeId(),
+            message.mailboxId(),
+            request.snapshot(),
+            requireNonNull(request.senderPoint()));
+    server.checkReader(request);
+    return server
+        .serveRead(
+            request.snapshot(),
+            request.unpackSpans(),
+            read -> {
+              R response =
+                  handler.handleRead(
+                      read, address, method.requestCodec().decode(request.payload()));
+              return new ReadEnvelope(
+                  server.checkReader(request),
+                  request.snapshot(),
+                  new long[0],
+                  method.responseCodec().encode(response));
+            })
+        .exceptionally(_ -> new ReadEnvelope(null, request.snapshot(), new long[0], new byte[0]))
+        .thenApply(reply -> {
+          NodeInfo reader = context.getState().findNode(address.nodeId());
+          if (reader != null) {
+            context
+                .transport()
+                .send(
+                    reader.peer(),
+                    replyMethod,
+                    new Message(address.nodeId(), address.mailboxId(), message.ticket(), reply));
+          }
+          return true;
+        });
+  }
+
+  private CompletableFuture<Boolean> handleReply(Message message) {
+    Mailbox<R> mailbox = mailboxesById.get(message.mailboxId());
+    ReadEnvelope reply = message.envelope();
+    if (reply.senderPoint() != null) {
+      context.leaderTracker().checkSharedHistory(reply.senderPoint());
+    }
+    if (mailbox != null) {
+      mailbox.acceptReply(
+          message.ticket(),
+          reply.payload().length == 0 ? null : method.responseCodec().decode(reply.payload()));
+    }
+    return CompletableFuture.completedFuture(true);
+  }
+}
