@@ -2,6 +2,7 @@ package org.nunatak.query;
 
 import com.google.common.annotations.VisibleForTesting;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -10,6 +11,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import org.apache.jena.sparql.algebra.Op;
 import org.apache.jena.sparql.core.Var;
@@ -18,6 +20,7 @@ import org.nunatak.expression.QueryTerms;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.context.ReadCopies;
 import org.nunatak.gateway.snapshot.Snapshot;
+import org.nunatak.protocol.Futures;
 import org.nunatak.query.access.ClusterSource;
 import org.nunatak.query.access.GraphSet;
 import org.nunatak.query.access.LocalSource;
@@ -49,6 +52,8 @@ import org.nunatak.runtime.ThreadClass;
  * Every node needs one from its start. Failures are thrown as {@link StoreException}.
  */
 public final class QueryEngine implements AutoCloseable {
+
+  private static final Duration MEASUREMENT_TIMEOUT = Duration.ofSeconds(10);
 
   private final Gateway gateway;
   private final MemoryLimits memoryLimits;
@@ -89,7 +94,7 @@ public final class QueryEngine implements AutoCloseable {
     this.gateway = gateway;
     this.memoryLimits = memoryLimits;
     this.arrayPool = new ArrayPool(gateway.getMemory());
-    this.statistics = new Statistics(gateway.getMemory());
+    this.statistics = new Statistics(gateway.getMemory(), this::useRecentSource);
     this.scheduler =
         new QueryScheduler(
             coreCount,
@@ -224,6 +229,17 @@ public final class QueryEngine implements AutoCloseable {
   public StatementSource openSource(Snapshot snapshot, Deadline deadline) {
     return openSource(
         snapshot.getLocalRead(), snapshot.getCopyRead(), gateway.getReadCopies(), deadline);
+  }
+
+  private void useRecentSource(Consumer<StatementSource> action) {
+    try (Snapshot snapshot = Futures.await(gateway.openPeerSnapshot(gateway.getKnownTimestamp()))) {
+      action.accept(
+          openSource(
+              snapshot.getLocalRead(),
+              snapshot.getCopyRead(),
+              null,
+              new Deadline(MEASUREMENT_TIMEOUT)));
+    }
   }
 
   private StatementSource openSource(

@@ -1,5 +1,6 @@
 package org.nunatak.query;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
@@ -25,7 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.gateway.read.RoundTrace;
 
-/** Short queries on a cluster of two replica groups, whose paths cross many ranges. */
+/** Short queries on a cluster of three replica groups, whose paths cross many ranges. */
 class RemoteReadTest {
   private static final int ITEM_COUNT = 12_000;
   private static final int CHAIN_LENGTH = 400;
@@ -58,7 +59,7 @@ class RemoteReadTest {
       quads.add(createQuad(index, "type", createItem(index % 17)));
     }
     quads.forEach(EXPECTED::add);
-    cluster = new EngineCluster(directory, 6, 64 << 20, 1L << 30);
+    cluster = new EngineCluster(directory, 9, 64 << 20, 1L << 30);
     cluster.insertQuads(quads);
   }
 
@@ -138,6 +139,75 @@ class RemoteReadTest {
     }
     assertThat(causes).doesNotContain("lexicon.getTerms");
     traceQueries("SELECT * { :item%d :label ?a ; :next/:label ?b }", 7, 500);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT * { :item%d :parent ?a . ?a :next ?b . ?b :parent ?c . ?c :label ?label }",
+        "SELECT * { ?a :parent :item%d . ?b :parent ?a . ?b :label ?label ; :type/:comment ?c }",
+        "SELECT * { :item%d :parent ?a ; :type ?b ; :label ?c . ?a :label ?d . ?b :label ?e . ?f :label ?c }",
+        "SELECT * { :item%d :type ?t . ?a :type ?t . ?a :next ?b FILTER NOT EXISTS { ?c :parent ?b } }",
+        "SELECT * { { ?a :parent :item%1$d } UNION { :item%1$d :parent ?a } OPTIONAL { ?a :next/:label ?b } }",
+        "SELECT * { :item%d :parent ?a . GRAPH ?g { ?a :class ?c } ?c :label ?label }",
+        "SELECT * { :item%d :parent ?a . GRAPH :item1 { ?a :class+ ?c } }",
+        "SELECT * { :item%d ?p ?a . ?a ?q ?b }"
+      })
+  void chainsOfLookupsAgreeWithJena(String template) {
+    traceQueries(template, 11, 777);
+  }
+
+  @Test
+  void replicasForwardTheNextLookups() throws InterruptedException {
+    String template = "SELECT * { :item%d :next ?a . ?b :next ?a . ?b :parent ?c . ?d :parent ?c }";
+    RoundTrace.Rounds forwarded = null;
+    // One replica group has all ranges until the balancer has moved some.
+    for (int attempt = 0; attempt < 300 && forwarded == null; attempt++) {
+      Thread.sleep(attempt == 0 ? 0 : 200);
+      forwarded = traceQueries(template, 1, 250).getRoundsByCause().get("query.forward");
+    }
+    assertThat(requireNonNull(forwarded).roundCount())
+        .isPositive()
+        .isLessThanOrEqualTo(forwarded.callCount() / 2.0);
+  }
+
+  @Test
+  void aRepeatedWalkUpAHierarchyTakesOneRound() {
+    for (int index = ITEM_COUNT - 1; index > 0; index -= 1_500) {
+      assertThat(countStatementRounds("SELECT * { :item%d :parent+ ?a }".formatted(index)))
+          .isLessThanOrEqualTo(1);
+    }
+  }
+
+  @Test
+  void aNewShortQueryPlansInOneRound() {
+    PreparedQuery query =
+        cluster.prepareQuery(
+            "SELECT * { ?a :next ?key ; :comment ?b ; :parent ?c . ?c :type ?d . ?d :label ?e . ?f :next ?c }",
+            "key");
+    RoundTrace trace = new RoundTrace();
+    cluster.runRequest(
+        List.of(createItem(77)),
+        request -> trace.traceRequest(() -> cluster.getEngine().explainQuery(query, request)));
+    assertThat(sumRounds(trace, "query.")).as(trace.formatSummary()).isLessThanOrEqualTo(1);
+  }
+
+  /** Returns the minimum of some runs, since a busy machine makes a query repeat late reads. */
+  private static double countStatementRounds(String text) {
+    double minimum = Double.MAX_VALUE;
+    for (int run = 0; run < 4; run++) {
+      RoundTrace trace = new RoundTrace();
+      trace.traceRequest(() -> cluster.analyzeQuery(text));
+      minimum = Math.min(minimum, sumRounds(trace, "query."));
+    }
+    return minimum;
+  }
+
+  private static double sumRounds(RoundTrace trace, String causePrefix) {
+    return trace.getRoundsByCause().entrySet().stream()
+        .filter(entry -> entry.getKey().startsWith(causePrefix))
+        .mapToDouble(entry -> entry.getValue().roundCount())
+        .sum();
   }
 
   /** Checks {@code template} for every {@code stride}-th item, and returns the rounds. */

@@ -18,6 +18,8 @@ import org.nunatak.protocol.Span;
 import org.nunatak.replica.LocalRead;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.RpcMethod;
+import org.nunatak.runtime.Codec;
+import org.nunatak.runtime.Codecs;
 
 /**
  * One kind of read that a node sends for another, which gets the reply directly. Every message is
@@ -58,8 +60,9 @@ public final class ForwardedReads<Q, R> {
     this.handler = handler;
     server = new ReadServer(context, Runnable::run);
     lastId = new AtomicLong(context.environment().getRandom().nextLong());
-    requestMethod = RpcMethod.of(method.name(), Message.class, Boolean.class);
-    replyMethod = RpcMethod.of(method.name() + ".reply", Message.class, Boolean.class);
+    Codec<Message> codec = Codecs.of(Message.class);
+    requestMethod = new RpcMethod<>(method.name(), codec, Codecs.of(Boolean.class), false);
+    replyMethod = new RpcMethod<>(method.name() + ".reply", codec, Codecs.of(Boolean.class), false);
     context.transport().register(requestMethod, Runnable::run, this::handleRequest);
     context.transport().register(replyMethod, Runnable::run, this::handleReply);
   }

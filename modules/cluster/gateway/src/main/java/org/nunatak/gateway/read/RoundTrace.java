@@ -1,6 +1,7 @@
 package org.nunatak.gateway.read;
 
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
 import java.util.TreeMap;
@@ -70,6 +71,17 @@ public final class RoundTrace {
             "%s %s (%d calls)"
                 .formatted(cause, formatRounds(rounds.hopCount()), rounds.callCount())));
     return "Read rounds " + formatRounds(hopCount) + causes + "\n";
+  }
+
+  /** Adds {@code traces} of threads for which the current request has waited at the same time. */
+  public static void recordConcurrentTraces(String cause, List<RoundTrace> traces) {
+    int maxHopCount = traces.stream().mapToInt(trace -> trace.hopCount).max().orElse(0);
+    int callCount =
+        traces.stream()
+            .flatMap(trace -> trace.roundsByCause.values().stream())
+            .mapToInt(Rounds::callCount)
+            .sum();
+    recordArrival(cause, getCurrentHopCount() + maxHopCount, callCount);
   }
 
   static void recordRound(String cause, int callCount) {

@@ -3,6 +3,7 @@ package org.nunatak.query.access;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
@@ -140,6 +141,21 @@ public final class ClusterSource implements StatementSource {
               .mapToLong(counts -> counts.rowCounts()[0])
               .sum();
         });
+  }
+
+  @Override
+  public long estimateObjectCount(long predicate) {
+    List<Span> spans =
+        cutIntervals(Keyspace.POS, List.of(Prefixes.createInterval(new long[] {predicate})));
+    return readSpans(
+            operations.countObjects,
+            SpanHandlers::estimateObjectCounts,
+            spans,
+            _ -> predicate,
+            Longs::asList)
+        .stream()
+        .mapToLong(SpanResult::value)
+        .sum();
   }
 
   @Override

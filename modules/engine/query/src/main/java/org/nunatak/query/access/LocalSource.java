@@ -45,6 +45,15 @@ public final class LocalSource implements StatementSource {
   }
 
   @Override
+  public long estimateObjectCount(long predicate) {
+    return estimateObjectCount(Prefixes.createInterval(new long[] {predicate}));
+  }
+
+  long estimateObjectCount(KeyInterval interval) {
+    return read.getView().estimatePrefixCount(IndexOrder.POS, interval, Star.TARGET_COLUMN);
+  }
+
+  @Override
   public List<Key> sampleKeys(IndexOrder order, List<KeyInterval> intervals, int count) {
     return IntervalSample.mergeSamples(
         intervals.stream().map(interval -> sampleInterval(order, interval, count)).toList(), count);

@@ -60,6 +60,11 @@ public final class RecordingSource implements StatementSource {
   }
 
   @Override
+  public long estimateObjectCount(long predicate) {
+    return base.estimateObjectCount(predicate);
+  }
+
+  @Override
   public List<Key> sampleKeys(IndexOrder order, List<KeyInterval> intervals, int count) {
     return base.sampleKeys(order, intervals, count);
   }

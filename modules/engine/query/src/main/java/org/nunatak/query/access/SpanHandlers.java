@@ -30,6 +30,14 @@ final class SpanHandlers {
     return new Estimates(counts);
   }
 
+  static long[] estimateObjectCounts(LocalRead read, List<Span> spans, long predicate) {
+    KeyInterval keys = Prefixes.createInterval(new long[] {predicate});
+    LocalSource source = new LocalSource(read);
+    return spans.stream()
+        .mapToLong(span -> source.estimateObjectCount(keys.intersect(span.interval())))
+        .toArray();
+  }
+
   static Samples sampleKeys(LocalRead read, List<Span> spans, Request request) {
     LocalSource source = new LocalSource(read);
     return new Samples(

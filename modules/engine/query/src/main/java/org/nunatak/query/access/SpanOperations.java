@@ -29,6 +29,7 @@ public final class SpanOperations implements AutoCloseable {
   final RangeReader.Operation<Request, Pages> bulkRead;
   final RangeReader.Operation<Request, Estimates> estimate;
   final RangeReader.Operation<Request, Samples> sample;
+  final RangeReader.Operation<Long, long[]> countObjects;
 
   /**
    * Registers the handlers. Bulk reads run on {@code bulkExecutor}. The others cost less than a
@@ -62,6 +63,11 @@ public final class SpanOperations implements AutoCloseable {
             new RpcMethod<>("query.sample", PageCodecs.REQUEST, Codecs.of(Samples.class), false),
             shortExecutor,
             SpanHandlers::sampleKeys);
+    countObjects =
+        reader.register(
+            RpcMethod.of("query.countObjects", Long.class, long[].class),
+            shortExecutor,
+            SpanHandlers::estimateObjectCounts);
   }
 
   @Override

@@ -81,6 +81,6 @@ final class StarForwarder {
       long ticket = reads.sendRead(peer, address, group.getFirst(), request);
       announcements.add(new Announcement(ticket, order, star.predicates(), groupNodes));
     });
-    return announcements;
+    return List.copyOf(announcements);
   }
 }

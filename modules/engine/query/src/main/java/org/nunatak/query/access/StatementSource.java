@@ -31,6 +31,9 @@ public interface StatementSource {
     return CompletableFuture.completedFuture(estimateRowCount(order, intervals));
   }
 
+  /** Estimates the distinct objects of {@code predicate}. */
+  long estimateObjectCount(long predicate);
+
   /** Returns up to {@code count} sorted keys, evenly spaced over sorted, disjoint intervals. */
   List<Key> sampleKeys(IndexOrder order, List<KeyInterval> intervals, int count);
 }

@@ -94,7 +94,9 @@ final class BoundQuad {
     }
     AccessPath path = AccessPath.choosePath(boundMask, isDense ? constantMask : 0, nextPosition);
     boolean isInNamedGraphs = operands[Quad.GRAPH] != Operands.NONE || values[Quad.GRAPH] != 0;
-    if (!isInNamedGraphs || !path.competesWithGraphPath(boundMask)) {
+    // On other nodes, each estimate takes a round, which a subject's statements never repay.
+    boolean isRemoteSubject = (boundMask >> Quad.SUBJECT & 1) != 0 && !source.isLocal();
+    if (!isInNamedGraphs || !path.competesWithGraphPath(boundMask) || isRemoteSubject) {
       return path;
     }
     AccessPath graphPath = AccessPath.getGraphPath(boundMask);

@@ -2,14 +2,13 @@ package org.nunatak.query.planner;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.nunatak.query.access.Keys;
 import org.nunatak.query.algebra.Costs;
 import org.nunatak.query.algebra.IntervalCondition;
 import org.nunatak.query.algebra.Operands;
@@ -25,7 +24,6 @@ import org.nunatak.storage.key.IndexOrder;
 /** Estimates rows, and work in nanoseconds, for one planning run. */
 final class CostModel {
 
-  private static final int KIND_SAMPLE_SIZE = 16;
   private static final double CACHED_GROUP_COUNT = 2048;
 
   private static final int MIN_SWITCH_ROW_COUNT = 256;
@@ -209,14 +207,9 @@ final class CostModel {
       return quad.scope().certain().intersects(slots);
     }
     TriplePattern pattern = getEstimate(quad).sampledPattern();
-    IndexOrder order = pattern.getPath().order();
-    int column =
-        IntStream.range(0, IndexOrder.COLUMN_COUNT)
-            .filter(i -> order.getQuadColumn(i) == Pattern.Quad.OBJECT)
-            .sum();
-    return measurements.getValue((_, source) ->
-        source.sampleKeys(order, pattern.getIntervals(), KIND_SAMPLE_SIZE).stream()
-            .filter(key -> !EqualityStep.equalsOnlyItself(Keys.getValue(key, column)))
+    return measurements.getValue((statistics, source) ->
+        Arrays.stream(statistics.getSample(source, pattern, Pattern.Quad.OBJECT))
+            .filter(object -> !EqualityStep.equalsOnlyItself(object))
             .count())
         == 0;
   }
@@ -347,11 +340,6 @@ final class CostModel {
                 position);
     return selectivities.computeIfAbsent(
         key,
-        _ ->
-            measurements.getValue((statistics, source) ->
-                key.origin == null
-                    ? 1 / statistics.getDistinctCount(source, key.target, position)
-                    : statistics.getJoinSelectivity(
-                        source, key.origin, key.originPosition, key.target, position)));
+        _ -> measurements.getSelectivity(key.origin, key.originPosition, key.target, position));
   }
 }

@@ -1,7 +1,9 @@
 package org.nunatak.query.planner;
 
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.ToDoubleBiFunction;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.query.access.StatementSource;
 
@@ -10,23 +12,37 @@ final class Measurements {
   private final Statistics statistics;
   private final @Nullable StatementSource source;
   private final List<Double> values;
+
+  /** The measurements that a guess has replaced, or null if the run waits for each. */
+  private final @Nullable List<Consumer<StatementSource>> deferred;
+
   private int nextIndex;
 
   private Measurements(
-      Statistics statistics, @Nullable StatementSource source, List<Double> values) {
+      Statistics statistics,
+      @Nullable StatementSource source,
+      List<Double> values,
+      @Nullable List<Consumer<StatementSource>> deferred) {
     this.statistics = statistics;
     this.source = source;
     this.values = values;
+    this.deferred = deferred;
   }
 
-  /** Measures on {@code source} and appends each result to {@code values}. */
+  /**
+   * Measures on {@code source} and appends each result to {@code values}. Unless {@code deferred}
+   * is null, it receives the selectivities that are not cached, and the run uses guesses.
+   */
   static Measurements recordValues(
-      Statistics statistics, StatementSource source, List<Double> values) {
-    return new Measurements(statistics, source, values);
+      Statistics statistics,
+      StatementSource source,
+      List<Double> values,
+      @Nullable List<Consumer<StatementSource>> deferred) {
+    return new Measurements(statistics, source, values, deferred);
   }
 
   static Measurements replayValues(Statistics statistics, List<Double> values) {
-    return new Measurements(statistics, null, values);
+    return new Measurements(statistics, null, values, null);
   }
 
   double getValue(ToDoubleBiFunction<Statistics, StatementSource> measurement) {
@@ -34,5 +50,30 @@ final class Measurements {
       values.add(measurement.applyAsDouble(statistics, source));
     }
     return values.get(nextIndex++);
+  }
+
+  /**
+   * Returns the share of the rows of {@code target} that match a value of {@code origin}, or any.
+   */
+  double getSelectivity(
+      @Nullable TriplePattern origin, int originPosition, TriplePattern target, int position) {
+    ToDoubleFunction<StatementSource> measurement =
+        measured ->
+            origin == null
+                ? 1 / statistics.getDistinctCount(measured, target, position)
+                : statistics.getJoinSelectivity(measured, origin, originPosition, target, position);
+    return getValue((_, measured) -> {
+      if (deferred == null
+          || (origin == null
+              ? statistics.hasDistinctCount(measured, target, position)
+              : statistics.hasJoinSelectivity(
+                  measured, origin, originPosition, target, position))) {
+        return measurement.applyAsDouble(measured);
+      }
+      deferred.add(later -> {
+        var _ = measurement.applyAsDouble(later);
+      });
+      return 1 / statistics.guessDistinctCount(measured, target, position);
+    });
   }
 }

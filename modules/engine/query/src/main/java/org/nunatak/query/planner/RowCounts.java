@@ -43,6 +43,14 @@ final class RowCounts {
             (keys, _) -> INTERVAL_BYTES * (1 + keys.intervals.size()));
   }
 
+  /** Returns a count of data on other nodes if it is cached, or else -1. */
+  long findRowCount(KeySet keys) {
+    Entry entry = entries.findValue(keys);
+    return entry == null || System.nanoTime() - entry.measuredNanos > MAX_AGE_NANOS
+        ? -1
+        : entry.rowCount;
+  }
+
   /** Returns the count, which is incomplete only if it has to come from another node. */
   CompletableFuture<Long> requestRowCount(StatementSource source, KeySet keys, boolean cachesZero) {
     Entry entry = entries.findValue(keys);

@@ -4,9 +4,15 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Expiry;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.nunatak.protocol.Futures;
 import org.nunatak.query.access.AccessPath;
@@ -38,6 +44,9 @@ public final class Statistics {
   /** The matches assumed in a sample that has none. */
   private static final double MIN_SAMPLE_MATCH_COUNT = 0.3;
 
+  /** The statements that a guess assumes for a subject or object with all predicates. */
+  private static final int ASSUMED_DEGREE = 16;
+
   /** A pattern whose size changes by a factor of 2 gets new samples. */
   private record Column(TriplePattern pattern, int sizeClass, int position) {}
 
@@ -47,8 +56,12 @@ public final class Statistics {
   private final AccountedCache<Column, long[]> samples;
   private final AccountedCache<JoinKey, Double> selectivities;
   private final AccountedCache<Column, Double> distinctCounts;
+  private final AccountedCache<Long, Double> rowsPerObjectByPredicate;
+  private final MeasurementRunner runner;
 
-  public Statistics(NodeMemory memory) {
+  public Statistics(NodeMemory memory, MeasurementRunner.SourceProvider sources) {
+    runner = new MeasurementRunner(sources);
+    rowsPerObjectByPredicate = createCache(memory, 1 << 20, 0);
     rowCounts = new RowCounts(memory);
     samples = createCache(memory, 3 << 20, COLUMN_BYTES + SAMPLE_SIZE * Long.BYTES);
     selectivities = createCache(memory, 10 << 20, 2 * COLUMN_BYTES);
@@ -60,20 +73,159 @@ public final class Statistics {
     return Futures.await(requestRowCount(source, pattern));
   }
 
-  /** Measures those of {@code patterns} that have no recent count, in one round trip. */
-  void prefetchRowCounts(StatementSource source, List<TriplePattern> patterns) {
-    patterns.stream()
-        .map(pattern -> requestRowCount(source, pattern))
-        .toList()
-        .forEach(Futures::await);
+  MeasurementRunner getRunner() {
+    return runner;
+  }
+
+  /** Returns a recent estimate of the statements in the named graph {@code graph}. */
+  long getGraphRowCount(StatementSource source, long graph) {
+    RowCounts.KeySet keys = getGraphKeys(graph);
+    return source.isLocal()
+        ? source.estimateRowCount(keys.order(), keys.intervals())
+        : Futures.await(rowCounts.requestRowCount(source, keys, false));
+  }
+
+  Prefetch startPrefetch() {
+    return new Prefetch();
+  }
+
+  /** Collects the statistics that are not cached and depend on no other, for one round. */
+  final class Prefetch {
+    private final Map<Object, Consumer<StatementSource>> measurementsByKey = new HashMap<>();
+
+    /** These cache results together with row counts, once those have arrived too. */
+    private final Queue<Runnable> completions = new ConcurrentLinkedQueue<>();
+
+    void addRowCount(TriplePattern pattern) {
+      RowCounts.KeySet keys = getKeys(pattern);
+      if (!pattern.isUnsatisfiable() && rowCounts.findRowCount(keys) < 0) {
+        measurementsByKey.put(keys, source -> getRowCount(source, pattern));
+      }
+    }
+
+    void addGraphRowCount(long graph) {
+      if (rowCounts.findRowCount(getGraphKeys(graph)) < 0) {
+        measurementsByKey.put(getGraphKeys(graph), source -> getGraphRowCount(source, graph));
+      }
+    }
+
+    /** Adds what {@link #guessDistinctCount} needs for the objects of {@code pattern}. */
+    void addObjectCount(TriplePattern pattern) {
+      if (isWholePredicate(pattern)
+          && rowsPerObjectByPredicate.findValue(pattern.predicate()) == null) {
+        measurementsByKey.put(
+            pattern.predicate(),
+            source -> {
+              long objectCount = source.estimateObjectCount(pattern.predicate());
+              completions.add(() -> getRowsPerObject(source, pattern, () -> objectCount));
+            });
+      }
+    }
+
+    void addSample(TriplePattern pattern, int position) {
+      long rowCount = rowCounts.findRowCount(getKeys(pattern));
+      Column column = new Column(pattern, getSizeClass(rowCount), position);
+      if (!pattern.isUnsatisfiable() && samples.findValue(column) == null) {
+        measurementsByKey.put(
+            column,
+            source -> {
+              long[] sample = measureSample(source, pattern, position);
+              completions.add(
+                  () -> samples.putValue(createColumn(source, pattern, position), sample));
+            });
+      }
+    }
+
+    boolean isEmpty() {
+      return measurementsByKey.isEmpty();
+    }
+
+    void runMeasurements(StatementSource source) {
+      MeasurementRunner.runConcurrently(List.copyOf(measurementsByKey.values()), source);
+      completions.forEach(Runnable::run);
+    }
+  }
+
+  private static RowCounts.KeySet getKeys(TriplePattern pattern) {
+    return new RowCounts.KeySet(pattern.getPath().order(), pattern.getIntervals());
+  }
+
+  private static RowCounts.KeySet getGraphKeys(long graph) {
+    return new RowCounts.KeySet(
+        IndexOrder.GSPO, List.of(Prefixes.createInterval(new long[] {graph})));
+  }
+
+  private static boolean isWholePredicate(TriplePattern pattern) {
+    return pattern.getConstantMask() == 1 << Pattern.Quad.PREDICATE && !pattern.isUnsatisfiable();
+  }
+
+  private double getRowsPerObject(
+      StatementSource source, TriplePattern pattern, LongSupplier objectCount) {
+    return rowsPerObjectByPredicate.getValue(
+        pattern.predicate(),
+        () ->
+            Math.max(
+                1, getRowCount(source, pattern) / (double) Math.max(1, objectCount.getAsLong())));
+  }
+
+  /** Stands in for {@link #getDistinctCount}, and sends no message after a {@link Prefetch}. */
+  double guessDistinctCount(StatementSource source, TriplePattern pattern, int position) {
+    Double measured = distinctCounts.findValue(createColumn(source, pattern, position));
+    if (measured != null) {
+      return measured;
+    }
+    if (position == Pattern.Quad.PREDICATE || position == Pattern.Quad.GRAPH) {
+      return 1;
+    }
+    double rowsPerValue =
+        position == Pattern.Quad.OBJECT && isWholePredicate(pattern)
+            ? getRowsPerObject(
+                source, pattern, () -> source.estimateObjectCount(pattern.predicate()))
+            : pattern.getConstantMask() == 0 ? ASSUMED_DEGREE : 1;
+    return Math.max(1, getRowCount(source, pattern) / rowsPerValue);
+  }
+
+  boolean hasDistinctCount(StatementSource source, TriplePattern pattern, int position) {
+    return distinctCounts.findValue(createColumn(source, pattern, position)) != null;
+  }
+
+  boolean hasJoinSelectivity(
+      StatementSource source,
+      TriplePattern left,
+      int leftPosition,
+      TriplePattern right,
+      int rightPosition) {
+    return selectivities.findValue(createJoinKey(source, left, leftPosition, right, rightPosition))
+        != null;
+  }
+
+  private Column createColumn(StatementSource source, TriplePattern pattern, int position) {
+    return new Column(pattern, getSizeClass(getRowCount(source, pattern)), position);
+  }
+
+  private JoinKey createJoinKey(
+      StatementSource source,
+      TriplePattern left,
+      int leftPosition,
+      TriplePattern right,
+      int rightPosition) {
+    Column leftColumn = createColumn(source, left, leftPosition);
+    Column rightColumn = createColumn(source, right, rightPosition);
+    return getRowCount(source, left) <= getRowCount(source, right)
+        ? new JoinKey(leftColumn, rightColumn)
+        : new JoinKey(rightColumn, leftColumn);
   }
 
   /**
    * Estimates the statements of {@code pattern} in {@code intervals}, which restrict its first
-   * variable in key order. Only a selective restriction costs a message.
+   * variable in key order. Only a selective restriction costs a message, if {@code mayMeasure}.
    */
   long predictRowCount(
-      StatementSource source, TriplePattern pattern, AccessPath path, List<KeyInterval> intervals) {
+      StatementSource source,
+      TriplePattern pattern,
+      AccessPath path,
+      List<KeyInterval> intervals,
+      boolean mayMeasure) {
     long rowCount = getRowCount(source, pattern);
     long[] sample =
         getSample(source, new Column(pattern, getSizeClass(rowCount), path.getNextPosition()));
@@ -83,8 +235,8 @@ public final class Statistics {
       matchCount +=
           intervals.stream().anyMatch(prefix.getInterval(value, value + 1)::overlaps) ? 1 : 0;
     }
-    return matchCount >= MIN_PREDICTING_MATCH_COUNT
-        ? rowCount * matchCount / sample.length
+    return matchCount >= MIN_PREDICTING_MATCH_COUNT || !mayMeasure
+        ? Math.ceilDiv(rowCount * Math.max(1, matchCount), Math.max(1, sample.length))
         : Futures.await(
             rowCounts.requestRowCount(source, new RowCounts.KeySet(path.order(), intervals), true));
   }
@@ -94,10 +246,7 @@ public final class Statistics {
     boolean cachesZero = (pattern.subject() | pattern.object()) != 0;
     return pattern.isUnsatisfiable()
         ? CompletableFuture.completedFuture(0L)
-        : rowCounts.requestRowCount(
-            source,
-            new RowCounts.KeySet(pattern.getPath().order(), pattern.getIntervals()),
-            cachesZero);
+        : rowCounts.requestRowCount(source, getKeys(pattern), cachesZero);
   }
 
   /**
@@ -105,12 +254,21 @@ public final class Statistics {
    * {@code position}: a constant that is not frequent in the sample gets the average.
    */
   long predictRowCount(StatementSource source, TriplePattern pattern, int position) {
+    long cachedCount = rowCounts.findRowCount(getKeys(pattern));
+    if (cachedCount > 0) {
+      return cachedCount;
+    }
     TriplePattern general = pattern.removeConstants(1 << position);
     long generalCount = getRowCount(source, general);
     long[] sample = getSample(source, new Column(general, getSizeClass(generalCount), position));
-    return Arrays.binarySearch(sample, pattern.getValues()[position]) >= 0
-        ? getRowCount(source, pattern)
-        : (long) Math.ceil(generalCount / getDistinctCount(source, general, position));
+    long value = pattern.getValues()[position];
+    int matchCount = 0;
+    for (long sampled : sample) {
+      matchCount += sampled == value ? 1 : 0;
+    }
+    return matchCount >= MIN_PREDICTING_MATCH_COUNT
+        ? generalCount * matchCount / sample.length
+        : (long) Math.ceil(generalCount / guessDistinctCount(source, general, position));
   }
 
   static long measureRowCount(StatementSource source, TriplePattern pattern) {
@@ -128,13 +286,11 @@ public final class Statistics {
       int rightPosition) {
     long leftCount = getRowCount(source, left);
     long rightCount = getRowCount(source, right);
-    Column leftColumn = new Column(left, getSizeClass(leftCount), leftPosition);
-    Column rightColumn = new Column(right, getSizeClass(rightCount), rightPosition);
-    boolean isLeftSmaller = leftCount <= rightCount;
-    Column smaller = isLeftSmaller ? leftColumn : rightColumn;
-    Column larger = isLeftSmaller ? rightColumn : leftColumn;
+    JoinKey key = createJoinKey(source, left, leftPosition, right, rightPosition);
+    Column smaller = key.smaller;
+    Column larger = key.larger;
     return selectivities.getValue(
-        new JoinKey(smaller, larger),
+        key,
         () -> {
           long[] counts = countMatches(source, getSample(source, smaller), larger);
           double selectivity = getMean(counts) / Math.max(1, Math.max(leftCount, rightCount));
@@ -188,19 +344,23 @@ public final class Statistics {
 
   /** Returns the sorted values of {@code column} in evenly spaced rows. */
   private long[] getSample(StatementSource source, Column column) {
-    return samples.getValue(
-        column,
-        () -> {
-          IndexOrder order = column.pattern.getPath().order();
-          int keyColumn =
-              IntStream.range(0, IndexOrder.COLUMN_COUNT)
-                  .filter(i -> order.getQuadColumn(i) == column.position)
-                  .sum();
-          return source.sampleKeys(order, column.pattern.getIntervals(), SAMPLE_SIZE).stream()
-              .mapToLong(key -> Keys.getValue(key, keyColumn))
-              .sorted()
-              .toArray();
-        });
+    return samples.getValue(column, () -> measureSample(source, column.pattern, column.position));
+  }
+
+  long[] getSample(StatementSource source, TriplePattern pattern, int position) {
+    return getSample(source, createColumn(source, pattern, position));
+  }
+
+  private static long[] measureSample(StatementSource source, TriplePattern pattern, int position) {
+    IndexOrder order = pattern.getPath().order();
+    int keyColumn =
+        IntStream.range(0, IndexOrder.COLUMN_COUNT)
+            .filter(i -> order.getQuadColumn(i) == position)
+            .sum();
+    return source.sampleKeys(order, pattern.getIntervals(), SAMPLE_SIZE).stream()
+        .mapToLong(key -> Keys.getValue(key, keyColumn))
+        .sorted()
+        .toArray();
   }
 
   /** Estimates, for each of the sorted {@code values}, the rows that have it in {@code column}. */

@@ -103,7 +103,7 @@ class StageSessionTest {
         scheduler,
         pacer,
         new StageCoordinator(gateway, pacer),
-        new Statistics(gateway.getMemory()),
+        new Statistics(gateway.getMemory(), _ -> {}),
         deadline -> new QueryMemory(limits, new ArrayPool(gateway.getMemory()), deadline),
         sourceFactory,
         (_, _) -> fail("the task has started to read terms"));
