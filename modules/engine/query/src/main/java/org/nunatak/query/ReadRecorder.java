@@ -19,6 +19,7 @@ import org.nunatak.query.algebra.Operands;
 import org.nunatak.query.algebra.Pattern;
 import org.nunatak.query.algebra.Patterns;
 import org.nunatak.query.execution.Bindings;
+import org.nunatak.query.table.SlotSet;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
 import org.nunatak.term.TermBatch;
@@ -140,23 +141,33 @@ public final class ReadRecorder implements RecordingSource.Listener {
           // Without a default case, a new kind of pattern must declare what it reads.
           switch (pattern) {
             case Pattern.Quad quad -> addTriplePattern(quad.operands(), bindings, result);
-            case Pattern.GraphName name ->
-                addTriplePattern(
-                    new int[] {Operands.NONE, Operands.NONE, Operands.NONE, name.operand()},
-                    bindings,
-                    result);
+            case Pattern.GraphName name -> addGraphPattern(name.operand(), bindings, result);
+            case Pattern.PerGraph perGraph ->
+                addGraphPatterns(perGraph.graphSlots(), bindings, result);
+            case Pattern.Service service ->
+                addGraphPatterns(service.graphSlots(), bindings, result);
             case Pattern.Join _,
                 Pattern.LeftJoin _,
                 Pattern.Union _,
                 Pattern.Extend _,
                 Pattern.Values _,
                 Pattern.Closure _,
-                Pattern.Service _,
-                Pattern.PerGraph _,
                 Pattern.Modifier _ -> {}
           }
         });
     return result;
+  }
+
+  private void addGraphPatterns(SlotSet graphSlots, Bindings bindings, List<long[]> result) {
+    for (int slot : graphSlots.toArray()) {
+      addGraphPattern(slot, bindings, result);
+    }
+  }
+
+  /** Whether a graph exists depends on all of its statements. */
+  private void addGraphPattern(int graph, Bindings bindings, List<long[]> result) {
+    addTriplePattern(
+        new int[] {Operands.NONE, Operands.NONE, Operands.NONE, graph}, bindings, result);
   }
 
   private void addTriplePattern(int[] operands, Bindings bindings, List<long[]> result) {

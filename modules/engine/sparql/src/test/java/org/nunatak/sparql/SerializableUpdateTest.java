@@ -144,6 +144,7 @@ class SerializableUpdateTest {
           true  | INSERT { :x :y ?o } WHERE { :a :p+ ?o } | INSERT DATA { :c :p :d }
           true  | INSERT { :x :y ?o } WHERE { :a :p ?o MINUS { ?o :q 1 } } | INSERT DATA { :b :q 1 }
           true  | INSERT { :x :y ?g } WHERE { GRAPH ?g {} } | INSERT DATA { GRAPH :h { :a :p :b } }
+          true  | INSERT { ?g :y ?n } WHERE { GRAPH ?g { SELECT (COUNT(*) AS ?n) { :a :p ?o } } } | INSERT DATA { GRAPH :h { :c :q 1 } }
           true  | INSERT { :x :y :z } WHERE { GRAPH :NEW {} } | INSERT DATA { GRAPH :NEW { :a :p :b } }
           true  | INSERT { :x :y ?o } USING :NEW WHERE { :a :p ?o } | INSERT DATA { GRAPH :NEW { :a :p :b } }
           true  | INSERT DATA { :x :p :c }; INSERT { :x :y ?o } WHERE { :x :p/:p ?o } | INSERT DATA { :c :p :d }
