@@ -37,13 +37,7 @@ public final class GraphStore {
         return false;
       }
       RowWriter writer = ResultWriters.createGraphWriter(format, sink);
-      evaluation.runPattern(
-          GraphPatterns.createScan(graph),
-          GraphPatterns.TRIPLE_VARIABLES,
-          writer.parallelizeSink((columns, rowCount) -> {
-            writer.writeTriples(columns, rowCount, evaluation.getTerms(), options.deadline());
-            return true;
-          }));
+      evaluation.writeGraph(graph, writer);
       writer.finishResult();
       return true;
     }

@@ -2,6 +2,7 @@ package org.nunatak.sparql.evaluation;
 
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import org.apache.jena.graph.Node;
 import org.apache.jena.sparql.algebra.Op;
 import org.apache.jena.sparql.algebra.op.OpSlice;
@@ -19,6 +20,7 @@ import org.nunatak.query.ResultSink;
 import org.nunatak.query.ServiceHandler;
 import org.nunatak.query.access.ChangeLog;
 import org.nunatak.query.table.QueryMemory;
+import org.nunatak.sparql.results.RowWriter;
 import org.nunatak.sparql.syntax.GraphPatterns;
 import org.nunatak.term.TermBatch;
 
@@ -30,17 +32,23 @@ public final class Evaluation {
   private final Snapshot snapshot;
   private final QueryTerms terms;
   private final ServiceHandler serviceHandler;
+  private final Function<ResultSink, PrefetchingSink> prefetcherFactory;
   private QueryDataset dataset = QueryDataset.STORED;
   private long[] parameterIds = NO_IDS;
   private ChangeLog.@Nullable Overlay overlay;
   private @Nullable ReadRecorder readRecorder;
 
   Evaluation(
-      QueryEngine engine, Snapshot snapshot, QueryTerms terms, ServiceHandler serviceHandler) {
+      QueryEngine engine,
+      Snapshot snapshot,
+      QueryTerms terms,
+      ServiceHandler serviceHandler,
+      Function<ResultSink, PrefetchingSink> prefetcherFactory) {
     this.engine = engine;
     this.snapshot = snapshot;
     this.terms = terms;
     this.serviceHandler = serviceHandler;
+    this.prefetcherFactory = prefetcherFactory;
   }
 
   public Evaluation setDataset(DatasetClause clause) {
@@ -118,6 +126,27 @@ public final class Evaluation {
 
   public void runPlan(PreparedQuery plan, ResultSink sink) {
     engine.executeQuery(plan, createRequest(), sink);
+  }
+
+  /**
+   * Runs {@code plan} for a {@code sink} that decodes all rows and passes them to {@code writer}.
+   */
+  void writeResult(PreparedQuery plan, RowWriter writer, ResultSink sink) {
+    try (PrefetchingSink prefetcher = prefetcherFactory.apply(writer.parallelizeSink(sink))) {
+      runPlan(plan, prefetcher);
+    }
+  }
+
+  /** Writes the triples of {@code graph}. */
+  public void writeGraph(Node graph, RowWriter writer) {
+    writeResult(
+        engine.prepareQuery(
+            GraphPatterns.createScan(graph), GraphPatterns.TRIPLE_VARIABLES, List.of()),
+        writer,
+        (columns, rowCount) -> {
+          writer.writeTriples(columns, rowCount, terms, terms.getDeadline());
+          return true;
+        });
   }
 
   String explainPlan(PreparedQuery plan, boolean analyze) {

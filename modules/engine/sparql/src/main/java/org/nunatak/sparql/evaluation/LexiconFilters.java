@@ -84,13 +84,19 @@ final class LexiconFilters {
         : (filter, ids, deadline) -> testTerms(served, filter, ids, deadline);
   }
 
+  /** Returns the shards of the lexicon that are in {@code served} or in this node's read copies. */
+  BitSet getLocalShards(SpanSet served) {
+    BitSet localShards = getShards(served.intersect(Span.ofAll(Keyspace.LEXICON)));
+    localShards.or(getShards(gateway.getReadCopies().getLocalShards().getSpans()));
+    return localShards;
+  }
+
   private byte @Nullable [] testTerms(
       SpanSet served, Supplier<PortableFilter> filterSource, long[] ids, Deadline deadline) {
     if (ids.length < MIN_TERM_COUNT) {
       return null;
     }
-    BitSet localShards = getShards(served.intersect(Span.ofAll(Keyspace.LEXICON)));
-    localShards.or(getShards(gateway.getReadCopies().getLocalShards().getSpans()));
+    BitSet localShards = getLocalShards(served);
     int[] remoteIndexes =
         IntStream.range(0, ids.length)
             .filter(index ->

@@ -72,8 +72,19 @@ public final class QueryRunner {
 
   public Evaluation createEvaluation(
       Snapshot snapshot, RequestOptions options, TermDictionary dictionary) {
-    QueryTerms terms = createTerms(snapshot, options.deadline(), dictionary);
+    PrefetchedDictionary prefetched = new PrefetchedDictionary(dictionary);
+    QueryTerms terms = createTerms(snapshot, options.deadline(), prefetched);
     return new Evaluation(
-        engine, snapshot, terms, new HttpServiceHandler(remoteClient, options.deadline()));
+        engine,
+        snapshot,
+        terms,
+        new HttpServiceHandler(remoteClient, options.deadline()),
+        sink ->
+            new PrefetchingSink(
+                sink,
+                prefetched,
+                gateway.getTermResolver()::getTerms,
+                () -> lexiconFilters.getLocalShards(snapshot.getLocalRead().getServedSpans()),
+                options.deadline()));
   }
 }

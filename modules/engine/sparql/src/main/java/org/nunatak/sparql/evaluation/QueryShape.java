@@ -111,16 +111,17 @@ public final class QueryShape {
     return (evaluation, format, sink) -> {
       RowWriter writer = writers.createTableWriter(format, sink);
 
-      evaluation.runPlan(
+      evaluation.writeResult(
           plan,
-          writer.parallelizeSink((columns, rowCount) -> {
+          writer,
+          (columns, rowCount) -> {
             writer.writeColumns(
                 columns,
                 rowCount,
                 (part, count, consumer) ->
                     projection.projectRows(evaluation, part, count, consumer));
             return true;
-          }));
+          });
       writer.finishResult();
     };
   }
@@ -136,15 +137,16 @@ public final class QueryShape {
                 evaluation,
                 terms,
                 new GraphOutput(writer, terms, mayRepeatTriples ? memory : null));
-        evaluation.runPlan(
+        evaluation.writeResult(
             plan,
-            writer.parallelizeSink((columns, rowCount) -> {
+            writer,
+            (columns, rowCount) -> {
               // Repeated triples are recognized by their IDs.
               long[][] ids = new long[columns.length][];
               Arrays.setAll(
                   ids, column -> evaluation.getTerms().canonicalizeIds(columns[column], rowCount));
               return instantiator.acceptRows(ids, rowCount);
-            }));
+            });
       }
       writer.finishResult();
     };
