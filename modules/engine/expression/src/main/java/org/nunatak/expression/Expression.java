@@ -11,10 +11,24 @@ import java.util.function.ToIntFunction;
 import org.apache.jena.sparql.core.Var;
 import org.apache.jena.sparql.expr.E_BNode;
 import org.apache.jena.sparql.expr.E_IRI;
+import org.apache.jena.sparql.expr.E_Lang;
 import org.apache.jena.sparql.expr.E_LogicalAnd;
 import org.apache.jena.sparql.expr.E_Now;
 import org.apache.jena.sparql.expr.E_Random;
+import org.apache.jena.sparql.expr.E_Regex;
+import org.apache.jena.sparql.expr.E_Str;
+import org.apache.jena.sparql.expr.E_StrAfter;
+import org.apache.jena.sparql.expr.E_StrBefore;
+import org.apache.jena.sparql.expr.E_StrConcat;
+import org.apache.jena.sparql.expr.E_StrContains;
+import org.apache.jena.sparql.expr.E_StrEndsWith;
+import org.apache.jena.sparql.expr.E_StrLength;
+import org.apache.jena.sparql.expr.E_StrLowerCase;
+import org.apache.jena.sparql.expr.E_StrReplace;
+import org.apache.jena.sparql.expr.E_StrStartsWith;
+import org.apache.jena.sparql.expr.E_StrSubstring;
 import org.apache.jena.sparql.expr.E_StrUUID;
+import org.apache.jena.sparql.expr.E_StrUpperCase;
 import org.apache.jena.sparql.expr.E_UUID;
 import org.apache.jena.sparql.expr.Expr;
 import org.apache.jena.sparql.expr.ExprAggregator;
@@ -90,6 +104,31 @@ public final class Expression {
 
   public boolean isPortable() {
     return isPortable(expr);
+  }
+
+  /** Returns whether {@code expr} is likely to need the text of its operands. */
+  public static boolean readsStrings(Expr expr) {
+    return containsCall(
+        expr,
+        call ->
+            switch (call) {
+              case E_StrContains _,
+                  E_StrStartsWith _,
+                  E_StrEndsWith _,
+                  E_Regex _,
+                  E_Lang _,
+                  E_Str _,
+                  E_StrLength _,
+                  E_StrLowerCase _,
+                  E_StrUpperCase _,
+                  E_StrSubstring _,
+                  E_StrBefore _,
+                  E_StrAfter _,
+                  E_StrReplace _,
+                  E_StrConcat _ ->
+                  true;
+              default -> false;
+            });
   }
 
   /** Writes the rows for which the expression is true to {@code selected}; returns their count. */

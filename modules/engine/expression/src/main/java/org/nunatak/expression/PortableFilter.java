@@ -3,16 +3,6 @@ package org.nunatak.expression;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.apache.jena.sparql.core.Var;
-import org.apache.jena.sparql.expr.E_Lang;
-import org.apache.jena.sparql.expr.E_Regex;
-import org.apache.jena.sparql.expr.E_Str;
-import org.apache.jena.sparql.expr.E_StrContains;
-import org.apache.jena.sparql.expr.E_StrEndsWith;
-import org.apache.jena.sparql.expr.E_StrLength;
-import org.apache.jena.sparql.expr.E_StrLowerCase;
-import org.apache.jena.sparql.expr.E_StrStartsWith;
-import org.apache.jena.sparql.expr.E_StrSubstring;
-import org.apache.jena.sparql.expr.E_StrUpperCase;
 import org.apache.jena.sparql.expr.Expr;
 import org.apache.jena.sparql.expr.ExprAggregator;
 import org.apache.jena.sparql.expr.ExprTransform;
@@ -48,24 +38,7 @@ public record PortableFilter(String text, TermBatch constants) {
 
   /** Returns whether {@code expr} can be sent, and is likely to need the text of its operands. */
   static boolean isPushdownCandidate(Expr expr) {
-    return Expression.isPortable(expr)
-        && Expression.containsCall(
-            expr,
-            call ->
-                switch (call) {
-                  case E_StrContains _,
-                      E_StrStartsWith _,
-                      E_StrEndsWith _,
-                      E_Regex _,
-                      E_Lang _,
-                      E_Str _,
-                      E_StrLength _,
-                      E_StrLowerCase _,
-                      E_StrUpperCase _,
-                      E_StrSubstring _ ->
-                      true;
-                  default -> false;
-                });
+    return Expression.isPortable(expr) && Expression.readsStrings(expr);
   }
 
   /**

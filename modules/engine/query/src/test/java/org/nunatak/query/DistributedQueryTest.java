@@ -86,6 +86,14 @@ class DistributedQueryTest {
     assertThat(explainQuery("SELECT ?key " + pattern)).doesNotContain("Gather");
   }
 
+  @Test
+  void stringFunctionsAndComputedKeysRunOnTheOwnersOfTheirTerms() {
+    assertThat(
+            explainQuery(
+                "SELECT ?k (COUNT(*) AS ?c) { ?a :knows ?b BIND (UCASE(STR(?b)) AS ?k) } GROUP BY ?k"))
+        .containsSubsequence("lexicon owner of ?b", "Bind ?k", "lexicon owner of ?k", "Gather");
+  }
+
   private static String explainQuery(String text) {
     PreparedQuery query = cluster.prepareQuery(text);
     return cluster.runRequest(

@@ -49,6 +49,9 @@ class LargeQueryTest {
   @ValueSource(
       strings = {
         "SELECT * { ?s ?p ?o }",
+        "SELECT ?k (COUNT(*) AS ?c) { { ?a :name ?k } UNION { ?a :name ?n BIND (SUBSTR(?n, 1, 7) AS ?k) } UNION { ?a :age ?x } } GROUP BY ?k",
+        "SELECT DISTINCT ?k { ?a :name ?n ; :knows ?b BIND (IF(STRLEN(?n) > 7, UCASE(?n), ?b) AS ?k) }",
+        "SELECT ?d (COUNT(*) AS ?n) { { SELECT DISTINCT ?d { ?a :livesIn ?c OPTIONAL { ?d :partOf ?c } } } ?d :partOf ?e } GROUP BY ?d",
         "SELECT * { ?a :name ?n ; :age ?x ; :livesIn ?c ; :type :Person FILTER (?x > 10) }",
         "SELECT * { ?a :livesIn :city0 ; :name ?n ; :knows ?b . ?b :name ?m FILTER CONTAINS(?n, '1') }",
         "SELECT (COUNT(*) AS ?n) { ?a :knows ?b . ?b :knows ?c . ?c :livesIn :city1 }",

@@ -24,6 +24,7 @@ import org.nunatak.gateway.Gateway;
 import org.nunatak.query.access.GraphSet;
 import org.nunatak.query.access.LocalSource;
 import org.nunatak.query.distributed.DistributionMode;
+import org.nunatak.query.exchange.Exchange;
 import org.nunatak.query.exchange.Routing;
 import org.nunatak.query.exchange.RowFormat;
 import org.nunatak.query.exchange.StageOutput;
@@ -150,7 +151,12 @@ class WideRowBuffersTest {
                   RunningQuery query = scheduler.admitQuery(request.terms().getDeadline());
                   QueryMemory memory = cluster.getEngine().createMemory(query.getDeadline());
                   StageOutput output =
-                      new StageOutput(memory, format, 0, Routing.fromNodes(0), Long.MAX_VALUE)) {
+                      new StageOutput(
+                          memory,
+                          format,
+                          new Exchange.Gather(),
+                          Routing.fromNodes(0),
+                          Long.MAX_VALUE)) {
                 Execution execution =
                     createExecution(request, format.slots().length, query, memory);
                 Operator writer = output.createWriter(new Worker(execution));

@@ -24,6 +24,7 @@ import org.nunatak.query.access.Morsels;
 import org.nunatak.query.access.Prefixes;
 import org.nunatak.query.exchange.Exchange;
 import org.nunatak.query.exchange.Routing;
+import org.nunatak.query.exchange.ShardKeys;
 import org.nunatak.query.execution.Bindings;
 import org.nunatak.query.execution.Execution;
 import org.nunatak.query.execution.ScanKeys;
@@ -82,6 +83,7 @@ final class OwnerPlacer implements TaskPlacer {
     return switch (exchange) {
       case Exchange.Gather _, Exchange.Broadcast _ -> Routing.fromNodes(0);
       case Exchange.ByHash _ -> hashRouting;
+      case Exchange.ByTerm _ -> createLexiconRouting();
       case Exchange.ByInterval _ ->
           throw new IllegalArgumentException(
               "%s requires nodes that have all statements".formatted(exchange));
@@ -146,6 +148,16 @@ final class OwnerPlacer implements TaskPlacer {
       }
     });
     return new Routing(starts.toLongArray(), destinations.toArray(int[][]::new), CHUNK_BITS);
+  }
+
+  private Routing createLexiconRouting() {
+    List<Range> ranges = rangeMap.getRanges(Keyspace.LEXICON);
+    return new Routing(
+        ranges.stream()
+            .mapToLong(range -> ShardKeys.getFirstKey(range.span().getFirstShard()))
+            .toArray(),
+        ranges.stream().map(this::findReplicas).toArray(int[][]::new),
+        0);
   }
 
   private Routing createOwnerRouting(Exchange.ByOwner exchange) {

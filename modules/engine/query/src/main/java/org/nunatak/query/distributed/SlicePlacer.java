@@ -93,7 +93,7 @@ final class SlicePlacer implements TaskPlacer {
   public Routing getRouting(Exchange exchange) {
     return switch (exchange) {
       case Exchange.Gather _, Exchange.Broadcast _ -> Routing.fromNodes(0);
-      case Exchange.ByHash _ -> Routing.fromNodes(hashBuckets);
+      case Exchange.ByHash _, Exchange.ByTerm _ -> Routing.fromNodes(hashBuckets);
       case Exchange.ByInterval _ -> createIntervalRouting();
       case Exchange.ByOwner _ ->
           throw new IllegalArgumentException("%s requires partitioned data".formatted(exchange));

@@ -144,7 +144,7 @@ final class StageSession implements SessionTable.Session {
         new StageOutput(
             outputMemory,
             stage.output().getFormat(),
-            stage.output().getExchange().slot(),
+            stage.output().getExchange(),
             request.outputRouting(),
             stage.rowLimit());
     PipelineRun.runPipeline(

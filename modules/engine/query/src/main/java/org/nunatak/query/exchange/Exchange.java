@@ -11,6 +11,13 @@ public sealed interface Exchange {
     return Batch.ROW_NUMBER_SLOT;
   }
 
+  /**
+   * Returns whether the slot may be unbound or computed, so that no join can rely on the division.
+   */
+  default boolean isComputed() {
+    return false;
+  }
+
   /** All rows go to the node that received the query. */
   record Gather() implements Exchange {}
 
@@ -25,6 +32,14 @@ public sealed interface Exchange {
    * scan in this partitioning, so that it needs no exchange.
    */
   record ByInterval(int slot) implements Exchange {}
+
+  /**
+   * A row goes to a replica of the lexicon shard of its term in {@code slot}, which can decode the
+   * term and find its ID without a call.
+   *
+   * @param isComputed whether nodes may know one term by different IDs
+   */
+  record ByTerm(int slot, boolean isComputed) implements Exchange {}
 
   /**
    * A row goes to a replica of the keys of {@code order} that have the constants {@code

@@ -64,6 +64,8 @@ public final class ExchangeStep extends Step {
       case Exchange.ByHash byHash -> "Exchange by hash of " + formatOperand.apply(byHash.slot());
       case Exchange.ByInterval byInterval ->
           "Exchange by interval of " + formatOperand.apply(byInterval.slot());
+      case Exchange.ByTerm byTerm ->
+          "Exchange to the lexicon owner of " + formatOperand.apply(byTerm.slot());
       case Exchange.ByOwner byOwner ->
           "Exchange to the %s owner of %s"
               .formatted(byOwner.order(), formatOperand.apply(byOwner.slot()));

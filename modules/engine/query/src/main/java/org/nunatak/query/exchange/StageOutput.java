@@ -22,7 +22,7 @@ public final class StageOutput implements AutoCloseable {
   private static final int MIN_BLOCK_ROW_COUNT = 256;
 
   private final RowFormat format;
-  private final int keySlot;
+  private final Exchange exchange;
   private final Routing routing;
   private final List<BlockBuffer> buffers;
   private final int blockRowCount;
@@ -32,13 +32,12 @@ public final class StageOutput implements AutoCloseable {
   /**
    * Creates an empty output.
    *
-   * @param keySlot the slot that {@code routing} reads
    * @param rowLimit the number of rows after which the stage may stop
    */
   public StageOutput(
-      QueryMemory memory, RowFormat format, int keySlot, Routing routing, long rowLimit) {
+      QueryMemory memory, RowFormat format, Exchange exchange, Routing routing, long rowLimit) {
     this.format = format;
-    this.keySlot = keySlot;
+    this.exchange = exchange;
     this.routing = routing;
     this.buffers =
         Stream.generate(() -> new BlockBuffer(memory))
@@ -98,7 +97,7 @@ public final class StageOutput implements AutoCloseable {
       worker.addWork(rowCount);
       destinations = Buffers.ensureLength(destinations, rowCount);
       positions = Buffers.ensureLength(positions, rowCount);
-      routing.findDestinations(batch.getColumn(keySlot), rowCount, destinations);
+      routing.findDestinations(getRoutingKeys(batch), rowCount, destinations);
       Arrays.fill(batchCounts, 0);
       for (int row = 0; row < rowCount; row++) {
         positions[row] = batchCounts[destinations[row]]++;
@@ -120,6 +119,16 @@ public final class StageOutput implements AutoCloseable {
         }
       }
       return missingRowCount.addAndGet(-rowCount) > 0;
+    }
+
+    private long[] getRoutingKeys(Batch batch) {
+      long[] ids = batch.getColumn(exchange.slot());
+      if (!(exchange instanceof Exchange.ByTerm byTerm)) {
+        return ids;
+      }
+      return byTerm.isComputed()
+          ? ShardKeys.computeTermKeys(ids, batch.getRowCount(), worker.getExecution().getTerms())
+          : ShardKeys.computeStoredKeys(ids, batch.getRowCount());
     }
 
     private void reserveRows() {

@@ -19,16 +19,24 @@ public final class ExtendStep extends Step {
   private final int slot;
   private final Formula formula;
   private final boolean needsStoreIds;
+  private final @Nullable DecodedColumn decodedColumn;
 
   /** Whether the formula is a variable. */
   private final boolean isCopy;
 
   /** If {@code needsStoreIds} is false, no later step compares the results by ID. */
-  public ExtendStep(int slot, Formula formula, boolean needsStoreIds) {
+  public ExtendStep(
+      int slot, Formula formula, boolean needsStoreIds, @Nullable DecodedColumn decodedColumn) {
     this.slot = slot;
     this.formula = formula;
     this.needsStoreIds = needsStoreIds;
+    this.decodedColumn = decodedColumn;
     this.isCopy = formula.source().isVariable() && Operands.isVariable(formula.operands()[0]);
+  }
+
+  /** Returns the column of which the formula decodes many terms, if there is one. */
+  public @Nullable DecodedColumn findDecodedColumn() {
+    return decodedColumn;
   }
 
   @Override

@@ -2,6 +2,7 @@ package org.nunatak.query.operator;
 
 import java.util.List;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.query.algebra.Costs;
 import org.nunatak.query.algebra.Formula;
 import org.nunatak.query.execution.BatchWriter;
@@ -18,9 +19,16 @@ import org.nunatak.query.table.SlotSet;
 public final class FilterStep extends Step {
 
   private final Formula formula;
+  private final @Nullable DecodedColumn decodedColumn;
 
-  public FilterStep(Formula formula) {
+  public FilterStep(Formula formula, @Nullable DecodedColumn decodedColumn) {
     this.formula = formula;
+    this.decodedColumn = decodedColumn;
+  }
+
+  /** Returns the column of which the formula decodes many terms, if there is one. */
+  public @Nullable DecodedColumn findDecodedColumn() {
+    return decodedColumn;
   }
 
   /** Returns whether the formula needs the text of terms, which may be on other nodes. */
@@ -35,7 +43,7 @@ public final class FilterStep extends Step {
 
   /** Returns a finished step with the same formula that passes on {@code slots}. */
   public FilterStep copyStep(SlotSet slots) {
-    FilterStep copy = new FilterStep(formula);
+    FilterStep copy = new FilterStep(formula, decodedColumn);
     new Pipeline(List.of(copy)).applyDemand(Demand.of(slots, false));
     return copy;
   }

@@ -2,13 +2,17 @@ package org.nunatak.query.planner;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import org.apache.jena.sparql.expr.E_LogicalNot;
 import org.apache.jena.sparql.expr.E_NotEquals;
 import org.apache.jena.sparql.expr.E_NotOneOf;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.expression.Expression;
 import org.nunatak.query.algebra.Condition;
 import org.nunatak.query.algebra.Costs;
 import org.nunatak.query.algebra.Formula;
+import org.nunatak.query.algebra.Operands;
 import org.nunatak.query.algebra.Pattern;
 import org.nunatak.query.algebra.PatternTest;
 import org.nunatak.query.algebra.Patterns;
@@ -16,6 +20,7 @@ import org.nunatak.query.algebra.Repeatability;
 import org.nunatak.query.algebra.Restriction;
 import org.nunatak.query.algebra.Scope;
 import org.nunatak.query.operator.BoundStep;
+import org.nunatak.query.operator.DecodedColumn;
 import org.nunatak.query.operator.FilterStep;
 import org.nunatak.query.operator.NestedStep;
 import org.nunatak.query.operator.NestedStep.Kind;
@@ -25,6 +30,9 @@ import org.nunatak.query.table.SlotSet;
 final class ConditionPlanner {
   private static final double DEFAULT_SELECTIVITY = 0.4;
   private static final double INEQUALITY_SELECTIVITY = 0.9;
+
+  /** For fewer rows, the number of distinct terms is not worth a request for statistics. */
+  private static final double MIN_MEASURED_ROW_COUNT = 10_000;
 
   private final Planner planner;
 
@@ -38,13 +46,30 @@ final class ConditionPlanner {
           addTest(input, test, isNegated ? Kind.NOT_EXISTS : Kind.EXISTS);
       case Condition.Computed computed -> {
         Formula formula = computed.formula();
+        DecodedColumn decoded = findDecodedColumn(input, formula);
         yield addTests(input, formula)
             .addStep(
-                () -> new FilterStep(formula),
+                () -> new FilterStep(formula, decoded),
                 input.rowCount() * estimateSelectivity(input, computed),
                 input.rowCount() * formula.rowCost());
       }
     };
+  }
+
+  /** Returns the operand with the most distinct terms, if {@code formula} reads remote strings. */
+  @Nullable DecodedColumn findDecodedColumn(PartialPlan input, Formula formula) {
+    CostModel costs = planner.getCosts();
+    if (costs.getInputs().isLocal()
+        || input.rowCount() < MIN_MEASURED_ROW_COUNT
+        || !Expression.readsStrings(formula.source())) {
+      return null;
+    }
+    return Arrays.stream(formula.operands())
+        .filter(Operands::isVariable)
+        .mapToObj(
+            slot -> new DecodedColumn(slot, costs.estimateDistinctCount(input, new int[] {slot})))
+        .max(Comparator.comparingDouble(DecodedColumn::termCount))
+        .orElse(null);
   }
 
   /** Binds the result slots of the EXISTS expressions in {@code formula}. */

@@ -23,6 +23,7 @@ import org.nunatak.query.algebra.Repeatability;
 import org.nunatak.query.algebra.Symbols;
 import org.nunatak.query.execution.Demand;
 import org.nunatak.query.execution.Pipeline;
+import org.nunatak.query.operator.DecodedColumn;
 import org.nunatak.query.operator.DistinctStep;
 import org.nunatak.query.operator.ExtendStep;
 import org.nunatak.query.operator.GraphNameStep;
@@ -429,11 +430,14 @@ final class Planner {
 
   private PartialPlan addExtend(PartialPlan input, Pattern.Extend extend) {
     Formula formula = extend.formula();
+    DecodedColumn decoded = conditions.findDecodedColumn(input, formula);
     PartialPlan plan =
         conditions
             .addTests(input, formula)
             .addStep(
-                () -> new ExtendStep(extend.slot(), formula, symbols.needsStoreIds(extend.slot())),
+                () ->
+                    new ExtendStep(
+                        extend.slot(), formula, symbols.needsStoreIds(extend.slot()), decoded),
                 input.rowCount(),
                 input.rowCount() * formula.rowCost());
     return formula.source().isVariable() && Operands.isVariable(formula.operands()[0])

@@ -71,7 +71,9 @@ record JoinCosts(ClusterShape shape, int hashNodeCount) {
           ? countSubjectOwners(rowCount)
           : countReplicas(rowCount);
     }
-    return hashNodeCount;
+    return exchange instanceof Exchange.ByTerm && !shape.isFullyReplicated()
+        ? shape.nodeCount()
+        : hashNodeCount;
   }
 
   /** Returns the nodes that store the subjects of a pattern with {@code rowCount} statements. */

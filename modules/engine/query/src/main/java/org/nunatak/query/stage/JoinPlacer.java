@@ -12,12 +12,14 @@ import org.nunatak.query.exchange.Exchange;
 import org.nunatak.query.execution.Pipeline;
 import org.nunatak.query.execution.Step;
 import org.nunatak.query.operator.ClosureStep;
+import org.nunatak.query.operator.DecodedColumn;
 import org.nunatak.query.operator.FilterStep;
 import org.nunatak.query.operator.HashJoinStep;
 import org.nunatak.query.operator.IntersectStep;
 import org.nunatak.query.operator.LookupStep;
 import org.nunatak.query.operator.NestedStep;
 import org.nunatak.query.operator.UnionStep;
+import org.nunatak.query.table.Batch;
 import org.nunatak.query.table.SlotSet;
 
 /** Chooses where the rows of each join meet, and by which method. */
@@ -27,6 +29,15 @@ final class JoinPlacer {
 
   private static final double MAX_FILTERED_ROW_FACTOR = 2;
   private static final double SKEW_FACTOR = 2;
+
+  /**
+   * A batch of remote terms calls a third of the nodes, and an exchange there and back calls each
+   * node twice. So the exchange saves calls from six batches on. See journal/remote-terms.md.
+   */
+  private static final double MIN_TERMS_PER_SENDER = 6.0 * Batch.MAX_ROW_COUNT;
+
+  /** A term is decoded once per batch, but each of its rows would be exchanged. */
+  private static final double MAX_ROWS_PER_TERM = 8;
 
   /** Planning nested tables again would otherwise take exponential time. */
   private static final int MAX_REPLAN_COUNT = 64;
@@ -109,6 +120,7 @@ final class JoinPlacer {
                 && isTableApplicable(lookup, nextFilter)
             ? nextFilter
             : null;
+    moveRowsToTerms(builder, step);
     boolean hasTable = false;
     for (int index = 0; index < sites.size(); index++) {
       hasTable = placeJoin(builder, sites.get(index), index == 0, tableFilter);
@@ -124,6 +136,19 @@ final class JoinPlacer {
     }
     builder.skipFilter(tableFilter);
     return true;
+  }
+
+  /** Sends the rows to the nodes that store the terms which {@code step} decodes, if that pays. */
+  private void moveRowsToTerms(StageBuilder side, Step step) {
+    DecodedColumn column = Steps.findDecodedColumn(step);
+    if (column == null || shape.isFullyReplicated() || !side.canRouteBy(column.slot())) {
+      return;
+    }
+    if (shape.isForced()
+        || (column.termCount() >= MIN_TERMS_PER_SENDER * costs.countNodes(side)
+            && column.termCount() * MAX_ROWS_PER_TERM >= side.getRowCount())) {
+      moveRows(side, new Exchange.ByTerm(column.slot(), false));
+    }
   }
 
   /**
@@ -187,6 +212,7 @@ final class JoinPlacer {
     if (method.tableExchange() != null) {
       int[] outputSlots = (filter != null ? filter : join).getLiveSlots();
       if (filter != null) {
+        moveRowsToTerms(table, filter);
         FilterStep tableFilter =
             filter.copyStep(
                 SlotSet.of(table.getOutputSlots())
@@ -380,7 +406,7 @@ final class JoinPlacer {
             .flatMap(side ->
                 Stream.ofNullable(side.canScanBy(byScan) ? byScan : side.findPartitioning()));
     return Stream.concat(Stream.of(new Exchange.ByHash(slot)), existing)
-        .filter(exchange -> exchange.slot() == slot)
+        .filter(exchange -> exchange.slot() == slot && !exchange.isComputed())
         .distinct()
         .toList();
   }

@@ -68,12 +68,11 @@ final class ModifierPlacer {
       if (keySlot < 0) {
         routeDistinctArguments(group);
       }
-      if (keySlot < 0
-          && !allowsPartialGroups(group)
-          && hasAtLeast(builder.getRowCount(), MIN_HASHED_PARTIAL_ROW_COUNT)) {
-        // Even a few keys spread the rows better than gathering all of them does.
-        keySlot = builder.findRoutingSlot(group.getKeySlots());
-      }
+      // Without partial groups, even a few keys spread the rows better than gathering does.
+      boolean isDivided =
+          hasManyKeys(group)
+              || (!allowsPartialGroups(group)
+                  && hasAtLeast(builder.getRowCount(), MIN_HASHED_PARTIAL_ROW_COUNT));
       hasPartialGroups = allowsPartialGroups(group) && (keySlot < 0 || reducesRows(group));
       if (hasPartialGroups) {
         builder.addModifier(
@@ -81,10 +80,9 @@ final class ModifierPlacer {
             group.getPartialSlots(),
             estimatePartialRowCount(group));
       }
-      if (keySlot < 0) {
+      if (!isDivided || !tryRouteByKeys(group.getKeySlots())) {
         return false;
       }
-      builder.addExchange(new Exchange.ByHash(keySlot), Long.MAX_VALUE);
     }
     finishModifier(group);
     return true;
@@ -118,20 +116,29 @@ final class ModifierPlacer {
 
   private boolean startDistinct(DistinctStep distinct) {
     if (!builder.isPartitionedBy(distinct.getKeySlots())) {
-      int keySlot = hasManyKeys(distinct) ? builder.findRoutingSlot(distinct.getKeySlots()) : -1;
-      if (keySlot < 0 || reducesRows(distinct)) {
+      boolean isDivided = hasManyKeys(distinct);
+      if (!isDivided
+          || builder.findRoutingSlot(distinct.getKeySlots()) < 0
+          || reducesRows(distinct)) {
         builder.addModifier(
             input -> new DistinctStep(input, distinct.getKeySlots()),
             builder.getOutputSlots(),
             estimatePartialRowCount(distinct));
       }
-      if (keySlot < 0) {
+      if (!isDivided || !tryRouteByKeys(distinct.getKeySlots())) {
         return false;
       }
-      builder.addExchange(new Exchange.ByHash(keySlot), Long.MAX_VALUE);
     }
     finishModifier(distinct);
     return true;
+  }
+
+  private boolean tryRouteByKeys(int[] keySlots) {
+    Exchange exchange = builder.findKeyExchange(keySlots);
+    if (exchange != null) {
+      builder.addExchange(exchange, Long.MAX_VALUE);
+    }
+    return exchange != null;
   }
 
   private boolean startSlice(SliceStep step) {

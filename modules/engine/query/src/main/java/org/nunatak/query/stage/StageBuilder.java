@@ -189,11 +189,25 @@ final class StageBuilder {
     return Arrays.stream(slots).filter(this::canRouteBy).findFirst().orElse(-1);
   }
 
+  /** Returns an exchange that brings together the rows that agree in {@code slots}, or null. */
+  @Nullable Exchange findKeyExchange(int[] slots) {
+    int storedSlot = findRoutingSlot(slots);
+    if (storedSlot >= 0) {
+      return new Exchange.ByHash(storedSlot);
+    }
+    return Arrays.stream(slots)
+        .filter(slot -> !isOrdered && Ints.contains(outputSlots, slot))
+        .mapToObj(slot -> new Exchange.ByTerm(slot, true))
+        .findFirst()
+        .orElse(null);
+  }
+
   /** Returns whether all rows that agree in {@code slots} are on one node. */
   boolean isPartitionedBy(int[] slots) {
     Exchange exchange = partitioning;
     return isUndivided()
         || (exchange != null
+            && !exchange.isComputed()
             && Ints.contains(slots, exchange.slot())
             && storedSlots.contains(exchange.slot()));
   }

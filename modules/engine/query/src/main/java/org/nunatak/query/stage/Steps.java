@@ -12,7 +12,10 @@ import org.nunatak.query.algebra.Repeatability;
 import org.nunatak.query.exchange.Exchange;
 import org.nunatak.query.execution.Pipeline;
 import org.nunatak.query.execution.Step;
+import org.nunatak.query.operator.DecodedColumn;
 import org.nunatak.query.operator.DistinctStep;
+import org.nunatak.query.operator.ExtendStep;
+import org.nunatak.query.operator.FilterStep;
 import org.nunatak.query.operator.HashJoinStep;
 import org.nunatak.query.operator.IntersectStep;
 import org.nunatak.query.operator.KeyedJoinStep;
@@ -66,6 +69,14 @@ final class Steps {
   static boolean needsSingleNode(Step step) {
     return streamSteps(step, Map.of())
         .anyMatch(inner -> inner instanceof FirstAggregatesStep || inner instanceof KeyedJoinStep);
+  }
+
+  static @Nullable DecodedColumn findDecodedColumn(Step step) {
+    return switch (step) {
+      case FilterStep filter -> filter.findDecodedColumn();
+      case ExtendStep extend -> extend.findDecodedColumn();
+      default -> null;
+    };
   }
 
   /** Returns the scans that produce all rows of a first step, or none if it has other sources. */
