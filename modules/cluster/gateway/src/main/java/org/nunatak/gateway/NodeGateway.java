@@ -69,7 +69,8 @@ public final class NodeGateway implements Gateway {
       Function<RangeReader, ReadCopies> copyFactory) {
     this.clusterId = clusterId;
     Retrier retrier = new Retrier(loop, environment.getRandom());
-    LeaderClient leader = new LeaderClient(loop, transport, leaderTracker, retrier);
+    LeaderClient leader =
+        new LeaderClient(loop, environment.getRandom(), transport, leaderTracker, retrier);
     context =
         new GatewayContext(
             environment,

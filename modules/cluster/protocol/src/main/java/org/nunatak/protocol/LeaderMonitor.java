@@ -1,6 +1,7 @@
 package org.nunatak.protocol;
 
 import java.time.Duration;
+import java.util.random.RandomGenerator;
 import org.nunatak.rpc.Transport;
 import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.EventLoop;
@@ -15,15 +16,19 @@ public final class LeaderMonitor {
   private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(3);
 
   private final EventLoop loop;
+  private final RandomGenerator random;
   private final Transport transport;
   private volatile PeerState leaderState;
 
   // Confined to the event loop.
   private long term;
+  private Duration pingDelay = PING_INTERVAL;
   private long lastHeartbeatNanos;
 
-  public LeaderMonitor(EventLoop loop, Transport transport, LeaderTracker leaderTracker) {
+  public LeaderMonitor(
+      EventLoop loop, RandomGenerator random, Transport transport, LeaderTracker leaderTracker) {
     this.loop = loop;
+    this.random = random;
     this.transport = transport;
     leaderState = new PeerState(loop::getNanoTime);
     leaderTracker.addListener(this::handleHeartbeat);
@@ -44,11 +49,14 @@ public final class LeaderMonitor {
     // A pause or a partition that also stopped the heartbeats explains the unanswered pings.
     if (heartbeat.term() != term || nowNanos - lastHeartbeatNanos > PING_INTERVAL.toNanos()) {
       term = heartbeat.term();
+      // All nodes get this heartbeat at once, and would ping in bursts that delay commits.
+      pingDelay = Duration.ofNanos(random.nextLong(PING_INTERVAL.toNanos()));
       leaderState = new PeerState(loop::getNanoTime);
     }
     lastHeartbeatNanos = nowNanos;
     PeerState state = leaderState;
-    if (state.isPingDue(state.getSilenceNanos() > 0 ? RETRY_INTERVAL : PING_INTERVAL)) {
+    if (state.isPingDue(state.getSilenceNanos() > 0 ? RETRY_INTERVAL : pingDelay)) {
+      pingDelay = PING_INTERVAL;
       state.recordPing();
       transport
           .call(heartbeat.leader(), PeerMonitor.CONTROL_PING, Empty.INSTANCE, ANSWER_TIMEOUT)

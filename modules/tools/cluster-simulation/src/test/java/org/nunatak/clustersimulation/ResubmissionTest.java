@@ -65,6 +65,7 @@ final class ResubmissionTest {
     LeaderClient leaderClient =
         new LeaderClient(
             loop,
+            simulation.getRandom(),
             transport,
             new LeaderTracker(loop, transport),
             new Retrier(loop, simulation.getRandom()));

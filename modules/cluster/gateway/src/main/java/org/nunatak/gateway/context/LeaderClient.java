@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.Backoff;
 import org.nunatak.protocol.LeaderMethods;
@@ -53,12 +54,16 @@ public final class LeaderClient {
   private boolean isScanScheduled;
 
   public LeaderClient(
-      EventLoop loop, Transport transport, LeaderTracker leaderTracker, Retrier retrier) {
+      EventLoop loop,
+      RandomGenerator random,
+      Transport transport,
+      LeaderTracker leaderTracker,
+      Retrier retrier) {
     this.retrier = retrier;
     this.loop = loop;
     this.transport = transport;
     this.leaderTracker = leaderTracker;
-    leaderMonitor = new LeaderMonitor(loop, transport, leaderTracker);
+    leaderMonitor = new LeaderMonitor(loop, random, transport, leaderTracker);
     leaderTracker.addListener(_ -> scanCalls());
   }
 
