@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.nunatak.protocol.ClusterSettings;
+import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.TermProbe;
 import org.nunatak.runtime.Empty;
 import org.nunatak.simulatedruntime.Simulation;
@@ -68,6 +72,43 @@ final class SnapshotDelegationTest {
           .hasSizeLessThanOrEqualTo(1);
       simulation.getNetwork().heal();
     }
+  }
+
+  @Test
+  void snapshotsNeverDecreaseWhileFollowersMissUpdates() {
+    commitUntilDelegation();
+    RandomGenerator random = settled.context().getRandom();
+    AtomicLong highestTimestamp = new AtomicLong();
+    List<CompletableFuture<Long>> margins = new ArrayList<>();
+    for (int index = 0; index < 4 * PROBE_COUNT; index++) {
+      if (index % 10 == 0) {
+        simulation.getNetwork().heal();
+        for (Member follower : Choices.pickSeveral(random, listFollowers(), random.nextInt(4))) {
+          simulation.getNetwork().blockLink(leader.getMachine(), follower.getMachine());
+        }
+        var _ =
+            settled
+                .workload()
+                .getWriters()
+                .runPlainTransaction(leader.getSession())
+                .thenAccept(timestamp -> highestTimestamp.accumulateAndGet(timestamp, Math::max));
+      }
+      long lowerBound = highestTimestamp.get();
+      margins.add(
+          cluster
+              .pickSession()
+              .call(
+                  "snapshot",
+                  gateway -> gateway.requestTimestamp(gateway.getSnapshotTicket(), Readers.TIMEOUT))
+              .thenApply(timestamp -> {
+                highestTimestamp.accumulateAndGet(timestamp, Math::max);
+                return timestamp - lowerBound;
+              }));
+      simulation.runFor(PROBE_INTERVAL);
+    }
+    simulation.getNetwork().heal();
+
+    assertThat(Collections.min(simulation.await(Futures.collect(margins)))).isNotNegative();
   }
 
   private List<Member> listFollowers() {
