@@ -54,11 +54,12 @@ final class ProbeTargets {
     // A majority is the fastest followers, and either the leader or one more follower.
     int majoritySize = offer.getMajoritySize();
     long usualNanos = getLatency(voters.get(majoritySize - 1)).averageNanos;
+    // The limit is below the retry delay, so that a follower which has caused a retry exceeds it.
     boolean sparesLeader =
         offer.role() != TermProbe.Role.LEADER
             && majoritySize < voters.size()
             && getLatency(voters.get(majoritySize)).estimateNanos(nowNanos)
-                <= getLatenessNanos(usualNanos);
+                <= getLatenessNanos(usualNanos) - LATENESS_MARGIN_NANOS / 2;
     int startIndex = sparesLeader ? 1 : 0;
     int endIndex =
         ++requestCount % SAMPLING_PERIOD == 0 ? voters.size() : startIndex + majoritySize;
