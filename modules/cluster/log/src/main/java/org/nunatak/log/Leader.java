@@ -224,6 +224,7 @@ final class Leader {
 
   private void startRound() {
     pacer.recordRound(loop.getNanoTime());
+    store.announceStagedEntries();
     store.writeStagedEntries();
     cancelRoundTimer();
   }

@@ -55,6 +55,7 @@ public final class RaftLog implements ReplicatedLog {
     this.listener = listener;
     random = environment.getRandom();
     store = new LogStore(environment, loop, directory, options, initialVoters, this::handleSync);
+    store.roundListener = listener::onRoundStarted;
     Executor eventExecutor = event -> loop.execute(() -> runEvent(event));
     versions =
         new VersionTable(

@@ -1,5 +1,6 @@
 package org.nunatak.sequencer.coordination;
 
+import org.nunatak.protocol.LogFetch;
 import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.util.HashMap;
@@ -67,6 +68,10 @@ public final class HeartbeatSender {
   /** Records that a round of the log has been committed. */
   public void recordRound() {
     roundCount++;
+  }
+
+  public void prepareRound(LogFetch.Tail round) {
+    groups.forEach(group -> transport.send(group.getFirst(), RelayMethods.PREPARE_ROUND, round));
   }
 
   public void recordRelayedReport(long nodeId) {

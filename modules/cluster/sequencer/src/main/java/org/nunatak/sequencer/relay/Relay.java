@@ -1,5 +1,7 @@
 package org.nunatak.sequencer.relay;
 
+import java.util.List;
+import org.nunatak.protocol.LogFetch;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -42,6 +44,7 @@ public final class Relay {
   private final Queue<HeldSubmission> submissions = new ArrayDeque<>();
   private @Nullable Cancellable flushTimer;
   private long flushNanos;
+  private List<Peer> members = List.of();
 
   private Relay(
       EventLoop loop, Transport transport, LeaderTracker leaderTracker, Peer self, long bootId) {
@@ -65,11 +68,24 @@ public final class Relay {
     long bootId = environment.getRandom().nextLong(Heartbeat.NOT_RELAYED + 1, Long.MAX_VALUE);
     Relay relay = new Relay(loop, transport, leaderTracker, self, bootId);
     transport.register(RelayMethods.FORWARD_HEARTBEAT, loop, relay::forwardHeartbeat);
+    transport.register(RelayMethods.PREPARE_ROUND, loop, round -> {
+      // Queued behind the stream's part of the same packet, so that both share packets again.
+      loop.execute(() -> {
+        for (Peer member : relay.members) {
+          LogFetch.Batch batch = logRelay.server.filterRound(member.nodeId(), round);
+          if (batch != null) {
+            loop.execute(() -> transport.send(member, RelayMethods.PREPARE_BATCH, batch));
+          }
+        }
+      });
+      return CompletableFuture.completedFuture(Empty.INSTANCE);
+    });
     transport.register(RelayMethods.FORWARD_PROGRESS, loop, relay::addReport);
     transport.register(RelayMethods.FORWARD_SUBMISSION, loop, relay::addSubmission);
   }
 
   private CompletableFuture<Empty> forwardHeartbeat(RelayMethods.GroupHeartbeat group) {
+    members = group.members();
     reports.setMembers(
         group.members().stream()
             .map(Peer::nodeId)
