@@ -224,7 +224,6 @@ final class Leader {
 
   private void startRound() {
     pacer.recordRound(loop.getNanoTime());
-    store.announceStagedEntries();
     store.writeStagedEntries();
     cancelRoundTimer();
   }

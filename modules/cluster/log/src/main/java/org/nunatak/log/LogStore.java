@@ -171,15 +171,6 @@ final class LogStore {
     stagedEntries.clear();
   }
 
-  Consumer<List<LogEntry>> roundListener = _ -> {};
-
-  void announceStagedEntries() {
-    List<LogEntry> entries = stagedEntries.stream().map(Entry::toLogEntry).toList();
-    if (!entries.isEmpty()) {
-      loop.execute(() -> roundListener.accept(entries));
-    }
-  }
-
   boolean hasStagedEntries() {
     return !stagedEntries.isEmpty();
   }

@@ -55,7 +55,6 @@ public final class RaftLog implements ReplicatedLog {
     this.listener = listener;
     random = environment.getRandom();
     store = new LogStore(environment, loop, directory, options, initialVoters, this::handleSync);
-    store.roundListener = listener::onRoundStarted;
     Executor eventExecutor = event -> loop.execute(() -> runEvent(event));
     versions =
         new VersionTable(

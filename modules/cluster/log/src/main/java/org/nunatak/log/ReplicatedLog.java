@@ -35,8 +35,6 @@ public interface ReplicatedLog extends AutoCloseable, VerifiableFiles {
     /** {@link #getSyncedPosition} may have advanced without a delivery. */
     void onSynced();
 
-    default void onRoundStarted(List<LogEntry> entries) {}
-
     /** Returns what this node has stored of the committed entries outside the log. Called once. */
     default AppliedLog getAppliedLog() {
       return AppliedLog.EMPTY;

@@ -20,7 +20,7 @@ public final class Pacing {
   private static final Duration UNPACED_ROUND_DURATION = Duration.ofMillis(5);
 
   /** Bounds the batches and reports of all relays to about 5,000 per second at the leader. */
-  private static final Duration MIN_ROUND_INTERVAL_PER_RELAY = Duration.ofNanos(Long.getLong("roundNanosPerRelay", 500_000));
+  private static final Duration MIN_ROUND_INTERVAL_PER_RELAY = Duration.ofNanos(500_000);
 
   /** Bounds the requests at the voters to 17,000 per second even if all relays are bypassed. */
   private static final Duration BYPASS_INTERVAL_PER_NODE = Duration.ofNanos(60_000);

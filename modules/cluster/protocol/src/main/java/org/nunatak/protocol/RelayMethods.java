@@ -28,11 +28,5 @@ public final class RelayMethods {
   public static final RpcMethod<Empty, Long> GET_SNAPSHOT =
       RpcMethod.ofControl("relay.snapshot", Empty.class, Long.class);
 
-  public static final RpcMethod<LogFetch.Tail, Empty> PREPARE_ROUND =
-      RpcMethod.ofControl("relay.prepare", LogFetch.Tail.class, Empty.class);
-
-  public static final RpcMethod<LogFetch.Batch, Empty> PREPARE_BATCH =
-      RpcMethod.ofControl("replica.prepare", LogFetch.Batch.class, Empty.class);
-
   private RelayMethods() {}
 }

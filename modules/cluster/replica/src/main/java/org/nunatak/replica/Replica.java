@@ -1,6 +1,5 @@
 package org.nunatak.replica;
 
-import org.nunatak.runtime.Empty;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -92,10 +91,6 @@ public final class Replica {
     bootId = environment.getRandom().nextLong();
     writer.setProgressListener(this::handleProgress);
     leaderTracker.setHeartbeatFilter(new HistoryGuard(context)::acceptHeartbeat);
-    transport.register(RelayMethods.PREPARE_BATCH, loop, batch -> {
-      writer.prepareBatch(batch);
-      return CompletableFuture.completedFuture(Empty.INSTANCE);
-    });
     new CopyServer(context, copyLimits).registerHandlers();
     new StagingServer(context, stagedTermByteLimit).registerHandlers();
     new StatisticsReporter(context, sampler, () -> reclaimableBytes).scheduleReport();

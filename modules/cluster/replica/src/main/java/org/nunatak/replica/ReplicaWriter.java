@@ -64,8 +64,6 @@ final class ReplicaWriter {
   private Runnable progressListener = () -> {};
   private volatile Progress progress;
   private long loggedPosition;
-  private long receivedPosition;
-  private long preparedPosition;
   private long resumePosition;
   private long lastWriteNanos;
   private long lastFlushNanos;
@@ -113,17 +111,6 @@ final class ReplicaWriter {
         || storage.wal.getUnsyncedBytes() > UNSYNCED_BYTE_LIMIT;
   }
 
-  /** PROTOTYPE for timing only: it is unsafe at any restart, election or lost message. */
-  void prepareBatch(LogFetch.Batch batch) {
-    receivedPosition = batch.position();
-    CompletableFuture<Void> synced = batch.entries().isEmpty() ? CompletableFuture.completedFuture(null) : storage.wal.append(new WalRecord.Delivery(loggedPosition, batch));
-    storage.wal.flush();
-    Futures.onCompletion(synced, loop, _ -> {
-      preparedPosition = Math.max(preparedPosition, batch.position());
-      publishProgress();
-    }, environment::halt);
-  }
-
   void apply(LogFetch.Advance advance) {
     long startNanos = loop.getNanoTime();
     if (advance instanceof LogFetch.Reset reset) {
@@ -135,7 +122,7 @@ final class ReplicaWriter {
       unsyncedAfterPositions.add(applier.getState().position());
       CompletableFuture<Void> synced = writeDelivery(advance, unsyncedAfterPositions::removeFirst);
       long syncedPosition = logSyncedPosition.getAsLong();
-      if (advance.position() > receivedPosition && (syncedPosition == 0 || advance.position() - syncedPosition > VOTER_LAG_LIMIT)) {
+      if (syncedPosition == 0 || advance.position() - syncedPosition > VOTER_LAG_LIMIT) {
         synced.thenRun(() -> recordPhase(CommitTimer.Phase.WAL_SYNC, startNanos));
         storage.wal.flush();
       }
@@ -196,7 +183,7 @@ final class ReplicaWriter {
       gaps = Stream.concat(gaps.stream(), unsavedGaps.stream()).toList();
     }
 
-    progress = new Progress(state, Math.max(durablePosition, preparedPosition), resumePosition, gaps);
+    progress = new Progress(state, durablePosition, resumePosition, gaps);
     progressListener.run();
   }
 

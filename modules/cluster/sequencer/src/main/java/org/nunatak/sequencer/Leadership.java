@@ -1,6 +1,5 @@
 package org.nunatak.sequencer;
 
-import org.nunatak.protocol.LogFetch;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -212,10 +211,6 @@ final class Leadership {
       heartbeats.recordRelayedReport(report.nodeId());
       addProgress(report);
     }
-  }
-
-  void prepareRound(LogFetch.Tail round) {
-    heartbeats.prepareRound(round);
   }
 
   void addStatistics(NodeStatistics statistics) {

@@ -339,13 +339,6 @@ public final class Sequencer implements AutoCloseable {
     }
 
     @Override
-    public void onRoundStarted(List<LogEntry> entries) {
-      if (leadership != null) {
-        leadership.prepareRound(new LogFetch.Tail(entries.stream().map(entry -> new LogFetch.HashedEntry(entry.position(), entry.hash(), entry.payload())).toList(), true));
-      }
-    }
-
-    @Override
     public void onSynced() {
       syncListener.run();
     }

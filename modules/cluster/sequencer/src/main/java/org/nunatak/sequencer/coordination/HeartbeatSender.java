@@ -1,6 +1,5 @@
 package org.nunatak.sequencer.coordination;
 
-import org.nunatak.protocol.LogFetch;
 import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.util.HashMap;
@@ -68,10 +67,6 @@ public final class HeartbeatSender {
   /** Records that a round of the log has been committed. */
   public void recordRound() {
     roundCount++;
-  }
-
-  public void prepareRound(LogFetch.Tail round) {
-    groups.forEach(group -> transport.send(group.getFirst(), RelayMethods.PREPARE_ROUND, round));
   }
 
   public void recordRelayedReport(long nodeId) {

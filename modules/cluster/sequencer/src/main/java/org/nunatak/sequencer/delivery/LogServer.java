@@ -84,21 +84,6 @@ public final class LogServer {
         : subscription.filter();
   }
 
-  public synchronized LogFetch.@Nullable Batch filterRound(long nodeId, LogFetch.Tail round) {
-    Subscription subscription = subscriptionsByNode.get(nodeId);
-    if (subscription == null) {
-      return null;
-    }
-    List<LogFetch.Entry> entries = new ArrayList<>();
-    for (LogFetch.HashedEntry entry : round.entries()) {
-      LogRecord part = entry.payload().length == 0 ? null : subscription.filter().filterRecord(new IndexedRecord(LogRecord.decode(entry.payload()), log.getState().getRangeMap()));
-      if (part != null) {
-        entries.add(new LogFetch.Entry(entry.position(), LogRecord.CODEC.encode(part)));
-      }
-    }
-    return new LogFetch.Batch(entries, round.entries().getLast().position(), round.entries().getLast().hash(), false);
-  }
-
   private void answerFetch(Fetch fetch) {
     LogFetch request = fetch.request();
     if (log.getLastPosition() - request.afterPosition() <= ServedLog.RECENT_ENTRY_COUNT) {

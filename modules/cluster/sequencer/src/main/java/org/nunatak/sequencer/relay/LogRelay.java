@@ -32,7 +32,7 @@ final class LogRelay {
   private final LeaderTracker leaderTracker;
   private final Peer self;
   private final RelayLog log;
-  final LogServer server;
+  private final LogServer server;
   private final LogSubscription subscription;
   private boolean isRunning;
   private long lastResponseNanos;

@@ -1,7 +1,5 @@
 package org.nunatak.sequencer.relay;
 
-import java.util.List;
-import org.nunatak.protocol.LogFetch;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -44,7 +42,6 @@ public final class Relay {
   private final Queue<HeldSubmission> submissions = new ArrayDeque<>();
   private @Nullable Cancellable flushTimer;
   private long flushNanos;
-  private List<Peer> members = List.of();
 
   private Relay(
       EventLoop loop, Transport transport, LeaderTracker leaderTracker, Peer self, long bootId) {
@@ -68,24 +65,11 @@ public final class Relay {
     long bootId = environment.getRandom().nextLong(Heartbeat.NOT_RELAYED + 1, Long.MAX_VALUE);
     Relay relay = new Relay(loop, transport, leaderTracker, self, bootId);
     transport.register(RelayMethods.FORWARD_HEARTBEAT, loop, relay::forwardHeartbeat);
-    transport.register(RelayMethods.PREPARE_ROUND, loop, round -> {
-      // Queued behind the stream's part of the same packet, so that both share packets again.
-      loop.execute(() -> {
-        for (Peer member : relay.members) {
-          LogFetch.Batch batch = logRelay.server.filterRound(member.nodeId(), round);
-          if (batch != null) {
-            loop.execute(() -> transport.send(member, RelayMethods.PREPARE_BATCH, batch));
-          }
-        }
-      });
-      return CompletableFuture.completedFuture(Empty.INSTANCE);
-    });
     transport.register(RelayMethods.FORWARD_PROGRESS, loop, relay::addReport);
     transport.register(RelayMethods.FORWARD_SUBMISSION, loop, relay::addSubmission);
   }
 
   private CompletableFuture<Empty> forwardHeartbeat(RelayMethods.GroupHeartbeat group) {
-    members = group.members();
     reports.setMembers(
         group.members().stream()
             .map(Peer::nodeId)
