@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -153,15 +154,17 @@ final class FrameWriter {
       chunk.release();
       return true;
     }
-    target
-        .writeAndFlush(chunk)
-        .addListener(write -> {
-          if (!write.isSuccess()) {
-            isClosed = true;
-            target.close();
-          }
-          continueOnEventLoop(target);
-        });
+    ChannelFuture write = target.writeAndFlush(chunk);
+    if (!write.isDone() && target.eventLoop().inEventLoop()) {
+      budget.recordBlockedWrite();
+    }
+    write.addListener(_ -> {
+      if (!write.isSuccess()) {
+        isClosed = true;
+        target.close();
+      }
+      continueOnEventLoop(target);
+    });
     return false;
   }
 

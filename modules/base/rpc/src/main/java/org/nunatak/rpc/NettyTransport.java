@@ -186,6 +186,11 @@ public final class NettyTransport implements Transport, AutoCloseable {
     }
   }
 
+  @Override
+  public boolean isCongested() {
+    return queueBudget.hasRecentBlockedWrite();
+  }
+
   /** Stops the control loops, closes all connections and fails all pending calls. */
   @Override
   public void close() {

@@ -1,5 +1,6 @@
 package org.nunatak.rpc;
 
+import java.time.Duration;
 import java.util.concurrent.atomic.LongAdder;
 import org.nunatak.runtime.memory.MemoryAccount;
 import org.nunatak.runtime.memory.NodeMemory;
@@ -9,9 +10,12 @@ final class QueueBudget {
   /** What each queue may hold regardless of the others, so that stalled peers starve nobody. */
   private static final long GUARANTEED_QUEUE_BYTES = 1 << 20;
 
+  private static final long BLOCKED_WRITE_EXPIRY_NANOS = Duration.ofSeconds(3).toNanos();
+
   private final long limitBytes;
   private final MemoryAccount account;
   private final LongAdder queuedBytes = new LongAdder();
+  private volatile long blockedWriteNanos = System.nanoTime() - BLOCKED_WRITE_EXPIRY_NANOS;
 
   QueueBudget(NodeMemory memory) {
     account = memory.getSystemAccount().openChild("outbound queues");
@@ -23,6 +27,15 @@ final class QueueBudget {
   boolean hasCapacity(long queueBytes) {
     return queueBytes < GUARANTEED_QUEUE_BYTES
         || (queueBytes < limitBytes / 2 && queuedBytes.sum() < limitBytes);
+  }
+
+  /** Records that the send buffer of a socket was full. */
+  void recordBlockedWrite() {
+    blockedWriteNanos = System.nanoTime();
+  }
+
+  boolean hasRecentBlockedWrite() {
+    return System.nanoTime() - blockedWriteNanos < BLOCKED_WRITE_EXPIRY_NANOS;
   }
 
   /** Records that a queue has grown by {@code byteCount}, or shrunk, to {@code queueBytes}. */

@@ -36,6 +36,13 @@ public record RpcMethod<Q, R>(
         name, Codecs.of(requestType), Codecs.of(responseType), TrafficClass.CONTROL);
   }
 
+  /** Returns a method of the liveness traffic class with derived codecs. */
+  public static <Q, R> RpcMethod<Q, R> ofLiveness(
+      String name, Class<Q> requestType, Class<R> responseType) {
+    return new RpcMethod<>(
+        name, Codecs.of(requestType), Codecs.of(responseType), TrafficClass.LIVENESS);
+  }
+
   /** Returns this method in the traffic class for requests that may hold long terms. */
   public RpcMethod<Q, R> withLongTerms() {
     return new RpcMethod<>(name, requestCodec, responseCodec, TrafficClass.LONG_TERMS);

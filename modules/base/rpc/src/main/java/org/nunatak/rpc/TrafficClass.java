@@ -15,5 +15,10 @@ public enum TrafficClass {
    * Calls with long terms. The receiver reads one only when it has memory for it, so a handler must
    * not wait for another call of this class. Small requests travel as {@link #BULK} instead.
    */
-  LONG_TERMS
+  LONG_TERMS,
+
+  /**
+   * Small messages whose delay must show the state of a machine, and not a queue of other messages.
+   */
+  LIVENESS
 }

@@ -45,4 +45,11 @@ public interface Transport {
 
   /** Sends a request for which the receiver sends no response. */
   <Q> void send(Peer peer, RpcMethod<Q, ?> method, Q request);
+
+  /**
+   * Returns whether this node has sent more than a connection could carry within the last seconds.
+   */
+  default boolean isCongested() {
+    return false;
+  }
 }

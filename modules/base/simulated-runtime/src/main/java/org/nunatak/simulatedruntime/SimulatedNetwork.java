@@ -22,6 +22,7 @@ public final class SimulatedNetwork {
   private final Simulation simulation;
   private final Map<String, SimulatedNode> nodesByHost = new LinkedHashMap<>();
   private final Set<Link> blockedLinks = new HashSet<>();
+  private final Set<String> blockedMethodNames = new HashSet<>();
   private final Map<String, Long> messageCountsByMethod = new TreeMap<>();
   private final Map<String, Long> byteCountsByMethod = new TreeMap<>();
 
@@ -80,9 +81,19 @@ public final class SimulatedNetwork {
     }
   }
 
-  /** Unblocks all links. */
+  /** Drops the one-way messages of {@code methodName}, as if they waited in a long queue. */
+  public void blockMethod(String methodName) {
+    blockedMethodNames.add(methodName);
+  }
+
+  boolean isMethodBlocked(String methodName) {
+    return blockedMethodNames.contains(methodName);
+  }
+
+  /** Unblocks all links and methods. */
   public void heal() {
     blockedLinks.clear();
+    blockedMethodNames.clear();
   }
 
   /** Returns the number of requests and responses sent so far, by method name. */

@@ -79,7 +79,7 @@ final class SimulatedTransport implements Transport {
   public <Q> void send(Peer peer, RpcMethod<Q, ?> method, Q request) {
     if (dispatcher.isLocal(peer)) {
       dispatcher.dispatchLocal(method, request);
-    } else {
+    } else if (!network.isMethodBlocked(method.name())) {
       sendRequest(peer, method, request, null);
     }
   }

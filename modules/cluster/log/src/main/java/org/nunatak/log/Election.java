@@ -35,6 +35,7 @@ final class Election {
   private final Listener listener;
   private final long selfNodeId;
   private final Set<Long> grantingNodeIds = new HashSet<>();
+  private Set<Long> preferredIds = Set.of();
   private Phase phase = Phase.IDLE;
   private int remainingTicks;
   private long requestAgeTicks;
@@ -61,7 +62,20 @@ final class Election {
 
   void handleLeaderContact() {
     retryTicks = Timing.ELECTION_RETRY_TICKS;
-    postpone(Timing.ELECTION_TICKS);
+    phase = Phase.IDLE;
+    int jitterTicks =
+        preferredIds.isEmpty() ? Timing.ELECTION_JITTER_TICKS : Timing.PREFERRED_JITTER_TICKS;
+    int delayTicks =
+        preferredIds.contains(selfNodeId) ? 0 : Timing.ELECTION_JITTER_TICKS - jitterTicks;
+    setTimer(Timing.ELECTION_TICKS + delayTicks, jitterTicks);
+  }
+
+  Set<Long> getPreferredLeaders() {
+    return preferredIds;
+  }
+
+  void setPreferredLeaders(Set<Long> nodeIds) {
+    preferredIds = nodeIds;
   }
 
   void handleTick() {
@@ -144,11 +158,15 @@ final class Election {
   }
 
   private void setTimer(int tickCount) {
+    setTimer(tickCount, Timing.ELECTION_JITTER_TICKS);
+  }
+
+  private void setTimer(int tickCount, int jitterTicks) {
     // A member that is replaying its log after a restart lets the others go first.
     remainingTicks =
         tickCount
             + (store.isReplaying() ? Timing.ELECTION_TICKS : 0)
-            + random.nextInt(Timing.ELECTION_JITTER_TICKS + 1);
+            + random.nextInt(jitterTicks + 1);
   }
 
   private void requestVotes(Phase newPhase) {

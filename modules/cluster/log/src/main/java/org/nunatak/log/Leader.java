@@ -93,6 +93,13 @@ final class Leader {
     updateReplicator(nodeId, replicator -> replicator.handleRejection(rejection));
   }
 
+  void handleKeepAliveResponse(long nodeId) {
+    Replicator replicator = replicators.get(nodeId);
+    if (replicator != null) {
+      replicator.handleKeepAliveResponse();
+    }
+  }
+
   void handleIncarnation(long nodeId, long incarnation) {
     updateReplicator(nodeId, replicator -> replicator.handleIncarnation(incarnation));
   }
@@ -128,8 +135,11 @@ final class Leader {
         && target.getPeers().stream().allMatch(peer -> getVoters().containsNode(peer.nodeId()));
   }
 
-  /** Returns a voter that could win an election now, preferably a target voter, or null. */
-  @Nullable Peer findSuccessor() {
+  /**
+   * Returns a voter that could win an election now, or null. Target voters go first, and among them
+   * those of {@code preferredIds} that have synced the recent entries.
+   */
+  @Nullable Peer findSuccessor(Set<Long> preferredIds) {
     startRound();
     replicators.values().forEach(Replicator::sendAppends);
     Voters preferred = targetVoters == null ? getVoters() : targetVoters;
@@ -140,6 +150,9 @@ final class Leader {
             Comparator.comparing((Replicator replicator) ->
                     preferred.containsNode(replicator.getPeer().nodeId()))
                 .thenComparing(replicator -> !replicator.isReplaying())
+                .thenComparing(replicator ->
+                    preferredIds.contains(replicator.getPeer().nodeId())
+                        && replicator.getSyncedPosition() >= previousTickCommitPosition)
                 .thenComparingLong(Replicator::getSyncedPosition))
         .map(Replicator::getPeer)
         .orElse(null);

@@ -54,11 +54,19 @@ sealed interface Message {
       long epoch, long incarnation, long receivedPosition, long syncedPosition, boolean isReplaying)
       implements Message {}
 
+  /**
+   * Asserts the leadership on a connection on which no entries queue. Unlike a {@link Heartbeat} it
+   * overtakes appends, so its answer says nothing about them.
+   */
+  record KeepAlive() implements Message {}
+
+  record KeepAliveResponse() implements Message {}
+
   /** The follower lacks an append's previous entry and suggests {@code nextPosition} instead. */
   record Rejection(long epoch, long nextPosition) implements Message {}
 
   /** The leader has stepped down. The successor, unless it is 0, starts an election at once. */
-  record Resignation(long successorNodeId) implements Message {}
+  record Resignation(long successorNodeId, ElectionCause cause) implements Message {}
 
   /**
    * Asks for a vote in the sender's term, or whether there would be one in the next term.

@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
@@ -24,7 +25,7 @@ import org.nunatak.runtime.StoreException;
  * once. The event loop never waits for a sync.
  */
 public final class RaftLog implements ReplicatedLog {
-  private record Transfer(CompletableFuture<Void> future, long deadlineTick) {}
+  private record Transfer(CompletableFuture<Void> future, long deadlineTick, ElectionCause cause) {}
 
   private final EventLoop loop;
   private final RandomGenerator random;
@@ -242,14 +243,26 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
-  public CompletableFuture<Void> transferLeadership() {
+  public void setPreferredLeaders(Set<Long> nodeIds) {
+    member.setPreferredLeaders(nodeIds);
+  }
+
+  @Override
+  public ElectionCause getElectionCause() {
+    return member.getElectionCause();
+  }
+
+  @Override
+  public CompletableFuture<Void> transferLeadership(ElectionCause cause) {
     if (member.getLeaderRole() == null || store.getOutline().getVoters().getPeers().size() == 1) {
       return CompletableFuture.completedFuture(null);
     }
-    if (transfer == null) {
-      transfer = new Transfer(new CompletableFuture<>(), tickCount + Timing.TRANSFER_TICKS);
-      loop.execute(() -> runEvent(() -> {}));
-    }
+    // The latest cause applies, because it may permit more successors.
+    transfer =
+        transfer == null
+            ? new Transfer(new CompletableFuture<>(), tickCount + Timing.TRANSFER_TICKS, cause)
+            : new Transfer(transfer.future(), transfer.deadlineTick(), cause);
+    loop.execute(() -> runEvent(() -> {}));
     return transfer.future();
   }
 
@@ -338,7 +351,7 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   private void continueTransfer(Transfer current) {
-    member.tryTransferLeadership();
+    member.tryTransferLeadership(current.cause());
     if (member.getLeaderRole() == null && member.getLeader() != null) {
       transfer = null;
       current.future().complete(null);

@@ -3,6 +3,7 @@ package org.nunatak.log;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -37,6 +38,7 @@ final class RaftMember implements Election.Listener {
   private long tickCount;
   private long leaderSilentTicks;
   private boolean hasLeaderResigned;
+  private ElectionCause electionCause = ElectionCause.STARTUP;
 
   RaftMember(
       NodeLifecycle lifecycle,
@@ -85,6 +87,15 @@ final class RaftMember implements Election.Listener {
     return statusPoll.hasRecoveredEntries();
   }
 
+  /** Returns why the last leadership before the current one ended. */
+  ElectionCause getElectionCause() {
+    return electionCause;
+  }
+
+  void setPreferredLeaders(Set<Long> nodeIds) {
+    election.setPreferredLeaders(nodeIds);
+  }
+
   /** Returns the leader role, if this member has it. */
   @Nullable Leader getLeaderRole() {
     return leader;
@@ -123,8 +134,8 @@ final class RaftMember implements Election.Listener {
             new Message.StatusRequest(incarnation, store.getKnownCommitId()));
       }
     } else if (!leader.hasQuorum()) {
-      resign(NO_SUCCESSOR);
-    } else if (!leader.isOutgoing() || !tryTransferLeadership()) {
+      resign(NO_SUCCESSOR, ElectionCause.QUORUM_LOST);
+    } else if (!leader.isOutgoing() || !tryTransferLeadership(ElectionCause.VOTER_REMOVAL)) {
       requireNonNull(leader).handleTick();
     }
   }
@@ -184,7 +195,7 @@ final class RaftMember implements Election.Listener {
 
   @Override
   public void onElected() {
-    LOGGER.info("Leading the log in term {}", store.getTerm());
+    LOGGER.info("Leading the log in term {}; cause: {}", store.getTerm(), electionCause.getLabel());
     leader = new Leader(store, raftTransport, loop);
     leader.start();
   }
@@ -200,12 +211,16 @@ final class RaftMember implements Election.Listener {
   }
 
   /** Resigns in favour of an up-to-date voter, and returns whether there was one. */
-  boolean tryTransferLeadership() {
-    Peer successor = leader == null ? null : leader.findSuccessor();
-    if (successor != null) {
-      resign(successor.nodeId());
+  boolean tryTransferLeadership(ElectionCause cause) {
+    Set<Long> preferredIds = election.getPreferredLeaders();
+    Peer successor = leader == null ? null : leader.findSuccessor(preferredIds);
+    if (successor == null
+        || (cause == ElectionCause.PREFERRED_LEADER
+            && !preferredIds.contains(successor.nodeId()))) {
+      return false;
     }
-    return successor != null;
+    resign(successor.nodeId(), cause);
+    return true;
   }
 
   /** Gives up the leadership, if this member has it. */
@@ -214,6 +229,7 @@ final class RaftMember implements Election.Listener {
     if (formerLeader != null) {
       LOGGER.info("No longer leading the log, in term {}", store.getTerm());
       leader = null;
+      electionCause = ElectionCause.LEADER_TIMEOUT;
       leaderSilentTicks = Timing.ELECTION_TICKS;
       formerLeader.stop();
       stepDownListener.run();
@@ -248,9 +264,16 @@ final class RaftMember implements Election.Listener {
           requireNonNull(leader).handleAcknowledgement(sender.nodeId(), acknowledgement);
       case Message.Rejection rejection when leader != null ->
           requireNonNull(leader).handleRejection(sender.nodeId(), rejection);
+      case Message.KeepAlive _ when follower != null && !hasLeaderResigned -> {
+        followLeader(sender);
+        raftTransport.sendLiveness(sender, new Message.KeepAliveResponse());
+      }
+      case Message.KeepAliveResponse _ when leader != null ->
+          requireNonNull(leader).handleKeepAliveResponse(sender.nodeId());
       case Message.VoteRequest request -> election.handleVoteRequest(sender, request);
       case Message.Vote vote -> election.handleVote(sender.nodeId(), vote);
-      case Message.Resignation resignation -> handleResignation(resignation.successorNodeId());
+      case Message.Resignation resignation ->
+          handleResignation(resignation.successorNodeId(), resignation.cause());
       default -> {}
     }
   }
@@ -283,18 +306,22 @@ final class RaftMember implements Election.Listener {
         store.getTerm());
     leaderSilentTicks = 0;
     hasLeaderResigned = false;
+    electionCause = ElectionCause.LEADER_TIMEOUT;
     election.handleLeaderContact();
     return requireNonNull(follower);
   }
 
-  private void resign(long successorNodeId) {
+  private void resign(long successorNodeId, ElectionCause cause) {
+    LOGGER.info("Resigning in term {}; cause: {}", store.getTerm(), cause.getLabel());
     raftTransport.sendToOthers(
-        store.getOutline().getVoters(), new Message.Resignation(successorNodeId));
+        store.getOutline().getVoters(), new Message.Resignation(successorNodeId, cause));
     election.postpone(Timing.ELECTION_TICKS);
     stepDown();
+    electionCause = cause;
   }
 
-  private void handleResignation(long successorNodeId) {
+  private void handleResignation(long successorNodeId, ElectionCause cause) {
+    electionCause = cause;
     hasLeaderResigned = true;
     leaderSilentTicks = Math.max(leaderSilentTicks, Timing.ELECTION_TICKS);
     election.postpone(successorNodeId == NO_SUCCESSOR ? 0 : Timing.ELECTION_RETRY_TICKS);

@@ -17,6 +17,8 @@ final class RaftTransport {
       RpcMethod.ofControl("log.message", Message.Envelope.class, Empty.class);
   private static final RpcMethod<Message.Envelope, Empty> BULK_MESSAGE =
       RpcMethod.ofBulk("log.bulkMessage", Message.Envelope.class, Empty.class);
+  private static final RpcMethod<Message.Envelope, Empty> LIVENESS_MESSAGE =
+      RpcMethod.ofLiveness("log.keepAlive", Message.Envelope.class, Empty.class);
   private static final CompletableFuture<Empty> NO_RESPONSE =
       CompletableFuture.completedFuture(Empty.INSTANCE);
 
@@ -47,7 +49,8 @@ final class RaftTransport {
 
   /** Passes received messages to {@code handler} on the loop. */
   void registerHandler(Consumer<Message.Envelope> handler, Consumer<Throwable> failureHandler) {
-    for (RpcMethod<Message.Envelope, Empty> method : List.of(MESSAGE, BULK_MESSAGE)) {
+    for (RpcMethod<Message.Envelope, Empty> method :
+        List.of(MESSAGE, BULK_MESSAGE, LIVENESS_MESSAGE)) {
       transport.register(
           method,
           loop,
@@ -81,6 +84,11 @@ final class RaftTransport {
 
   void send(Peer receiver, Message message) {
     transport.send(receiver, MESSAGE, createEnvelope(receiver, message));
+  }
+
+  /** Sends {@code message} past all queued entries. */
+  void sendLiveness(Peer receiver, Message message) {
+    transport.send(receiver, LIVENESS_MESSAGE, createEnvelope(receiver, message));
   }
 
   /** Sends {@code message} without delaying latency-sensitive traffic. */

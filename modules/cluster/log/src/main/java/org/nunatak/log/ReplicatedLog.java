@@ -3,6 +3,7 @@ package org.nunatak.log;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.nunatak.rpc.Peer;
 import org.nunatak.runtime.VerifiableFiles;
@@ -144,7 +145,13 @@ public interface ReplicatedLog extends AutoCloseable, VerifiableFiles {
   void setRoundInterval(Duration interval);
 
   /** Hands the leadership, if this node has it, to another voter. */
-  CompletableFuture<Void> transferLeadership();
+  CompletableFuture<Void> transferLeadership(ElectionCause cause);
+
+  /** Names the voters that start an election first, and that a leader prefers as its successor. */
+  void setPreferredLeaders(Set<Long> nodeIds);
+
+  /** On the leader, returns the cause of the election that it won. */
+  ElectionCause getElectionCause();
 
   @Override
   void close();

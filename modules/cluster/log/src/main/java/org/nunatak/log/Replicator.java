@@ -51,6 +51,8 @@ final class Replicator {
   private boolean isReplaying;
   private boolean isStopped;
   private int silentTicks;
+  private int keepAliveSilentTicks;
+  private long tickCount;
   private int stalledTicks;
   private int resendTicks = Timing.RESEND_TICKS;
 
@@ -79,7 +81,7 @@ final class Replicator {
 
   /** Returns whether the follower has failed to respond for long enough to end a leadership. */
   boolean isSilent() {
-    return silentTicks >= Timing.QUORUM_TICKS;
+    return Math.min(silentTicks, keepAliveSilentTicks) >= Timing.QUORUM_TICKS;
   }
 
   /** Returns whether the follower has just responded. Unlike silence, this needs evidence. */
@@ -125,7 +127,12 @@ final class Replicator {
   }
 
   void handleTick() {
-    silentTicks = Math.min(silentTicks + 1, Timing.QUORUM_TICKS);
+    silentTicks = Math.min(silentTicks + 1, Timing.ACKNOWLEDGEMENT_TIMEOUT_TICKS);
+    keepAliveSilentTicks = Math.min(keepAliveSilentTicks + 1, Timing.QUORUM_TICKS);
+    if (++tickCount % Timing.KEEP_ALIVE_PERIOD_TICKS == 0
+        && silentTicks < Timing.ACKNOWLEDGEMENT_TIMEOUT_TICKS) {
+      raftTransport.sendLiveness(peer, new Message.KeepAlive());
+    }
     boolean isWaiting =
         !isTransferring
             && !inFlightAppends.isEmpty()
@@ -160,6 +167,10 @@ final class Replicator {
       resendTicks = Math.min(resendTicks * 2, Timing.MAX_RETRY_TICKS);
       rewindTo(receivedPosition > 0 ? receivedPosition + 1 : getLastPosition());
     }
+  }
+
+  void handleKeepAliveResponse() {
+    keepAliveSilentTicks = 0;
   }
 
   void handleRejection(Message.Rejection rejection) {

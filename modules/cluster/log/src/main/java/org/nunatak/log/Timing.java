@@ -27,6 +27,14 @@ final class Timing {
 
   static final int ELECTION_JITTER_TICKS = 4;
 
+  /** Preferred leaders draw from this first part of the jitter, and the others from the last. */
+  static final int PREFERRED_JITTER_TICKS = 1;
+
+  static final int KEEP_ALIVE_PERIOD_TICKS = 2;
+
+  /** A follower that acknowledges nothing for this long gets no more keep-alive messages. */
+  static final int ACKNOWLEDGEMENT_TIMEOUT_TICKS = 200;
+
   /** A leader steps down after this long without acknowledgements from a majority. */
   static final int QUORUM_TICKS = 16;
 

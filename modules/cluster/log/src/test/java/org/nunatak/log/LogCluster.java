@@ -23,6 +23,7 @@ final class LogCluster {
   final List<LogNode> nodes = new ArrayList<>();
   final NavigableMap<Long, LogEntry> entries = new TreeMap<>();
   final TreeSet<Long> truncationPositions = new TreeSet<>(List.of(1L));
+  final List<ElectionCause> electionCauses = new ArrayList<>();
   private long nextNodeId = 1;
 
   /** Starts {@code nodeCount} nodes, of which the first {@code voterCount} vote. */

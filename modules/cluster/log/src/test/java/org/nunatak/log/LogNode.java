@@ -94,6 +94,7 @@ final class LogNode implements ReplicatedLog.Listener {
   public void onLeadershipGained() {
     assertThat(isLeader).isFalse();
     isLeader = true;
+    cluster.electionCauses.add(log.getElectionCause());
   }
 
   @Override

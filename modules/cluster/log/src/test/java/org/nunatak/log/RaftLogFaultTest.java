@@ -90,7 +90,7 @@ final class RaftLogFaultTest {
       case 4 -> network.partition(List.of(node.machine, shuffled.getLast().machine));
       case 5 -> network.blockLink(shuffled.getLast().machine, node.machine);
       case 6, 7 -> cluster.requestVoters(shuffled.subList(0, 1 + 2 * random.nextInt(3)));
-      case 8 -> node.loop.execute(() -> node.log.transferLeadership());
+      case 8 -> node.loop.execute(() -> node.log.transferLeadership(ElectionCause.SHUTDOWN));
       case 9 -> cluster.truncationPositions.add(cluster.getCommittedPosition() + random.nextInt(2));
       case 10 ->
           node.machine.setIoLatency(Latency.ofMicros(100, random.nextBoolean() ? 2000 : 200_000));

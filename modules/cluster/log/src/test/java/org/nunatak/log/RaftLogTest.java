@@ -116,7 +116,7 @@ final class RaftLogTest {
     restarted.start(false);
     cluster.simulation.runFor(Duration.ofMillis(200));
     if (isTransfer) {
-      leader.loop.execute(leader.log::transferLeadership);
+      leader.loop.execute(() -> leader.log.transferLeadership(ElectionCause.SHUTDOWN));
     } else {
       leader.machine.crash();
     }
@@ -145,7 +145,8 @@ final class RaftLogTest {
     long startNanos = cluster.simulation.getNanoTime();
 
     cluster.simulation.await(
-        CompletableFuture.supplyAsync(leader.log::transferLeadership, leader.loop)
+        CompletableFuture.supplyAsync(
+                () -> leader.log.transferLeadership(ElectionCause.SHUTDOWN), leader.loop)
             .thenCompose(future -> future));
 
     assertThat(cluster.awaitLeader()).isNotEqualTo(leader);

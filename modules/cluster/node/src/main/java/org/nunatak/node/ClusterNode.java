@@ -10,6 +10,7 @@ import org.nunatak.log.StoredLog;
 import org.nunatak.placement.Placement;
 import org.nunatak.protocol.ClusterStatus;
 import org.nunatak.protocol.ClusterSummary;
+import org.nunatak.protocol.ControlPlaneStatistics;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.InitialReplication;
 import org.nunatak.protocol.LeaderMethods;
@@ -234,6 +235,11 @@ final class ClusterNode implements Node {
   @Override
   public void setScrubInterval(Duration interval) {
     replica.setScrubInterval(interval);
+  }
+
+  @Override
+  public ControlPlaneStatistics getControlPlaneStatistics() {
+    return sequencer.getControlPlaneStatistics();
   }
 
   @Override

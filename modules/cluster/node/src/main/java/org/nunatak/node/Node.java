@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.protocol.ClusterStatus;
 import org.nunatak.protocol.ClusterSummary;
+import org.nunatak.protocol.ControlPlaneStatistics;
 import org.nunatak.replica.DamageStatistics;
 import org.nunatak.storage.StoreMaintenance;
 
@@ -18,6 +19,8 @@ public interface Node extends AutoCloseable {
   void setScrubInterval(Duration interval);
 
   DamageStatistics getDamageStatistics();
+
+  ControlPlaneStatistics getControlPlaneStatistics();
 
   /** Returns whether the node is a member, hears from a leader and has caught up with the log. */
   boolean isReady();

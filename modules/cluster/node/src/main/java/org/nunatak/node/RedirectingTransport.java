@@ -71,6 +71,11 @@ final class RedirectingTransport implements Transport {
     delegate.send(redirect(peer), method, request);
   }
 
+  @Override
+  public boolean isCongested() {
+    return delegate.isCongested();
+  }
+
   private Peer redirect(Peer peer) {
     return discoveredPeersById.isEmpty()
         ? peer

@@ -1,10 +1,14 @@
 package org.nunatak.protocol;
 
+import com.google.common.base.Suppliers;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Lists;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.StoreException;
@@ -15,10 +19,14 @@ public final class ClusterState {
   public static final ClusterState EMPTY =
       of(new ClusterMetadata(0, List.of(), List.of(), List.of(), List.of(), 0, 0, List.of()));
 
+  /** A smaller cluster has no dedicated voters. */
+  public static final int MIN_LARGE_NODE_COUNT = 19;
+
   private final ClusterMetadata metadata;
   private final RangeMap rangeMap;
   private final List<NodeInfo> members;
   private final Map<Long, NodeInfo> nodesById = new HashMap<>();
+  private final Supplier<Set<Long>> dedicatedVoters = Suppliers.memoize(this::findDedicatedVoters);
 
   private ClusterState(ClusterMetadata metadata, RangeMap rangeMap) {
     this.metadata = metadata;
@@ -125,6 +133,19 @@ public final class ClusterState {
     return metadata.logVoters();
   }
 
+  /**
+   * Returns the log voters of a large cluster that store no range. They are preferred as leaders,
+   * and get no work that another node can do (journal/dedicated-voters.md).
+   */
+  public Set<Long> getDedicatedVoters() {
+    return dedicatedVoters.get();
+  }
+
+  /** See {@link #getDedicatedVoters}. */
+  public boolean isDedicatedVoter(long nodeId) {
+    return getDedicatedVoters().contains(nodeId);
+  }
+
   public List<OpenLoad> getLoads() {
     return metadata.loads();
   }
@@ -146,6 +167,15 @@ public final class ClusterState {
               .formatted(
                   metadata.getTimeline().toTimestamp(snapshot), metadata.getOldestTimestamp()));
     }
+  }
+
+  private Set<Long> findDedicatedVoters() {
+    return members.size() < MIN_LARGE_NODE_COUNT
+        ? ImmutableSet.of()
+        : getLogVoters().stream()
+            .filter(nodeId ->
+                rangeMap.getRanges().stream().noneMatch(range -> range.isStoredOn(nodeId)))
+            .collect(ImmutableSet.toImmutableSet());
   }
 
   private static <T> List<T> put(List<T> values, T value, ToLongFunction<T> getId) {

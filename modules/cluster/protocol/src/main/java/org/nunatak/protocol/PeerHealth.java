@@ -40,6 +40,7 @@ public final class PeerHealth {
   private volatile Suspicions suspicions = new Suspicions(Set.of(), 0);
   private volatile Set<Long> laggingNodeIds = Set.of();
   private volatile Set<Long> watchedNodeIds = Set.of();
+  private volatile boolean isCongested;
 
   /** A moving average over short remote reads. A lost update does no harm. */
   private volatile long meanReadLatencyNanos;
@@ -110,15 +111,23 @@ public final class PeerHealth {
         .toList();
   }
 
-  /** Returns whether this voter's round trips to {@code voterIds} far exceed those among them. */
+  /**
+   * Returns whether this voter's round trips to {@code voterIds} far exceed those among them, and
+   * its own traffic does not explain that.
+   */
   public boolean isSlowerThanVoters(Collection<Long> voterIds) {
-    return isSlow(
-        getMedianRoundTripNanos(voterIds),
-        findMedianNanos(voterIds, PeerState::getVoterRoundTripNanos));
+    return !isCongested
+        && isSlow(
+            getMedianRoundTripNanos(voterIds),
+            findMedianNanos(voterIds, PeerState::getVoterRoundTripNanos));
   }
 
   long getMedianRoundTripNanos(Collection<Long> nodeIds) {
     return findMedianNanos(nodeIds, PeerState::getRoundTripNanos);
+  }
+
+  void setCongested(boolean isCongested) {
+    this.isCongested = isCongested;
   }
 
   boolean isWatched(long nodeId) {

@@ -23,12 +23,15 @@ public final class PeerMonitor {
   private static final RpcMethod<Empty, PingResponse> PING =
       RpcMethod.of("node.ping", Empty.class, PingResponse.class);
 
+  private static final RpcMethod<Empty, PingResponse> LIVENESS_PING =
+      RpcMethod.ofLiveness("node.pingLiveness", Empty.class, PingResponse.class);
   static final RpcMethod<Empty, Empty> CONTROL_PING =
       RpcMethod.ofControl("node.pingControl", Empty.class, Empty.class);
 
   private static final Duration TICK_INTERVAL = Duration.ofMillis(100);
   private static final Duration PING_TIMEOUT = Duration.ofSeconds(2);
-  private static final Duration WATCH_INTERVAL = Duration.ofMillis(300);
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(300);
+  private static final int TICKS_PER_ROUND_TRIP = 2;
   private static final Duration MIN_PING_INTERVAL = Duration.ofMillis(40);
 
   /** Bounds the handshakes of this node and, since each has its own turn, of one that returns. */
@@ -41,6 +44,7 @@ public final class PeerMonitor {
   private final long selfId;
   private final Supplier<ClusterState> stateSupplier;
   private long nextNodeNumber;
+  private long tickCount;
   private volatile long voterRoundTripNanos;
   private volatile List<Long> slowDiskNodeIds = List.of();
   private volatile List<Long> lowDiskSpaceNodeIds = List.of();
@@ -63,12 +67,14 @@ public final class PeerMonitor {
       lowDiskSpaceNodeIds = heartbeat.lowDiskSpaceNodeIds();
     });
     long startNanos = loop.getNanoTime();
-    transport.register(
-        PING,
-        Runnable::run,
-        _ ->
-            CompletableFuture.completedFuture(
-                new PingResponse(voterRoundTripNanos, loop.getNanoTime() - startNanos)));
+    for (RpcMethod<Empty, PingResponse> method : List.of(PING, LIVENESS_PING)) {
+      transport.register(
+          method,
+          Runnable::run,
+          _ ->
+              CompletableFuture.completedFuture(
+                  new PingResponse(voterRoundTripNanos, loop.getNanoTime() - startNanos)));
+    }
     transport.register(CONTROL_PING, Runnable::run, CompletableFuture::completedFuture);
     loop.schedule(TICK_INTERVAL, this::tick);
   }
@@ -145,7 +151,11 @@ public final class PeerMonitor {
     ClusterState state = stateSupplier.get();
     List<NodeInfo> nodes = state.getNodes();
     List<Long> voterIds = state.getLogVoters().contains(selfId) ? state.getLogVoters() : List.of();
-    voterRoundTripNanos = health.getMedianRoundTripNanos(voterIds);
+    boolean isCongested = transport.isCongested();
+    health.setCongested(isCongested);
+    // This node may be what fills the leader's link, so it is no reference then.
+    voterRoundTripNanos = isCongested ? 0 : health.getMedianRoundTripNanos(voterIds);
+    boolean isMeasuring = ++tickCount % TICKS_PER_ROUND_TRIP == 0;
     boolean isPartitioned = leaderTracker.isPartitioned();
     for (NodeInfo node : nodes) {
       long nodeId = node.getNodeId();
@@ -153,9 +163,12 @@ public final class PeerMonitor {
       if (isPartitioned || health.isSuspected(nodeId)) {
         peer.setConnected(false);
       }
-      boolean isWatched =
-          peer.getSilenceNanos() > 0 || health.isWatched(nodeId) || voterIds.contains(nodeId);
-      if (isWatched && isPingable(nodeId) && peer.isPingDue(WATCH_INTERVAL)) {
+      if (isMeasuring
+          && (health.isWatched(nodeId) || voterIds.contains(nodeId))
+          && isPingable(nodeId)) {
+        measureRoundTrip(node.peer());
+      }
+      if (peer.getSilenceNanos() > 0 && isPingable(nodeId) && peer.isPingDue(RETRY_INTERVAL)) {
         sendPing(node.peer());
       }
     }
@@ -181,14 +194,24 @@ public final class PeerMonitor {
     }
   }
 
-  private void sendPing(Peer peer) {
+  private void measureRoundTrip(Peer peer) {
     PeerState state = health.getPeer(peer.nodeId());
     long sendNanos = loop.getNanoTime();
+    transport
+        .call(peer, LIVENESS_PING, Empty.INSTANCE, PING_TIMEOUT)
+        .thenAccept(response -> {
+          state.recordPingResponse(sendNanos, response.voterRoundTripNanos());
+          state.recordUptime(response.uptimeNanos());
+        });
+  }
+
+  private void sendPing(Peer peer) {
+    PeerState state = health.getPeer(peer.nodeId());
     state.recordPing();
     transport
         .call(peer, PING, Empty.INSTANCE, PING_TIMEOUT)
         .thenAccept(response -> {
-          state.recordPingResponse(sendNanos, response.voterRoundTripNanos());
+          state.recordAnswer();
           state.recordUptime(response.uptimeNanos());
         });
   }

@@ -97,9 +97,12 @@ public final class PeerState {
     return Duration.ofNanos(nanoClock.getAsLong() - startNanos);
   }
 
-  /** Returns the median of the last pings, which is 0 until half of them have been answered. */
+  /**
+   * Returns the minimum of the last round trips, which is 0 until all have been measured. Load
+   * delays some pings, and a slow machine all of them.
+   */
   synchronized long getRoundTripNanos() {
-    return Arrays.stream(roundTripNanos).sorted().toArray()[ROUND_TRIP_SAMPLE_COUNT / 2];
+    return Arrays.stream(roundTripNanos).min().orElseThrow();
   }
 
   /** Returns the peer's own median round trip to the log voters, or 0. */
@@ -135,7 +138,7 @@ public final class PeerState {
     this.isConnected = isConnected;
   }
 
-  private void recordAnswer() {
+  synchronized void recordAnswer() {
     lastAnswerNanos = nanoClock.getAsLong();
     isPingUnanswered = false;
   }

@@ -70,14 +70,14 @@ class PeerHealthTest {
   }
 
   @Test
-  void aNodeIsSlowWhileMostOfItsRecentPingsAre() {
+  void aNodeIsSlowWhileAllOfItsRecentPingsAre() {
     nodeIds.forEach(nodeId -> answerPings(nodeId, 9, 3, 3));
-    answerPings(1, 4, 30, 30);
+    answerPings(1, 8, 30, 30);
     assertThat(health.findSlowNodes(nodeIds)).isEmpty();
     answerPings(1, 1, 30, 30);
     assertThat(health.findSlowNodes(nodeIds)).containsExactly(1L);
     assertThat(health.isSlowerThanVoters(nodeIds)).isFalse();
-    answerPings(1, 5, 3, 3);
+    answerPings(1, 1, 3, 3);
     assertThat(health.findSlowNodes(nodeIds)).isEmpty();
   }
 
@@ -99,6 +99,15 @@ class PeerHealthTest {
     nodeIds.forEach(nodeId -> answerPings(nodeId, 1, 30, 3));
     assertThat(health.isSlowerThanVoters(nodeIds)).isTrue();
     assertThat(health.findSlowNodes(nodeIds)).isEmpty();
+  }
+
+  @Test
+  void aCongestedLinkDoesNotMakeThisNodeSlow() {
+    nodeIds.forEach(nodeId -> answerPings(nodeId, 9, 30, 3));
+    health.setCongested(true);
+    assertThat(health.isSlowerThanVoters(nodeIds)).isFalse();
+    health.setCongested(false);
+    assertThat(health.isSlowerThanVoters(nodeIds)).isTrue();
   }
 
   private void answerPings(long nodeId, int count, long roundTripMillis, long reportedMillis) {

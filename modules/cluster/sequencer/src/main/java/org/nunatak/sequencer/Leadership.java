@@ -73,7 +73,7 @@ final class Leadership {
       boolean isLogRestored) {
     service = new ServiceState(context, isLogRestored);
     handover = new Handover(context);
-    slowNodes = new SlowNodeDetector(peerHealth, context.loop().getNanoTime());
+    slowNodes = new SlowNodeDetector(peerHealth);
     lineage = new LineageCoordinator(context, leadershipId);
     heartbeats = new HeartbeatSender(self, transport, context, slowNodes, lineage);
     this.context = context;
@@ -150,11 +150,7 @@ final class Leadership {
         times.tick();
         retention.tick();
       }
-      if (slowNodes.tryStartHandover(context.getState(), context.loop().getNanoTime())) {
-        LOGGER.warn(
-            "handing over the leadership, because this node is slower than the other voters");
-        context.log().transferLeadership();
-      }
+      handover.checkLeader(slowNodes.isLeaderSlow(context.getState()), slowNodes::isSlow);
     }
     if (service.isActive()) {
       snapshots.tick();

@@ -11,12 +11,14 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.log.AppliedLog;
+import org.nunatak.log.ElectionCause;
 import org.nunatak.log.LogEntry;
 import org.nunatak.log.RaftLog;
 import org.nunatak.log.ReplicatedLog;
 import org.nunatak.placement.Placement;
 import org.nunatak.protocol.ClusterMetadata;
 import org.nunatak.protocol.ClusterSettings;
+import org.nunatak.protocol.ControlPlaneStatistics;
 import org.nunatak.protocol.Heartbeat;
 import org.nunatak.protocol.HistoryCheck;
 import org.nunatak.protocol.InitialReplication;
@@ -27,6 +29,7 @@ import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.LogStream;
 import org.nunatak.protocol.NodeInfo;
 import org.nunatak.protocol.PeerHealth;
+import org.nunatak.protocol.Submission;
 import org.nunatak.protocol.TermProbe;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.RpcMethod;
@@ -47,6 +50,7 @@ import org.nunatak.sequencer.delivery.LogServer;
 import org.nunatak.sequencer.delivery.LogStreamServer;
 import org.nunatak.sequencer.delivery.ServedLog;
 import org.nunatak.sequencer.delivery.VoterLog;
+import org.nunatak.sequencer.leader.ControlPlaneCounters;
 import org.nunatak.sequencer.leader.KeyExpiry;
 import org.nunatak.sequencer.leader.LeaderContext;
 import org.nunatak.sequencer.leader.LogAppender;
@@ -71,7 +75,9 @@ public final class Sequencer implements AutoCloseable {
   private final JoinGuard joinGuard;
   private final AppliedLog appliedLog;
   private final Executor planningExecutor;
+  private final Executor ioExecutor;
   private final CommittedLog committedLog = new CommittedLog();
+  private final ControlPlaneCounters counters = new ControlPlaneCounters();
 
   /** The idempotency keys, the entries that are not yet durable, and the leader's recent terms. */
   private final MemoryAccount memory;
@@ -118,6 +124,7 @@ public final class Sequencer implements AutoCloseable {
     this.peerHealth = peerHealth;
     this.placementFactory = placementFactory;
     planningExecutor = environment.createEventLoop("placement");
+    ioExecutor = environment.getIoExecutor();
     this.loop = loop;
     this.transport = transport;
     this.self = self;
@@ -147,7 +154,7 @@ public final class Sequencer implements AutoCloseable {
    */
   public void onHeartbeat(Heartbeat heartbeat) {
     if (leadership != null && isDiskStalled.getAsBoolean()) {
-      leadership.getHandover().startHandover(isDiskStalled);
+      leadership.getHandover().startHandover(ElectionCause.STALLED_DISK, isDiskStalled);
     }
 
     lastSuspects = heartbeat.suspects();
@@ -156,6 +163,11 @@ public final class Sequencer implements AutoCloseable {
     }
     history.addSample(loop.getNanoTime(), heartbeat.snapshot());
     keyExpiry.addSample(loop.getNanoTime(), heartbeat.snapshot());
+  }
+
+  /** Thread-safe. */
+  public ControlPlaneStatistics getControlPlaneStatistics() {
+    return counters.getStatistics();
   }
 
   public VerifiableFiles getLogFiles() {
@@ -184,7 +196,7 @@ public final class Sequencer implements AutoCloseable {
 
   /** Hands over the leadership, if this node has it. Thread-safe. */
   public CompletableFuture<Void> transferLeadership() {
-    return CompletableFuture.supplyAsync(log::transferLeadership, loop)
+    return CompletableFuture.supplyAsync(() -> log.transferLeadership(ElectionCause.SHUTDOWN), loop)
         .thenCompose(future -> future);
   }
 
@@ -224,7 +236,7 @@ public final class Sequencer implements AutoCloseable {
     register(LeaderMethods.GET_STATUS, (leader, _) -> leader.getStatusCollector().getStatus());
     register(LeaderMethods.GET_SUMMARY, (leader, id) -> leader.getStatusCollector().getSummary(id));
     register(LeaderMethods.SUBMIT, (leader, request) -> leader.getAdmission().submit(request));
-    register(LeaderMethods.SUBMIT_BULK, (leader, request) -> leader.getAdmission().submit(request));
+    register(LeaderMethods.SUBMIT_BULK, this::submitBulk);
     register(
         LeaderMethods.RESERVE_PATTERNS,
         (leader, request) -> leader.getAdmission().reservePatterns(request));
@@ -268,6 +280,22 @@ public final class Sequencer implements AutoCloseable {
     registerReport(LeaderMethods.REPORT_PROGRESS, Leadership::addProgress);
     registerReport(LeaderMethods.REPORT_GROUP_PROGRESS, Leadership::addGroupProgress);
     registerReport(LeaderMethods.REPORT_STATISTICS, Leadership::addStatistics);
+  }
+
+  private CompletableFuture<Submission.Result> submitBulk(Leadership leader, Submission request) {
+    if (!(request.condition() instanceof Submission.StagedOn staged)) {
+      return leader.getAdmission().submit(request);
+    }
+    return leader
+        .getAdmission()
+        .getTerms()
+        .admitAfterSearch(
+            staged,
+            ioExecutor,
+            () -> {
+              leader.getService().checkActive();
+              return leader.getAdmission().submit(request);
+            });
   }
 
   private CompletableFuture<Boolean> join(JoinRequest request) {
@@ -326,6 +354,7 @@ public final class Sequencer implements AutoCloseable {
       if (!metadata.nodes().isEmpty()) {
         transport.getClusterVersion().confirmVersion(metadata.getClusterVersion());
       }
+      log.setPreferredLeaders(committedLog.getHead().state().getDedicatedVoters());
       tailServer.onCommitted();
       logServer.onCommitted();
       if (leadership != null) {
@@ -345,6 +374,7 @@ public final class Sequencer implements AutoCloseable {
 
     @Override
     public void onLeadershipGained() {
+      counters.recordElection(log.getElectionCause());
       VoterClocks voterClocks = new VoterClocks(loop, transport, self.getNodeId(), wallClock);
       TimeIndex times = committedLog.getTimes();
       ClusterClock clock =
@@ -370,6 +400,7 @@ public final class Sequencer implements AutoCloseable {
               placementFactory.get(),
               initialReplication,
               keyExpiry,
+              counters,
               timer);
       leadership =
           new Leadership(

@@ -38,6 +38,7 @@ public final class NodeMetrics implements AutoCloseable {
             collectorMetrics,
             new JvmMemoryMetrics(),
             new MemoryMetrics(node.getGateway().getMemory()),
+            new ControlPlaneMetrics(node),
             new JvmThreadMetrics(),
             new ProcessorMetrics(),
             new FileDescriptorMetrics(),

@@ -1,9 +1,9 @@
 package org.nunatak.sequencer.admission;
 
+import com.google.common.collect.ImmutableList;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
@@ -25,10 +25,40 @@ final class BatchWindow {
 
   private static final class Generation {
     final long[] filter = new long[1 << FILTER_INDEX_BITS];
-    final List<Batch> batches = new ArrayList<>();
+    ImmutableList<Batch> batches = ImmutableList.of();
     long lastPosition;
     int termCount;
+  }
 
+  /**
+   * Batches that any thread may search while the window changes. A later batch only sets more bits
+   * of a shared filter, which hides no fingerprint.
+   */
+  static final class View {
+    private final List<FilteredBatches> generations;
+    private final long afterPosition;
+
+    private View(List<FilteredBatches> generations, long afterPosition) {
+      this.generations = generations;
+      this.afterPosition = afterPosition;
+    }
+
+    void collectMatches(long[] fingerprints, LongSet matches) {
+      long[] masks = new long[fingerprints.length];
+      Arrays.setAll(masks, index -> computeFilterMask(fingerprints[index]));
+      for (FilteredBatches generation : generations) {
+        for (int index = 0; index < masks.length; index++) {
+          if ((generation.filter()[getFilterIndex(fingerprints[index])] & masks[index])
+                  == masks[index]
+              && generation.containsAfter(fingerprints[index], afterPosition)) {
+            matches.add(fingerprints[index]);
+          }
+        }
+      }
+    }
+  }
+
+  private record FilteredBatches(long[] filter, List<Batch> batches) {
     boolean containsAfter(long fingerprint, long afterPosition) {
       for (Batch batch : batches) {
         if (batch.position() > afterPosition
@@ -75,7 +105,11 @@ final class BatchWindow {
     for (long fingerprint : sorted) {
       newest.filter[getFilterIndex(fingerprint)] |= computeFilterMask(fingerprint);
     }
-    newest.batches.add(new Batch(position, sorted));
+    newest.batches =
+        ImmutableList.<Batch>builder()
+            .addAll(newest.batches)
+            .add(new Batch(position, sorted))
+            .build();
     newest.lastPosition = position;
     newest.termCount += sorted.length;
     termCount += sorted.length;
@@ -90,22 +124,19 @@ final class BatchWindow {
    * Adds those {@code fingerprints} that occurred after {@code afterPosition} to {@code matches}.
    */
   void collectMatches(long[] fingerprints, long afterPosition, LongSet matches) {
-    if (generations.isEmpty() || generations.getFirst().lastPosition <= afterPosition) {
-      return;
+    if (!generations.isEmpty() && generations.getFirst().lastPosition > afterPosition) {
+      createView(afterPosition).collectMatches(fingerprints, matches);
     }
-    long[] masks = new long[fingerprints.length];
-    Arrays.setAll(masks, index -> computeFilterMask(fingerprints[index]));
-    for (Generation generation : generations) {
-      if (generation.lastPosition <= afterPosition) {
-        break;
-      }
-      for (int index = 0; index < masks.length; index++) {
-        if ((generation.filter[getFilterIndex(fingerprints[index])] & masks[index]) == masks[index]
-            && generation.containsAfter(fingerprints[index], afterPosition)) {
-          matches.add(fingerprints[index]);
-        }
-      }
-    }
+  }
+
+  /** Returns the batches after {@code afterPosition} that have been added so far. */
+  View createView(long afterPosition) {
+    return new View(
+        generations.stream()
+            .takeWhile(generation -> generation.lastPosition > afterPosition)
+            .map(generation -> new FilteredBatches(generation.filter, generation.batches))
+            .toList(),
+        afterPosition);
   }
 
   /** Uses the high bits, so that sorted fingerprints access a filter sequentially. */

@@ -2,8 +2,12 @@ package org.nunatak.sequencer.admission;
 
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.TermShards;
 import org.nunatak.runtime.memory.SizeLimit;
@@ -26,12 +30,17 @@ final class RecentTerms {
 
   private static final int RECORD_OVERHEAD_BYTES = 200;
 
+  /** The {@code matches} of {@code fingerprints} in the large batches between two positions. */
+  private record Search(
+      long[] fingerprints, long afterPosition, long lastPosition, LongSet matches) {}
+
   private final PositionWindow smallBatches = new PositionWindow(3 << 13, 16);
 
   private final BatchWindow largeBatches;
 
   private final SequencedMap<Long, LogRecord.Intern> recordsByPosition = new LinkedHashMap<>();
   private long recordByteCount;
+  private @Nullable Search lastSearch;
 
   /** Creates a window that knows nothing about the log up to {@code lastPosition}. */
   RecentTerms(long lastPosition) {
@@ -91,8 +100,35 @@ final class RecentTerms {
         matches.add(fingerprint);
       }
     }
-    largeBatches.collectMatches(fingerprints, afterPosition, matches);
+    long searchedPosition = afterPosition;
+    Search search = lastSearch;
+    if (search != null
+        && search.afterPosition() == afterPosition
+        && Arrays.equals(search.fingerprints(), fingerprints)) {
+      matches.addAll(search.matches());
+      searchedPosition = Math.max(afterPosition, search.lastPosition());
+      lastSearch = null;
+    }
+    largeBatches.collectMatches(fingerprints, searchedPosition, matches);
     return matches;
+  }
+
+  /**
+   * Searches the large batches on {@code executor}, so that {@link #findMatches} with the same
+   * arguments need only search those after {@code lastPosition}, the current end of the log.
+   * Completes on {@code loop}.
+   */
+  CompletableFuture<Void> prepareMatches(
+      long[] fingerprints,
+      long afterPosition,
+      long lastPosition,
+      Executor executor,
+      Executor loop) {
+    BatchWindow.View view = largeBatches.createView(afterPosition);
+    Search search = new Search(fingerprints, afterPosition, lastPosition, new LongOpenHashSet(0));
+    return CompletableFuture.runAsync(
+            () -> view.collectMatches(fingerprints, search.matches()), executor)
+        .thenRunAsync(() -> lastSearch = search, loop);
   }
 
   private static int getByteCount(LogRecord.Intern record) {

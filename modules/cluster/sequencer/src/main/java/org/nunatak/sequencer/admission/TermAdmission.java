@@ -3,7 +3,9 @@ package org.nunatak.sequencer.admission;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.FutureSequence;
@@ -30,6 +32,7 @@ public final class TermAdmission {
   private final TermIdPredictor predictor;
   private final BulkEntryPacer pacer;
   private final FutureSequence bulkInterns = new FutureSequence();
+  private final FutureSequence stagedAdmissions = new FutureSequence();
   private @Nullable StoreException closeFailure;
 
   TermAdmission(EventLoop loop, LogAppender appender, WriteGuard guard) {
@@ -75,6 +78,29 @@ public final class TermAdmission {
                 closeFailure == null
                     ? intern(newTerms)
                     : CompletableFuture.failedFuture(closeFailure)));
+  }
+
+  /**
+   * Calls {@code admit} after {@code executor} has searched the recent terms for {@code staged}.
+   * One batch at a time is admitted, each in a task of its own, so heartbeats and commits pass
+   * between.
+   */
+  public CompletableFuture<Submission.Result> admitAfterSearch(
+      Submission.StagedOn staged,
+      Executor executor,
+      Supplier<CompletableFuture<Submission.Result>> admit) {
+    return stagedAdmissions
+        .submit(() ->
+            predictor
+                .getRecentTerms()
+                .prepareMatches(
+                    staged.fingerprints(),
+                    staged.lookupPosition(),
+                    appender.getLastPosition(),
+                    executor,
+                    loop)
+                .thenApply(_ -> admit.get()))
+        .thenCompose(result -> result);
   }
 
   /** Appends a commit's terms and passes their IDs to {@code admitCommit}, or asks for a lookup. */

@@ -31,6 +31,10 @@ final class TermIdPredictor {
     recentTerms = new RecentTerms(lastPosition);
   }
 
+  RecentTerms getRecentTerms() {
+    return recentTerms;
+  }
+
   long estimateBytes() {
     return recentTerms.estimateBytes();
   }

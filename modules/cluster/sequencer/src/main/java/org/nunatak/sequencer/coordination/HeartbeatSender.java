@@ -147,7 +147,12 @@ public final class HeartbeatSender {
     ClusterState state = context.getState();
     Set<Long> excludedIds = Sets.union(suspectedIds, slowNodes.updateSlowNodes(state, relays));
     List<NodeInfo> newRelays =
-        RelayPlanner.chooseRelays(state, context.settings().relayThreshold(), excludedIds, relays);
+        RelayPlanner.chooseRelays(
+            state,
+            context.settings().relayThreshold(),
+            excludedIds,
+            relays,
+            slowNodes::isContended);
     long nowNanos = context.loop().getNanoTime();
     if (newRelays.equals(relays)
         && state.getNodes().equals(groupedState.getNodes())
@@ -157,6 +162,7 @@ public final class HeartbeatSender {
       return;
     }
     if (!newRelays.equals(relays)) {
+      context.counters().recordRelayChange();
       LOGGER.info("relays: {}", newRelays.stream().map(NodeInfo::httpUrl).toList());
     }
     relays = newRelays;

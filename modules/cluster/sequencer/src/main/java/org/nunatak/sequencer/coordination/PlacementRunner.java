@@ -47,6 +47,7 @@ public final class PlacementRunner {
         context.getState().getLoads().stream()
             .anyMatch(load -> load.isStaging() && !plannedState.getLoads().contains(load));
     if (!actions.isEmpty() && !hasNewStaging) {
+      context.counters().recordPlan();
       actionHandler.accept(actions);
     }
   }

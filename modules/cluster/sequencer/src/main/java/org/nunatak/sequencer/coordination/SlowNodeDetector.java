@@ -1,8 +1,6 @@
 package org.nunatak.sequencer.coordination;
 
-import com.google.common.collect.Sets;
 import com.google.common.math.Quantiles;
-import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -20,9 +18,6 @@ import org.nunatak.protocol.PeerHealth;
  * than most. Contention shows before a node has a role, so it only ranks the candidates for one.
  */
 public final class SlowNodeDetector {
-  /** Bounds the rate of handovers if the work of leading is what makes a node slow. */
-  private static final long HANDOVER_INTERVAL_NANOS = Duration.ofSeconds(30).toNanos();
-
   /** A node is contended from this excess over the median until the excess is below half of it. */
   private static final double EXCESS_STOLEN_FRACTION = 0.05;
 
@@ -30,11 +25,9 @@ public final class SlowNodeDetector {
   private Map<Long, Double> stolenFractionsByNode = Map.of();
   private Set<Long> contendedIds = Set.of();
   private List<Long> slowNodeIds = List.of();
-  private long lastHandoverNanos;
 
-  public SlowNodeDetector(PeerHealth health, long nowNanos) {
+  public SlowNodeDetector(PeerHealth health) {
     this.health = health;
-    lastHandoverNanos = nowNanos;
   }
 
   /** Returns the nodes that must not be relays. Slow ones are watched until they are fast again. */
@@ -45,7 +38,7 @@ public final class SlowNodeDetector {
     relays.forEach(relay -> watchedIds.add(relay.getNodeId()));
     health.setWatchedNodes(watchedIds);
     slowNodeIds = health.findSlowNodes(watchedIds);
-    return Sets.union(Set.copyOf(slowNodeIds), contendedIds);
+    return Set.copyOf(slowNodeIds);
   }
 
   public void setStolenFractions(Map<Long, Double> fractionsByNode) {
@@ -68,14 +61,12 @@ public final class SlowNodeDetector {
     return contendedIds.contains(nodeId);
   }
 
-  /** Returns whether the leader is slow and may hand over now, and if so counts that handover. */
-  public boolean tryStartHandover(ClusterState state, long nowNanos) {
-    if (nowNanos - lastHandoverNanos < HANDOVER_INTERVAL_NANOS
-        || !health.isSlowerThanVoters(state.getLogVoters())) {
-      return false;
-    }
-    lastHandoverNanos = nowNanos;
-    return true;
+  public boolean isLeaderSlow(ClusterState state) {
+    return health.isSlowerThanVoters(state.getLogVoters());
+  }
+
+  public boolean isSlow(long nodeId) {
+    return slowNodeIds.contains(nodeId);
   }
 
   public void stopWatching() {

@@ -1,26 +1,58 @@
 package org.nunatak.sequencer.leader;
 
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import org.nunatak.log.ElectionCause;
 import org.nunatak.protocol.LogRecord;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Hands the leadership to another voter when this node's disk is slow or stalled. */
+/**
+ * Hands the leadership to another voter when this node or its disk is slow, or it is no dedicated
+ * voter (journal/elections.md).
+ */
 public final class Handover {
   private static final Logger LOGGER = LoggerFactory.getLogger(Handover.class);
 
   /** Lets a healthy disk finish a large entry that the other voters have synced first. */
   private static final Duration SYNC_BACKLOG_TIMEOUT = Duration.ofSeconds(2);
 
+  /** Bounds the rate of the handovers that only shorten latency. */
+  private static final Duration MIN_HANDOVER_INTERVAL = Duration.ofSeconds(30);
+
   private final LeaderContext context;
   private CompletableFuture<?> attempt = CompletableFuture.completedFuture(null);
   private long syncBacklogSinceNanos;
+  private long lastHandoverNanos;
 
   public Handover(LeaderContext context) {
     this.context = context;
     syncBacklogSinceNanos = context.loop().getNanoTime();
+    lastHandoverNanos = context.loop().getNanoTime();
+  }
+
+  /**
+   * Hands over if {@code isLeaderSlow}, or if this node stores ranges and a dedicated voter can
+   * lead instead.
+   */
+  public void checkLeader(boolean isLeaderSlow, Predicate<Long> isNodeSlow) {
+    long nowNanos = context.loop().getNanoTime();
+    Set<Long> dedicatedIds = context.getState().getDedicatedVoters();
+    boolean hasPreferredSuccessor =
+        !dedicatedIds.contains(context.nodes().getLeaderId())
+            && dedicatedIds.stream().anyMatch(context.nodes()::isReachable)
+            && dedicatedIds.stream().noneMatch(isNodeSlow);
+    if ((isLeaderSlow || hasPreferredSuccessor)
+        && nowNanos - lastHandoverNanos >= MIN_HANDOVER_INTERVAL.toNanos()) {
+      lastHandoverNanos = nowNanos;
+      context
+          .log()
+          .transferLeadership(
+              isLeaderSlow ? ElectionCause.SLOW_LEADER : ElectionCause.PREFERRED_LEADER);
+    }
   }
 
   /** Hands over before the entries that wait for this node's disk alone make it refuse writes. */
@@ -32,7 +64,7 @@ public final class Handover {
       syncBacklogSinceNanos = nowNanos;
       LOGGER.warn(
           "handing over the leadership, because this node's disk is behind those of the other voters");
-      startHandover(context.appender()::hasSyncBacklog);
+      startHandover(ElectionCause.SLOW_DISK, context.appender()::hasSyncBacklog);
     }
   }
 
@@ -40,7 +72,7 @@ public final class Handover {
    * Hands over once a new record is committed, if {@code isNeeded} still holds. Only that shows
    * that a majority can fsync, as an election needs. Without a successor, queries would stop too.
    */
-  public void startHandover(BooleanSupplier isNeeded) {
+  public void startHandover(ElectionCause cause, BooleanSupplier isNeeded) {
     if (!attempt.isDone()) {
       return;
     }
@@ -52,7 +84,7 @@ public final class Handover {
             .waitForCommit(position)
             .thenCompose(_ ->
                 isNeeded.getAsBoolean()
-                    ? context.log().transferLeadership()
+                    ? context.log().transferLeadership(cause)
                     : CompletableFuture.completedFuture(null));
   }
 }

@@ -23,6 +23,7 @@ public record LeaderContext(
     Placement placement,
     InitialReplication initialReplication,
     KeyExpiry keyExpiry,
+    ControlPlaneCounters counters,
     CommitTimer timer) {
 
   /** Returns the state after all appended records. */

@@ -2,6 +2,7 @@ package org.nunatak.sequencer.leader;
 
 import java.time.Duration;
 import java.util.List;
+import org.nunatak.log.ElectionCause;
 import org.nunatak.protocol.NodeInfo;
 import org.nunatak.rpc.Peer;
 import org.nunatak.runtime.StoreException;
@@ -121,7 +122,7 @@ public final class ServiceState {
       LOGGER.warn("serving nothing, because the log was copied or restored: {}", describePoll());
       enterPhase(Phase.AWAITING_MAJORITY);
     } else if (isIncomplete() && elapsedNanos > INCOMPLETE_HANDOVER_DELAY.toNanos()) {
-      context.log().transferLeadership();
+      context.log().transferLeadership(ElectionCause.INCOMPLETE_LOG);
     }
   }
 

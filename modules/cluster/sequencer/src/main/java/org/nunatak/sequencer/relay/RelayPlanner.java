@@ -1,16 +1,14 @@
 package org.nunatak.sequencer.relay;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -29,37 +27,42 @@ public final class RelayPlanner {
 
   /**
    * Returns the relays, spread over the zones; none for at most {@code nodeLimit} nodes. Within a
-   * zone, {@code currentRelays} go first.
+   * zone, {@code currentRelays} go first, even if they are contended: contention moves between
+   * hosts, and each change makes a whole group reconnect.
    */
   public static List<NodeInfo> chooseRelays(
-      ClusterState state, int nodeLimit, Set<Long> excludedIds, List<NodeInfo> currentRelays) {
+      ClusterState state,
+      int nodeLimit,
+      Set<Long> excludedIds,
+      List<NodeInfo> currentRelays,
+      LongPredicate isContended) {
     if (state.getNodes().size() <= nodeLimit) {
       return List.of();
     }
     List<NodeInfo> members = listMembers(state);
-    Map<String, Deque<NodeInfo>> candidatesByZone = new LinkedHashMap<>();
-    for (NodeInfo node : members) {
-      if (node.state() == NodeInfo.State.ACTIVE && !excludedIds.contains(node.getNodeId())) {
-        Deque<NodeInfo> candidates =
-            candidatesByZone.computeIfAbsent(node.zone(), _ -> new ArrayDeque<>());
-        if (currentRelays.contains(node)) {
-          candidates.addFirst(node);
-        } else {
-          candidates.addLast(node);
-        }
-      }
+    Set<Long> currentIds =
+        currentRelays.stream().map(NodeInfo::getNodeId).collect(Collectors.toSet());
+    Comparator<NodeInfo> preference =
+        Comparator.comparing((NodeInfo node) -> !currentIds.contains(node.getNodeId()))
+            .thenComparing(node -> isContended.test(node.getNodeId()));
+    List<NodeInfo> candidates =
+        members.stream()
+            .filter(node ->
+                node.state() == NodeInfo.State.ACTIVE && !excludedIds.contains(node.getNodeId()))
+            .sorted(preference)
+            .toList();
+    Map<String, Integer> countsByZone = new HashMap<>();
+    Map<Long, Integer> zoneRanksByNode = new HashMap<>();
+    for (NodeInfo node : candidates) {
+      zoneRanksByNode.put(node.getNodeId(), countsByZone.merge(node.zone(), 1, Integer::sum));
     }
     int factor = state.getReplicationFactor();
-    long relayCount = factor * Math.max(1, Math.round(Math.sqrt(members.size()) / factor));
-    List<NodeInfo> relays = new ArrayList<>();
-    Deque<Deque<NodeInfo>> zones = new ArrayDeque<>(candidatesByZone.values());
-    while (relays.size() < relayCount && !zones.isEmpty()) {
-      Deque<NodeInfo> zone = zones.remove();
-      relays.add(zone.remove());
-      if (!zone.isEmpty()) {
-        zones.add(zone);
-      }
-    }
+    List<NodeInfo> relays =
+        candidates.stream()
+            .sorted(
+                Comparator.comparingInt(node -> zoneRanksByNode.getOrDefault(node.getNodeId(), 0)))
+            .limit(factor * Math.max(1, Math.round(Math.sqrt(members.size()) / factor)))
+            .toList();
     return members.stream().filter(relays::contains).toList();
   }
 

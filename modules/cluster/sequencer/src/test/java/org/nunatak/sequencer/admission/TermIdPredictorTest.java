@@ -3,6 +3,7 @@ package org.nunatak.sequencer.admission;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -107,6 +108,24 @@ class TermIdPredictorTest {
           LongStream.range(first, first + batchSize).toArray(), LongSet.of(), ++position);
     }
     assertThat(predictor.isExpired(position - 1)).isFalse();
+  }
+
+  @Test
+  void aPreparedSearchAlsoFindsTheBatchesThatFollowItsStart() {
+    long[] fingerprints = {1, 1001, 2001, 3001, 4001};
+    addStagedBatch(LongStream.range(0, 1000).toArray(), LongSet.of(), START_POSITION + 1);
+    List<Runnable> tasks = new ArrayList<>();
+    predictor
+        .getRecentTerms()
+        .prepareMatches(
+            fingerprints, START_POSITION, START_POSITION + 1, tasks::add, Runnable::run);
+    addStagedBatch(LongStream.range(1000, 2000).toArray(), LongSet.of(), START_POSITION + 2);
+    tasks.getFirst().run();
+    addStagedBatch(LongStream.range(2000, 3000).toArray(), LongSet.of(), START_POSITION + 3);
+    addStagedBatch(new long[] {3001}, LongSet.of(), START_POSITION + 4);
+
+    assertThat(predictor.findMatches(fingerprints, START_POSITION).toLongArray())
+        .containsExactlyInAnyOrder(1, 1001, 2001, 3001);
   }
 
   private void addStagedBatch(long[] fingerprints, LongSet matches, long position) {

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.nunatak.protocol.PeerHealth;
 
 final class SlowNodeDetectorTest {
-  private final SlowNodeDetector detector = new SlowNodeDetector(new PeerHealth(() -> 0), 0);
+  private final SlowNodeDetector detector = new SlowNodeDetector(new PeerHealth(() -> 0));
 
   @Test
   void nodesOnEquallyBusyHostsAreNotContended() {

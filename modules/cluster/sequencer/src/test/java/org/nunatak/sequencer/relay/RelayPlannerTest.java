@@ -8,9 +8,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.protocol.ClusterMetadata;
 import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.Keyspace;
@@ -27,19 +29,22 @@ final class RelayPlannerTest {
   @Test
   void choosesNoRelayInASmallCluster() {
     assertThat(
-            RelayPlanner.chooseRelays(createState(NODE_LIMIT, 3), NODE_LIMIT, Set.of(), List.of()))
+            RelayPlanner.chooseRelays(
+                createState(NODE_LIMIT, 3), NODE_LIMIT, Set.of(), List.of(), _ -> false))
         .isEmpty();
   }
 
   @Test
   void regroupsOnlyTheMembersOfASuspectedRelay() {
     ClusterState state = createState(201, 3);
-    List<NodeInfo> relays = RelayPlanner.chooseRelays(state, NODE_LIMIT, Set.of(), List.of());
+    List<NodeInfo> relays =
+        RelayPlanner.chooseRelays(state, NODE_LIMIT, Set.of(), List.of(), _ -> false);
     Map<Long, Peer> before = mapRelays(RelayPlanner.assignGroups(state, relays, Map.of()));
     NodeInfo failed = relays.getLast();
 
     List<NodeInfo> newRelays =
-        RelayPlanner.chooseRelays(state, NODE_LIMIT, Set.of(failed.getNodeId()), relays);
+        RelayPlanner.chooseRelays(
+            state, NODE_LIMIT, Set.of(failed.getNodeId()), relays, _ -> false);
     Map<Long, Peer> after = mapRelays(RelayPlanner.assignGroups(state, newRelays, before));
 
     assertThat(newRelays).hasSameSizeAs(relays).doesNotContain(failed);
@@ -50,8 +55,25 @@ final class RelayPlannerTest {
                         && !Objects.equals(before.get(nodeId), after.get(nodeId))))
         .as("nodes that changed relay, of which one may have become the new relay")
         .hasSizeLessThanOrEqualTo(1);
-    assertThat(RelayPlanner.chooseRelays(state, NODE_LIMIT, Set.of(), newRelays))
+    assertThat(RelayPlanner.chooseRelays(state, NODE_LIMIT, Set.of(), newRelays, _ -> false))
         .isEqualTo(newRelays);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 4})
+  void contentionRanksNewRelaysButReplacesNone(int zoneCount) {
+    ClusterState state = createState(201, zoneCount);
+    List<NodeInfo> relays =
+        RelayPlanner.chooseRelays(
+            state, NODE_LIMIT, Set.of(), List.of(), nodeId -> nodeId % 10 == 0);
+    assertThat(relays).hasSize(15).noneMatch(relay -> relay.getNodeId() % 10 == 0);
+
+    for (long remainder : LongStream.range(1, 10).toArray()) {
+      assertThat(
+              RelayPlanner.chooseRelays(
+                  state, NODE_LIMIT, Set.of(), relays, nodeId -> nodeId % 10 == remainder))
+          .isEqualTo(relays);
+    }
   }
 
   @ParameterizedTest
@@ -61,7 +83,9 @@ final class RelayPlannerTest {
 
     List<List<NodeInfo>> groups =
         RelayPlanner.assignGroups(
-            state, RelayPlanner.chooseRelays(state, NODE_LIMIT, Set.of(), List.of()), Map.of());
+            state,
+            RelayPlanner.chooseRelays(state, NODE_LIMIT, Set.of(), List.of(), _ -> false),
+            Map.of());
 
     assertThat(groups).hasSize(relayCount);
     assertThat(groups.stream().flatMap(List::stream))
