@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.gateway.snapshot.CommitHistory;
 import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.LeaderMethods;
@@ -50,10 +50,11 @@ final class CommitHistoryTest {
     checkSnapshots(readEntries());
   }
 
-  @Test
-  void theFirstThreeClocksCorrectTheClockOfTheFounder() {
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
+  void theFirstThreeClocksCorrectTheClockOfTheFounder(long seed) {
     RunContext context =
-        RunContext.create(Scenario.createLarge(1, 3, ClusterSettings.DEFAULTS), _ -> {});
+        RunContext.create(Scenario.createLarge(seed, 3, ClusterSettings.DEFAULTS), _ -> {});
     Checkers checkers = Checkers.start(context);
     Workload workload = new Workload(context, checkers);
     Recovery recovery = new Recovery(context, checkers, workload);

@@ -170,6 +170,7 @@ public final class StatusCollector {
     return context.isInitiallyReplicated()
         && state.getNodes().stream().allMatch(this::isNodeSettled)
         && membership.areLogVotersSettled()
+        && !context.appender().getClock().awaitsComparison(state.getLogVoters().size())
         && state.getRangeMap().getRanges().stream()
             .allMatch(range ->
                 range.isSettled() && range.voters().size() == voterCount && isSpread(range, zones));

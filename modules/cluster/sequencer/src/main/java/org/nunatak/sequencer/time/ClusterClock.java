@@ -78,7 +78,7 @@ public final class ClusterClock {
     long[] times = voterTimes.get();
     // More than half of the clocks are at or before the upper median.
     long nowMillis = times[times.length / 2];
-    boolean isFirstComparison = !state.isConfirmed() && times.length >= 3;
+    boolean isFirstComparison = awaitsComparison(times.length);
     if (isFirstComparison) {
       state = state.withConfirmation();
     }
@@ -87,6 +87,11 @@ public final class ClusterClock {
             && (isFirstComparison || state.findJump(nowMillis) != null)
         ? OptionalLong.of(nowMillis)
         : OptionalLong.empty();
+  }
+
+  /** Returns whether {@code clockCount} clocks would be the first majority to check the times. */
+  public boolean awaitsComparison(int clockCount) {
+    return !state.isConfirmed() && clockCount >= 3;
   }
 
   /** Continues from {@code nowMillis}, a result of {@link #checkRecordedTime}. */
