@@ -37,6 +37,12 @@ would have refused texts that fit. It is now 200 bytes per token and 12 per char
 Peak rate of short queries on one node with three cores, alternating: 13.9, 15.5 and 16.1 thousand per second on 0.3.0, and 18.2, 14.3 and 11.3 now.
 The machine was too busy for that to resolve 3%. In a profile at that peak, accounts, admission and the query scheduler together had 80 of 4,042 Java samples, or 2%, including the cache lookups and scheduling that 0.3.0 has too.
 
+## Found afterwards
+
+- An independent tester (a model) ended a node of `320m` with 40 staged queries beside 12 large updates, in two of two runs. The heap held pages that a stage had fetched
+  without a window, the locks of spill files, and 18 MiB of decoded records in a cache of 4 MiB that weighed terms by their encoded size. These are now counted.
+- Optional memory could fill the limit of a request or its user, so that a query which could have spilled got 413. It now gets at most 15% of the heap, or half of a user's limit.
+
 ## Open
 
 - At `256m` the JVM itself takes about 150 MiB instead of the planned 102, so the process exceeds its setting. A smaller heap would lower the limits on stored terms.

@@ -44,6 +44,7 @@ import org.nunatak.runtime.VerifiableFiles;
 import org.nunatak.runtime.memory.MemoryAccount;
 import org.nunatak.sequencer.committed.CommittedLog;
 import org.nunatak.sequencer.committed.HistoryServer;
+import org.nunatak.sequencer.committed.RecentRecords;
 import org.nunatak.sequencer.committed.TimeIndex;
 import org.nunatak.sequencer.coordination.SnapshotHistory;
 import org.nunatak.sequencer.delivery.LogServer;
@@ -347,7 +348,8 @@ public final class Sequencer implements AutoCloseable {
     public void onCommitted(List<LogEntry> entries) {
       committedLog.apply(entries, log);
       memory.forceSetBytes(
-          committedLog.getOutcomes().estimateBytes()
+          RecentRecords.BYTE_LIMIT
+              + committedLog.getOutcomes().estimateBytes()
               + log.getPendingBytes()
               + (leadership == null ? 0 : leadership.getAdmission().getTerms().estimateBytes()));
       ClusterMetadata metadata = committedLog.getHead().state().getMetadata();

@@ -39,6 +39,11 @@ final class MemoryArbiter {
    */
   private static final int WAITING_PERCENT = 80;
 
+  /**
+   * A request that holds more gets no optional memory, which leaves it room for its largest step.
+   */
+  private static final int REQUEST_OPTIONAL_PERCENT = 30;
+
   /** How long after a refusal the memory counts as exhausted. */
   private static final Duration EXHAUSTION_DURATION = Duration.ofSeconds(10);
 
@@ -100,6 +105,7 @@ final class MemoryArbiter {
     if (priority == Priority.FORCED) {
       usedBytes.addAndGet(byteCount);
     } else if (userBytes > grant.user.getLimits().memoryBytes()
+        || displacesRequiredMemory(grant, newBytes, userBytes, priority)
         || !tryAddBytes(byteCount, computeUsedLimit(oldBytes, newBytes, userBytes, priority))) {
       grant.user.addMemoryBytes(-byteCount);
       return false;
@@ -128,6 +134,14 @@ final class MemoryArbiter {
     if (oldBytes > MEDIUM_REQUEST_BYTES && newBytes <= MEDIUM_REQUEST_BYTES) {
       largeGrants.remove(grant);
     }
+  }
+
+  /** A request must not fail at a limit that memory it could do without has filled. */
+  private boolean displacesRequiredMemory(
+      RequestGrant grant, long requestBytes, long userBytes, Priority priority) {
+    return (priority == Priority.OPTIONAL || priority == Priority.PREFERRED)
+        && (requestBytes > sharedBytes.getAsLong() / 100 * REQUEST_OPTIONAL_PERCENT
+            || userBytes > grant.user.getLimits().memoryBytes() / 2);
   }
 
   private boolean tryAddBytes(long byteCount, long usedLimit) {
@@ -184,16 +198,19 @@ final class MemoryArbiter {
           && !cancelLargerRequest(grant, byteCount)) {
         throw refuseReservation(grant, byteCount);
       }
+      // Read before each attempt, so that a release just after it causes no second cancellation.
+      boolean isReleasePending = false;
       do {
         grant.findDeadline().ifPresent(Deadline::checkActive);
         long nowNanos = System.nanoTime();
         if (nowNanos - wait.endNanos() >= 0) {
           throw refuseReservation(grant, byteCount);
         }
-        if (nowNanos - startNanos >= CANCELLATION_DELAY.toNanos()) {
+        if (!isReleasePending && nowNanos - startNanos >= CANCELLATION_DELAY.toNanos()) {
           var _ = cancelLargerRequest(grant, byteCount);
         }
         LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+        isReleasePending = sumCancelledBytes() >= byteCount;
       } while (!attempt.getAsBoolean());
     } finally {
       waitingBytes.addAndGet(-heldBytes);
@@ -247,12 +264,7 @@ final class MemoryArbiter {
 
   /** Returns whether cancelled requests are about to release memory toward {@code byteCount}. */
   private boolean cancelLargestRequest(long byteCount, Predicate<Candidate> isEligible) {
-    long cancelledBytes =
-        largeGrants.stream()
-            .filter(grant -> grant.findDeadline().filter(Deadline::isCancelled).isPresent())
-            .mapToLong(RequestGrant::getGrantedBytes)
-            .sum();
-    if (cancelledBytes >= byteCount) {
+    if (sumCancelledBytes() >= byteCount) {
       return true;
     }
     return largeGrants.stream()
@@ -264,6 +276,13 @@ final class MemoryArbiter {
                 .thenComparingLong(Candidate::requestBytes))
         .filter(this::tryCancelRequest)
         .isPresent();
+  }
+
+  private long sumCancelledBytes() {
+    return largeGrants.stream()
+        .filter(grant -> grant.findDeadline().filter(Deadline::isCancelled).isPresent())
+        .mapToLong(RequestGrant::getGrantedBytes)
+        .sum();
   }
 
   private boolean tryCancelRequest(Candidate candidate) {

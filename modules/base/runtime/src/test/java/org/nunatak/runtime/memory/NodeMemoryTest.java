@@ -73,6 +73,17 @@ class NodeMemoryTest {
   }
 
   @Test
+  void optionalMemoryLeavesRoomBelowTheLimitsOfTheRequestAndItsUser() {
+    RequestAccount request = startRequest("bob", 0).getMemory();
+    assertThat(request.tryReserveBytes(30 * MEBIBYTE)).isTrue();
+    assertThat(request.tryReserveBytes(MEBIBYTE, Priority.PREFERRED)).isFalse();
+
+    memory.getUsers().updateLimits(_ -> new UserLimits(1, 1, 10 * MEBIBYTE, 1));
+
+    assertThat(fillMemory("alice", MEBIBYTE, Priority.OPTIONAL)).isEqualTo(5 * MEBIBYTE);
+  }
+
+  @Test
   void requestsEvictCachesWhichGrowAgainAfterwards() {
     AccountedCache<Integer, String> cache =
         new AccountedCache<>(memory, "test", 60 * MEBIBYTE, (_, _) -> MEBIBYTE);

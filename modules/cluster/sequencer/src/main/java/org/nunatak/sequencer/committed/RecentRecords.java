@@ -13,7 +13,9 @@ public final class RecentRecords {
   private record Slot(long position, IndexedRecord record, int byteCount) {}
 
   private static final int SLOT_COUNT = 1 << 10;
-  private static final long BYTE_LIMIT = 4 << 20;
+
+  /** The heap that the records retain, unless a single one is larger. */
+  public static final long BYTE_LIMIT = 4 << 20;
 
   private final AtomicReferenceArray<@Nullable Slot> slots = new AtomicReferenceArray<>(SLOT_COUNT);
 
@@ -23,12 +25,17 @@ public final class RecentRecords {
 
   /** Adds the record of {@code entry}. Only one thread may call this. */
   public void addRecord(LogEntry entry, IndexedRecord record) {
-    // Encoded quads can be many times smaller than decoded ones.
-    int quadBytes =
-        record.getRecord() instanceof LogRecord.Commit commit
-            ? (commit.adds().length + commit.retractions().length) * Long.BYTES
-            : 0;
-    Slot slot = new Slot(entry.position(), record, Math.max(quadBytes, entry.payload().length));
+    // Encoded quads and terms can be many times smaller than decoded ones.
+    int decodedBytes =
+        switch (record.getRecord()) {
+          case LogRecord.Commit commit ->
+              (commit.adds().length + commit.retractions().length) * Long.BYTES;
+          case LogRecord.Intern intern ->
+              intern.terms().data().length
+                  + intern.terms().getCount() * (Long.BYTES + 2 * Integer.BYTES);
+          default -> 0;
+        };
+    Slot slot = new Slot(entry.position(), record, Math.max(decodedBytes, entry.payload().length));
     slots.set(getIndex(slot.position()), slot);
     slotsByAge.add(slot);
     retainedBytes += slot.byteCount();

@@ -55,7 +55,10 @@ final class PageFetcher implements Supplier<long[]> {
             ExchangePacer.getWindowWordCount(pageWordCount),
             input.sources().stream().mapToLong(Source::wordCount).sum());
     // Without memory for a window, pages are requested one at a time.
-    this.windowWordCount = memory.tryReserveBytes(wordCount * Long.BYTES) ? wordCount : 1;
+    boolean hasWindow = memory.tryReserveBytes(wordCount * Long.BYTES);
+    this.windowWordCount = hasWindow ? wordCount : 1;
+    // The page that is being consumed, and the message of the next one.
+    memory.getResidentAccount().reserveBytes(2 * Math.min(wordCount, pageWordCount) * Long.BYTES);
     input.sources().forEach(source -> idleCursors.add(new Cursor(source, 0)));
   }
 

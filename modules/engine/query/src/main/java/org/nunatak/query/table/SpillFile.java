@@ -37,6 +37,7 @@ final class SpillFile implements TermMemory.Block {
   private static final int WORDS_PER_SECTOR = (SECTOR_BYTES - Character.BYTES) / ENTRY_BYTES;
   private static final char UNWRITTEN_VERSION = 0;
   private static final int LOCK_COUNT = 256;
+  private static final int LOCK_BYTES = 20;
 
   private static final VarHandle VERSIONS = MethodHandles.arrayElementVarHandle(char[].class);
   private static final VarHandle WORDS_OF_BYTES =
@@ -197,7 +198,8 @@ final class SpillFile implements TermMemory.Block {
 
   /** Returns the heap that a file of {@code fileBytes} holds. */
   static long computeHeapBytes(long fileBytes) {
-    return fileBytes / SECTOR_BYTES * Character.BYTES;
+    long sectorCount = fileBytes / SECTOR_BYTES;
+    return sectorCount * Character.BYTES + Math.min(LOCK_COUNT, sectorCount) * LOCK_BYTES;
   }
 
   private void initializeSector(int sector) {
