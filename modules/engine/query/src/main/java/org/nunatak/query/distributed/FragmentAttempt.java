@@ -192,7 +192,7 @@ final class FragmentAttempt {
 
     // A backup for one slice would still pull the exchanged rows of all slices.
     boolean isDivisible = stage.inputStages().stream().allMatch(this::isBroadcast);
-    StageTasks tasks = new StageTasks(stage.allowsBackups(), nanoClock.getAsLong());
+    StageTasks tasks = new StageTasks(stage.replicasByNode(), nanoClock.getAsLong());
     tasksByStage.put(stageIndex, tasks);
     List<Task> originals = new ArrayList<>();
     for (int partition = 0; partition < stage.slicesByNode().size(); partition++) {

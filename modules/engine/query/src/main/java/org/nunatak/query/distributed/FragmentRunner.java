@@ -262,7 +262,7 @@ final class FragmentRunner {
                   stage, rangeMap, nodes, selector, buckets, execution, samples, shape.isForced()));
     }
     return StagePlacement.placeStages(
-        fragment, placers, nodes.indexOf(workers.getFirst()), shape.isFullyReplicated());
+        fragment, placers, nodes.indexOf(workers.getFirst()));
   }
 
   /** A large fragment gets the same nodes in each run, whose page caches then hold its slices. */

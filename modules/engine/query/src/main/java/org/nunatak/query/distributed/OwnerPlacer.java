@@ -1,5 +1,6 @@
 package org.nunatak.query.distributed;
 
+import java.util.BitSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -113,6 +114,24 @@ final class OwnerPlacer implements TaskPlacer {
     return keysByNode.stream().map(keys -> List.of(new ScanSlice(keys))).toList();
   }
 
+  @Override
+  public List<BitSet> findReplicasByNode() {
+    List<BitSet> replicasByNode = Stream.generate(BitSet::new).limit(indexesByNodeId.size()).toList();
+    replicasByNode.forEach(replicas -> replicas.set(0, indexesByNodeId.size()));
+    selectionsByReplicas.forEach((nodeIds, selectedNodes) -> {
+      BitSet replicas = new BitSet();
+      streamIndexes(nodeIds).forEach(replicas::set);
+      Arrays.stream(selectedNodes).forEach(node -> replicasByNode.get(node).and(replicas));
+    });
+    return replicasByNode;
+  }
+
+  private IntStream streamIndexes(List<Long> nodeIds) {
+    return nodeIds.stream()
+        .mapToInt(nodeId -> indexesByNodeId.getOrDefault(nodeId, -1))
+        .filter(index -> index >= 0);
+  }
+
   /** Returns, for each node, the SPO keys of the subjects that {@link #getRouting} sends to it. */
   private List<List<KeyInterval>> divideSubjects() {
     return IntStream.range(0, indexesByNodeId.size())
@@ -223,10 +242,7 @@ final class OwnerPlacer implements TaskPlacer {
         range.getFilledReplicas(),
         nodeIds -> {
           int[] replicas =
-              nodeIds.stream()
-                  .mapToInt(nodeId -> indexesByNodeId.getOrDefault(nodeId, -1))
-                  .filter(index -> index >= 0)
-                  .toArray();
+streamIndexes(nodeIds)                  .toArray();
           return replicas.length > 0 ? selector.selectReplicas(replicas) : new int[1];
         });
   }

@@ -1,5 +1,7 @@
 package org.nunatak.query.distributed;
 
+import org.jspecify.annotations.Nullable;
+import java.util.BitSet;
 import java.util.ArrayList;
 import java.util.List;
 import org.nunatak.query.exchange.Exchange;
@@ -15,7 +17,8 @@ import org.nunatak.query.stage.Stage;
  * @param hasSource whether only the nodes with rows of the first input have work
  * @param onlyNode the node of an undivided stage, or {@link #DIVIDED}
  * @param slicesByNode at least one slice for each node
- * @param allowsBackups whether any node can run any task without remote reads
+ * @param replicasByNode the nodes that can run each node's task without remote reads, or null if
+ *     all nodes have all statements and tasks of equal size
  */
 record StagePlacement(
     List<Integer> inputStages,
@@ -25,12 +28,12 @@ record StagePlacement(
     Routing inputRouting,
     Exchange output,
     Routing outputRouting,
-    boolean allowsBackups) {
+    @Nullable List<BitSet> replicasByNode) {
   static final int DIVIDED = -1;
 
   /** Returns the placement of each stage of {@code fragment} by the placer with the same index. */
   static List<StagePlacement> placeStages(
-      Fragment fragment, List<TaskPlacer> placers, int undividedNode, boolean allowsBackups) {
+      Fragment fragment, List<TaskPlacer> placers, int undividedNode) {
     List<StagePlacement> placements = new ArrayList<>();
     for (Stage stage : fragment.stages()) {
       TaskPlacer placer = placers.get(placements.size());
@@ -46,7 +49,7 @@ record StagePlacement(
               source == null ? Routing.fromNodes(0) : placer.getRouting(source.getExchange()),
               output,
               (consumerIndex < 0 ? placer : placers.get(consumerIndex)).getRouting(output),
-              allowsBackups));
+              placer.findReplicasByNode()));
     }
     return placements;
   }
@@ -61,6 +64,6 @@ record StagePlacement(
         Routing.fromNodes(0),
         new Exchange.Gather(),
         Routing.fromNodes(0),
-        false);
+        null);
   }
 }

@@ -1,5 +1,8 @@
 package org.nunatak.query.distributed;
 
+import java.util.Optional;
+import java.util.HashMap;
+import java.util.BitSet;
 import com.google.common.collect.Lists;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -25,6 +28,14 @@ final class StageTasks {
   private static final double LATE_FACTOR = 1.4;
 
   private static final long MIN_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+  /**
+   * Only the replicas of the same keys have tasks of equal size. One repeats a whole task, which
+   * takes as long as its own did, so it first waits that long again.
+   */
+  private static final long REPLICA_LATE_FACTOR = 2;
+
+  private static final long MIN_REPLICA_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   /**
    * The input {@code keys} and the rows for the destination {@code partition}, run on {@code node}.
@@ -56,7 +67,7 @@ final class StageTasks {
     }
   }
 
-  private final boolean allowsBackups;
+  private final @Nullable List<BitSet> replicasByPartition;
   private final long startNanos;
   private final Map<Integer, Partition> openPartitions = new TreeMap<>();
   private final List<Output> outputs = new ArrayList<>();
@@ -68,10 +79,12 @@ final class StageTasks {
   /** The ascending time from the start until each finished partition had finished. */
   private final List<Long> elapsedNanos = new ArrayList<>();
 
+  private final Map<Integer, Long> elapsedNanosByNode = new HashMap<>();
   private int taskCount;
 
-  StageTasks(boolean allowsBackups, long startNanos) {
-    this.allowsBackups = allowsBackups;
+  /** See {@link StagePlacement#replicasByNode}. */
+  StageTasks(@Nullable List<BitSet> replicasByPartition, long startNanos) {
+    this.replicasByPartition = replicasByPartition;
     this.startNanos = startNanos;
   }
 
@@ -86,6 +99,7 @@ final class StageTasks {
     Partition partition = openPartitions.get(task.partition);
     if (!replacedTasks.contains(task)) {
       idleNodes.add(task.node);
+      elapsedNanosByNode.put(task.node, nowNanos - startNanos);
     }
     if (partition == null) {
       return;
@@ -115,7 +129,7 @@ final class StageTasks {
     }
     long failedCount = 1 + openPartitions.values().stream().filter(Partition::hasFailed).count();
     // With more failures, a new attempt on the remaining nodes divides the work better.
-    if (!allowsBackups || partition.hasFailed() || 2 * failedCount >= getPartitionCount()) {
+    if (partition.hasFailed() || 2 * failedCount >= getPartitionCount()) {
       return false;
     }
     partition.failedTask = task;
@@ -125,16 +139,44 @@ final class StageTasks {
   /** Returns the backups that should start now. */
   List<Task> createBackups(long nowNanos) {
     boolean isLate =
-        allowsBackups
-            && !isFinished()
+!isFinished()
             && elapsedNanos.size() >= MIN_FINISHED_FRACTION * getPartitionCount()
             && nowNanos - startNanos
                 > LATE_FACTOR * elapsedNanos.get(getPartitionCount() / 2) + MIN_DELAY_NANOS;
     List<Partition> partitions =
         openPartitions.values().stream()
             .filter(partition -> partition.backups.isEmpty() && (isLate || partition.hasFailed()))
-            .limit(idleNodes.size())
             .toList();
+    if (replicasByPartition == null) {
+      return divideAmongIdleNodes(partitions.stream().limit(idleNodes.size()).toList());
+    }
+    List<Task> backups = new ArrayList<>();
+    for (Partition partition : partitions) {
+      Task original = partition.original;
+      findBackupNode(partition, replicasByPartition.get(original.partition), nowNanos).ifPresent(node -> {
+        idleNodes.remove(node);
+        partition.backups.add(new Task(taskCount++, original.partition, node, original.keys));
+        backups.addAll(partition.backups);
+      });
+    }
+    return backups;
+  }
+
+  /** A failed task goes to a node that must read remotely only if no replica can take it. */
+  private Optional<Integer> findBackupNode(Partition partition, BitSet replicas, long nowNanos) {
+    Optional<Integer> replica = idleNodes.stream().filter(replicas::get).findFirst();
+    if (!partition.hasFailed()) {
+      long medianNanos = elapsedNanos.get(getPartitionCount() / 2);
+      return replica.filter(node ->
+          nowNanos - startNanos > MIN_REPLICA_DELAY_NANOS
+              + REPLICA_LATE_FACTOR * Math.max(medianNanos, elapsedNanosByNode.getOrDefault(node, 0L)));
+    }
+    return replica.isPresent() || streamAwaitedTasks().anyMatch(task -> replicas.get(task.node))
+        ? replica
+        : Optional.ofNullable(idleNodes.peekFirst());
+  }
+
+  private List<Task> divideAmongIdleNodes(List<Partition> partitions) {
     int nodesPerPartition = idleNodes.size() / Math.max(1, partitions.size());
     List<Task> backups = new ArrayList<>();
     for (Partition partition : partitions) {

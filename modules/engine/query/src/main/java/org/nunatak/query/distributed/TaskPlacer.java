@@ -1,5 +1,7 @@
 package org.nunatak.query.distributed;
 
+import org.jspecify.annotations.Nullable;
+import java.util.BitSet;
 import java.util.List;
 import org.nunatak.query.exchange.Exchange;
 import org.nunatak.query.exchange.Routing;
@@ -14,4 +16,9 @@ interface TaskPlacer {
 
   /** Returns at least one slice for each node. Together they cover every key exactly once. */
   List<List<ScanSlice>> divideScans();
+
+  /** Returns {@link StagePlacement#replicasByNode} for the scans and routings returned so far. */
+  default @Nullable List<BitSet> findReplicasByNode() {
+    return null;
+  }
 }

@@ -1,5 +1,7 @@
 package org.nunatak.query.distributed;
 
+import java.util.Collections;
+import java.util.BitSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
@@ -94,10 +96,20 @@ class StageSimulationTest {
   }
 
   @Test
+  void silentOwnerCostsARepeatedTask() {
+    startCluster(5);
+    simulation.getNetwork().partition(List.of(nodes.get(5)));
+
+    checkRows(simulation.await(startAttempt(placeStages(1, false))), 1);
+    assertThat(simulation.getNanoTime() / 1_000_000).isLessThan(350);
+  }
+
+  /** No other node can repeat the only task of a stage. */
+  @Test
   void silentNodeStallsTheAttemptLongBeforeItFails() {
     startCluster(5);
     simulation.getNetwork().partition(List.of(nodes.get(5)));
-    Coordinator coordinator = new Coordinator(placeStages(1, false));
+    Coordinator coordinator = new Coordinator(List.of(StagePlacement.placeOnNode(5)));
     coordinator.loop.execute(coordinator::runTick);
 
     simulation.runFor(Duration.ofMillis(250));
@@ -250,7 +262,7 @@ class StageSimulationTest {
         spread,
         output,
         output instanceof Exchange.Gather ? Routing.fromNodes(0) : spread,
-        allowsBackups);
+        allowsBackups ? null : Collections.nCopies(NODE_COUNT, new BitSet()));
   }
 
   private CompletableFuture<long[]> startAttempt(List<StagePlacement> stages) {

@@ -1,5 +1,8 @@
 package org.nunatak.query.distributed;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Collections;
+import java.util.BitSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
@@ -66,6 +69,24 @@ class StageTasksTest {
   }
 
   @Test
+  void lateTaskOfAnOwnerIsRepeatedByAReplicaOfItsKeys() {
+    StageTasks tasks = startStage(8, 7, Collections.nCopies(8, BitSet.valueOf(new long[] {0b1110_0000})));
+
+    assertThat(tasks.createBackups(240 * MILLISECOND)).isEmpty();
+    assertThat(tasks.createBackups(260 * MILLISECOND)).extracting(Task::node).containsExactly(5);
+  }
+
+  @Test
+  void failedTaskOfAnOwnerWaitsForARunningReplicaAndOtherwiseTakesAnyNode() {
+    StageTasks tasks = startStage(8, 6, Collections.nCopies(8, BitSet.valueOf(new long[] {0b1100_0000})));
+
+    assertThat(tasks.recordFailure(originals.get(7))).isTrue();
+    assertThat(tasks.createBackups(100 * MILLISECOND)).isEmpty();
+    assertThat(tasks.recordFailure(originals.get(6))).isTrue();
+    assertThat(tasks.createBackups(100 * MILLISECOND)).extracting(Task::node).containsExactly(0, 1);
+  }
+
+  @Test
   void stageFailsWithHalfOfItsTasks() {
     StageTasks tasks = startStage(4, 0, true);
     assertThat(tasks.recordFailure(originals.get(0))).isTrue();
@@ -74,7 +95,11 @@ class StageTasksTest {
 
   /** Each partition has four slices; the first {@code finishedCount} finish after 100 ms. */
   private StageTasks startStage(int partitionCount, int finishedCount, boolean allowsBackups) {
-    StageTasks tasks = new StageTasks(allowsBackups, 0);
+    return startStage(partitionCount, finishedCount, allowsBackups ? null : Collections.nCopies(partitionCount, new BitSet()));
+  }
+
+  private StageTasks startStage(int partitionCount, int finishedCount, @Nullable List<BitSet> replicas) {
+    StageTasks tasks = new StageTasks(replicas, 0);
     List<ScanSlice> slices = IntStream.range(0, 4).mapToObj(ModelSession::createSlice).toList();
     IntStream.range(0, partitionCount)
         .forEach(i -> originals.add(tasks.addPartition(i, i, slices)));
