@@ -1,5 +1,6 @@
 package org.nunatak.query.distributed;
 
+import org.nunatak.runtime.memory.MemoryAccount;
 import com.google.common.base.Suppliers;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,8 @@ final class AttemptRun implements HedgedAttempts.Attempt<FragmentRunner.Result> 
   private final Supplier<FragmentAttempt> attempt;
   private final Function<FragmentAttempt, Map<Step, StageReport>> reporter;
   private final BlockBuffer rows;
+  private final MemoryAccount receivedMemory;
+  private long reservedInlineBytes;
   private @Nullable PageFetcher pages;
   private boolean hasReturnedRows;
 
@@ -61,12 +64,18 @@ final class AttemptRun implements HedgedAttempts.Attempt<FragmentRunner.Result> 
                 System::nanoTime));
     this.reporter = reporter;
     this.rows = new BlockBuffer(memory);
+    this.receivedMemory = execution.getMemory().getResidentAccount().openChild("the rows that it receives");
   }
 
   @Override
   public FragmentRunner.@Nullable Result advanceAttempt(boolean mayWait) {
     FragmentAttempt stages = attempt.get();
     runReplies(replies.poll());
+    if (stages.getInlineBytes() > reservedInlineBytes) {
+      // The requests of the next stage hold a copy.
+      receivedMemory.reserveBytes(2 * (stages.getInlineBytes() - reservedInlineBytes));
+      reservedInlineBytes = stages.getInlineBytes();
+    }
     stages.advanceStages();
     if (!mayWait) {
       return null;
@@ -79,7 +88,7 @@ final class AttemptRun implements HedgedAttempts.Attempt<FragmentRunner.Result> 
       pages =
           new PageFetcher(
               transport,
-              execution.getMemory(),
+              receivedMemory,
               stages.getResult(),
               pageWordCount,
               execution.getTerms().getDeadline()::checkActive);
@@ -115,6 +124,7 @@ final class AttemptRun implements HedgedAttempts.Attempt<FragmentRunner.Result> 
   @Override
   public void close() {
     participants.close();
+    receivedMemory.close();
     if (!hasReturnedRows) {
       rows.close();
     }

@@ -59,6 +59,7 @@ final class FragmentAttempt {
 
   private @Nullable StoreException failure;
   private long nodeCheckNanos;
+  private long inlineBytes;
 
   /** Creates an attempt that handles replies on the serial {@code executor}. */
   FragmentAttempt(
@@ -110,6 +111,11 @@ final class FragmentAttempt {
         .flatMap(StageTasks::streamAwaitedTasks)
         .forEach(task -> requiredNodes.set(task.node()));
     participants.checkNodes(requiredNodes, this::replaceNode);
+  }
+
+  /** Returns the size of the rows that have arrived in replies, which the attempt retains. */
+  long getInlineBytes() {
+    return inlineBytes;
   }
 
   boolean isFinished() {
@@ -261,6 +267,7 @@ final class FragmentAttempt {
         .whenCompleteAsync(
             (result, cause) -> {
               if (cause == null) {
+                result.inlineBlocks().forEach(blocks -> inlineBytes += (long) Long.BYTES * blocks.length);
                 participants.recordReply(task.node(), request.isOnlyStage() && result.isInline());
                 getTasks(stageIndex).recordResult(task, result, nanoClock.getAsLong());
               } else {

@@ -13,13 +13,19 @@ import org.nunatak.query.distributed.StageMessages.PageRequest;
 import org.nunatak.query.distributed.StageMessages.Source;
 import org.nunatak.query.distributed.StageMessages.TaskInput;
 import org.nunatak.query.table.Buffers;
-import org.nunatak.query.table.QueryMemory;
 import org.nunatak.rpc.Transport;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.runtime.memory.MemoryAccount;
 
 /** Pulls one node's rows from the nodes of the previous stage, a bounded amount ahead. */
 final class PageFetcher implements Supplier<long[]> {
   private static final Duration PAGE_TIMEOUT = Duration.ofSeconds(20);
+
+  /** The page that overfills the window, and the one that is being read. */
+  private static final long EXTRA_PAGE_COUNT = 2;
+
+  /** Without memory for a window, pages of 64 KiB are requested one at a time. */
+  private static final int MIN_PAGE_WORD_COUNT = 8192;
 
   private record Cursor(Source source, long offset) {}
 
@@ -37,10 +43,13 @@ final class PageFetcher implements Supplier<long[]> {
   private long requestedWordCount;
   private @Nullable StoreException failure;
 
-  /** {@code activityCheck} runs during each wait, and ends it by throwing. */
+  /**
+   * Reserves its pages in {@code memory}, but not the inline blocks. {@code activityCheck} runs
+   * during each wait, and ends it by throwing.
+   */
   PageFetcher(
       Transport transport,
-      QueryMemory memory,
+      MemoryAccount memory,
       TaskInput input,
       int pageWordCount,
       Runnable activityCheck) {
@@ -48,17 +57,19 @@ final class PageFetcher implements Supplier<long[]> {
     this.sessionId = input.sessionId();
     this.destination = input.destination();
     this.inlineBlocks = input.inlineBlocks();
-    this.pageWordCount = pageWordCount;
     this.activityCheck = activityCheck;
-    long wordCount =
-        Math.min(
-            ExchangePacer.getWindowWordCount(pageWordCount),
-            input.sources().stream().mapToLong(Source::wordCount).sum());
-    // Without memory for a window, pages are requested one at a time.
-    boolean hasWindow = memory.tryReserveBytes(wordCount * Long.BYTES);
-    this.windowWordCount = hasWindow ? wordCount : 1;
-    // The page that is being consumed, and the message of the next one.
-    memory.getResidentAccount().reserveBytes(2 * Math.min(wordCount, pageWordCount) * Long.BYTES);
+    long totalBytes = Long.BYTES * input.sources().stream().mapToLong(Source::wordCount).sum();
+    long wordCount = ExchangePacer.getWindowWordCount(pageWordCount);
+    if (memory.tryReserveBytes(
+        Math.min(totalBytes, Long.BYTES * (wordCount + EXTRA_PAGE_COUNT * pageWordCount)))) {
+      this.pageWordCount = pageWordCount;
+      this.windowWordCount = wordCount;
+    } else {
+      memory.reserveBytes(
+          Math.min(totalBytes, Long.BYTES * EXTRA_PAGE_COUNT * MIN_PAGE_WORD_COUNT));
+      this.pageWordCount = MIN_PAGE_WORD_COUNT;
+      this.windowWordCount = 1;
+    }
     input.sources().forEach(source -> idleCursors.add(new Cursor(source, 0)));
   }
 

@@ -1,5 +1,8 @@
 package org.nunatak.query.distributed;
 
+import org.nunatak.runtime.StoreException;
+import org.nunatak.runtime.memory.Priority;
+import org.nunatak.runtime.memory.MemoryAccount;
 import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.Arrays;
@@ -81,9 +84,17 @@ final class StageSession implements SessionTable.Session {
   /** Coordinating is little work but must react at once, so it has the priority of a request. */
   @Override
   public CompletableFuture<TaskResult> startTask(TaskRequest request) {
+    // The blocks in the request are also held while the task waits for admission.
+    long inlineBytes = Long.BYTES * request.inputs().stream().mapToLong(input -> input.inlineBlocks().length).sum();
+    MemoryAccount account = outputMemory.getResidentAccount();
+    if (inlineBytes > 0 && !account.tryReserveBytes(inlineBytes, Priority.REQUIRED)) {
+      return CompletableFuture.failedFuture(new StoreException(StoreException.Code.UNAVAILABLE,
+          "the node has no memory for %d bytes of a task's input".formatted(inlineBytes)));
+    }
     return CompletableFuture.supplyAsync(
         () -> runTask(request),
-        request.context().isDelegated() ? Thread::startVirtualThread : taskThreads);
+        request.context().isDelegated() ? Thread::startVirtualThread : taskThreads)
+        .whenComplete((_, _) -> account.releaseBytes(inlineBytes));
   }
 
   private TaskResult runTask(TaskRequest request) {
@@ -228,7 +239,7 @@ final class StageSession implements SessionTable.Session {
       PageFetcher pages =
           new PageFetcher(
               services.gateway().getTransport(),
-              execution.getMemory(),
+              execution.getMemory().getResidentAccount(),
               input,
               services.pacer().getPageWordCount(),
               deadline::checkActive);
