@@ -94,6 +94,28 @@ class DistributedQueryTest {
         .containsSubsequence("lexicon owner of ?b", "Bind ?k", "lexicon owner of ?k", "Gather");
   }
 
+  @Test
+  void sortsAndGroupedSubqueriesWithLargeEstimatesHaveStages() {
+    coordinator.setMode(DistributionMode.AUTO);
+
+    assertThat(explainQuery("SELECT * { ?a :livesIn ?b . ?c :livesIn ?d FILTER (?a != ?c) } ORDER BY ?a"))
+        .contains("Gather");
+    assertThat(explainQuery("SELECT * { ?a :livesIn ?b { SELECT ?c (COUNT(*) AS ?n) { ?c :knows ?d } GROUP BY ?c } FILTER (?a != ?c) }"))
+        .contains("Gather");
+  }
+
+  @Test
+  void groupingThatReceivesOuterRowsRunsInStages() {
+    String text = "SELECT ?c (COUNT(DISTINCT ?b) AS ?n) { ?a :type :Mayor ; :knows/:livesIn ?c"
+        + " { SELECT ?c (SAMPLE(?x) AS ?b) { ?x :livesIn ?c } GROUP BY ?c } } GROUP BY ?c";
+    String selective = "SELECT * { ?a :type :Mayor { SELECT ?a (AVG(?x) AS ?m) { ?a :knows/:age ?x } GROUP BY ?a } }";
+
+    assertThat(explainQuery(selective)).containsSubsequence("FirstAggregates", "Gather");
+    assertThat(cluster.selectRows(text, QueryDataset.STORED))
+        .isNotEmpty()
+        .allMatch(row -> row.getLast().getLiteralValue().equals(1));
+  }
+
   private static String explainQuery(String text) {
     PreparedQuery query = cluster.prepareQuery(text);
     return cluster.runRequest(

@@ -121,9 +121,14 @@ final class JoinPlacer {
             ? nextFilter
             : null;
     moveRowsToTerms(builder, step);
+    SlotSet stateKeys = Steps.findStateKeys(step);
+    if (stateKeys != null && !builder.isPartitionedBy(stateKeys.toArray())) {
+      int slot = builder.findRoutingSlot(stateKeys.toArray());
+      moveRows(builder, slot < 0 ? new Exchange.Gather() : new Exchange.ByHash(slot));
+    }
     boolean hasTable = false;
     for (int index = 0; index < sites.size(); index++) {
-      hasTable = placeJoin(builder, sites.get(index), index == 0, tableFilter);
+      hasTable = placeJoin(builder, sites.get(index), index == 0 && stateKeys == null, tableFilter);
     }
     builder.addStep(step);
     Exchange requestedScan = builder.findRequestedScan();

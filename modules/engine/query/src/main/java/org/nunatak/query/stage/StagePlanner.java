@@ -27,7 +27,7 @@ public final class StagePlanner {
   /** The rows that one node processes in the time that one more call per sender adds to a stage. */
   private static final double ROWS_PER_CALL = 40_000;
 
-  /** Gathering a row costs about as much as this many rows of work. */
+  /** Gathering a row costs about as much as this many rows of local work, or one of remote work. */
   private static final double GATHER_COST = 2;
 
   /** Larger results are not gathered first, but stream from the coordinator to the client. */
@@ -123,7 +123,7 @@ public final class StagePlanner {
     int length = addPositions(divisible, 0, builder, modifiers);
     if (!shape.isForced()
         && (stepSequence.stopsEarly(rowLimit, shape.basis() == ClusterShape.Basis.ESTIMATES)
-            || !isDistributionBeneficial(builder, modifiers))) {
+            || !isDistributionBeneficial(builder, stepSequence))) {
       return 0;
     }
     builder.addExchange(
@@ -142,16 +142,15 @@ public final class StagePlanner {
     return length;
   }
 
-  private boolean isDistributionBeneficial(StageBuilder builder, ModifierPlacer modifiers) {
+  private boolean isDistributionBeneficial(StageBuilder builder, StepSequence stepSequence) {
     double gatheredRowCount = builder.getRowCount();
     if (stages.isEmpty() && builder.isUndivided()) {
       return false;
     }
-    // Groups cannot stream anyway, and their estimate is the input size for a computed key.
-    return (gatheredRowCount <= MAX_GATHERED_ROW_COUNT || modifiers.hasPartialGroups())
+    // The coordinator would read all input of a grouping or sort alone before it could stream.
+    return (gatheredRowCount <= MAX_GATHERED_ROW_COUNT || stepSequence.hasBlockingStep())
         && (shape.basis() == ClusterShape.Basis.OVERRUN
-            || work - GATHER_COST * gatheredRowCount
-                >= (shape.isFullyReplicated() ? MIN_LOCAL_WORK : MIN_REMOTE_WORK));
+            || (shape.isFullyReplicated() ? work - GATHER_COST * gatheredRowCount >= MIN_LOCAL_WORK : work - gatheredRowCount >= MIN_REMOTE_WORK));
   }
 
   /**

@@ -1,5 +1,8 @@
 package org.nunatak.query.stage;
 
+import org.nunatak.query.operator.ExtendStep;
+import org.nunatak.query.operator.LookupStep;
+import java.util.Map;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -49,6 +52,10 @@ record StepSequence(List<Position> positions) {
 
   /** Returns whether a LIMIT is expected to end the pipeline before it has read all its input. */
   boolean stopsEarly(long rowLimit, boolean trustsEstimates) {
+    // Without a hash table to build first, an overrun shows that the filters pass few rows.
+    if (!trustsEstimates && isFilteredScan()) {
+      return false;
+    }
     double rowCount = 1;
     for (Position position : positions) {
       Step step = position.getStep();
@@ -61,6 +68,21 @@ record StepSequence(List<Position> positions) {
       rowCount = trustsEstimates ? step.getEstimatedRowCount() : Integer.MAX_VALUE;
     }
     return rowLimit < rowCount;
+  }
+
+  /** Returns whether some grouping or sort returns no row before it has read all its input. */
+  boolean hasBlockingStep() {
+    return positions.stream()
+        .flatMap(position -> Steps.streamSteps(position.getStep(), Map.of()))
+        .anyMatch(step -> step instanceof GroupStep
+            || (step instanceof SliceStep slice && !slice.getSlice().keys().isEmpty()));
+  }
+
+  private boolean isFilteredScan() {
+    return positions.size() > 1
+        && positions.getFirst().getStep() instanceof LookupStep
+        && positions.stream().skip(1).map(Position::getStep)
+            .allMatch(step -> step instanceof FilterStep || step instanceof ExtendStep);
   }
 
   private static void collectPositions(Pipeline pipeline, List<Position> positions) {

@@ -1,5 +1,6 @@
 package org.nunatak.query.stage;
 
+import org.nunatak.query.operator.NestedStep;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -68,7 +69,26 @@ final class Steps {
   /** Returns whether {@code step} has state that all its input rows must share, on one node. */
   static boolean needsSingleNode(Step step) {
     return streamSteps(step, Map.of())
-        .anyMatch(inner -> inner instanceof FirstAggregatesStep || inner instanceof KeyedJoinStep);
+        .anyMatch(KeyedJoinStep.class::isInstance);
+  }
+
+  /**
+   * Returns input slots of {@code step} such that rows which differ in any of them share no group of
+   * a {@link FirstAggregatesStep}, or null if the rows reach no such step.
+   */
+  static @Nullable SlotSet findStateKeys(Step step) {
+    if (step instanceof FirstAggregatesStep aggregates) {
+      return aggregates.getKeySlots();
+    }
+    if (step instanceof HashJoinStep) {
+      return null;
+    }
+    return step.getChildren().stream()
+        .flatMap(child -> child.steps().stream())
+        .flatMap(inner -> Stream.ofNullable(findStateKeys(inner)))
+        .reduce(SlotSet::intersect)
+        .map(keys -> step instanceof NestedStep nested ? keys.intersect(nested.getPassedSlots()) : SlotSet.EMPTY)
+        .orElse(null);
   }
 
   static @Nullable DecodedColumn findDecodedColumn(Step step) {
@@ -84,7 +104,7 @@ final class Steps {
     if (step instanceof LookupStep scan) {
       return List.of(scan);
     }
-    if (!(step instanceof UnionStep)) {
+    if (!(step instanceof UnionStep) || findStateKeys(step) != null) {
       return List.of();
     }
     List<LookupStep> scans = new ArrayList<>();

@@ -30,6 +30,10 @@ public final class FirstAggregatesStep extends Step {
     resultSlots = group.calls().stream().mapToInt(Pattern.AggregateCall::resultSlot).toArray();
   }
 
+  public SlotSet getKeySlots() {
+    return SlotSet.of(keySlots);
+  }
+
   @Override
   protected Demand propagateDemand(Demand demand) {
     return demand.addSlots(SlotSet.of(keySlots).add(resultSlots));
