@@ -98,17 +98,23 @@ class DistributedQueryTest {
   void sortsAndGroupedSubqueriesWithLargeEstimatesHaveStages() {
     coordinator.setMode(DistributionMode.AUTO);
 
-    assertThat(explainQuery("SELECT * { ?a :livesIn ?b . ?c :livesIn ?d FILTER (?a != ?c) } ORDER BY ?a"))
+    assertThat(
+            explainQuery(
+                "SELECT * { ?a :livesIn ?b . ?c :livesIn ?d FILTER (?a != ?c) } ORDER BY ?a"))
         .contains("Gather");
-    assertThat(explainQuery("SELECT * { ?a :livesIn ?b { SELECT ?c (COUNT(*) AS ?n) { ?c :knows ?d } GROUP BY ?c } FILTER (?a != ?c) }"))
+    assertThat(
+            explainQuery(
+                "SELECT * { ?a :livesIn ?b { SELECT ?c (COUNT(*) AS ?n) { ?c :knows ?d } GROUP BY ?c } FILTER (?a != ?c) }"))
         .contains("Gather");
   }
 
   @Test
   void groupingThatReceivesOuterRowsRunsInStages() {
-    String text = "SELECT ?c (COUNT(DISTINCT ?b) AS ?n) { ?a :type :Mayor ; :knows/:livesIn ?c"
-        + " { SELECT ?c (SAMPLE(?x) AS ?b) { ?x :livesIn ?c } GROUP BY ?c } } GROUP BY ?c";
-    String selective = "SELECT * { ?a :type :Mayor { SELECT ?a (AVG(?x) AS ?m) { ?a :knows/:age ?x } GROUP BY ?a } }";
+    String text =
+        "SELECT ?c (COUNT(DISTINCT ?b) AS ?n) { ?a :type :Mayor ; :knows/:livesIn ?c"
+            + " { SELECT ?c (SAMPLE(?x) AS ?b) { ?x :livesIn ?c } GROUP BY ?c } } GROUP BY ?c";
+    String selective =
+        "SELECT * { ?a :type :Mayor { SELECT ?a (AVG(?x) AS ?m) { ?a :knows/:age ?x } GROUP BY ?a } }";
 
     assertThat(explainQuery(selective)).containsSubsequence("FirstAggregates", "Gather");
     assertThat(cluster.selectRows(text, QueryDataset.STORED))
@@ -245,7 +251,7 @@ class DistributedQueryTest {
     checkRepeatedQuery(expected);
   }
 
-  /** The node has finished one task, so it takes rows that others need with it. */
+  /** The node has finished one task, and either its next task or the attempt is repeated. */
   @Test
   @Order(Integer.MAX_VALUE)
   void killedNodeNeitherLosesNorRepeatsRows() {
@@ -260,17 +266,22 @@ class DistributedQueryTest {
       }
     });
     long fragmentCount = coordinator.getFinishedFragmentCount();
-    checkRepeatedQuery(expected);
+    checkJoinRows(expected);
+    assertThat(isKilled).isTrue();
     assertThat(coordinator.getFinishedFragmentCount()).isGreaterThan(fragmentCount);
   }
 
   private static void checkRepeatedQuery(List<List<Node>> expected) {
     long failureCount = coordinator.getFailedAttemptCount();
+    checkJoinRows(expected);
+    assertThat(coordinator.getFailedAttemptCount()).isGreaterThan(failureCount);
+  }
+
+  private static void checkJoinRows(List<List<Node>> expected) {
     assertThat(
             HashMultiset.create(cluster.selectRows(JOIN, QueryDataset.STORED))
                 .equals(HashMultiset.create(expected)))
         .isTrue();
-    assertThat(coordinator.getFailedAttemptCount()).isGreaterThan(failureCount);
     cluster.waitUntilMemoryIsReleased();
   }
 

@@ -1,6 +1,5 @@
 package org.nunatak.query.distributed;
 
-import org.nunatak.runtime.memory.MemoryAccount;
 import com.google.common.base.Suppliers;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +16,7 @@ import org.nunatak.query.execution.Step;
 import org.nunatak.query.table.QueryMemory;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.Transport;
+import org.nunatak.runtime.memory.MemoryAccount;
 
 /** Drives one {@link FragmentAttempt} on the calling thread, and then pulls its rows. */
 final class AttemptRun implements HedgedAttempts.Attempt<FragmentRunner.Result> {
@@ -64,7 +64,8 @@ final class AttemptRun implements HedgedAttempts.Attempt<FragmentRunner.Result> 
                 System::nanoTime));
     this.reporter = reporter;
     this.rows = new BlockBuffer(memory);
-    this.receivedMemory = execution.getMemory().getResidentAccount().openChild("the rows that it receives");
+    this.receivedMemory =
+        execution.getMemory().getResidentAccount().openChild("the rows that it receives");
   }
 
   @Override

@@ -267,7 +267,9 @@ final class FragmentAttempt {
         .whenCompleteAsync(
             (result, cause) -> {
               if (cause == null) {
-                result.inlineBlocks().forEach(blocks -> inlineBytes += (long) Long.BYTES * blocks.length);
+                result
+                    .inlineBlocks()
+                    .forEach(blocks -> inlineBytes += (long) Long.BYTES * blocks.length);
                 participants.recordReply(task.node(), request.isOnlyStage() && result.isInline());
                 getTasks(stageIndex).recordResult(task, result, nanoClock.getAsLong());
               } else {

@@ -261,8 +261,7 @@ final class FragmentRunner {
               : new OwnerPlacer(
                   stage, rangeMap, nodes, selector, buckets, execution, samples, shape.isForced()));
     }
-    return StagePlacement.placeStages(
-        fragment, placers, nodes.indexOf(workers.getFirst()));
+    return StagePlacement.placeStages(fragment, placers, nodes.indexOf(workers.getFirst()));
   }
 
   /** A large fragment gets the same nodes in each run, whose page caches then hold its slices. */

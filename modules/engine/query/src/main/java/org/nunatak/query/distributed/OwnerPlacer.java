@@ -1,9 +1,9 @@
 package org.nunatak.query.distributed;
 
-import java.util.BitSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -116,7 +116,8 @@ final class OwnerPlacer implements TaskPlacer {
 
   @Override
   public List<BitSet> findReplicasByNode() {
-    List<BitSet> replicasByNode = Stream.generate(BitSet::new).limit(indexesByNodeId.size()).toList();
+    List<BitSet> replicasByNode =
+        Stream.generate(BitSet::new).limit(indexesByNodeId.size()).toList();
     replicasByNode.forEach(replicas -> replicas.set(0, indexesByNodeId.size()));
     selectionsByReplicas.forEach((nodeIds, selectedNodes) -> {
       BitSet replicas = new BitSet();
@@ -241,8 +242,7 @@ final class OwnerPlacer implements TaskPlacer {
     return selectionsByReplicas.computeIfAbsent(
         range.getFilledReplicas(),
         nodeIds -> {
-          int[] replicas =
-streamIndexes(nodeIds)                  .toArray();
+          int[] replicas = streamIndexes(nodeIds).toArray();
           return replicas.length > 0 ? selector.selectReplicas(replicas) : new int[1];
         });
   }

@@ -1,8 +1,5 @@
 package org.nunatak.query.distributed;
 
-import org.nunatak.runtime.StoreException;
-import org.nunatak.runtime.memory.Priority;
-import org.nunatak.runtime.memory.MemoryAccount;
 import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.Arrays;
@@ -48,6 +45,9 @@ import org.nunatak.query.stage.Stage;
 import org.nunatak.query.table.Buffers;
 import org.nunatak.query.table.QueryMemory;
 import org.nunatak.runtime.Deadline;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.runtime.memory.MemoryAccount;
+import org.nunatak.runtime.memory.Priority;
 import org.nunatak.term.TermBatch;
 
 /** One node's state for one attempt at a fragment: its snapshot and stage outputs. Thread-safe. */
@@ -85,15 +85,19 @@ final class StageSession implements SessionTable.Session {
   @Override
   public CompletableFuture<TaskResult> startTask(TaskRequest request) {
     // The blocks in the request are also held while the task waits for admission.
-    long inlineBytes = Long.BYTES * request.inputs().stream().mapToLong(input -> input.inlineBlocks().length).sum();
+    long inlineBytes =
+        Long.BYTES
+            * request.inputs().stream().mapToLong(input -> input.inlineBlocks().length).sum();
     MemoryAccount account = outputMemory.getResidentAccount();
     if (inlineBytes > 0 && !account.tryReserveBytes(inlineBytes, Priority.REQUIRED)) {
-      return CompletableFuture.failedFuture(new StoreException(StoreException.Code.UNAVAILABLE,
-          "the node has no memory for %d bytes of a task's input".formatted(inlineBytes)));
+      return CompletableFuture.failedFuture(
+          new StoreException(
+              StoreException.Code.UNAVAILABLE,
+              "the node has no memory for %d bytes of a task's input".formatted(inlineBytes)));
     }
     return CompletableFuture.supplyAsync(
-        () -> runTask(request),
-        request.context().isDelegated() ? Thread::startVirtualThread : taskThreads)
+            () -> runTask(request),
+            request.context().isDelegated() ? Thread::startVirtualThread : taskThreads)
         .whenComplete((_, _) -> account.releaseBytes(inlineBytes));
   }
 

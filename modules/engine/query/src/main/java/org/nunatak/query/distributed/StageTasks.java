@@ -1,14 +1,14 @@
 package org.nunatak.query.distributed;
 
-import java.util.Optional;
-import java.util.HashMap;
-import java.util.BitSet;
 import com.google.common.collect.Lists;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -139,7 +139,7 @@ final class StageTasks {
   /** Returns the backups that should start now. */
   List<Task> createBackups(long nowNanos) {
     boolean isLate =
-!isFinished()
+        !isFinished()
             && elapsedNanos.size() >= MIN_FINISHED_FRACTION * getPartitionCount()
             && nowNanos - startNanos
                 > LATE_FACTOR * elapsedNanos.get(getPartitionCount() / 2) + MIN_DELAY_NANOS;
@@ -153,11 +153,12 @@ final class StageTasks {
     List<Task> backups = new ArrayList<>();
     for (Partition partition : partitions) {
       Task original = partition.original;
-      findBackupNode(partition, replicasByPartition.get(original.partition), nowNanos).ifPresent(node -> {
-        idleNodes.remove(node);
-        partition.backups.add(new Task(taskCount++, original.partition, node, original.keys));
-        backups.addAll(partition.backups);
-      });
+      findBackupNode(partition, replicasByPartition.get(original.partition), nowNanos)
+          .ifPresent(node -> {
+            idleNodes.remove(node);
+            partition.backups.add(new Task(taskCount++, original.partition, node, original.keys));
+            backups.addAll(partition.backups);
+          });
     }
     return backups;
   }
@@ -168,8 +169,10 @@ final class StageTasks {
     if (!partition.hasFailed()) {
       long medianNanos = elapsedNanos.get(getPartitionCount() / 2);
       return replica.filter(node ->
-          nowNanos - startNanos > MIN_REPLICA_DELAY_NANOS
-              + REPLICA_LATE_FACTOR * Math.max(medianNanos, elapsedNanosByNode.getOrDefault(node, 0L)));
+          nowNanos - startNanos
+              > MIN_REPLICA_DELAY_NANOS
+                  + REPLICA_LATE_FACTOR
+                      * Math.max(medianNanos, elapsedNanosByNode.getOrDefault(node, 0L)));
     }
     return replica.isPresent() || streamAwaitedTasks().anyMatch(task -> replicas.get(task.node))
         ? replica

@@ -1,8 +1,8 @@
 package org.nunatak.query.distributed;
 
-import org.jspecify.annotations.Nullable;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.query.exchange.Exchange;
 import org.nunatak.query.exchange.Routing;
 

@@ -150,7 +150,9 @@ public final class StagePlanner {
     // The coordinator would read all input of a grouping or sort alone before it could stream.
     return (gatheredRowCount <= MAX_GATHERED_ROW_COUNT || stepSequence.hasBlockingStep())
         && (shape.basis() == ClusterShape.Basis.OVERRUN
-            || (shape.isFullyReplicated() ? work - GATHER_COST * gatheredRowCount >= MIN_LOCAL_WORK : work - gatheredRowCount >= MIN_REMOTE_WORK));
+            || (shape.isFullyReplicated()
+                ? work - GATHER_COST * gatheredRowCount >= MIN_LOCAL_WORK
+                : work - gatheredRowCount >= MIN_REMOTE_WORK));
   }
 
   /**

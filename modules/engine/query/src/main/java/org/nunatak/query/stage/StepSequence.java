@@ -1,15 +1,15 @@
 package org.nunatak.query.stage;
 
-import org.nunatak.query.operator.ExtendStep;
-import org.nunatak.query.operator.LookupStep;
-import java.util.Map;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.query.execution.Pipeline;
 import org.nunatak.query.execution.Step;
+import org.nunatak.query.operator.ExtendStep;
 import org.nunatak.query.operator.FilterStep;
+import org.nunatak.query.operator.LookupStep;
 import org.nunatak.query.operator.group.GroupStep;
 import org.nunatak.query.operator.sort.SliceStep;
 
@@ -74,14 +74,17 @@ record StepSequence(List<Position> positions) {
   boolean hasBlockingStep() {
     return positions.stream()
         .flatMap(position -> Steps.streamSteps(position.getStep(), Map.of()))
-        .anyMatch(step -> step instanceof GroupStep
-            || (step instanceof SliceStep slice && !slice.getSlice().keys().isEmpty()));
+        .anyMatch(step ->
+            step instanceof GroupStep
+                || (step instanceof SliceStep slice && !slice.getSlice().keys().isEmpty()));
   }
 
   private boolean isFilteredScan() {
     return positions.size() > 1
         && positions.getFirst().getStep() instanceof LookupStep
-        && positions.stream().skip(1).map(Position::getStep)
+        && positions.stream()
+            .skip(1)
+            .map(Position::getStep)
             .allMatch(step -> step instanceof FilterStep || step instanceof ExtendStep);
   }
 

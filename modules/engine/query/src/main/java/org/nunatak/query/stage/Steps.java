@@ -1,6 +1,5 @@
 package org.nunatak.query.stage;
 
-import org.nunatak.query.operator.NestedStep;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +20,7 @@ import org.nunatak.query.operator.HashJoinStep;
 import org.nunatak.query.operator.IntersectStep;
 import org.nunatak.query.operator.KeyedJoinStep;
 import org.nunatak.query.operator.LookupStep;
+import org.nunatak.query.operator.NestedStep;
 import org.nunatak.query.operator.UnionStep;
 import org.nunatak.query.operator.group.FirstAggregatesStep;
 import org.nunatak.query.operator.group.GroupStep;
@@ -68,13 +68,12 @@ final class Steps {
 
   /** Returns whether {@code step} has state that all its input rows must share, on one node. */
   static boolean needsSingleNode(Step step) {
-    return streamSteps(step, Map.of())
-        .anyMatch(KeyedJoinStep.class::isInstance);
+    return streamSteps(step, Map.of()).anyMatch(KeyedJoinStep.class::isInstance);
   }
 
   /**
-   * Returns input slots of {@code step} such that rows which differ in any of them share no group of
-   * a {@link FirstAggregatesStep}, or null if the rows reach no such step.
+   * Returns input slots of {@code step} such that rows which differ in any of them share no group
+   * of a {@link FirstAggregatesStep}, or null if the rows reach no such step.
    */
   static @Nullable SlotSet findStateKeys(Step step) {
     if (step instanceof FirstAggregatesStep aggregates) {
@@ -87,7 +86,10 @@ final class Steps {
         .flatMap(child -> child.steps().stream())
         .flatMap(inner -> Stream.ofNullable(findStateKeys(inner)))
         .reduce(SlotSet::intersect)
-        .map(keys -> step instanceof NestedStep nested ? keys.intersect(nested.getPassedSlots()) : SlotSet.EMPTY)
+        .map(keys ->
+            step instanceof NestedStep nested
+                ? keys.intersect(nested.getPassedSlots())
+                : SlotSet.EMPTY)
         .orElse(null);
   }
 

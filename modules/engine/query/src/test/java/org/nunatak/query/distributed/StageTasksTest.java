@@ -1,14 +1,14 @@
 package org.nunatak.query.distributed;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Collections;
-import java.util.BitSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -70,7 +70,8 @@ class StageTasksTest {
 
   @Test
   void lateTaskOfAnOwnerIsRepeatedByAReplicaOfItsKeys() {
-    StageTasks tasks = startStage(8, 7, Collections.nCopies(8, BitSet.valueOf(new long[] {0b1110_0000})));
+    StageTasks tasks =
+        startStage(8, 7, Collections.nCopies(8, BitSet.valueOf(new long[] {0b1110_0000})));
 
     assertThat(tasks.createBackups(240 * MILLISECOND)).isEmpty();
     assertThat(tasks.createBackups(260 * MILLISECOND)).extracting(Task::node).containsExactly(5);
@@ -78,7 +79,8 @@ class StageTasksTest {
 
   @Test
   void failedTaskOfAnOwnerWaitsForARunningReplicaAndOtherwiseTakesAnyNode() {
-    StageTasks tasks = startStage(8, 6, Collections.nCopies(8, BitSet.valueOf(new long[] {0b1100_0000})));
+    StageTasks tasks =
+        startStage(8, 6, Collections.nCopies(8, BitSet.valueOf(new long[] {0b1100_0000})));
 
     assertThat(tasks.recordFailure(originals.get(7))).isTrue();
     assertThat(tasks.createBackups(100 * MILLISECOND)).isEmpty();
@@ -95,10 +97,14 @@ class StageTasksTest {
 
   /** Each partition has four slices; the first {@code finishedCount} finish after 100 ms. */
   private StageTasks startStage(int partitionCount, int finishedCount, boolean allowsBackups) {
-    return startStage(partitionCount, finishedCount, allowsBackups ? null : Collections.nCopies(partitionCount, new BitSet()));
+    return startStage(
+        partitionCount,
+        finishedCount,
+        allowsBackups ? null : Collections.nCopies(partitionCount, new BitSet()));
   }
 
-  private StageTasks startStage(int partitionCount, int finishedCount, @Nullable List<BitSet> replicas) {
+  private StageTasks startStage(
+      int partitionCount, int finishedCount, @Nullable List<BitSet> replicas) {
     StageTasks tasks = new StageTasks(replicas, 0);
     List<ScanSlice> slices = IntStream.range(0, 4).mapToObj(ModelSession::createSlice).toList();
     IntStream.range(0, partitionCount)
