@@ -104,7 +104,7 @@ class DistributedQueryTest {
         .contains("Gather");
     assertThat(
             explainQuery(
-                "SELECT * { ?a :livesIn ?b { SELECT ?c (COUNT(*) AS ?n) { ?c :knows ?d } GROUP BY ?c } FILTER (?a != ?c) }"))
+                "SELECT * { ?a :name ?m { SELECT ?a ?c (COUNT(*) AS ?n) { ?a :livesIn ?b . ?c :livesIn ?d } GROUP BY ?a ?c } }"))
         .contains("Gather");
   }
 

@@ -1,6 +1,7 @@
 package org.nunatak.query.stage;
 
 import com.google.common.math.LongMath;
+import com.google.common.primitives.Doubles;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -147,12 +148,22 @@ public final class StagePlanner {
     if (stages.isEmpty() && builder.isUndivided()) {
       return false;
     }
-    // The coordinator would read all input of a grouping or sort alone before it could stream.
-    return (gatheredRowCount <= MAX_GATHERED_ROW_COUNT || stepSequence.hasBlockingStep())
+    return gatheredRowCount <= getGatheredRowLimit(stepSequence)
         && (shape.basis() == ClusterShape.Basis.OVERRUN
             || (shape.isFullyReplicated()
                 ? work - GATHER_COST * gatheredRowCount >= MIN_LOCAL_WORK
                 : work - gatheredRowCount >= MIN_REMOTE_WORK));
+  }
+
+  /**
+   * Streaming gains nothing if the coordinator must first read a larger input alone, or has already
+   * processed many rows without a result. Even then, a product larger than the store streams.
+   */
+  private double getGatheredRowLimit(StepSequence stepSequence) {
+    return Doubles.max(
+        MAX_GATHERED_ROW_COUNT,
+        stepSequence.estimateBlockingWork(),
+        shape.basis() == ClusterShape.Basis.OVERRUN ? (double) shape.statementCount() : 0);
   }
 
   /**

@@ -70,13 +70,16 @@ record StepSequence(List<Position> positions) {
     return rowLimit < rowCount;
   }
 
-  /** Returns whether some grouping or sort returns no row before it has read all its input. */
-  boolean hasBlockingStep() {
+  /** Returns the most rows that a grouping or sort processes before it returns its first. */
+  double estimateBlockingWork() {
     return positions.stream()
         .flatMap(position -> Steps.streamSteps(position.getStep(), Map.of()))
-        .anyMatch(step ->
+        .filter(step ->
             step instanceof GroupStep
-                || (step instanceof SliceStep slice && !slice.getSlice().keys().isEmpty()));
+                || (step instanceof SliceStep slice && !slice.getSlice().keys().isEmpty()))
+        .mapToDouble(Steps::estimateWork)
+        .max()
+        .orElse(0);
   }
 
   private boolean isFilteredScan() {
