@@ -202,6 +202,7 @@ final class FragmentRunner {
   private boolean isReserved(Peer node) {
     Peer leader = gateway.getLeaderTracker().getLeader();
     return directory.isReserved(node)
+        || gateway.getClusterState().isDedicatedVoter(node.nodeId())
         || (leader != null
             && leader.nodeId() == node.nodeId()
             && gateway.getClusterState().getNodes().size() > MAX_NODE_COUNT_WITH_LEADER);
