@@ -10,6 +10,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.protocol.ClusterSettings;
+import org.nunatak.protocol.TermProbe;
+import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.simulatedruntime.Simulation;
 
@@ -105,9 +107,98 @@ final class WitnessPollTest {
         .containsEntry("log.witness", expectedCount);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aRolledBackVoterDoesNotCompleteTheMajorityOfAStaleLeader(int seed) {
+    startCluster(seed, 7);
+    Member victim = followers.getLast();
+    Runnable rollback = victim.getMachine().getDisk().takeDeviceSnapshot();
+    leader.getMachine().pause(OUTAGE_DURATION);
+    followers.getFirst().getMachine().pause(OUTAGE_DURATION);
+    simulation.runFor(Duration.ofSeconds(4));
+    startTransactions(Duration.ofSeconds(1));
+    simulation.runFor(Duration.ofSeconds(1));
+    crashMembers(followers.subList(1, followers.size()));
+    rollback.run();
+
+    cluster.startMember(victim);
+    startTransactions(OUTAGE_DURATION);
+
+    checkServiceRefused();
+    checkRecovery();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void aRollbackDuringAChangeOfVotersLosesNothing(int seed) {
+    startCluster(seed, 7);
+    Member victim = followers.getLast();
+    Runnable rollback = victim.getMachine().getDisk().takeDeviceSnapshot();
+    long initialBound = requestVoterChangeBound(victim);
+    simulation.getNetwork().blockLink(leader.getMachine(), followers.get(1).getMachine());
+    startTransactions(Duration.ofMillis(200));
+    var _ = leader.getSession().getNode().decommission(followers.getFirst().getNodeId());
+    for (int count = 0; requestVoterChangeBound(victim) == initialBound; count++) {
+      assertThat(count).isLessThan(60_000);
+      simulation.runFor(Duration.ofMillis(1));
+    }
+    simulation.runFor(Duration.ofMillis(simulation.getRandom().nextInt(12)));
+    crashMembers(List.of(leader, victim));
+    rollback.run();
+
+    simulation.getNetwork().heal();
+    cluster.startMember(victim);
+    startTransactions(Duration.ofSeconds(6));
+
+    cluster.startMember(leader);
+    settled.recovery().checkRecovery();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aVoterResumesFromBeforeTheRemovalOfAllOtherVoters(int seed) {
+    startCluster(seed, seed == 1 ? 3 : 9);
+    Member victim = followers.getLast();
+    Runnable rollback = victim.getMachine().getDisk().takeDeviceSnapshot();
+    for (Member voter : voters.stream().filter(member -> member != victim).toList()) {
+      cluster.addMember();
+      simulation.runFor(Duration.ofSeconds(3));
+      simulation.await(victim.getSession().getNode().decommission(voter.getNodeId()));
+      simulation.runUntil(voter::isRetired, Duration.ofMinutes(2));
+    }
+    settled.recovery().awaitSettled();
+    victim.getMachine().crash();
+    rollback.run();
+
+    cluster.startMember(victim);
+
+    settled.recovery().checkRecovery();
+  }
+
+  /** The checkers see the outcomes, and the snapshots that are requested between them. */
+  private void startTransactions(Duration duration) {
+    for (int count = 0; count < duration.toMillis() / 100; count++) {
+      Session session = cluster.listSessions().get(count % cluster.listSessions().size());
+      var _ = settled.workload().getWriters().runPlainTransaction(session);
+      var _ = settled.workload().getReaders().requestTimestamp(session);
+      simulation.runFor(Duration.ofMillis(100));
+    }
+  }
+
+  private long requestVoterChangeBound(Member member) {
+    return simulation
+        .await(member.getSession().getTransport().callHandler(TermProbe.METHOD, Empty.INSTANCE))
+        .voterChangeBound();
+  }
+
   private void startCluster(int nodeCount) {
+    startCluster(1, nodeCount);
+  }
+
+  private void startCluster(long seed, int nodeCount) {
     settled =
-        SettledCluster.startCluster(Scenario.createLarge(1, nodeCount, ClusterSettings.DEFAULTS));
+        SettledCluster.startCluster(
+            Scenario.createLarge(seed, nodeCount, ClusterSettings.DEFAULTS));
     simulation = settled.context().simulation();
     cluster = settled.context().cluster();
     leader = cluster.findMember(settled.status().leaderId());
