@@ -34,6 +34,21 @@ plan has compared their histories. They share that state with a node whose last 
 Reading the check showed another gap. A node that was ahead, in a leadership that the cluster had lost entirely, looked like a follower of the leader's successor. It was never told to stop,
 and the leader refused service although it had committed since. The node now also names its leadership at the leader's committed position, from which the leader finds the fork.
 
+## Terms that were read from a diverged peer
+
+The lexicon is read at a replica's latest position, and its IDs are cached for good. So a node whose own replica ended before the fork could learn IDs of lost commits from a peer,
+rejoin as intact, and use them after the cluster had minted them for other terms: 17 of 50 terms in `DivergedNodeTest`.
+
+| Option | Verdict |
+|---|---|
+| Read the lexicon only up to the reader's position | Not built. Shards do not record the position of a term |
+| Clear all term caches and read copies at each election | Not built. Every failover would cost a new copy of the lexicon |
+| Replies name the replica's applied point, and `SourceGuard` checks the highest one against each heartbeat | Chosen. It costs three numbers per reply |
+
+The node halts without the flag `diverged`, because a restart discards its caches and copies. If the point is in a leadership that the leader does not know and beyond its log, the leader may
+be the outdated one, so the node only ignores it until that log reaches the position. Range reads and listings of term files carry the point. Stage results and forwarded lookups do not:
+they hold only terms of the query's snapshot, so a node would have to be cut off between such a query and applying that snapshot.
+
 ## Tests
 
 `DivergedNodeTest` returns a diverged and an intact node after 1,030 elections, the second also after a restart of all voters. Three processes of 0.2.0 were upgraded with one behind: it resumed if the log had its position, and

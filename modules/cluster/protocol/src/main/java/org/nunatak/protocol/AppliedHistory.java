@@ -7,6 +7,10 @@ package org.nunatak.protocol;
 public record AppliedHistory(Lineage lineage, long position, long hash) {
   static final AppliedHistory EMPTY = new AppliedHistory(Lineage.EMPTY, 0, 0);
 
+  Lineage.Point getPoint() {
+    return new Lineage.Point(lineage.getLastLeadershipId(), position, hash);
+  }
+
   /** Returns the end of what the node may have read. The hash is 0 beyond the applied position. */
   Lineage.Point getKnownPoint(Lineage followed, long knownSnapshot) {
     long followedId = followed.getLastLeadershipId();

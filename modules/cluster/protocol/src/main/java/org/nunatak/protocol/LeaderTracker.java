@@ -8,6 +8,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -42,6 +43,8 @@ public final class LeaderTracker {
   private final PeerHealth peerHealth;
   private final List<Consumer<Heartbeat>> listeners = new CopyOnWriteArrayList<>();
   private final AtomicLong knownSnapshot = new AtomicLong();
+  private final AtomicReference<Lineage.Point> sourcePoint =
+      new AtomicReference<>(AppliedHistory.EMPTY.getPoint());
   private volatile @Nullable Heartbeat lastHeartbeat;
   private volatile long lastHeartbeatNanos;
   private volatile Predicate<Heartbeat> heartbeatFilter = _ -> true;
@@ -84,6 +87,24 @@ public final class LeaderTracker {
     return appliedHistory
         .get()
         .getKnownPoint(getFollowedLineage(), Math.max(getKnownSnapshot(), snapshot));
+  }
+
+  /** Returns the end of what this node has applied, which its replies with data name. */
+  public Lineage.Point getAppliedPoint() {
+    return appliedHistory.get().getPoint();
+  }
+
+  /** Records the {@link #getAppliedPoint} of a node whose terms this node may cache or copy. */
+  public void observeSourcePoint(Lineage.Point point) {
+    if (point.leadershipId() > Lineage.NO_LEADERSHIP) {
+      sourcePoint.accumulateAndGet(
+          point, (known, added) -> added.position() > known.position() ? added : known);
+    }
+  }
+
+  /** Returns the argument of {@link #observeSourcePoint} with the highest position. */
+  public Lineage.Point getSourcePoint() {
+    return requireNonNull(sourcePoint.get());
   }
 
   /** Returns whether {@code point} names a leadership of which this node has not learned. */

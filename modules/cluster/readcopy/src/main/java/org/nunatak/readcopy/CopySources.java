@@ -37,7 +37,7 @@ final class CopySources {
   record Sizes(List<SpanSize> pieces) {}
 
   /** The lexicon files of one run of a node's process, within which their numbers are unique. */
-  record TermFiles(long bootId, List<TermFile> files) {}
+  record TermFiles(long bootId, List<TermFile> files, Lineage.Point appliedPoint) {}
 
   record TermFileRequest(long bootId, long number, long offset, int byteCount) {}
 
@@ -147,7 +147,10 @@ final class CopySources {
         context.replica().checkpoint();
       }
     }
-    return new TermFiles(bootId, context.replica().getLexicon().listFiles());
+    return new TermFiles(
+        bootId,
+        context.replica().getLexicon().listFiles(),
+        context.leaderTracker().getAppliedPoint());
   }
 
   private byte[] readTermFile(TermFileRequest request) {

@@ -118,6 +118,7 @@ final class TermFileFetcher {
         context.loop(),
         listing -> {
           isListing = false;
+          context.leaderTracker().observeSourcePoint(listing.appliedPoint());
           chooseFile(source, listing);
           startFetches();
         },

@@ -15,14 +15,16 @@ import org.nunatak.runtime.DivergenceException;
  * suspected. Thread-safe.
  */
 final class HistoryGuard {
-  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(1);
+  static final Duration CALL_TIMEOUT = Duration.ofSeconds(1);
 
   private final ReplicaContext context;
+  private final SourceGuard sourceGuard;
   private volatile long confirmedLeadershipId = Lineage.NO_LEADERSHIP;
   private volatile boolean isAsking;
 
   HistoryGuard(ReplicaContext context) {
     this.context = context;
+    sourceGuard = new SourceGuard(context);
     context.leaderTracker().setAppliedHistory(context.storage()::getAppliedHistory);
   }
 
@@ -48,7 +50,7 @@ final class HistoryGuard {
           new HistoryCheck(
               leadershipId, point, state.lineage().findMark(heartbeat.committedPosition())));
     }
-    return isConfirmed;
+    return isConfirmed && sourceGuard.acceptHeartbeat(heartbeat);
   }
 
   private void askLeader(Peer leader, HistoryCheck check) {

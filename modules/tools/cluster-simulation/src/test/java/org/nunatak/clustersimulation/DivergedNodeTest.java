@@ -6,13 +6,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.base.Throwables;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.apache.jena.graph.NodeFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.commit.Transaction;
+import org.nunatak.gateway.read.RangeReader;
 import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.ClusterStatus;
@@ -267,6 +272,101 @@ final class DivergedNodeTest {
     assertThat(haltedMembers).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, 0, 0", "true, 0, 0", "true, 1, 0", "true, 0, 3"})
+  void anIntactNodeDoesNotUseTheTermIdsOfLostCommits(
+      boolean readsDivergedNode, int lostLeadershipCount, int missedLeadershipCount) {
+    startCluster(9);
+    List<Member> nonVoters =
+        cluster.listMembers().stream()
+            .filter(member ->
+                !getGateway(member).getClusterState().getLogVoters().contains(member.getNodeId()))
+            .sorted(Comparator.comparingLong(DivergedNodeTest::countLexiconRanges))
+            .toList();
+    Member reader = nonVoters.getFirst();
+    diverged = nonVoters.getLast();
+    others =
+        cluster.listMembers().stream()
+            .filter(member -> member != reader && member != diverged)
+            .toList();
+    simulation.getNetwork().partition(List.of(reader.getMachine()));
+    simulation.runFor(Duration.ofMillis(100));
+    List<Runnable> rollbacks = takeDeviceSnapshots();
+    restartLeaders(lostLeadershipCount);
+    TermBatch lostTerms = internTerms("lost");
+    simulation.runFor(Duration.ofSeconds(1));
+    others.forEach(member -> member.getMachine().crash());
+    if (!readsDivergedNode) {
+      diverged.getMachine().kill();
+    }
+    simulation.getNetwork().heal();
+    simulation.runFor(Duration.ofSeconds(4));
+    for (int index = 0; index < lostTerms.getCount(); index++) {
+      findIds(reader, lostTerms.viewTerm(index), RangeReader.ANY_SNAPSHOT);
+    }
+    simulation.runFor(TIMEOUT);
+    diverged.getMachine().kill();
+    if (missedLeadershipCount > 0) {
+      simulation.getNetwork().partition(List.of(reader.getMachine()));
+    }
+    rollbacks.forEach(Runnable::run);
+    others.forEach(cluster::startMember);
+    simulation.runFor(TIMEOUT);
+    internTerms("later");
+    commitQuads(others.getFirst(), 50);
+    long snapshot = simulation.await(commitQuad(others.getFirst()));
+    restartLeaders(missedLeadershipCount);
+    simulation.getNetwork().heal();
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(haltedMembers).isSubsetOf(readsDivergedNode ? List.of(reader) : List.of());
+    haltedMembers.forEach(cluster::startMember);
+    simulation.runFor(TIMEOUT);
+
+    assertThat(simulation.await(findIds(reader, lostTerms, snapshot)))
+        .containsOnly(TermIds.UNBOUND);
+    commitQuads(reader, 1);
+  }
+
+  private void restartLeaders(int restartCount) {
+    for (int count = 0; count < restartCount; count++) {
+      Member leader = cluster.findMember(getTracker(others.getFirst()).getLeader().nodeId());
+      leader.getMachine().kill();
+      simulation.runFor(Duration.ofSeconds(3));
+      cluster.startMember(leader);
+      simulation.runFor(Duration.ofSeconds(3));
+    }
+  }
+
+  private TermBatch internTerms(String prefix) {
+    TermBatch terms =
+        TermBatch.fromNodes(
+            IntStream.range(0, 50)
+                .mapToObj(index -> NodeFactory.createLiteralString(prefix + " literal " + index))
+                .toList());
+    simulation.await(
+        others
+            .getFirst()
+            .getSession()
+            .call("intern", gateway -> gateway.getTermResolver().internTerms(terms)));
+    return terms;
+  }
+
+  private static CompletableFuture<long[]> findIds(Member member, TermBatch terms, long snapshot) {
+    return member
+        .getSession()
+        .call("find", gateway -> gateway.getTermResolver().findIds(terms, snapshot));
+  }
+
+  private static long countLexiconRanges(Member member) {
+    return getGateway(member).getClusterState().getRangeMap().getRanges().stream()
+        .filter(range -> range.span().isLexicon() && range.voters().contains(member.getNodeId()))
+        .count();
+  }
+
+  private static Gateway getGateway(Member member) {
+    return member.getSession().getNode().getGateway();
+  }
+
   private void replaceLeader() {
     Member leader = cluster.findMember(getTracker(others.getFirst()).getLeader().nodeId());
     Member follower = leader == others.getFirst() ? others.getLast() : others.getFirst();
@@ -278,7 +378,7 @@ final class DivergedNodeTest {
   }
 
   private static LeaderTracker getTracker(Member member) {
-    return member.getSession().getNode().getGateway().getLeaderTracker();
+    return getGateway(member).getLeaderTracker();
   }
 
   private void divergeNode(int nodeCount, int laterCommitCount, boolean isPartitioned) {

@@ -30,9 +30,12 @@ final class ReadEndpoint<Q, R> {
   /** How long a replica waits to reach the snapshot before it refers the caller elsewhere. */
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofMillis(100);
 
+  /** {@code appliedPoint} is the replica's after the read, which may be beyond the snapshot. */
+  record Reply(ReadEnvelope envelope, Lineage.Point appliedPoint) {}
+
   private final GatewayContext context;
   private final RpcMethod<Q, R> method;
-  private final RpcMethod<ReadEnvelope, ReadEnvelope> wireMethod;
+  private final RpcMethod<ReadEnvelope, Reply> wireMethod;
   private final Executor executor;
   private final boolean usesCopies;
   private final RangeReader.Handler<Q, R> handler;
@@ -48,8 +51,12 @@ final class ReadEndpoint<Q, R> {
     this.method = method;
     this.executor = executor;
     this.handler = handler;
-    Codec<ReadEnvelope> codec = Codecs.of(ReadEnvelope.class);
-    wireMethod = new RpcMethod<>(method.name(), codec, codec, method.trafficClass());
+    wireMethod =
+        new RpcMethod<>(
+            method.name(),
+            Codecs.of(ReadEnvelope.class),
+            Codecs.of(Reply.class),
+            method.trafficClass());
   }
 
   void registerHandler() {
@@ -83,7 +90,8 @@ final class ReadEndpoint<Q, R> {
     return context
         .transport()
         .call(peer, wireMethod, envelope, timeout)
-        .thenApply(reply -> {
+        .thenApply(answer -> {
+          ReadEnvelope reply = answer.envelope();
           if (!Arrays.equals(reply.packedSpans(), envelope.packedSpans())) {
             throw new IllegalStateException(
                 "node %d covered %s instead of %s"
@@ -92,11 +100,12 @@ final class ReadEndpoint<Q, R> {
           if (reply.senderPoint() != null) {
             context.leaderTracker().checkSharedHistory(reply.senderPoint());
           }
+          context.leaderTracker().observeSourcePoint(answer.appliedPoint());
           return method.responseCodec().decode(reply.payload());
         });
   }
 
-  private CompletableFuture<ReadEnvelope> handleRequest(ReadEnvelope request) {
+  private CompletableFuture<Reply> handleRequest(ReadEnvelope request) {
     checkReader(request);
     List<Span> spans = request.unpackSpans();
     return serve(
@@ -106,11 +115,13 @@ final class ReadEndpoint<Q, R> {
           R response = handler.handle(read, spans, method.requestCodec().decode(request.payload()));
           // The wait for the snapshot may have revealed the end of the reader's leadership, and
           // this node's point must cover all that it has read.
-          return new ReadEnvelope(
-              checkReader(request),
-              request.snapshot(),
-              request.packedSpans(),
-              encodePayload(method.responseCodec(), response));
+          ReadEnvelope reply =
+              new ReadEnvelope(
+                  checkReader(request),
+                  request.snapshot(),
+                  request.packedSpans(),
+                  encodePayload(method.responseCodec(), response));
+          return new Reply(reply, context.leaderTracker().getAppliedPoint());
         });
   }
 
