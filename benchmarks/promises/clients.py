@@ -384,7 +384,7 @@ class Client:
     def read_changes(self) -> bool:
         """Records the next part of the change feed. Returns whether the response was complete."""
         time.sleep(0.5)
-        target = f"/changes?after={self.feed_timestamp}"
+        target = f"/changes?after={self.feed_timestamp}&net=false"
         exchange = self.send_request(target, None, {}, timeout_seconds=BULK_TIMEOUT_SECONDS)
         if is_success(exchange.status):
             for patch in parse_patches(exchange.body):

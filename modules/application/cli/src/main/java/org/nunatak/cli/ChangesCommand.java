@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.server.http.HttpExchange;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -19,6 +20,7 @@ final class ChangesCommand implements Callable<Integer> {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
   @Mixin private EndpointOptions endpoint = new EndpointOptions();
+  @Mixin private GraphOptions graphs = new GraphOptions();
 
   @Option(
       names = "--after",
@@ -30,6 +32,26 @@ final class ChangesCommand implements Callable<Integer> {
 
   @Option(names = "--follow", description = "Keeps printing new commits.")
   private boolean follows;
+
+  @Option(
+      names = "--subject",
+      paramLabel = "IRI",
+      description = "Only this subject; _:label is a blank node.")
+  private @Nullable String subject;
+
+  @Option(names = "--predicate", paramLabel = "IRI", description = "Only this predicate.")
+  private @Nullable String predicateIri;
+
+  @Option(
+      names = "--committed-by",
+      paramLabel = "USER",
+      description = "Only the commits of this user.")
+  private @Nullable String user;
+
+  @Option(
+      names = "--no-net",
+      description = "Also lists adds of present statements and retractions of absent ones.")
+  private boolean includesRedundantWrites;
 
   private boolean isPositionPrinted;
 
@@ -61,7 +83,14 @@ final class ChangesCommand implements Callable<Integer> {
 
   private void copyChanges(NodeClient client, OutputStream output) throws IOException {
     try (NodeClient.Response response =
-        client.createRequest("GET", "/changes").addParameter("after", afterTimestamp).send()) {
+        graphs
+            .addParameters(client.createRequest("GET", "/changes"))
+            .addParameter("after", afterTimestamp)
+            .addParameter("subject", subject)
+            .addParameter("predicate", predicateIri)
+            .addParameter("user", user)
+            .addParameter("net", includesRedundantWrites ? "false" : null)
+            .send()) {
       response.getBody().transferTo(output);
       afterTimestamp = requireNonNull(response.getHeader(HttpExchange.SNAPSHOT_HEADER));
     }

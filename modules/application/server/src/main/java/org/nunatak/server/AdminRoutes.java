@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.admin.AdminService;
 import org.nunatak.admin.BackupDirectory;
 import org.nunatak.admin.BackupManifest;
+import org.nunatak.admin.ChangeFilter;
 import org.nunatak.admin.CheckReport;
 import org.nunatak.admin.GraphExporter;
 import org.nunatak.admin.GraphSelection;
@@ -24,6 +25,7 @@ import org.nunatak.runtime.AuditLog;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.server.http.HttpException;
 import org.nunatak.server.http.HttpExchange;
+import org.nunatak.server.http.Parameters;
 import org.nunatak.server.http.Role;
 import org.nunatak.server.http.Routes;
 import org.nunatak.server.monitoring.RunningRequests;
@@ -110,7 +112,13 @@ record AdminRoutes(
         Role.READ,
         createHandler("changes", CHANGE_READ_BYTES, (exchange, _) -> sendChanges(exchange)),
         "after",
-        "snapshot");
+        "snapshot",
+        "graph",
+        "default",
+        "subject",
+        "predicate",
+        "user",
+        "net");
   }
 
   Routes.Handler createExportHandler(int emptyGraphStatus) {
@@ -250,7 +258,15 @@ record AdminRoutes(
   }
 
   private void sendChanges(HttpExchange exchange) {
-    long afterTimestamp = exchange.getParameters().getRequiredLong("after");
+    Parameters parameters = exchange.getParameters();
+    long afterTimestamp = parameters.getRequiredLong("after");
+    ChangeFilter filter =
+        new ChangeFilter(
+            findGraphSelection(exchange),
+            parameters.get("subject"),
+            parameters.get("predicate"),
+            parameters.get("user"),
+            parameters.get("net") == null || parameters.getFlag("net"));
     try (Snapshot after = service.openSnapshot(OptionalLong.of(findPosition(afterTimestamp)));
         Snapshot through = openSnapshot(exchange)) {
       if (through.getTimestamp() < after.getTimestamp()) {
@@ -262,6 +278,7 @@ record AdminRoutes(
       service.writeChanges(
           after,
           through,
+          filter,
           exchange.openResponseBody("application/rdf-patch"),
           exchange::tryReserveMemory);
     }

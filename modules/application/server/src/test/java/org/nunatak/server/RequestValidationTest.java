@@ -99,7 +99,7 @@ class RequestValidationTest {
     "GET, /export?grpah=urn:g1, grpah",
     "GET, /export?graph=urn:absent, urn:absent",
     "GET, /export?graph=, graph",
-    "GET, /changes?after=1&graph=urn:g1, graph",
+    "GET, /changes?after=1&object=urn:o1, object",
     "GET, /health?setled, setled",
     "POST, /check?graph=urn:g1, graph",
     "POST, /backup?graph=urn:g1, graph"

@@ -12,6 +12,7 @@ import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.load.write.BulkWriter;
 import org.nunatak.load.write.BulkWriters;
 import org.nunatak.load.write.GraphScanner;
+import org.nunatak.protocol.Attribution;
 import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.Span;
 import org.nunatak.runtime.CorruptDataException;
@@ -123,19 +124,33 @@ public final class AdminService implements AutoCloseable {
   }
 
   /**
-   * Writes the commits after {@code after} and up to {@code through} as RDF Patch.
+   * Writes the changes in ({@code after}, {@code through}] that pass {@code filter} as RDF Patch.
    *
    * @param memoryReserver is asked for the bytes by which the buffer of changes would grow beyond
    *     its first 1.3 MB; a smaller buffer needs more scans
    */
   public void writeChanges(
-      Snapshot after, Snapshot through, OutputStream output, LongPredicate memoryReserver) {
+      Snapshot after,
+      Snapshot through,
+      ChangeFilter filter,
+      OutputStream output,
+      LongPredicate memoryReserver) {
     ChangeFeed.Window window = new ChangeFeed.Window(after.getTimestamp(), through.getTimestamp());
     Gateway gateway = reads.getGateway();
-    PatchWriter writer =
-        new PatchWriter(
-            gateway, new AttributionReader(gateway.getCommitHistory(), window.through()), output);
-    changeFeed.readChanges(window, writer::addChange, memoryReserver);
+    AttributionReader attributions =
+        new AttributionReader(gateway.getCommitHistory(), window.through());
+    PatchWriter writer = new PatchWriter(gateway, output);
+    String user = filter.user();
+    changeFeed.readChanges(
+        window,
+        ChangeSelector.resolveFilter(filter, gateway.getDictionary(), window.through()),
+        change -> {
+          Attribution attribution = attributions.findAttribution(change.timestamp());
+          if (user == null || (attribution != null && attribution.user().equals(user))) {
+            writer.addChange(change, attribution);
+          }
+        },
+        memoryReserver);
     writer.finish();
   }
 

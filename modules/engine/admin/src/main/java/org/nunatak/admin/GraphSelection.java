@@ -28,14 +28,30 @@ public record GraphSelection(boolean includesDefaultGraph, List<String> graphIri
 
   long[] findGraphIds(
       TermDictionary dictionary, long snapshot, Function<String, RuntimeException> errorFactory) {
-    long[] ids =
-        dictionary.findIds(
-            TermBatch.fromNodes(graphIris.stream().map(NodeFactory::createURI).toList()), snapshot);
+    long[] ids = findNamedGraphIds(dictionary, snapshot);
     for (int index = 0; index < ids.length; index++) {
       if (ids[index] == TermIds.UNBOUND) {
         throw errorFactory.apply(describeEmptyGraph(index));
       }
     }
+    return appendDefaultGraph(ids);
+  }
+
+  /** Returns the IDs in ascending order, and omits the names that have none. */
+  long[] findKnownGraphIds(TermDictionary dictionary, long snapshot) {
+    long[] ids =
+        LongStream.of(findNamedGraphIds(dictionary, snapshot))
+            .filter(id -> id != TermIds.UNBOUND)
+            .toArray();
+    return LongStream.of(appendDefaultGraph(ids)).sorted().toArray();
+  }
+
+  private long[] findNamedGraphIds(TermDictionary dictionary, long snapshot) {
+    return dictionary.findIds(
+        TermBatch.fromNodes(graphIris.stream().map(NodeFactory::createURI).toList()), snapshot);
+  }
+
+  private long[] appendDefaultGraph(long[] ids) {
     return includesDefaultGraph
         ? LongStream.concat(LongStream.of(ids), LongStream.of(IndexOrder.DEFAULT_GRAPH)).toArray()
         : ids;

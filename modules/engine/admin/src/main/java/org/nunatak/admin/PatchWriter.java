@@ -7,6 +7,7 @@ import java.util.List;
 import org.apache.jena.datatypes.xsd.XSDDatatype;
 import org.apache.jena.graph.Node;
 import org.apache.jena.graph.NodeFactory;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.protocol.Attribution;
 import org.nunatak.protocol.Timeline;
@@ -17,20 +18,23 @@ final class PatchWriter {
   private static final int BATCH_SIZE = 4096;
 
   private final QuadWriter writer;
-  private final AttributionReader attributions;
   private final Timeline timeline;
   private final List<ChangeFeed.Change> batch = new ArrayList<>();
+
+  /** The attribution of each change in {@link #batch}. */
+  private final List<@Nullable Attribution> attributions = new ArrayList<>();
+
   private long openPosition;
 
-  PatchWriter(Gateway gateway, AttributionReader attributions, OutputStream output) {
-    this.attributions = attributions;
+  PatchWriter(Gateway gateway, OutputStream output) {
     timeline = gateway.getTimelines().getTimeline();
     // Jena's reader drops the first character of a label that is not in angle brackets.
     writer = new QuadWriter(gateway, output, /* bracketsBlankNodes= */ true);
   }
 
   /** Adds a change that is no older than the previous one. */
-  void addChange(ChangeFeed.Change change) {
+  void addChange(ChangeFeed.Change change, @Nullable Attribution attribution) {
+    attributions.add(attribution);
     batch.add(change);
     if (batch.size() == BATCH_SIZE) {
       writeBatch();
@@ -48,6 +52,7 @@ final class PatchWriter {
         batch.stream().flatMapToLong(change -> Arrays.stream(change.quad().toArray())).toArray();
     writer.writeQuads(quads, this::writePrefix);
     batch.clear();
+    attributions.clear();
   }
 
   private void writePrefix(int index) {
@@ -56,7 +61,7 @@ final class PatchWriter {
       endTransaction();
       openPosition = change.timestamp();
       writer.writeAscii("H timestamp " + timeline.toTimestamp(openPosition) + " .\n");
-      Attribution attribution = attributions.findAttribution(openPosition);
+      Attribution attribution = attributions.get(index);
       if (attribution != null) {
         writeHeader(
             "time", NodeFactory.createLiteralDT(attribution.formatTime(), XSDDatatype.XSDdateTime));

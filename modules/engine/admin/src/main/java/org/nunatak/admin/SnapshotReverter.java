@@ -81,8 +81,8 @@ final class SnapshotReverter {
     for (SegmentReader reader = new SegmentReader(changes.data()); reader.next(); ) {
       Key quad = reader.getKey();
       if (!quad.equals(previous) && isSelected(quad, request.graphIds())) {
-        boolean wasPresent = hasKey(target, quad);
-        if (wasPresent != hasKey(base, quad)) {
+        boolean wasPresent = ChangeChunks.hasKey(target, quad);
+        if (wasPresent != ChangeChunks.hasKey(base, quad)) {
           (wasPresent ? adds : retractions).addAll(LongArrayList.wrap(quad.toArray()));
         }
       }
@@ -93,10 +93,5 @@ final class SnapshotReverter {
 
   private static boolean isSelected(Key quad, long @Nullable [] graphIds) {
     return graphIds == null || Arrays.binarySearch(graphIds, quad.fourth()) >= 0;
-  }
-
-  private static boolean hasKey(StatementCursor cursor, Key key) {
-    cursor.seek(key.toArray(), key.getSuccessor().toArray());
-    return cursor.read(new long[WIDTH][], 0, 1) > 0;
   }
 }
