@@ -93,7 +93,7 @@ public final class PeerState {
   }
 
   /** Returns the age of the peer's process, which is over a century until it has reported one. */
-  synchronized Duration getUptime() {
+  public synchronized Duration getUptime() {
     return Duration.ofNanos(nanoClock.getAsLong() - startNanos);
   }
 

@@ -20,7 +20,6 @@ final class CopyBudget {
   private long limitBytes;
   private volatile long fileLimitBytes;
   private final AtomicLong reservedBytes = new AtomicLong();
-  private boolean isExceeded;
 
   CopyBudget(LongSupplier storedBytes, LongSupplier fileBytes) {
     this.fileBytes = fileBytes;
@@ -38,10 +37,14 @@ final class CopyBudget {
     return fileBytes.getAsLong() + reservedBytes.get() + byteCount <= fileLimitBytes;
   }
 
+  /** Returns whether {@link #tryReserve} would succeed. */
+  boolean hasRoom(long byteCount) {
+    return getUsedBytes() + byteCount <= limitBytes && hasDiskSpace(byteCount);
+  }
+
   /** Reserves room for data until it is released, by when it counts as stored or is deleted. */
   boolean tryReserve(long byteCount) {
-    if (getUsedBytes() + byteCount > limitBytes || !hasDiskSpace(byteCount)) {
-      isExceeded = true;
+    if (!hasRoom(byteCount)) {
       return false;
     }
     reservedBytes.addAndGet(byteCount);
@@ -54,12 +57,5 @@ final class CopyBudget {
 
   long getUsedBytes() {
     return storedBytes.getAsLong() + reservedBytes.get();
-  }
-
-  /** Returns whether a reservation has failed since the last call. */
-  boolean pollExceeded() {
-    boolean wasExceeded = isExceeded;
-    isExceeded = false;
-    return wasExceeded;
   }
 }

@@ -1,28 +1,45 @@
 package org.nunatak.readcopy;
 
+import com.google.common.collect.Lists;
 import java.util.List;
+import java.util.stream.Stream;
+import org.nunatak.gateway.context.Column;
+import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.Span;
 import org.nunatak.protocol.SpanSet;
 
-/**
- * What a node should copy.
- *
- * @param chunks spans of statements, the most useful first
- * @param demandedChunkCount how many of the first chunks have had lookups. They come before the
- *     lexicon
- * @param lexiconShareCount into how many shares the cell divides the lexicon, or 0 if it is not
- *     copied
- * @param lexiconByteLimit the part of the budget that the statements leave
- * @param isComplete whether the plan holds everything that the node's queries use
- */
-record CopyPlan(
-    List<Span> chunks,
-    SpanSet statements,
-    int demandedChunkCount,
-    SpanSet lexicon,
-    int lexiconShareCount,
-    long lexiconByteLimit,
-    boolean isComplete) {
-  static final CopyPlan EMPTY =
-      new CopyPlan(List.of(), SpanSet.EMPTY, 0, SpanSet.EMPTY, 0, 0, false);
+/** What a node should copy: whole keyspaces or columns, and never both. */
+record CopyPlan(List<Keyspace> keyspaces, List<Column> columns) {
+  static final CopyPlan EMPTY = new CopyPlan(List.of(), List.of());
+
+  /** Returns the spans that are copied as the replicas store them. */
+  SpanSet getStatementSpans() {
+    return SpanSet.of(
+        Stream.concat(
+                keyspaces.stream().map(Span::ofAll).filter(span -> !span.isLexicon()),
+                listPredicates(Column.Kind.BY_OBJECT).stream()
+                    .map(predicate -> Column.createSpan(Keyspace.POS, predicate)))
+            .toList());
+  }
+
+  SpanSet getLexiconSpans() {
+    return keyspaces.contains(Keyspace.LEXICON)
+        ? SpanSet.of(List.of(Span.ofAll(Keyspace.LEXICON)))
+        : SpanSet.EMPTY;
+  }
+
+  /**
+   * Returns the keys whose changes the copies need. Every statement of a predicate is in its POS
+   * span.
+   */
+  SpanSet getLogSpans() {
+    return keyspaces.isEmpty()
+        ? SpanSet.of(
+            Lists.transform(columns, column -> Column.createSpan(Keyspace.POS, column.predicate())))
+        : SpanSet.ALL;
+  }
+
+  List<Long> listPredicates(Column.Kind kind) {
+    return columns.stream().filter(column -> column.kind() == kind).map(Column::predicate).toList();
+  }
 }

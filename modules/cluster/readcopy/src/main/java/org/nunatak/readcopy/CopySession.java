@@ -4,9 +4,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
-import org.nunatak.gateway.cache.RowCache;
 import org.nunatak.gateway.cache.TermCache;
+import org.nunatak.gateway.context.Column;
 import org.nunatak.lexicon.TermFileSet;
 import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.LogFetch;
@@ -16,6 +15,7 @@ import org.nunatak.protocol.SpanSet;
 import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.OverloadController;
+import org.nunatak.runtime.memory.MemoryAccount;
 import org.nunatak.storage.LsmStore;
 import org.nunatak.storage.StoreMaintenance;
 
@@ -38,10 +38,16 @@ final class CopySession implements AutoCloseable {
   /** By default this leaves 16 MB/s under pressure, five times what a nightly load produces. */
   private static final int PREFETCH_RATE_FACTOR = 2;
 
-  /** The memtables, the recent terms and the row cache get equal shares of the memory. */
+  /**
+   * The memtables, the recent terms and the IDs of missing terms get equal shares of the memory.
+   */
   private static final int MEMORY_SHARE_COUNT = 3;
 
+  /** Longer than a stream of the log, which keeps the filter with which it began. */
+  private static final Duration FILTER_CHANGE_DELAY = Duration.ofMillis(500);
+
   final StatementCopies statements;
+  final ColumnTerms columnTerms;
   final TermFileSet termFiles;
   final CopyBudget budget;
 
@@ -49,7 +55,8 @@ final class CopySession implements AutoCloseable {
   final TermCache recentTerms;
 
   private final CopyContext context;
-  private final long shareBytes;
+  private final ColumnTermFetcher columnTermFetcher;
+  private final MemoryAccount termIdMemory;
   private final VersionFetcher versionFetcher;
   private final TermFileFetcher termFileFetcher;
   private final LoadPrefetcher loadPrefetcher;
@@ -58,8 +65,9 @@ final class CopySession implements AutoCloseable {
   /** The end of the newest part of the log that the replica has passed on, or left out. */
   private volatile long offeredPosition;
 
-  /** Null while the plan holds everything that the queries read. */
-  private volatile @Nullable RowCache rowCache;
+  private CopyPlan plan = CopyPlan.EMPTY;
+  private long filterChangeNanos;
+  private final DecayingSum appliedRecords = new DecayingSum(Duration.ofMinutes(1));
 
   /** Creates the files, blocking. {@code context} has a {@link CopyEnvironment}. */
   CopySession(
@@ -69,10 +77,11 @@ final class CopySession implements AutoCloseable {
       long memoryBytes,
       long copyBytesPerSecond) {
     this.context = context;
-    shareBytes = memoryBytes / MEMORY_SHARE_COUNT;
+    long shareBytes = memoryBytes / MEMORY_SHARE_COUNT;
     Environment environment = context.environment();
     termFiles =
         new TermFileSet(directory.openDirectory("lexicon"), environment.getBackgroundExecutor());
+    columnTerms = new ColumnTerms(directory.openDirectory("terms"), environment::halt);
     recentTerms = new TermCache(environment.getMemory(), shareBytes);
     statements =
         new StatementCopies(
@@ -87,6 +96,11 @@ final class CopySession implements AutoCloseable {
             () ->
                 context.isLeader(context.self().nodeId()) && overloadController.isUnderPressure());
     versionFetcher = new VersionFetcher(context, sources, statements, pacer, budget);
+    termIdMemory =
+        environment.getMemory().getSystemAccount().openChild("IDs of terms to copy", shareBytes);
+    columnTermFetcher =
+        new ColumnTermFetcher(
+            context, sources, statements, columnTerms, budget, pacer, termIdMemory);
     termFileFetcher =
         new TermFileFetcher(
             context,
@@ -110,31 +124,36 @@ final class CopySession implements AutoCloseable {
     statements.setDropListener(versionFetcher::cancelFetches);
   }
 
-  /** Starts to follow the log and to fetch what plans name. */
+  /** Starts to fetch what plans name. */
   void start() {
-    context.replica().setLogListener(this::offerLog, SpanSet.ALL);
     context.loop().execute(this::tick);
   }
 
-  void setPlan(CopyPlan plan) {
-    context
-        .loop()
-        .execute(() -> {
-          versionFetcher.setPlan(plan);
-          termFileFetcher.setPlan(plan);
-          if (plan.isComplete()) {
-            closeRowCache();
-          } else if (rowCache == null) {
-            rowCache =
-                new RowCache(
-                    context.environment().getMemory(), shareBytes, statements.getPosition());
-          }
-        });
+  /** Follows the log for {@code newPlan}. Its data is added by a later call with the same plan. */
+  void setPlan(CopyPlan newPlan) {
+    long nowNanos = context.loop().getNanoTime();
+    SpanSet logSpans = newPlan.getLogSpans();
+    if (!logSpans.getSpans().equals(plan.getLogSpans().getSpans())) {
+      context.replica().setLogListener(this::offerLog, logSpans);
+      filterChangeNanos = nowNanos;
+    }
+    plan = newPlan;
+    versionFetcher.setPlan(plan, nowNanos - filterChangeNanos >= FILTER_CHANGE_DELAY.toNanos());
+    termFileFetcher.setPlan(plan);
+    columnTermFetcher.setPlan(plan);
   }
 
-  /** Thread-safe. */
-  @Nullable RowCache getRowCache() {
-    return rowCache;
+  long getRecordsPerSecond() {
+    return (long) appliedRecords.getRatePerSecond(context.loop().getNanoTime());
+  }
+
+  List<Column> listServedColumns() {
+    return plan.columns().stream()
+        .filter(column ->
+            column.hasTerms()
+                ? columnTermFetcher.hasFetched(column)
+                : statements.servesColumn(column))
+        .toList();
   }
 
   /** See {@link LoadPrefetcher#addLoad}. */
@@ -152,13 +171,17 @@ final class CopySession implements AutoCloseable {
     return store.currentBytes() + store.historyBytes();
   }
 
-  private long getStoredBytes() {
-    return getStatementBytes() + termFiles.getByteCount();
+  long getTermBytes() {
+    return termFiles.getByteCount() + columnTerms.getByteCount();
   }
 
-  /** Returns whether statements of the last plan are still being fetched. */
+  private long getStoredBytes() {
+    return getStatementBytes() + getTermBytes();
+  }
+
+  /** Returns whether statements or columns of the last plan are still being fetched. */
   boolean isFilling() {
-    return !versionFetcher.isIdle();
+    return !versionFetcher.isComplete() || !listServedColumns().equals(plan.columns());
   }
 
   @Override
@@ -168,27 +191,22 @@ final class CopySession implements AutoCloseable {
     statements.close();
     termFiles.close();
     recentTerms.close();
-    closeRowCache();
-  }
-
-  private void closeRowCache() {
-    RowCache closedCache = rowCache;
-    rowCache = null;
-    if (closedCache != null) {
-      closedCache.close();
-    }
+    columnTerms.close();
+    termIdMemory.close();
   }
 
   /** Runs on the replica's apply loop, which must never wait for the copies. */
   private void offerLog(
       long afterPosition, long position, List<LogFetch.Entry> entries, SpanSet deliveredSpans) {
-    if (deliveredSpans.isComplete() && queuedBytes.get() < MAX_QUEUED_BYTES) {
+    if (queuedBytes.get() < MAX_QUEUED_BYTES) {
       long byteCount = entries.stream().mapToLong(entry -> entry.payload().length + 1L).sum() + 1;
       queuedBytes.addAndGet(byteCount);
       context
           .loop()
           .execute(() -> {
-            applyLog(afterPosition, position, entries);
+            if (deliveredSpans.containsAll(statements.getLogSpans().getSpans())) {
+              applyLog(afterPosition, position, entries);
+            }
             queuedBytes.addAndGet(-byteCount);
           });
     }
@@ -199,32 +217,23 @@ final class CopySession implements AutoCloseable {
     if (statements.getStore().isFull() || afterPosition < statements.getPosition()) {
       return;
     }
-    skipTo(afterPosition);
-    RowCache rows = rowCache;
+    statements.skipTo(afterPosition);
+    appliedRecords.addValue(entries.size(), context.loop().getNanoTime());
     for (LogFetch.Entry entry : entries) {
       LogRecord record = LogRecord.decode(entry.payload());
-      if (rows != null) {
-        rows.applyRecord(record, entry.position());
-      }
+
       switch (record) {
         case LogRecord.Commit commit -> statements.addCommit(commit, entry.position());
         case LogRecord.Intern intern -> recentTerms.addTerms(intern.predictedIds(), intern.terms());
-        case LogRecord.Publish publish -> loadPrefetcher.publishLoad(publish, entry.position());
+        case LogRecord.Publish publish -> {
+          loadPrefetcher.publishLoad(publish, entry.position());
+          columnTermFetcher.requestPass();
+        }
         default -> {}
       }
     }
-    if (rows != null) {
-      rows.advanceTo(position);
-    }
-    statements.advanceTo(position);
-  }
 
-  private void skipTo(long position) {
-    RowCache rows = rowCache;
-    if (rows != null) {
-      rows.skipTo(position);
-    }
-    statements.skipTo(position);
+    statements.advanceTo(position);
   }
 
   private void tick() {
@@ -232,18 +241,15 @@ final class CopySession implements AutoCloseable {
     // In this order, because a part is queued before it counts as offered.
     long position = offeredPosition;
     if (queuedBytes.get() == 0) {
-      skipTo(position);
+      statements.skipTo(position);
     }
     statements.tick();
     ClusterState state = context.getState();
     // The replica offers a record before it applies it, so the state is no newer than this.
     loadPrefetcher.removeEndedLoads(state, offeredPosition);
     loadPrefetcher.startFetches();
-    boolean isLexiconNext = !versionFetcher.hasDemandedChunks();
-    versionFetcher.startFetches(
-        !loadPrefetcher.hasLoads() && !(isLexiconNext && termFileFetcher.isBusy()));
-    if (isLexiconNext || termFiles.getByteCount() > 0) {
-      termFileFetcher.startFetches();
-    }
+    versionFetcher.startFetches(!loadPrefetcher.hasLoads());
+    termFileFetcher.startFetches();
+    columnTermFetcher.startFetches();
   }
 }

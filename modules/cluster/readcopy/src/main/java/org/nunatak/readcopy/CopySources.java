@@ -1,40 +1,59 @@
 package org.nunatak.readcopy;
 
 import com.google.common.util.concurrent.MoreExecutors;
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import org.nunatak.gateway.read.RangeReader;
+import org.nunatak.lexicon.Lexicon;
 import org.nunatak.lexicon.TermFile;
+import org.nunatak.lexicon.TermSubset;
 import org.nunatak.protocol.Gap;
 import org.nunatak.protocol.Lineage;
 import org.nunatak.protocol.OpenLoad;
 import org.nunatak.protocol.Span;
+import org.nunatak.protocol.SpanSet;
 import org.nunatak.replica.LocalRead;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.rpc.Transport;
+import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
 import org.nunatak.storage.read.StoreView;
 import org.nunatak.storage.read.TransferChunk;
+import org.nunatak.term.TermBatch;
+import org.nunatak.term.TermBatchBuilder;
+import org.nunatak.term.TermIds;
 
 /** Both ends of the reads that fill read copies. Replicas answer them on one background thread. */
 final class CopySources {
   /** Asks for the versions in (afterTimestamp, throughTimestamp] at the start of one span. */
-  record VersionRequest(long afterTimestamp, long throughTimestamp, int byteLimit) {}
+  record VersionRequest(long afterTimestamp, long throughTimestamp, int byteLimit, Layer layer) {}
 
   /** A chunk that is exact from {@code watermark} on. */
   record Versions(TransferChunk chunk, long watermark) {}
 
-  record LoadRowRequest(long loadId, Span span, int byteLimit) {}
+  record LoadRowRequest(long loadId, Span span, int byteLimit, Layer layer) {}
 
-  record SpanSize(Span span, long byteCount) {}
+  /** The estimated contents of one span. {@code samples} are keys of a POS span. */
+  record SpanSize(Span span, long byteCount, long rowCount, long objectCount, List<Key> samples) {}
 
   record Sizes(List<SpanSize> pieces) {}
+
+  /**
+   * A {@link TermSubset} for the first {@code idCount} requested IDs. It is empty if all are too
+   * long.
+   */
+  record Terms(int idCount, byte[] file) {}
+
+  private static final int SAMPLED_KEY_COUNT = 16;
+  private static final int MAX_COPIED_TERM_BYTES = 64 << 10;
+  private static final int TERM_READ_COUNT = 256;
 
   /** The lexicon files of one run of a node's process, within which their numbers are unique. */
   record TermFiles(long bootId, List<TermFile> files, Lineage.Point appliedPoint) {}
@@ -53,8 +72,13 @@ final class CopySources {
 
   final RangeReader.Operation<VersionRequest, Versions> versions;
 
-  /** Measures spans, and cuts those of statements into pieces of about the requested size. */
-  final RangeReader.Operation<Long, Sizes> sizes;
+  final RangeReader.Operation<Empty, Sizes> sizes;
+
+  /** Takes IDs that are sorted by shard and then by value. */
+  final RangeReader.Operation<long[], Terms> terms;
+
+  /** Returns the length of each term, or 0 if it is unknown or too long to be copied. */
+  final RangeReader.Operation<long[], int[]> termLengths;
 
   final LoadRowSource loadRows;
 
@@ -77,9 +101,20 @@ final class CopySources {
             this::readVersions);
     sizes =
         reader.register(
-            RpcMethod.ofBulk("copy.measureSpans", Long.class, Sizes.class),
+            RpcMethod.ofBulk("copy.measureSpans", Empty.class, Sizes.class),
             executor,
-            CopySources::measureSpans);
+            (read, spans, _) ->
+                new Sizes(spans.stream().map(span -> measureSpan(read, span)).toList()));
+    terms =
+        reader.register(
+            RpcMethod.ofBulk("copy.readTerms", long[].class, Terms.class),
+            executor,
+            (read, _, ids) -> readTerms(read.getLexicon(), ids));
+    termLengths =
+        reader.register(
+            RpcMethod.ofBulk("copy.measureTerms", long[].class, int[].class),
+            executor,
+            (read, _, ids) -> measureTerms(read.getLexicon(), ids));
     Transport transport = context.transport();
     transport.register(
         READ_LOAD_ROWS,
@@ -95,47 +130,83 @@ final class CopySources {
         request -> CompletableFuture.completedFuture(readTermFile(request)));
   }
 
+  /** Returns those of the minted {@code ids} that are in the lexicon's {@code spans}. */
+  static long[] selectIds(long[] ids, List<Span> spans) {
+    SpanSet shards = SpanSet.of(spans);
+    return Arrays.stream(ids).filter(id -> shards.containsShard(TermIds.getShard(id))).toArray();
+  }
+
   private Versions readVersions(LocalRead read, List<Span> spans, VersionRequest request) {
     Gap gap = new Gap(spans.getFirst(), request.afterTimestamp(), request.throughTimestamp());
     return new Versions(
-        gap.exportChunk(read.getView(), request.byteLimit()), context.getState().getWatermark());
+        request.layer().extractRows(gap.exportChunk(read.getView(), request.byteLimit())),
+        context.getState().getWatermark());
   }
 
   private TransferChunk readLoadRows(LoadRowRequest request) {
     Span span = request.span();
-    return context
-        .replica()
-        .exportLoadRows(
-            request.loadId(), span.keyspace().getOrder(), span.interval(), request.byteLimit());
+    return request
+        .layer()
+        .extractRows(
+            context
+                .replica()
+                .exportLoadRows(
+                    request.loadId(),
+                    span.keyspace().getOrder(),
+                    span.interval(),
+                    request.byteLimit()));
   }
 
-  private static Sizes measureSpans(LocalRead read, List<Span> spans, long pieceBytes) {
-    List<SpanSize> pieces = new ArrayList<>();
-    for (Span span : spans) {
-      if (span.isLexicon()) {
-        pieces.add(
-            new SpanSize(span, span.getShards().mapToLong(read.getLexicon()::getByteCount).sum()));
-      } else {
-        cutSpan(read.getView(), span, pieceBytes, pieces);
-      }
+  private static SpanSize measureSpan(LocalRead read, Span span) {
+    if (span.isLexicon()) {
+      return new SpanSize(
+          span, span.getShards().mapToLong(read.getLexicon()::getByteCount).sum(), 0, 0, List.of());
     }
-    return new Sizes(pieces);
-  }
-
-  private static void cutSpan(StoreView view, Span span, long pieceBytes, List<SpanSize> pieces) {
+    StoreView view = read.getView();
     IndexOrder order = span.keyspace().getOrder();
-    long byteCount = view.estimateByteCount(order, span.interval());
-    TreeSet<Key> ends = new TreeSet<>(List.of(span.getEnd()));
-    if (byteCount >= 2 * pieceBytes) {
-      ends.addAll(
-          view.sampleKeys(order, span.interval(), Math.toIntExact(byteCount / pieceBytes - 1)));
-      ends.remove(span.getStart());
+    long rowCount = view.estimateRowCount(order, span.interval());
+    return new SpanSize(
+        span,
+        view.estimateByteCount(order, span.interval()),
+        rowCount,
+        view.estimatePrefixCount(order, span.interval(), 2),
+        order == IndexOrder.POS && rowCount > 0
+            ? view.sampleKeys(order, span.interval(), SAMPLED_KEY_COUNT)
+            : List.of());
+  }
+
+  private static int[] measureTerms(Lexicon lexicon, long[] ids) {
+    IntArrayList lengths = new IntArrayList();
+    lexicon.visitTerms(
+        ids,
+        ids.length,
+        MAX_COPIED_TERM_BYTES,
+        (_, batch, index) -> lengths.add(batch == null ? 0 : batch.getLength(index)));
+    return lengths.toIntArray();
+  }
+
+  private Terms readTerms(Lexicon lexicon, long[] ids) {
+    LongArrayList foundIds = new LongArrayList();
+    TermBatchBuilder foundTerms = new TermBatchBuilder();
+    long byteLimit = Math.min(8 << 20, context.environment().getMemory().getHeapBytes() / 256);
+    int idCount = 0;
+    while (idCount < ids.length && foundTerms.getSizeInBytes() <= byteLimit) {
+      long[] part =
+          Arrays.copyOfRange(ids, idCount, Math.min(ids.length, idCount + TERM_READ_COUNT));
+      TermBatch batch = lexicon.getTerms(part, part.length, MAX_COPIED_TERM_BYTES);
+      for (int index = 0; index < batch.getCount(); index++) {
+        if (!batch.isUnbound(index)) {
+          foundIds.add(part[index]);
+          foundTerms.addTerm(batch, index);
+        }
+      }
+      idCount += Math.max(1, batch.getCount());
     }
-    Key start = span.getStart();
-    for (Key end : ends) {
-      pieces.add(new SpanSize(Span.of(span.keyspace(), start, end), byteCount / ends.size()));
-      start = end;
-    }
+    return new Terms(
+        idCount,
+        foundIds.isEmpty()
+            ? new byte[0]
+            : TermSubset.encodeTerms(foundIds.toLongArray(), foundTerms.buildView()));
   }
 
   /** A load has minted its terms when it stages, and copies get them only from files. */

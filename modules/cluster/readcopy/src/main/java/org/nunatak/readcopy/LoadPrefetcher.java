@@ -8,11 +8,11 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.Futures;
+import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.Span;
 import org.nunatak.protocol.SpanSet;
@@ -29,17 +29,15 @@ final class LoadPrefetcher implements AutoCloseable {
   private static final int MAX_FETCH_COUNT = 3;
 
   /** The rows that {@code sourceId} had sealed for {@code span}. */
-  private record Piece(Span span, long sourceId, DetachedRun run, long byteCount) {}
+  private record Piece(Layer layer, Span span, long sourceId, DetachedRun run, long byteCount) {}
 
   private static final class Load {
-    final Deque<LogRecord.StagedSpan> missingSpans = new ArrayDeque<>();
+    final Deque<LoadRowSource.Request> missingSpans = new ArrayDeque<>();
     final List<Piece> pieces = new ArrayList<>();
     final CompletableFuture<Empty> completion = new CompletableFuture<>();
     int fetchCount;
 
-    /**
-     * The nodes with which this one shares its transfers, or none if it copies only parts of spans.
-     */
+    /** The nodes with which this one shares its transfers, or none if it copies only columns. */
     List<Peer> members = List.of();
   }
 
@@ -68,16 +66,21 @@ final class LoadPrefetcher implements AutoCloseable {
     Load load = loadsById.get(publish.loadId());
     if (load == null) {
       load = new Load();
-      List<LogRecord.StagedSpan> spans = new ArrayList<>();
+      List<LoadRowSource.Request> spans = new ArrayList<>();
       for (LogRecord.StagedSpan staged : publish.spans()) {
         copies
-            .getCoverage()
-            .stored()
-            .intersect(staged.span())
-            .forEach(span -> spans.add(new LogRecord.StagedSpan(span, staged.nodeIds())));
+            .getCoverageByLayer()
+            .forEach((layer, coverage) -> {
+              for (Span span : coverage.stored().intersect(staged.span())) {
+                spans.add(
+                    new LoadRowSource.Request(
+                        publish.loadId(), new LogRecord.StagedSpan(span, staged.nodeIds()), layer));
+              }
+            });
       }
       List<Peer> members = rowSource.listMembers();
-      load.members = Set.copyOf(publish.spans()).containsAll(spans) ? members : List.of();
+      load.members =
+          copies.getCoverage(Layer.SPANS).stored().containsAll(Keyspace.SPO) ? members : List.of();
       // Each cell has its own order, so that the cells read from different replicas.
       Collections.shuffle(spans, new Random(members.getFirst().nodeId()));
       load.missingSpans.addAll(spans);
@@ -102,7 +105,13 @@ final class LoadPrefetcher implements AutoCloseable {
     SpanSet loaded = SpanSet.of(Lists.transform(publish.spans(), LogRecord.StagedSpan::span));
     copies.publishLoad(
         Lists.transform(pieces, Piece::run),
-        loaded.subtract(SpanSet.of(Lists.transform(pieces, Piece::span))),
+        layer ->
+            loaded.subtract(
+                SpanSet.of(
+                    pieces.stream()
+                        .filter(piece -> piece.layer().equals(layer))
+                        .map(Piece::span)
+                        .toList())),
         position);
     removeLoad(publish.loadId());
   }
@@ -117,14 +126,18 @@ final class LoadPrefetcher implements AutoCloseable {
   }
 
   void startFetches() {
-    loadsById.forEach((loadId, load) -> {
-      while (load.fetchCount < MAX_FETCH_COUNT && !load.missingSpans.isEmpty() && pacer.isReady()) {
-        startFetch(loadId, load, load.missingSpans.removeFirst());
-      }
-      if (load.fetchCount == 0 && load.missingSpans.isEmpty()) {
-        load.completion.complete(Empty.INSTANCE);
-      }
-    });
+    loadsById
+        .values()
+        .forEach(load -> {
+          while (load.fetchCount < MAX_FETCH_COUNT
+              && !load.missingSpans.isEmpty()
+              && pacer.isReady()) {
+            startFetch(load, load.missingSpans.removeFirst());
+          }
+          if (load.fetchCount == 0 && load.missingSpans.isEmpty()) {
+            load.completion.complete(Empty.INSTANCE);
+          }
+        });
   }
 
   @Override
@@ -140,25 +153,26 @@ final class LoadPrefetcher implements AutoCloseable {
                 staged.span().overlaps(piece.span()) && staged.nodeIds().contains(piece.sourceId()))
             .map(LogRecord.StagedSpan::span)
             .toList();
-    return copies.getCoverage().stored().contains(piece.span())
+    return copies.getCoverage(piece.layer()).stored().contains(piece.span())
         && SpanSet.of(sealedSpans).contains(piece.span());
   }
 
   /** A span that fails, or does not fit, is left to the gap that the publication opens. */
-  private void startFetch(long loadId, Load load, LogRecord.StagedSpan staged) {
+  private void startFetch(Load load, LoadRowSource.Request request) {
     load.fetchCount++;
-    LoadRowSource.Request request = new LoadRowSource.Request(loadId, staged);
+
     Futures.onCompletion(
         load.members.isEmpty()
             ? rowSource.fetchRows(request)
             : rowSource.fetchSharedRows(request, load.members),
         context.loop(),
-        rows -> storeRows(load, staged, rows.sourceId(), rows.chunk()),
+        rows -> storeRows(load, request, rows.sourceId(), rows.chunk()),
         _ -> endFetch(load));
   }
 
   private void storeRows(
-      Load load, LogRecord.StagedSpan staged, long sourceId, TransferChunk chunk) {
+      Load load, LoadRowSource.Request request, long sourceId, TransferChunk chunk) {
+    LogRecord.StagedSpan staged = request.staged();
     pacer.chargeBytes(chunk.getByteCount());
     Span span = staged.span();
     long byteCount = chunk.getByteCount();
@@ -169,8 +183,11 @@ final class LoadPrefetcher implements AutoCloseable {
     }
     if (chunk.end().compareTo(span.getEnd()) < 0) {
       load.missingSpans.addFirst(
-          new LogRecord.StagedSpan(
-              Span.of(span.keyspace(), chunk.end(), span.getEnd()), staged.nodeIds()));
+          new LoadRowSource.Request(
+              request.loadId(),
+              new LogRecord.StagedSpan(
+                  Span.of(span.keyspace(), chunk.end(), span.getEnd()), staged.nodeIds()),
+              request.layer()));
     }
     Futures.onCompletion(
         copies.getStore().storeDetachedRun(span.keyspace().getOrder(), chunk),
@@ -179,6 +196,7 @@ final class LoadPrefetcher implements AutoCloseable {
           if (loadsById.containsValue(load)) {
             load.pieces.add(
                 new Piece(
+                    request.layer(),
                     Span.of(span.keyspace(), span.getStart(), chunk.end()),
                     sourceId,
                     run,

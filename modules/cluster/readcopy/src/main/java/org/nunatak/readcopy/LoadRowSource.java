@@ -24,7 +24,7 @@ final class LoadRowSource {
   /** The rows that {@code sourceId} has sealed. */
   record SealedRows(long sourceId, TransferChunk chunk) {}
 
-  record Request(long loadId, LogRecord.StagedSpan staged) {}
+  record Request(long loadId, LogRecord.StagedSpan staged, Layer layer) {}
 
   private static final RpcMethod<Request, SealedRows> SHARE_LOAD_ROWS =
       RpcMethod.ofBulk("copy.shareLoadRows", Request.class, SealedRows.class);
@@ -58,7 +58,7 @@ final class LoadRowSource {
             source,
             CopySources.READ_LOAD_ROWS,
             new CopySources.LoadRowRequest(
-                request.loadId(), request.staged().span(), context.chunkBytes()),
+                request.loadId(), request.staged().span(), context.chunkBytes(), request.layer()),
             CopyContext.CALL_TIMEOUT)
         .thenApply(chunk -> new SealedRows(source.nodeId(), chunk));
   }

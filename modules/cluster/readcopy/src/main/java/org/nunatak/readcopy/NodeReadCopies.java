@@ -5,14 +5,13 @@ import static java.util.Objects.requireNonNull;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.nunatak.gateway.cache.RowCache;
+import org.nunatak.gateway.context.Column;
 import org.nunatak.gateway.context.ReadCopies;
 import org.nunatak.gateway.read.RangeReader;
 import org.nunatak.lexicon.PrefixSearch;
 import org.nunatak.protocol.ClusterSettings;
-import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.LeaderTracker;
@@ -44,21 +43,28 @@ public final class NodeReadCopies implements ReadCopies {
   private static final int CHUNKS_PER_RANGE = 64;
   private static final int MAX_CHUNK_BYTES = 4 << 20;
 
-  /** The output of a compaction, which exists beside its input. It is no larger than the copies. */
+  /** The output of a compaction, which exists beside its input. */
   private static final long COMPACTION_BYTES = 32 << 20;
+
+  /** Smaller copies consist of smaller files, and keep this part of their space for compactions. */
+  private static final int COMPACTION_SHARE_DIVISOR = 8;
 
   private final CopyContext context;
   private final ClusterSettings settings;
   private final long memoryBytes;
-  private final LookupSampler sampler = new LookupSampler();
+  private final WholeCopyPolicy wholeCopyPolicy = new WholeCopyPolicy();
   private final CopySources sources;
-  private final CopySelector selector;
-  private final CellDirectory cellDirectory;
+  private final ProfileClient profiles;
+  private final ProfileCoordinator coordinator;
   private final LoadAnnouncer loadAnnouncer;
 
   private volatile @Nullable CopySession session;
   private volatile SpanSet localShards = SpanSet.EMPTY;
   private volatile Statistics statistics = Statistics.NONE;
+  private volatile List<Column> servedColumns = List.of();
+
+  /** Whether this node has, or is copying, all that its queries read. */
+  private volatile boolean isSelfSufficient;
 
   // Confined to the copy loop.
   private @Nullable CopyEnvironment sessionEnvironment;
@@ -86,8 +92,8 @@ public final class NodeReadCopies implements ReadCopies {
     context =
         new CopyContext(environment, loop, transport, self, leaderTracker, replica, chunkBytes);
     sources = new CopySources(context, reader);
-    selector = new CopySelector(context, sources, settings.rangeByteLimit());
-    cellDirectory = new CellDirectory(context, this::listServedSpans);
+    profiles = new ProfileClient(context);
+    coordinator = new ProfileCoordinator(context, sources);
     loadAnnouncer = new LoadAnnouncer(context, this::prefetchLoad);
     retryNanos = loop.getNanoTime();
     Futures.onCompletion(deleteFiles(), loop, _ -> update(), _ -> update());
@@ -100,7 +106,31 @@ public final class NodeReadCopies implements ReadCopies {
 
   @Override
   public void recordLookup(IndexOrder order, Key key) {
-    sampler.recordLookup(order, key);
+    wholeCopyPolicy.recordLookup(order);
+  }
+
+  @Override
+  public void recordQuery(
+      long shapeKey, Supplier<List<Column>> columns, int callCount, long elapsedNanos) {
+    if (!isSelfSufficient) {
+      profiles.recordQuery(shapeKey, columns, callCount, elapsedNanos);
+    }
+  }
+
+  @Override
+  public List<Long> findHolders(long shapeKey) {
+    List<Long> nodeIds = isSelfSufficient ? List.of() : profiles.findHolders(shapeKey);
+    if (!nodeIds.isEmpty()) {
+      // The query makes no lookup here, but a whole copy would save its forwarding.
+      wholeCopyPolicy.recordLookup(IndexOrder.SPO);
+      wholeCopyPolicy.recordLookup(IndexOrder.POS);
+    }
+    return nodeIds;
+  }
+
+  @Override
+  public boolean hasColumns() {
+    return !servedColumns.isEmpty();
   }
 
   @Override
@@ -122,15 +152,14 @@ public final class NodeReadCopies implements ReadCopies {
   }
 
   @Override
-  public @Nullable RowCache getRowCache() {
-    CopySession current = session;
-    return current == null ? null : current.getRowCache();
-  }
-
-  @Override
   public long[] findIds(TermBatch terms) {
     CopySession current = session;
-    return current == null ? new long[terms.getCount()] : current.termFiles.findIds(terms);
+    if (current == null) {
+      return new long[terms.getCount()];
+    }
+    long[] ids = current.termFiles.findIds(terms);
+    current.columnTerms.addIds(terms, ids);
+    return ids;
   }
 
   @Override
@@ -144,7 +173,9 @@ public final class NodeReadCopies implements ReadCopies {
   @Override
   public boolean copyRecentTerm(long id, TermBatchBuilder target) {
     CopySession current = session;
-    return current != null && current.recentTerms.copyTerm(id, target) > 0;
+    return current != null
+        && (current.columnTerms.copyTerm(id, target)
+            || current.recentTerms.copyTerm(id, target) > 0);
   }
 
   @Override
@@ -164,11 +195,6 @@ public final class NodeReadCopies implements ReadCopies {
   @Override
   public SpanSet getLocalShards() {
     return localShards;
-  }
-
-  @Override
-  public List<CellMember> getCellMembers() {
-    return cellDirectory.getMembers();
   }
 
   @Override
@@ -192,22 +218,36 @@ public final class NodeReadCopies implements ReadCopies {
         : current.prefetchLoad(publish);
   }
 
-  private List<Span> listServedSpans() {
-    CopySession current = session;
-    return current == null
-        ? List.of()
-        : Stream.concat(
-                current.statements.getCoverage().served().getSpans().stream(),
-                localShards.getSpans().stream())
-            .toList();
-  }
-
   private void update() {
     context.loop().schedule(UPDATE_INTERVAL, this::update);
     loadAnnouncer.observeLoads();
     sources.loadRows.removeEndedLoads();
-    boolean isActive = selector.updateDemand(sampler) && settings.localCopyByteLimit() > 0;
     CopySession current = session;
+    long diskBytes = computeDiskBytes(current == null ? 0 : current.budget.getUsedBytes());
+    long budgetBytes = diskBytes - Math.min(diskBytes / COMPACTION_SHARE_DIVISOR, COMPACTION_BYTES);
+    List<Keyspace> keyspaces =
+        wholeCopyPolicy.chooseKeyspaces(
+            profiles.getBytesByKeyspace(),
+            budgetBytes,
+            context.replica().getAppliedPosition(),
+            context.loop().getNanoTime());
+    boolean storesEverything = context.replica().getServedSpans().isComplete();
+    isSelfSufficient = storesEverything || !keyspaces.isEmpty();
+    long profileBytes = isSelfSufficient ? 0 : budgetBytes;
+    if (!storesEverything) {
+      profiles.sendReport(
+          new ProfileMessages.Holdings(
+              profileBytes,
+              profiles.getAssignment(),
+              servedColumns,
+              current == null ? 0 : current.getRecordsPerSecond()),
+          budgetBytes > 0 && wholeCopyPolicy.needsSizes());
+    }
+    coordinator.updatePlan(profiles.isCoordinator());
+
+    CopyPlan plan =
+        new CopyPlan(keyspaces, profileBytes == 0 ? List.of() : profiles.getAssignment().columns());
+    boolean isActive = !plan.equals(CopyPlan.EMPTY);
     if (current == null) {
       if (isActive
           && sessionEnvironment == null
@@ -215,40 +255,36 @@ public final class NodeReadCopies implements ReadCopies {
         openSession();
       }
     } else if (isActive) {
-      requireNonNull(sessionEnvironment).execute(() -> updatePlan(current));
+      current.budget.setLimits(budgetBytes, diskBytes);
+      requireNonNull(sessionEnvironment).execute(() -> applyPlan(current, plan, budgetBytes));
     } else {
       discardSession();
     }
   }
 
-  private void updatePlan(CopySession current) {
-    long statementBytes = current.getStatementBytes();
-    long usedBytes = current.budget.getUsedBytes();
-    long termBytes = current.termFiles.getByteCount();
-    ClusterState state = context.getState();
-    // The replicas keep at least half of the free space, also where nodes share a machine.
+  /** The replicas keep at least half of the free space, also where nodes share a machine. */
+  private long computeDiskBytes(long usedBytes) {
+    if (context.replica().getServedSpans().isComplete()
+        || context.getState().isDedicatedVoter(context.self().nodeId())) {
+      return 0;
+    }
     long freeBytes =
         context.environment().getDisk().getUsableBytes()
-            / Math.max(1, state.countColocatedNodes(context.self().nodeId()));
-    long diskBytes = Math.min(settings.localCopyByteLimit(), freeBytes / 2 + usedBytes / 2);
-    long budgetBytes = diskBytes - Math.min(diskBytes / 2, COMPACTION_BYTES);
-    current.budget.setLimits(budgetBytes, diskBytes);
-    context.replica().setReclaimableBytes(usedBytes);
-    if (current.budget.pollExceeded()) {
-      selector.expireSizes();
-    }
-    Cell cell = Cell.findCell(state, context.self().nodeId());
-    CopyPlan plan = selector.updatePlan(cell, budgetBytes);
+            / Math.max(1, context.getState().countColocatedNodes(context.self().nodeId()));
+    return Math.min(settings.localCopyByteLimit(), freeBytes / 2 + usedBytes / 2);
+  }
+
+  private void applyPlan(CopySession current, CopyPlan plan, long budgetBytes) {
+    context.replica().setReclaimableBytes(current.budget.getUsedBytes());
     current.setPlan(plan);
-    cellDirectory.pollMembers(plan.isComplete() ? List.of() : cell.members());
+    servedColumns = current.listServedColumns();
     localShards =
         SpanSet.of(context.replica().getServedSpans().intersect(Span.ofAll(Keyspace.LEXICON)))
             .add(current.listCopiedShards());
     boolean isFilling =
-        current.isFilling()
-            || plan.chunks().isEmpty()
-            || !plan.lexicon().subtract(localShards).getSpans().isEmpty();
-    statistics = new Statistics(statementBytes, termBytes, budgetBytes, isFilling);
+        current.isFilling() || !localShards.containsAll(plan.getLexiconSpans().getSpans());
+    statistics =
+        new Statistics(current.getStatementBytes(), current.getTermBytes(), budgetBytes, isFilling);
   }
 
   private void openSession() {
@@ -287,8 +323,7 @@ public final class NodeReadCopies implements ReadCopies {
     localShards = SpanSet.EMPTY;
     statistics = Statistics.NONE;
     context.replica().setReclaimableBytes(0);
-    selector.expireSizes();
-    cellDirectory.pollMembers(List.of());
+    servedColumns = List.of();
     close();
     retryNanos = context.loop().getNanoTime() + FAILURE_DELAY.toNanos();
     Futures.onCompletion(

@@ -38,7 +38,6 @@ final class TermFileFetcher {
   /** The replicas that remain to be asked in this pass. */
   private final Deque<Peer> sources = new ArrayDeque<>();
 
-  private CopyPlan plan = CopyPlan.EMPTY;
   private SpanSet missingShards = SpanSet.EMPTY;
   private SpanSet currentShards = SpanSet.EMPTY;
   private @Nullable Download download;
@@ -61,9 +60,8 @@ final class TermFileFetcher {
     nextPassNanos = context.loop().getNanoTime();
   }
 
-  void setPlan(CopyPlan newPlan) {
-    plan = newPlan;
-    missingShards = plan.lexicon().subtract(context.replica().getServedSpans());
+  void setPlan(CopyPlan plan) {
+    missingShards = plan.getLexiconSpans().subtract(context.replica().getServedSpans());
     currentShards = SpanSet.of(listCopiedShards());
     SpanSet shards = missingShards;
     runInBackground(() -> files.retainShards(shards::containsShard));
@@ -72,11 +70,6 @@ final class TermFileFetcher {
   /** Returns the planned shards for which a replica has had no further useful file. */
   List<Span> listCopiedShards() {
     return currentShards.intersect(missingShards);
-  }
-
-  /** Returns whether a file is being fetched, or replicas remain to be asked for theirs. */
-  boolean isBusy() {
-    return download != null || isListing || !sources.isEmpty();
   }
 
   void startFetches() {
@@ -128,7 +121,7 @@ final class TermFileFetcher {
   private void chooseFile(Peer source, CopySources.TermFiles listing) {
     for (TermFile file : listing.files()) {
       if (files.isUseful(file, missingShards::containsShard)) {
-        if (files.getByteCount() < plan.lexiconByteLimit() && budget.tryReserve(file.byteCount())) {
+        if (budget.tryReserve(file.byteCount())) {
           download = new Download(source, listing.bootId(), file, ++lastFileNumber);
         }
         return;

@@ -1,18 +1,21 @@
 package org.nunatak.readcopy;
 
+import com.google.common.collect.Lists;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.gateway.context.Column;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.Gap;
 import org.nunatak.protocol.Range;
-import org.nunatak.protocol.RangeMap;
 import org.nunatak.protocol.Span;
 import org.nunatak.protocol.SpanSet;
 import org.nunatak.protocol.TransferTimeouts;
@@ -27,12 +30,22 @@ import org.nunatak.storage.read.TransferChunk;
 final class VersionFetcher {
   private static final int MAX_FETCH_COUNT = 3;
 
+  /** A replica scans this many chunks for one reply with columns, up to {@link #MAX_SCAN_BYTES}. */
+  private static final int SCANNED_CHUNK_COUNT = 32;
+
+  private static final int MAX_SCAN_BYTES = 8 << 20;
+
+  /** After data did not fit, nothing is added for this long unless the plan changes. */
+  private static final Duration BUDGET_RETRY_DELAY = Duration.ofMinutes(1);
+
   /** The read of a part of a gap. It is void once any of its keys has been dropped. */
   private static final class Fetch {
+    final Layer layer;
     final Gap part;
     boolean isCancelled;
 
-    Fetch(Gap part) {
+    Fetch(Layer layer, Gap part) {
+      this.layer = layer;
       this.part = part;
     }
   }
@@ -45,13 +58,14 @@ final class VersionFetcher {
   private final CopyBudget budget;
   private final List<Fetch> fetches = new ArrayList<>();
 
-  /** The planned chunks that were not stored when the plan arrived, the most useful first. */
+  /** The planned chunks that were not stored when the plan arrived, in random order. */
   private final Deque<Span> missingChunks = new ArrayDeque<>();
 
   /** The nodes that are avoided until some range has no other source. */
   private final Set<Long> failedSourceIds = new HashSet<>();
 
-  private int undemandedChunkCount;
+  private CopyPlan plan = CopyPlan.EMPTY;
+  private long nextAdditionNanos;
 
   VersionFetcher(
       CopyContext context,
@@ -67,41 +81,56 @@ final class VersionFetcher {
     this.pacer = pacer;
   }
 
-  void setPlan(CopyPlan plan) {
-    copies.dropSpans(copies.getCoverage().stored().subtract(plan.statements()).getSpans());
-    SpanSet stored = copies.getCoverage().stored();
+  /**
+   * Drops what {@code newPlan} lacks. If {@code mayAdd}, the log delivers all changes that it
+   * needs.
+   */
+  void setPlan(CopyPlan newPlan, boolean mayAdd) {
+    long nowNanos = context.loop().getNanoTime();
+    if (!newPlan.equals(plan)) {
+      plan = newPlan;
+      nextAdditionNanos = nowNanos;
+    }
+    SpanSet spans = plan.getStatementSpans();
+    SpanSet stored = copies.getCoverage(Layer.SPANS).stored();
+    List<Long> subjectPredicates = plan.listPredicates(Column.Kind.BY_SUBJECT);
+    copies.dropSpans(Layer.SPANS, stored.subtract(spans).getSpans());
+    copies.retainSubjectPredicates(subjectPredicates);
     missingChunks.clear();
-    undemandedChunkCount = 0;
-    for (int index = 0; index < plan.chunks().size(); index++) {
-      if (!stored.contains(plan.chunks().get(index))) {
-        missingChunks.add(plan.chunks().get(index));
-        undemandedChunkCount += index < plan.demandedChunkCount() ? 0 : 1;
-      }
+    if (mayAdd && nowNanos - nextAdditionNanos >= 0 && copies.getPosition() > 0) {
+      copies.addSubjectPredicates(subjectPredicates);
+      List<Span> chunks = new ArrayList<>();
+      spans.subtract(stored).getSpans().forEach(span -> chunks.addAll(cutAtRanges(span)));
+      Collections.shuffle(chunks, context.environment().getRandom());
+      missingChunks.addAll(chunks);
     }
   }
 
-  /** Returns whether chunks that queries look up are still to be fetched. */
-  boolean hasDemandedChunks() {
-    return missingChunks.size() > undemandedChunkCount;
+  /** Returns whether all statements of the plan are served. */
+  boolean isComplete() {
+    return copies.getCoverage(Layer.SPANS).served().containsAll(plan.getStatementSpans().getSpans())
+        && plan.columns().stream()
+            .allMatch(column -> column.hasTerms() || copies.servesColumn(column));
   }
 
-  boolean isIdle() {
-    return missingChunks.isEmpty() && copies.getCoverage().gaps().isEmpty();
-  }
-
-  void cancelFetches(Span dropped) {
-    fetches.forEach(fetch -> fetch.isCancelled |= fetch.part.span().overlaps(dropped));
+  void cancelFetches(Layer layer, Span dropped) {
+    fetches.forEach(fetch ->
+        fetch.isCancelled |= fetch.layer.equals(layer) && fetch.part.span().overlaps(dropped));
   }
 
   /** Fills gaps and, if {@code mayAddChunks}, then opens gaps for further chunks. */
   void startFetches(boolean mayAddChunks) {
     while (fetches.size() < MAX_FETCH_COUNT && pacer.isReady() && !copies.getStore().isFull()) {
-      Gap part = findUnfetchedPart();
-      if (part != null) {
-        startFetch(new Fetch(part));
-      } else if (mayAddChunks && !missingChunks.isEmpty() && copies.getPosition() > 0) {
-        SpanSet chunk = SpanSet.of(List.of(missingChunks.removeFirst()));
-        copies.addSpans(chunk.subtract(copies.getCoverage().stored()).getSpans());
+      Fetch fetch =
+          copies.getCoverageByLayer().keySet().stream()
+              .map(this::findUnfetchedPart)
+              .filter(Objects::nonNull)
+              .findFirst()
+              .orElse(null);
+      if (fetch != null) {
+        startFetch(fetch);
+      } else if (mayAddChunks && !missingChunks.isEmpty()) {
+        copies.addSpans(List.of(missingChunks.removeFirst()));
       } else {
         return;
       }
@@ -111,30 +140,39 @@ final class VersionFetcher {
   /**
    * Returns a random part of a gap within one range, so that nodes read from different replicas.
    */
-  private @Nullable Gap findUnfetchedPart() {
-    List<Gap> gaps = copies.getCoverage().gaps();
+  private @Nullable Fetch findUnfetchedPart(Layer layer) {
+    List<Gap> gaps = copies.getCoverage(layer).gaps();
     RandomGenerator random = context.environment().getRandom();
-    RangeMap rangeMap = context.getState().getRangeMap();
     int firstGapIndex = gaps.isEmpty() ? 0 : random.nextInt(gaps.size());
     for (int gapOffset = 0; gapOffset < gaps.size(); gapOffset++) {
       Gap gap = gaps.get((firstGapIndex + gapOffset) % gaps.size());
-      List<Range> ranges = new ArrayList<>(rangeMap.findRanges(gap.span()));
-      Collections.shuffle(ranges, random);
-      for (Range range : ranges) {
-        Span span = gap.span().intersect(range.span());
-        if (fetches.stream().noneMatch(fetch -> fetch.part.span().overlaps(span))) {
-          return gap.withSpan(span);
+      List<Span> spans = new ArrayList<>(cutAtRanges(gap.span()));
+      Collections.shuffle(spans, random);
+      for (Span span : spans) {
+        if (fetches.stream()
+            .noneMatch(fetch -> fetch.layer.equals(layer) && fetch.part.span().overlaps(span))) {
+          return new Fetch(layer, gap.withSpan(span));
         }
       }
     }
     return null;
   }
 
+  private List<Span> cutAtRanges(Span span) {
+    return Lists.transform(
+        context.getState().getRangeMap().findRanges(span), range -> span.intersect(range.span()));
+  }
+
   private void startFetch(Fetch fetch) {
     Gap part = fetch.part;
     CopySources.VersionRequest request =
         new CopySources.VersionRequest(
-            part.afterTimestamp(), part.throughPosition(), 2 * context.chunkBytes());
+            part.afterTimestamp(),
+            part.throughPosition(),
+            fetch.layer.hasColumns()
+                ? Math.min(MAX_SCAN_BYTES, SCANNED_CHUNK_COUNT * context.chunkBytes())
+                : 2 * context.chunkBytes(),
+            fetch.layer);
     Range range =
         context.getState().getRangeMap().findRange(part.span().keyspace(), part.span().getStart());
     Peer source =
@@ -172,8 +210,8 @@ final class VersionFetcher {
     if (!budget.tryReserve(chunk.getByteCount())) {
       fetches.remove(fetch);
       missingChunks.clear();
-      undemandedChunkCount = 0;
-      copies.dropSpans(List.of(span));
+      nextAdditionNanos = context.loop().getNanoTime() + BUDGET_RETRY_DELAY.toNanos();
+      copies.dropSpans(fetch.layer, List.of(span));
       return;
     }
     copies.raiseWatermark(reply.watermark());
@@ -185,9 +223,10 @@ final class VersionFetcher {
           fetches.remove(fetch);
           if (!fetch.isCancelled) {
             copies.closeGap(
+                fetch.layer,
                 fetch.part.withSpan(Span.of(span.keyspace(), span.getStart(), chunk.end())));
           }
-          startFetches(hasDemandedChunks());
+          startFetches(false);
         },
         context.environment()::halt);
   }
@@ -197,7 +236,7 @@ final class VersionFetcher {
     pacer.handleFailure();
     // The replica has collected retractions that the copied versions need.
     if (failure.getCode() == StoreException.Code.SNAPSHOT_COLLECTED && !fetch.isCancelled) {
-      copies.dropSpans(List.of(fetch.part.span()));
+      copies.dropSpans(fetch.layer, List.of(fetch.part.span()));
     }
   }
 }

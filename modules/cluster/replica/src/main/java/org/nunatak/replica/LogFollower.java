@@ -1,7 +1,9 @@
 package org.nunatak.replica;
 
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.LogFetch;
@@ -13,6 +15,8 @@ import org.nunatak.rpc.Peer;
 
 /** Applies this node's part of the log, from its relay or a voter. Confined to the apply loop. */
 final class LogFollower implements LogSubscription.Subscriber {
+  private static final int RETAINED_FILTER_COUNT = 8;
+
   private final ReplicaContext context;
   private final Runnable relayChangeListener;
 
@@ -28,6 +32,9 @@ final class LogFollower implements LogSubscription.Subscriber {
 
   /** Whether {@link #filterVersion} stands for a filter with the current {@link #listenerSpans}. */
   private boolean isFilterCurrent = true;
+
+  /** The {@link #listenerSpans} of the newest filters, to which responses may still arrive. */
+  private final SequencedMap<Long, SpanSet> listenerSpansByVersion = new LinkedHashMap<>();
 
   LogFollower(ReplicaContext context, Runnable relayChangeListener) {
     this.context = context;
@@ -77,6 +84,10 @@ final class LogFollower implements LogSubscription.Subscriber {
               ? state.position()
               : context.environment().getRandom().nextLong(Long.MAX_VALUE);
       isFilterCurrent = true;
+      listenerSpansByVersion.put(filterVersion, listenerSpans);
+      if (listenerSpansByVersion.size() > RETAINED_FILTER_COUNT) {
+        listenerSpansByVersion.pollFirstEntry();
+      }
       filterHolder = null;
     }
     Peer newRelay = source.isRelay() ? source.peer() : null;
@@ -111,12 +122,13 @@ final class LogFollower implements LogSubscription.Subscriber {
     switch (response) {
       case LogFetch.Advance advance -> {
         if (listener != null) {
-          boolean isDelivered =
+          SpanSet deliveredSpans =
               responseFilterVersion == LogFetch.UNFILTERED
-                  || (isFilterCurrent && responseFilterVersion == filterVersion);
+                  ? SpanSet.ALL
+                  : listenerSpansByVersion.getOrDefault(responseFilterVersion, SpanSet.EMPTY);
           long afterPosition = context.getState().position();
-          if (isDelivered && advance instanceof LogFetch.Batch batch) {
-            listener.handleLog(afterPosition, advance.position(), batch.entries(), listenerSpans);
+          if (advance instanceof LogFetch.Batch batch) {
+            listener.handleLog(afterPosition, advance.position(), batch.entries(), deliveredSpans);
           } else {
             listener.handleLog(afterPosition, advance.position(), List.of(), SpanSet.EMPTY);
           }

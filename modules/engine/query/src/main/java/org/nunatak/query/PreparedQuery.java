@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.QueryTerms;
 import org.nunatak.query.algebra.LogicalQuery;
 import org.nunatak.query.algebra.QueryAlgebra;
+import org.nunatak.query.column.ColumnUsage;
 import org.nunatak.query.planner.PlanCache;
 import org.nunatak.query.planner.Statistics;
 import org.nunatak.term.TermBatch;
@@ -18,6 +19,7 @@ public final class PreparedQuery {
   private final LogicalQuery query;
   private final PlanCache plans;
   private final TermBatch fixedTerms;
+  private final ColumnUsage columnUsage;
 
   /** The IDs of the constants, once all are in the store. An ID never changes; absence can. */
   private volatile long @Nullable [] fixedIds;
@@ -31,6 +33,15 @@ public final class PreparedQuery {
     this.query = algebra.translateQuery();
     this.plans = new PlanCache(query, statistics, rowCountAdjuster, heapByteLimit);
     this.fixedTerms = TermBatch.fromNodes(query.symbols().getFixedConstants());
+    this.columnUsage = new ColumnUsage(query, fixedTerms);
+  }
+
+  public boolean hasService() {
+    return query.symbols().hasService();
+  }
+
+  public ColumnUsage getColumnUsage() {
+    return columnUsage;
   }
 
   QueryAlgebra getAlgebra() {

@@ -29,6 +29,7 @@ import org.nunatak.query.access.RecordingSource;
 import org.nunatak.query.access.SpanOperations;
 import org.nunatak.query.access.StatementSource;
 import org.nunatak.query.algebra.QueryAlgebra;
+import org.nunatak.query.column.ColumnSource;
 import org.nunatak.query.distributed.ExchangePacer;
 import org.nunatak.query.distributed.NodeServices;
 import org.nunatak.query.distributed.PlannedQuery;
@@ -190,7 +191,7 @@ public final class QueryEngine implements AutoCloseable {
                 return true;
               });
       long messageCount =
-          planned.bindings().source() instanceof ClusterSource source
+          ColumnSource.unwrapSource(planned.bindings().source()) instanceof ClusterSource source
               ? source.getMessageCount()
               : 0L;
       return steps
@@ -283,7 +284,14 @@ public final class QueryEngine implements AutoCloseable {
   }
 
   private Bindings bindRequest(PreparedQuery query, QueryRequest request) {
-    StatementSource source = openSource(request.snapshot(), request.terms().getDeadline());
+    long[] constants = query.resolveConstants(request.parameterIds(), request.terms());
+    StatementSource source =
+        query
+            .getColumnUsage()
+            .openSource(
+                openSource(request.snapshot(), request.terms().getDeadline()),
+                request.snapshot().getCopyRead(),
+                constants);
     if (request.readRecorder() != null) {
       source = new RecordingSource(source, request.readRecorder());
     }
@@ -293,7 +301,7 @@ public final class QueryEngine implements AutoCloseable {
     return new Bindings(
         source,
         request.terms(),
-        query.resolveConstants(request.parameterIds(), request.terms()),
+        constants,
         GraphSet.of(request.dataset().defaultGraphs(), true),
         GraphSet.of(request.dataset().namedGraphs(), false),
         new HashMap<>());

@@ -5,10 +5,15 @@ import org.nunatak.term.TermBatch;
 
 /** A query that is ready to run: a shape, which is usually shared, and this query's constants. */
 public final class ParsedQuery {
+  final String text;
   final QueryShape shape;
   final TermBatch parameters;
 
-  ParsedQuery(QueryShape shape, TermBatch parameters) {
+  /** Whether the query comes from another node. */
+  boolean isForwarded;
+
+  ParsedQuery(String text, QueryShape shape, TermBatch parameters) {
+    this.text = text;
     this.shape = shape;
     this.parameters = parameters;
   }

@@ -2,14 +2,19 @@ package org.nunatak.sparql;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.read.RoundTrace;
 import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.load.write.BulkWriters;
+import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.Futures;
+import org.nunatak.protocol.NodeInfo;
 import org.nunatak.query.QueryEngine;
+import org.nunatak.query.column.ColumnUsage;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.sparql.evaluation.DatasetClause;
 import org.nunatak.sparql.evaluation.Evaluation;
@@ -32,6 +37,7 @@ public final class SparqlService {
   private final UpdateRunner updateRunner;
   private final GraphStore graphStore;
   private final ChangeCounter changeCounter;
+  private final QueryForwarder forwarder;
   private final SnapshotPredictor predictor = new SnapshotPredictor();
   private volatile Consumer<RoundTrace> traceListener = _ -> {};
 
@@ -47,6 +53,9 @@ public final class SparqlService {
     updateRunner = new UpdateRunner(runner, bulkWriters, remoteClient, settings.defaultPrefixes());
     graphStore = new GraphStore(runner, updateRunner);
     changeCounter = new ChangeCounter(gateway, engine.getBulkReadExecutor());
+    long prefixHash = settings.defaultPrefixes().computeHash();
+    forwarder = new QueryForwarder(gateway, prefixHash);
+    new ForwardServer(gateway, prefixHash, this::executeForwarded).registerMethods();
   }
 
   /** Sets the receiver of the rounds of each query that succeeds. */
@@ -59,17 +68,73 @@ public final class SparqlService {
 
     ShapeCache.Match<QueryShape> match =
         Nesting.guardStack(() -> queryCache.findShape(text, options.baseIri(), options.deadline()));
-    return new ParsedQuery(match.shape(), match.parameters());
+    return new ParsedQuery(text, match.shape(), match.parameters());
   }
 
   /** Runs a query, streams its result, and returns the timestamp of its snapshot. */
   public long executeQuery(
       ParsedQuery query, RequestOptions options, ResultFormat format, ResponseSink sink) {
+    return forwardQuery(query, options, format, sink)
+        .orElseGet(() -> executeLocally(query, options, format, sink));
+  }
+
+  /**
+   * Forwards a query to the nodes that have its columns, which keep no older snapshots. A dedicated
+   * log voter forwards any other query to the nodes that store data.
+   */
+  private OptionalLong forwardQuery(
+      ParsedQuery query, RequestOptions options, ResultFormat format, ResponseSink sink) {
+    Gateway gateway = runner.getGateway();
+    List<Long> holderIds =
+        gateway.getReadCopies().findHolders(query.shape.getColumnUsage().getShapeKey());
+    OptionalLong timestamp =
+        options.snapshot().isPresent() || holderIds.contains(gateway.getNodeId())
+            ? OptionalLong.empty()
+            : forwarder.forwardQuery(
+                new QueryForwarder.Targets(holderIds, true), query.text, options, format, sink);
+    ClusterState state = gateway.getClusterState();
+    if (timestamp.isPresent() || !state.isDedicatedVoter(gateway.getNodeId())) {
+      return timestamp;
+    }
+    List<Long> dataNodeIds =
+        state.getNodes().stream()
+            .filter(node -> node.state() == NodeInfo.State.ACTIVE)
+            .map(NodeInfo::getNodeId)
+            .filter(nodeId -> !state.isDedicatedVoter(nodeId))
+            .toList();
+    // Each node has its own list of the hosts that SERVICE may call.
+    return query.shape.hasService()
+        ? timestamp
+        : forwarder.forwardQuery(
+            new QueryForwarder.Targets(dataNodeIds, false), query.text, options, format, sink);
+  }
+
+  private void executeForwarded(
+      String text,
+      RequestOptions options,
+      long ticket,
+      ResultFormat format,
+      ForwardedResult result) {
+    ParsedQuery query = parseQuery(text, options);
+    query.isForwarded = true;
+    Speculation speculation = speculateLocally(query, options, ticket, format, result);
+    if (!speculation.awaitConfirmation()) {
+      result.discardBuffer();
+      executeAt(speculation.currentTimestamp().join(), query, options, format, result);
+    }
+  }
+
+  private long executeLocally(
+      ParsedQuery query, RequestOptions options, ResultFormat format, ResponseSink sink) {
     checkArgument(ResultFormat.getSupported(query.getForm()).contains(format), "%s", format);
     RoundTrace trace = new RoundTrace();
     long timestamp =
         trace.traceRequest(() ->
-            DamageRetry.runQuery(sink, output -> writeResult(query, options, format, output)));
+            DamageRetry.runQuery(
+                sink, output -> writeResult(query, options, format, output, trace)));
+    if (query.isForwarded) {
+      trace.addCall(ForwardMessages.START.name());
+    }
     traceListener.accept(trace);
     return timestamp;
   }
@@ -88,8 +153,20 @@ public final class SparqlService {
       long ticket,
       ResultFormat format,
       ResponseSink sink) {
+    OptionalLong timestamp = forwardQuery(query, options, format, sink);
+    return timestamp.isPresent()
+        ? Speculation.createConfirmed(timestamp.getAsLong())
+        : speculateLocally(query, options, ticket, format, sink);
+  }
+
+  private Speculation speculateLocally(
+      ParsedQuery query,
+      RequestOptions options,
+      long ticket,
+      ResultFormat format,
+      ResponseSink sink) {
     if (options.snapshot().isPresent()) {
-      return Speculation.createConfirmed(executeQuery(query, options, format, sink));
+      return Speculation.createConfirmed(executeLocally(query, options, format, sink));
     }
     Gateway gateway = runner.getGateway();
     long knownTimestamp = gateway.getKnownTimestamp();
@@ -120,7 +197,7 @@ public final class SparqlService {
                   }
                 }));
     try {
-      executeQuery(
+      executeLocally(
           query,
           options.withSnapshot(knownTimestamp, deadline),
           format,
@@ -140,17 +217,38 @@ public final class SparqlService {
       ResultFormat format,
       ResponseSink sink) {
     return Speculation.createConfirmed(
-        executeQuery(query, options.withSnapshot(timestamp, options.deadline()), format, sink));
+        executeLocally(query, options.withSnapshot(timestamp, options.deadline()), format, sink));
   }
 
   private long writeResult(
-      ParsedQuery query, RequestOptions options, ResultFormat format, ResponseSink sink) {
+      ParsedQuery query,
+      RequestOptions options,
+      ResultFormat format,
+      ResponseSink sink,
+      RoundTrace trace) {
     try (Snapshot snapshot = runner.openSnapshot(options)) {
       sink.setSnapshot(snapshot.getTimestamp());
       return Nesting.guardStack(() -> {
+        long startNanos = System.nanoTime();
         query.shape.writeResult(createEvaluation(query, options, snapshot), format, sink);
+        recordDemand(query, options.deadline(), trace, System.nanoTime() - startNanos);
         return snapshot.getTimestamp();
       });
+    }
+  }
+
+  private void recordDemand(
+      ParsedQuery query, Deadline deadline, RoundTrace trace, long elapsedNanos) {
+    ColumnUsage usage = query.shape.getColumnUsage();
+    if (usage.getShapeKey() != ColumnUsage.NO_SHAPE_KEY && !deadline.isLongRequest()) {
+      int callCount = 0;
+      for (RoundTrace.Rounds rounds : trace.getRoundsByCause().values()) {
+        callCount += rounds.callCount();
+      }
+      runner
+          .getGateway()
+          .getReadCopies()
+          .recordQuery(usage.getShapeKey(), usage::listColumns, callCount, elapsedNanos);
     }
   }
 

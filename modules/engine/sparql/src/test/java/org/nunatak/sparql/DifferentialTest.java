@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongUnaryOperator;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -168,11 +171,18 @@ class DifferentialTest {
     cluster.waitUntilCopied();
   }
 
-  /** Repeats queries across updates, at the newest and the previous snapshot. */
+  /** Repeats forwarded queries across updates, and runs them at the previous snapshot too. */
   @Test
-  void agreesWithJenaOnCachedRows() throws InterruptedException {
+  void agreesWithJenaOnCopiedColumns() throws InterruptedException {
     forcedPlanCount = 0;
-    try (TestCluster cluster = new TestCluster(directory, 7, createSettings(1024, 1), _ -> false)) {
+    try (TestCluster cluster =
+        new TestCluster(directory, 7, createSettings(1024, 1 << 20), _ -> false)) {
+      // The lexicon keeps this term, so that no whole copy fits.
+      byte[] padding = new byte[2 << 20];
+      new Random(0).nextBytes(padding);
+      cluster.runUpdate(
+          "INSERT DATA { <urn:s> <urn:p> '" + HexFormat.of().formatHex(padding) + "' }");
+      LongAdder forwardedCount = cluster.countForwardedQueries();
       for (int seed : getSeeds(2)) {
         RandomSparql generator = new RandomSparql(seed, false);
         List<String> queries = Stream.generate(generator::generateQuery).limit(21).toList();
@@ -186,16 +196,19 @@ class DifferentialTest {
                   ? "DROP ALL ; INSERT DATA { " + generator.generateQuads(150) + " }"
                   : generator.generateUpdate());
           snapshot = cluster.runUpdate(updates.getLast());
-          cluster.waitForRowCaches();
+          if (index == 1) {
+            cluster.waitForColumnHolders(queries);
+          }
           DatasetGraph expected = applyUpdates(updates);
           for (String query : queries) {
-            compareQuery(cluster, query, expected, snapshot);
+            compareQuery(cluster, query, expected, OptionalLong.empty());
             if (index > 0) {
               compareQuery(cluster, query, previous, previousSnapshot);
             }
           }
         }
       }
+      assertThat(forwardedCount.sum()).as("forwarded queries").isGreaterThan(50);
     }
     assertNoDifferences();
   }

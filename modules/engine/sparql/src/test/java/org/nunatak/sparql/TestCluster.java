@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
@@ -31,6 +32,7 @@ import org.nunatak.node.LocalCluster;
 import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.Futures;
 import org.nunatak.query.QueryEngine;
+import org.nunatak.query.column.ColumnUsage;
 import org.nunatak.query.distributed.StageCoordinator;
 import org.nunatak.query.table.MemoryLimits;
 import org.nunatak.query.text.TextSearch;
@@ -38,8 +40,6 @@ import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.FileDisk;
 import org.nunatak.sparql.syntax.DefaultPrefixes;
-import org.nunatak.storage.key.IndexOrder;
-import org.nunatak.storage.key.Key;
 
 /** In-process nodes with a service each. Requests go to the nodes in turn. */
 final class TestCluster implements AutoCloseable {
@@ -153,18 +153,45 @@ final class TestCluster implements AutoCloseable {
     }
   }
 
-  /** Reports lookups until every node has a row cache. */
-  void waitForRowCaches() throws InterruptedException {
+  /**
+   * Reports a high rate of {@code queries}, which have run before, until every node knows their
+   * holders.
+   */
+  void waitForColumnHolders(List<String> queries) throws InterruptedException {
     long deadlineNanos = System.nanoTime() + Duration.ofMinutes(1).toNanos();
     List<ReadCopies> copies =
         IntStream.range(0, services.size())
             .mapToObj(index -> cluster.getGateway(index).getReadCopies())
             .toList();
-    while (copies.stream().anyMatch(node -> node.getRowCache() == null)) {
+    List<ColumnUsage> usages =
+        services.stream()
+            .flatMap(service ->
+                queries.stream()
+                    .map(query ->
+                        service
+                            .parseQuery(PREFIXES + query, createOptions())
+                            .shape
+                            .getColumnUsage()))
+            .filter(usage ->
+                usage.getShapeKey() != ColumnUsage.NO_SHAPE_KEY && !usage.listColumns().isEmpty())
+            .toList();
+    while (copies.stream()
+        .anyMatch(node ->
+            usages.stream().anyMatch(usage -> node.findHolders(usage.getShapeKey()).isEmpty()))) {
       assertThat(System.nanoTime() - deadlineNanos).as("time past the deadline").isNegative();
-      copies.forEach(node -> node.recordLookup(IndexOrder.SPO, Key.MIN));
-      Thread.sleep(1);
+      usages.forEach(
+          usage -> copies.getFirst().recordQuery(usage.getShapeKey(), usage::listColumns, 100, 0));
+      Thread.sleep(50);
     }
+  }
+
+  /** Returns a counter of the queries that nodes run for other nodes from now on. */
+  LongAdder countForwardedQueries() {
+    LongAdder count = new LongAdder();
+    services.forEach(service ->
+        service.setTraceListener(
+            trace -> count.add(trace.getRoundsByCause().containsKey("sparql.forward") ? 1 : 0)));
+    return count;
   }
 
   List<TextSearch> getTextSearches() {

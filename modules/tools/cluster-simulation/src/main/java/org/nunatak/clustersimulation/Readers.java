@@ -7,6 +7,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.nunatak.gateway.context.ColumnRead;
 import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.Keyspace;
@@ -122,8 +123,14 @@ final class Readers {
               if (copyRead != null) {
                 checkLocalRead(session, "read of a copy", copyRead, span);
               }
-              new CachedLookups(context, checkers, vocabulary).lookUpNodes(session, timestamp);
-              for (int count = 0; count < LOOKUPS_PER_READ; count++) {
+              ColumnLookups columnLookups = new ColumnLookups(context, checkers, vocabulary);
+              if (copyRead instanceof ColumnRead columnRead) {
+                columnLookups.checkColumns(session, columnRead);
+              }
+              columnLookups.recordQueries(session);
+              // A node with a whole copy takes no columns, so only half of the nodes ask for one.
+              boolean isWholeCopyRequested = session.getNode().getGateway().getNodeId() % 2 == 0;
+              for (int count = 0; isWholeCopyRequested && count < LOOKUPS_PER_READ; count++) {
                 session
                     .getNode()
                     .getGateway()

@@ -45,7 +45,7 @@ final class Session {
     scan =
         node.getGateway()
             .getRangeReader()
-            .registerWithCopies(
+            .register(
                 SCAN, environment.getIoExecutor(), (read, spans, _) -> scanSpans(read, spans));
   }
 

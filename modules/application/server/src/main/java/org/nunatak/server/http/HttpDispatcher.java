@@ -24,6 +24,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.HandlerQueue;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.ThreadClass;
 import org.nunatak.runtime.memory.NodeMemory;

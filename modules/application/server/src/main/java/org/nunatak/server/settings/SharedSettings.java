@@ -3,7 +3,9 @@ package org.nunatak.server.settings;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Comparators;
+import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
@@ -362,7 +364,7 @@ public final class SharedSettings {
       paramLabel = "SIZE",
       converter = Units.SizeConverter.class,
       description =
-          "Disk space of a node's read copies; 0 turns them off. Default: about twice memory. They never take more than half of the free space.")
+          "Disk space of a node's read copies; 0 turns them off. Default: four fifths of the machine's memory beside the heap, and at most about twice memory. They never take more than half of the free space.")
   public @Nullable Long maximumLocalCopyBytes;
 
   @Option(
@@ -416,11 +418,18 @@ public final class SharedSettings {
         loadTimeout,
         maximumRangeBytes,
         balancingEnabled,
-        Objects.requireNonNullElse(maximumLocalCopyBytes, heapBytes * 8 / 3),
+        Objects.requireNonNullElse(maximumLocalCopyBytes, computeDefaultCopyBytes(heapBytes)),
         maximumCopyBytesPerSecond,
         relayThreshold,
         ClusterSettings.DEFAULTS.directRoundSize(),
         Objects.requireNonNullElse(keyLifetime, ClusterSettings.getDefaultKeyLifetime(retention)));
+  }
+
+  /** Copies are slower than the replicas unless they stay in the page cache. */
+  private static long computeDefaultCopyBytes(long heapBytes) {
+    long machineBytes =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    return Math.clamp((machineBytes - heapBytes) / 5 * 4, 0, heapBytes * 8 / 3);
   }
 
   /** Reads the files that {@code jsonld-contexts} lists, which are relative to it. */

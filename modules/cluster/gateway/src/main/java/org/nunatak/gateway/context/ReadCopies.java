@@ -2,11 +2,10 @@ package org.nunatak.gateway.context;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.nunatak.gateway.cache.RowCache;
 import org.nunatak.lexicon.PrefixSearch;
 import org.nunatak.protocol.LogRecord;
-import org.nunatak.protocol.NodeInfo;
 import org.nunatak.protocol.SpanSet;
 import org.nunatak.replica.LocalRead;
 import org.nunatak.storage.key.IndexOrder;
@@ -29,8 +28,22 @@ public interface ReadCopies extends AutoCloseable {
     public static final Statistics NONE = new Statistics(0, 0, 0, false);
   }
 
-  /** Another node of this node's cell, and what its copies held a moment ago. */
-  record CellMember(NodeInfo node, SpanSet served) {}
+  /**
+   * Records that a short query has run on this node.
+   *
+   * @param shapeKey the same on all nodes for queries that differ only in their parameters
+   * @param columns supplies what such queries read
+   * @param callCount the reads that this one has sent to other nodes
+   */
+  void recordQuery(long shapeKey, Supplier<List<Column>> columns, int callCount, long elapsedNanos);
+
+  /** Returns the nodes that recently had the columns of a query shape. It is only a hint. */
+  List<Long> findHolders(long shapeKey);
+
+  /**
+   * Returns whether this node serves any column, so that forwarding a query to it may be useful.
+   */
+  boolean hasColumns();
 
   /** Records that a query looks up {@code key}, wherever that is stored. */
   void recordLookup(IndexOrder order, Key key);
@@ -40,11 +53,11 @@ public interface ReadCopies extends AutoCloseable {
    */
   CompletableFuture<Void> waitForApplied(long position);
 
-  /** Opens the copied statements at {@code timestamp}, or returns null if none is exact there. */
+  /**
+   * Opens the copied statements at {@code timestamp}, or returns null if none is exact there. The
+   * result may be a {@link ColumnRead}.
+   */
   @Nullable LocalRead openRead(long timestamp);
-
-  /** Returns the cache for rows that the copies lack, or null while there is none. */
-  @Nullable RowCache getRowCache();
 
   /** Returns the ID of each term, or 0 if it is not copied, which does not prove its absence. */
   long[] findIds(TermBatch terms);
@@ -52,7 +65,10 @@ public interface ReadCopies extends AutoCloseable {
   /** Like {@code Lexicon.getTerms}; a term that is not copied is empty. */
   TermBatch getTerms(long[] ids, int count, int byteLimit);
 
-  /** Appends the term of {@code id} to {@code target} if a recent commit has minted it. */
+  /**
+   * Appends the term of {@code id} to {@code target} if a column has it or a recent commit has
+   * minted it.
+   */
   boolean copyRecentTerm(long id, TermBatchBuilder target);
 
   /** Returns the length of the prefix of {@code shard} that {@link #findIds} searches. */
@@ -63,8 +79,6 @@ public interface ReadCopies extends AutoCloseable {
 
   /** Returns the lexicon spans of which this node has all but the newest terms, in any role. */
   SpanSet getLocalShards();
-
-  List<CellMember> getCellMembers();
 
   /**
    * Lets all nodes copy the rows of a sealed load before it is published. Completes when they have,

@@ -51,8 +51,7 @@ final class ShardedRead<Q, R> {
   }
 
   /**
-   * With {@code isForQueries}, small batches use {@link RangeReader#registerWithCopies}, and a
-   * replica reads a large one at the priority of the thread that asks.
+   * With {@code isForQueries}, a replica reads a large one at the priority of the thread that asks.
    */
   ShardedRead(
       GatewayContext context,
@@ -61,10 +60,7 @@ final class ShardedRead<Q, R> {
       RangeReader.Handler<Q, R> handler,
       boolean isForQueries) {
     this.context = context;
-    smallOperation =
-        isForQueries
-            ? reader.registerWithCopies(method, Runnable::run, handler)
-            : reader.register(method, Runnable::run, handler);
+    smallOperation = reader.register(method, Runnable::run, handler);
     Executor executor = context.environment().getIoExecutor();
     largeOperation = reader.register(createBulkMethod(method, ".large"), executor, handler);
     backgroundOperation =

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.MapMaker;
 import java.time.Duration;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -79,11 +78,7 @@ public final class ForwardedReads<Q, R> {
 
   /** Cuts {@code spans} at range boundaries, and groups them by the replica that should answer. */
   public Map<Peer, List<Span>> assignSpans(List<Span> spans, long snapshot) {
-    Map<Peer, List<Span>> spansByPeer = new LinkedHashMap<>();
-    chooser
-        .assignSpans(spans, snapshot, Set.of(), false)
-        .forEach((target, group) -> spansByPeer.put(target.peer(), group));
-    return spansByPeer;
+    return chooser.assignSpans(spans, snapshot, Set.of());
   }
 
   /** Sends a read that needs at least {@code span}, and returns the ticket of its reply. */

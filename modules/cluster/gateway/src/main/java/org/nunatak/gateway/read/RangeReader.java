@@ -52,11 +52,4 @@ public interface RangeReader {
    * repeated elsewhere only if its node fails or does not answer a ping.
    */
   <Q, R> Operation<Q, R> register(RpcMethod<Q, R> method, Executor executor, Handler<Q, R> handler);
-
-  /**
-   * Like {@link #register}, for a read that the copies of another node in this node's cell may
-   * answer too. For lexicon spans, the handler must then refuse an ID that the node lacks.
-   */
-  <Q, R> Operation<Q, R> registerWithCopies(
-      RpcMethod<Q, R> method, Executor executor, Handler<Q, R> handler);
 }

@@ -37,16 +37,14 @@ final class ReadEndpoint<Q, R> {
   private final RpcMethod<Q, R> method;
   private final RpcMethod<ReadEnvelope, Reply> wireMethod;
   private final Executor executor;
-  private final boolean usesCopies;
+
   private final RangeReader.Handler<Q, R> handler;
 
   ReadEndpoint(
       GatewayContext context,
       RpcMethod<Q, R> method,
       Executor executor,
-      RangeReader.Handler<Q, R> handler,
-      boolean usesCopies) {
-    this.usesCopies = usesCopies;
+      RangeReader.Handler<Q, R> handler) {
     this.context = context;
     this.method = method;
     this.executor = executor;
@@ -61,11 +59,6 @@ final class ReadEndpoint<Q, R> {
 
   void registerHandler() {
     context.transport().register(wireMethod, Runnable::run, this::handleRequest);
-  }
-
-  /** Returns whether read copies may answer. */
-  boolean usesCopies() {
-    return usesCopies;
   }
 
   String getName() {
@@ -143,11 +136,7 @@ final class ReadEndpoint<Q, R> {
 
   private <T> CompletableFuture<T> serve(
       long snapshot, List<Span> spans, Function<LocalRead, T> readData) {
-    if (usesCopies && !context.replica().getServedSpans().containsAll(spans)) {
-      return context
-          .waitForLocalData(snapshot)
-          .thenApplyAsync(_ -> readCopies(snapshot, spans, readData), executor);
-    }
+
     if (snapshot <= context.replica().getAppliedPosition()) {
       return submitRead(snapshot, spans, readData);
     }
@@ -186,19 +175,6 @@ final class ReadEndpoint<Q, R> {
             spans);
       }
       return result;
-    }
-  }
-
-  private <T> T readCopies(long snapshot, List<Span> spans, Function<LocalRead, T> readData) {
-    if (spans.getFirst().isLexicon()) {
-      checkServed(context.getCopies().getLocalShards(), spans);
-      return readCovered(snapshot, List.of(), readData);
-    }
-    context.getState().checkReadable(snapshot);
-    LocalRead opened = context.getCopies().openRead(snapshot);
-    try (LocalRead read = opened) {
-      checkServed(read == null ? SpanSet.EMPTY : read.getServedSpans(), spans);
-      return readData.apply(requireNonNull(read));
     }
   }
 

@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.nunatak.gateway.context.GatewayContext;
-import org.nunatak.gateway.context.ReadCopies;
 import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.NodeInfo;
 import org.nunatak.protocol.PeerHealth;
@@ -29,13 +28,7 @@ final class ReplicaChooser {
   /** Keeps reads on a third of the connections, where they share packets, and within the zone. */
   private static final int ZONE_BONUS = 2;
 
-  /** A member of the cell holds more than a replica does, so later spans are likely to reuse it. */
-  private static final int CELL_BONUS = ZONE_BONUS + 1;
-
-  /** A node's replicas, or its copies of statements, which one read cannot combine with them. */
-  record Target(Peer peer, boolean isCopy) {}
-
-  private record Candidate(Target target, int bonus) {}
+  private record Candidate(Peer target, int bonus) {}
 
   private final GatewayContext context;
   private final PeerHealth health;
@@ -51,25 +44,22 @@ final class ReplicaChooser {
    *
    * @throws StoreException if every replica of some range is in {@code excludedNodeIds}
    */
-  Map<Target, List<Span>> assignSpans(
-      List<Span> spans, long snapshot, Set<Long> excludedNodeIds, boolean usesCopies) {
-    List<ReadCopies.CellMember> members =
-        usesCopies ? context.getCopies().getCellMembers() : List.of();
+  Map<Peer, List<Span>> assignSpans(List<Span> spans, long snapshot, Set<Long> excludedNodeIds) {
     ClusterState state = context.getState();
     boolean isLocalUsable =
         snapshot <= context.replica().getAppliedPosition()
             && !excludedNodeIds.contains(context.self().nodeId());
     SpanSet localSpans = isLocalUsable ? context.replica().getServedSpans() : SpanSet.EMPTY;
     long seed = choiceCount.incrementAndGet();
-    Map<Target, List<Span>> spansByTarget = new LinkedHashMap<>();
+    Map<Peer, List<Span>> spansByTarget = new LinkedHashMap<>();
     for (Span span : spans) {
       for (Range range : state.getRangeMap().findRanges(span)) {
         Span part = span.intersect(range.span());
-        Target target =
+        Peer target =
             localSpans.contains(part)
-                ? new Target(context.self(), false)
+                ? context.self()
                 : chooseTarget(
-                    listCandidates(range, part, state, members),
+                    listCandidates(range, state),
                     range,
                     excludedNodeIds,
                     spansByTarget.keySet(),
@@ -80,8 +70,7 @@ final class ReplicaChooser {
     return spansByTarget;
   }
 
-  private List<Candidate> listCandidates(
-      Range range, Span part, ClusterState state, List<ReadCopies.CellMember> members) {
+  private List<Candidate> listCandidates(Range range, ClusterState state) {
     List<Candidate> candidates = new ArrayList<>();
     NodeInfo self = state.findNode(context.self().nodeId());
     // Read replicas must share the load of a hot range evenly, whatever their zones.
@@ -90,30 +79,23 @@ final class ReplicaChooser {
       NodeInfo node = state.findNode(nodeId);
       if (node != null) {
         candidates.add(
-            new Candidate(
-                new Target(node.peer(), false),
-                node.zone().equals(preferredZone) ? ZONE_BONUS : 0));
+            new Candidate(node.peer(), node.zone().equals(preferredZone) ? ZONE_BONUS : 0));
       }
     }
-    for (ReadCopies.CellMember member : members) {
-      if (member.served().contains(part)) {
-        candidates.add(
-            new Candidate(new Target(member.node().peer(), !part.isLexicon()), CELL_BONUS));
-      }
-    }
+
     return candidates;
   }
 
-  private Target chooseTarget(
+  private Peer chooseTarget(
       List<Candidate> candidates,
       Range range,
       Set<Long> excludedNodeIds,
-      Set<Target> usedTargets,
+      Set<Peer> usedTargets,
       long seed) {
-    Target best = null;
+    Peer best = null;
     double bestCost = Double.MAX_VALUE;
     for (Candidate candidate : candidates) {
-      long nodeId = candidate.target().peer().nodeId();
+      long nodeId = candidate.target().nodeId();
       double tieBreaker = (HashCommon.murmurHash3(seed ^ nodeId) >>> 11) * 0x1p-53;
       // This node never counts as connected, and is a candidate only if it cannot answer at once.
       double cost =

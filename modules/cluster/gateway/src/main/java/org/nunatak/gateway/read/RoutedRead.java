@@ -72,14 +72,12 @@ final class RoutedRead<Q, R> {
     List<CompletableFuture<List<RangeReader.Part<R>>>> results = new ArrayList<>();
     try {
       // A repeated read goes to the replicas, which are certain to have the data.
-      boolean usesCopies = endpoint.usesCopies() && excludedNodeIds.isEmpty();
-      Map<ReplicaChooser.Target, List<Span>> spansByTarget =
-          chooser.assignSpans(spans, snapshot, excludedNodeIds, usesCopies);
-      boolean hasLocalPart =
-          spansByTarget.containsKey(new ReplicaChooser.Target(context.self(), false));
+
+      Map<Peer, List<Span>> spansByTarget = chooser.assignSpans(spans, snapshot, excludedNodeIds);
+      boolean hasLocalPart = spansByTarget.containsKey(context.self());
       RoundTrace.recordRound(endpoint.getName(), spansByTarget.size() - (hasLocalPart ? 1 : 0));
-      spansByTarget.forEach((target, group) ->
-          results.add(new GroupRead(target.peer(), group, excludedNodeIds).start()));
+      spansByTarget.forEach(
+          (target, group) -> results.add(new GroupRead(target, group, excludedNodeIds).start()));
     } catch (RuntimeException failure) {
       return CompletableFuture.failedFuture(failure);
     }

@@ -23,16 +23,7 @@ public final class RoutingRangeReader implements RangeReader {
   @Override
   public <Q, R> Operation<Q, R> register(
       RpcMethod<Q, R> method, Executor executor, Handler<Q, R> handler) {
-    return createOperation(new ReadEndpoint<>(context, method, executor, handler, false));
-  }
-
-  @Override
-  public <Q, R> Operation<Q, R> registerWithCopies(
-      RpcMethod<Q, R> method, Executor executor, Handler<Q, R> handler) {
-    return createOperation(new ReadEndpoint<>(context, method, executor, handler, true));
-  }
-
-  private <Q, R> Operation<Q, R> createOperation(ReadEndpoint<Q, R> endpoint) {
+    ReadEndpoint<Q, R> endpoint = new ReadEndpoint<>(context, method, executor, handler);
     endpoint.registerHandler();
     return new Operation<>() {
       @Override

@@ -43,7 +43,7 @@ public final class SpanOperations implements AutoCloseable {
     forwarder = new StarForwarder(gateway, pathHints, this::readStars);
     Executor shortExecutor = Runnable::run;
     shortRead =
-        reader.registerWithCopies(
+        reader.register(
             new RpcMethod<>("query.read", PageCodecs.REQUEST, PageCodecs.PAGES, false),
             shortExecutor,
             this::readPages);

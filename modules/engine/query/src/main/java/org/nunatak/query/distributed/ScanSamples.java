@@ -16,6 +16,7 @@ import org.nunatak.query.access.ClusterSource;
 import org.nunatak.query.access.Keys;
 import org.nunatak.query.access.Prefixes;
 import org.nunatak.query.access.StatementSource;
+import org.nunatak.query.column.ColumnSource;
 import org.nunatak.query.execution.ScanKeys;
 import org.nunatak.runtime.memory.AccountedCache;
 import org.nunatak.runtime.memory.NodeMemory;
@@ -144,7 +145,7 @@ final class ScanSamples {
     return subjectKeys.getValue(
         rangeCount,
         () ->
-            source instanceof ClusterSource cluster
+            ColumnSource.unwrapSource(source) instanceof ClusterSource cluster
                 ? cluster.sampleRanges(IndexOrder.SPO, count)
                 : source.sampleKeys(IndexOrder.SPO, List.of(KeyInterval.ALL), count * rangeCount));
   }

@@ -14,6 +14,7 @@ import org.nunatak.protocol.TermShards;
 import org.nunatak.query.PreparedQuery;
 import org.nunatak.query.QueryEngine;
 import org.nunatak.query.ResultSink;
+import org.nunatak.query.column.ColumnUsage;
 import org.nunatak.query.table.QueryMemory;
 import org.nunatak.sparql.QueryForm;
 import org.nunatak.sparql.ResponseSink;
@@ -72,6 +73,14 @@ public final class QueryShape {
           case DESCRIBE ->
               compileDescribe(plan, variables.size(), syntax, Describer.prepareLookup(engine));
         };
+  }
+
+  public ColumnUsage getColumnUsage() {
+    return plan.getColumnUsage();
+  }
+
+  public boolean hasService() {
+    return plan.hasService();
   }
 
   public QueryForm getForm() {

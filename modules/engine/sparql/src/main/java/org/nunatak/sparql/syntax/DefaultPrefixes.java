@@ -4,12 +4,14 @@ import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
+import java.util.TreeMap;
 import org.apache.jena.graph.Graph;
 import org.apache.jena.riot.Lang;
 import org.apache.jena.riot.RDFParser;
 import org.apache.jena.riot.RiotException;
 import org.apache.jena.riot.system.ErrorHandlerFactory;
 import org.apache.jena.sparql.core.Prologue;
+import org.nunatak.term.TermBytes;
 
 /** The prefixes that requests may use without declaring them. A declaration overrides one. */
 public final class DefaultPrefixes {
@@ -26,6 +28,12 @@ public final class DefaultPrefixes {
     encodedIris =
         ImmutableMap.copyOf(
             Maps.transformValues(this.iris, iri -> iri.getBytes(StandardCharsets.UTF_8)));
+  }
+
+  /** Returns a hash by which two nodes can tell whether they read a request alike. */
+  public long computeHash() {
+    byte[] text = new TreeMap<>(iris).toString().getBytes(StandardCharsets.UTF_8);
+    return TermBytes.computeHash(text, 0, text.length);
   }
 
   /**

@@ -1,4 +1,4 @@
-package org.nunatak.server.http;
+package org.nunatak.runtime;
 
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -12,7 +12,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  * <p>A carrier of virtual threads stays with one of the JDK's queues until that is empty. A backlog
  * there would starve the threads that resume from another queue. See journal/query-cpu-time.md.
  */
-final class HandlerQueue {
+public final class HandlerQueue {
   /** Bounds the threads that have been started and have not yet run. */
   static final int STARTING_THREAD_LIMIT = 2;
 
@@ -20,11 +20,11 @@ final class HandlerQueue {
   private final Queue<Runnable> handlers = new ConcurrentLinkedQueue<>();
   private final AtomicInteger handlerCount = new AtomicInteger();
 
-  HandlerQueue(Executor threadStarter) {
+  public HandlerQueue(Executor threadStarter) {
     this.threadStarter = threadStarter;
   }
 
-  void addHandler(Runnable handler) {
+  public void addHandler(Runnable handler) {
     handlers.add(handler);
     if (handlerCount.getAndIncrement() < STARTING_THREAD_LIMIT) {
       threadStarter.execute(this::runOldestHandler);

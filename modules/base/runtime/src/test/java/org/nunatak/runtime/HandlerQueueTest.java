@@ -1,4 +1,4 @@
-package org.nunatak.server.http;
+package org.nunatak.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

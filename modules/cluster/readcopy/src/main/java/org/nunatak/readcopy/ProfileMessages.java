@@ -1,0 +1,49 @@
+package org.nunatak.readcopy;
+
+import java.util.List;
+import org.nunatak.gateway.context.Column;
+import org.nunatak.rpc.RpcMethod;
+
+/** The periodic call of each node to the {@link ProfileCoordinator}. */
+final class ProfileMessages {
+  static final RpcMethod<Report, Reply> REPORT =
+      RpcMethod.ofBulk("copy.report", Report.class, Reply.class);
+
+  /** The queries of one shape that a node has run since its last report. */
+  record Demand(
+      long shapeKey, List<Column> columns, long queryCount, long callCount, long elapsedNanos) {}
+
+  /** The columns that a node should copy, and the ID of their profile. */
+  record Assignment(long profileId, List<Column> columns) {
+    static final Assignment NONE = new Assignment(0, List.of());
+  }
+
+  /**
+   * The copies of one node.
+   *
+   * @param budgetBytes 0 if the node takes no profile
+   * @param recordsPerSecond the log records that its copies apply
+   */
+  record Holdings(
+      long budgetBytes, Assignment assignment, List<Column> servedColumns, long recordsPerSecond) {}
+
+  record Report(
+      long nodeId,
+      Holdings holdings,
+      List<Demand> demands,
+      boolean needsSizes,
+      long routeVersion) {}
+
+  record Route(long shapeKey, List<Long> nodeIds) {}
+
+  /**
+   * The coordinator's answer.
+   *
+   * @param routes valid only if {@code routeVersion} differs from that of the report
+   * @param bytesByKeyspace empty while the sizes are not measured
+   */
+  record Reply(
+      Assignment assignment, long routeVersion, List<Route> routes, List<Long> bytesByKeyspace) {}
+
+  private ProfileMessages() {}
+}

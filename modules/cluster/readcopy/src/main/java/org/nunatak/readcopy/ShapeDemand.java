@@ -1,0 +1,65 @@
+package org.nunatak.readcopy;
+
+import java.time.Duration;
+import java.util.Set;
+import java.util.TreeSet;
+import org.nunatak.gateway.context.Column;
+
+/** The recent queries of one shape in the whole cluster. Not thread-safe. */
+final class ShapeDemand {
+  private static final Duration SHORT_LIFETIME = Duration.ofSeconds(10);
+  private static final Duration LONG_LIFETIME = Duration.ofMinutes(5);
+
+  /** The work of a query beside its execution: the call, its parsing and its snapshot. */
+  private static final double QUERY_OVERHEAD_NANOS = 500_000;
+
+  /** Assumed for a shape that has only been seen on nodes with its columns. */
+  private static final double DEFAULT_CALL_COUNT = 4;
+
+  final long key;
+  final Set<Column> columns = new TreeSet<>();
+  private final DecayingSum recentQueries = new DecayingSum(SHORT_LIFETIME);
+  private final DecayingSum queries = new DecayingSum(LONG_LIFETIME);
+  private final DecayingSum remoteQueries = new DecayingSum(LONG_LIFETIME);
+  private final DecayingSum remoteCalls = new DecayingSum(LONG_LIFETIME);
+  private final DecayingSum holderQueries = new DecayingSum(LONG_LIFETIME);
+  private final DecayingSum holderNanos = new DecayingSum(LONG_LIFETIME);
+  private double callsPerQuery = DEFAULT_CALL_COUNT;
+  private double nanosPerQuery;
+
+  ShapeDemand(long key) {
+    this.key = key;
+  }
+
+  /** {@code isFromHolder} says whether the queries ran on a node with the shape's statements. */
+  void addQueries(ProfileMessages.Demand demand, boolean isFromHolder, long nowNanos) {
+    columns.addAll(demand.columns());
+    double queryCount = (double) demand.queryCount();
+    recentQueries.addValue(queryCount, nowNanos);
+    queries.addValue(queryCount, nowNanos);
+    if (isFromHolder) {
+      holderQueries.addValue(queryCount, nowNanos);
+      holderNanos.addValue((double) demand.elapsedNanos(), nowNanos);
+      nanosPerQuery = holderNanos.getSum(nowNanos) / holderQueries.getSum(nowNanos);
+    } else {
+      remoteQueries.addValue(queryCount, nowNanos);
+      remoteCalls.addValue((double) demand.callCount(), nowNanos);
+      callsPerQuery = remoteCalls.getSum(nowNanos) / remoteQueries.getSum(nowNanos);
+    }
+  }
+
+  /** Returns queries per second. It follows a rise within seconds, and a fall within minutes. */
+  double getRate(long nowNanos) {
+    return Math.max(recentQueries.getRatePerSecond(nowNanos), queries.getRatePerSecond(nowNanos));
+  }
+
+  /** Returns the CPU time per second that forwarding saves, which itself takes one call. */
+  double getSavedNanos(long nowNanos) {
+    return getRate(nowNanos) * Math.max(0, callsPerQuery - 1) * CopyCosts.CALL_NANOS;
+  }
+
+  /** Returns the time per second that the queries take on nodes with their columns. */
+  double getWorkNanos(long nowNanos) {
+    return getRate(nowNanos) * (QUERY_OVERHEAD_NANOS + nanosPerQuery);
+  }
+}

@@ -1,0 +1,140 @@
+package org.nunatak.query.column;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.gateway.context.Column;
+import org.nunatak.gateway.context.ColumnRead;
+import org.nunatak.protocol.Futures;
+import org.nunatak.protocol.Keyspace;
+import org.nunatak.query.access.LocalSource;
+import org.nunatak.query.access.Prefixes;
+import org.nunatak.query.access.RowReader;
+import org.nunatak.query.access.Star;
+import org.nunatak.query.access.StatementSource;
+import org.nunatak.replica.LocalRead;
+import org.nunatak.storage.key.IndexOrder;
+import org.nunatak.storage.key.Key;
+import org.nunatak.storage.key.KeyInterval;
+import org.nunatak.term.TermIds;
+
+/**
+ * Reads from this node's copies whatever they have as a whole column, and everything else from
+ * {@code base}. It notes the columns that one query looks up.
+ */
+public final class ColumnSource implements StatementSource {
+  private final StatementSource base;
+  private final @Nullable LocalRead copyRead;
+  private final Consumer<Column> columnListener;
+  private final Map<Column, Boolean> isServedByColumn = new ConcurrentHashMap<>();
+
+  /** {@code columnListener} receives each column at its first lookup. */
+  public ColumnSource(
+      StatementSource base, @Nullable LocalRead copyRead, Consumer<Column> columnListener) {
+    this.base = base;
+    this.copyRead = copyRead;
+    this.columnListener = columnListener;
+  }
+
+  /** Returns {@code source} without this decorator. */
+  public static StatementSource unwrapSource(StatementSource source) {
+    return source instanceof ColumnSource columns ? columns.base : source;
+  }
+
+  @Override
+  public boolean isLocal() {
+    return base.isLocal();
+  }
+
+  @Override
+  public RowReader openReader(IndexOrder order) {
+    return order == IndexOrder.SPO || order == IndexOrder.POS
+        ? new ColumnReader(this, order, () -> base.openReader(order))
+        : base.openReader(order);
+  }
+
+  @Override
+  public RowReader openStarReader(IndexOrder order, Star star) {
+    return new ColumnReader(
+        this,
+        order,
+        () ->
+            base.openStarReader(order, copyRead == null ? star : star.retainLinks(this::isRemote)));
+  }
+
+  @Override
+  public long[] estimateRowCounts(IndexOrder order, Prefixes prefixes) {
+    if (order != IndexOrder.SPO || !servesSubjects(ColumnReader.findPredicate(order, prefixes))) {
+      return base.estimateRowCounts(order, prefixes);
+    }
+    return getCopySource()
+        .estimateRowCounts(ColumnRead.PSO_ORDER, ColumnReader.swapColumns(prefixes));
+  }
+
+  @Override
+  public long estimateRowCount(IndexOrder order, List<KeyInterval> intervals) {
+    return Futures.await(requestRowCount(order, intervals));
+  }
+
+  @Override
+  public CompletableFuture<Long> requestRowCount(IndexOrder order, List<KeyInterval> intervals) {
+    if (order != IndexOrder.SPO || !servesSubjects(ColumnReader.findPredicate(order, intervals))) {
+      return base.requestRowCount(order, intervals);
+    }
+    return getCopySource()
+        .requestRowCount(ColumnRead.PSO_ORDER, ColumnReader.swapColumns(intervals));
+  }
+
+  @Override
+  public long estimateObjectCount(long predicate) {
+    return base.estimateObjectCount(predicate);
+  }
+
+  @Override
+  public List<Key> sampleKeys(IndexOrder order, List<KeyInterval> intervals, int count) {
+    return base.sampleKeys(order, intervals, count);
+  }
+
+  /**
+   * Notes a lookup of {@code predicate} in the SPO or POS order, and returns whether the copies
+   * serve it.
+   */
+  boolean lookUpColumn(IndexOrder order, long predicate) {
+    if (predicate == Star.NO_PREDICATE || TermIds.isLocal(predicate)) {
+      return false;
+    }
+    return isServedByColumn.computeIfAbsent(
+        new Column(
+            predicate, order == IndexOrder.SPO ? Column.Kind.BY_SUBJECT : Column.Kind.BY_OBJECT),
+        column -> {
+          columnListener.accept(column);
+          return servesColumn(order, predicate);
+        });
+  }
+
+  LocalSource getCopySource() {
+    return new LocalSource(requireNonNull(copyRead));
+  }
+
+  private boolean isRemote(Star.Link link) {
+    return !Arrays.stream(link.star().predicates())
+        .allMatch(predicate -> servesColumn(link.order(), predicate));
+  }
+
+  private boolean servesColumn(IndexOrder order, long predicate) {
+    return order == IndexOrder.SPO
+        ? servesSubjects(predicate)
+        : copyRead != null
+            && copyRead.getServedSpans().contains(Column.createSpan(Keyspace.POS, predicate));
+  }
+
+  private boolean servesSubjects(long predicate) {
+    return copyRead instanceof ColumnRead read && read.subjectPredicates().contains(predicate);
+  }
+}
