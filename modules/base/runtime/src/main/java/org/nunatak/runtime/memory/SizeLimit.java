@@ -7,8 +7,6 @@ package org.nunatak.runtime.memory;
 public enum SizeLimit {
   /** The bytes of terms that are decoded at once. */
   TERM_PART(512, 256 << 10, 1 << 20),
-  /** The bytes of the rows and terms of a large result that are requested at once. */
-  RESULT_WINDOW(256, 0, 16 << 20),
   /** The bytes of one computed string. */
   COMPUTED_STRING(16, 0, 64 << 20),
   /** The bytes of the constants that the filters of one query compute. */

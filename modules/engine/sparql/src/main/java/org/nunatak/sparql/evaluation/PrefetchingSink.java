@@ -14,7 +14,6 @@ import org.nunatak.query.ResultSink;
 import org.nunatak.query.schedule.RunningQuery;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.memory.MemoryAccount;
-import org.nunatak.runtime.memory.SizeLimit;
 import org.nunatak.term.TermIds;
 
 /**
@@ -23,7 +22,11 @@ import org.nunatak.term.TermIds;
  * directly. See journal/remote-terms.md.
  */
 final class PrefetchingSink implements ResultSink, AutoCloseable {
-  private static final int WINDOW_BYTES = SizeLimit.RESULT_WINDOW.getValue();
+  /** The expected bytes of the rows and terms of one window. */
+  private static final long MAX_WINDOW_BYTES = 16 << 20;
+
+  /** A window is at most this part of the request's limit. All windows reserve eight such parts. */
+  private static final long WINDOW_LIMIT_DIVISOR = 64;
 
   /** The first cells pass directly, so a short result pays nothing and fills the term caches. */
   private static final int DIRECT_CELL_COUNT = 4096;
@@ -131,7 +134,8 @@ final class PrefetchingSink implements ResultSink, AutoCloseable {
     window.batches.add(new Rows(copies, rowCount));
     long idCount = window.terms.getIdCount();
     window.memory.releaseBytes(BYTES_PER_ID * (oldIdCount + maxIdCount - idCount));
-    if (window.memory.getUsedBytes() + idCount * termBytes >= WINDOW_BYTES) {
+    if (window.memory.getUsedBytes() + idCount * termBytes
+        >= Math.min(MAX_WINDOW_BYTES, window.memory.getLimitBytes() / WINDOW_LIMIT_DIVISOR)) {
       advanceWindows();
     }
     return true;
