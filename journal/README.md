@@ -62,6 +62,7 @@ An entry describes the code as it was at the time; [docs/](../README.md#document
 - [Joins and aggregates across nodes](distributed-joins.md)
 - [Where the stages of a query run](stage-placement.md)
 - [Stages that wait for a silent node](stalled-stages.md)
+- [Terms of large queries in a large cluster](remote-terms.md)
 - [Reads when a node holds an eighth of the graph](small-budgets.md)
 - [One table of costs](cost-model.md)
 - [The fixed cost of a query](speculative-queries.md)
