@@ -1,6 +1,7 @@
 """Large updates that saturate the links between healthy nodes must not end a leadership."""
 
 import random
+import re
 import time
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -48,4 +49,5 @@ def run_test(harness: Harness) -> None:
 
     with ThreadPoolExecutor(CLIENT_COUNT) as executor:
         list(executor.map(send_updates, range(CLIENT_COUNT)))
-    assert count_resignations(nodes) == initial_count, "a leadership ended without a fault"
+    causes = [cause for node in nodes for cause in re.findall(r"cause: (\w+)", node.read_log())]
+    assert count_resignations(nodes) == initial_count, f"a leadership ended; causes: {causes}"

@@ -67,6 +67,7 @@ public final class Balancer implements Placement {
     // A publish needs a majority of the voters that received the load's segments.
     boolean mayMoveVoters = state.getLoads().stream().noneMatch(OpenLoad::isStaging);
     if (mayMoveVoters) {
+      repairPolicy.planVoterDrains();
       repairPolicy.planZoneMoves();
     }
     if (settings.isBalancingEnabled()) {

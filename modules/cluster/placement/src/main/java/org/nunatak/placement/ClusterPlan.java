@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,7 @@ final class ClusterPlan {
   final int replicationFactor;
   final List<RangePlan> ranges = new ArrayList<>();
   final List<NodePlan> eligibleNodes;
+  final List<NodePlan> dedicatedVoters;
 
   /** The size above which a range splits. */
   final long rangeByteLimit;
@@ -58,9 +60,16 @@ final class ClusterPlan {
     ClusterState state = observation.getState();
     nowNanos = observation.getNanoTime();
     replicationFactor = state.getReplicationFactor();
+    Set<Long> dedicatedIds = DedicatedVoterPolicy.chooseVoters(observation, settings);
     for (NodeInfo node : state.getNodes()) {
-      nodesById.put(node.getNodeId(), new NodePlan(node, observation, settings));
+      NodeRole role =
+          dedicatedIds.contains(node.getNodeId())
+              ? NodeRole.DEDICATED_VOTER
+              : NodeRole.classifyNode(node, observation, settings);
+      nodesById.put(node.getNodeId(), new NodePlan(node, role, observation));
     }
+    dedicatedVoters =
+        nodesById.values().stream().filter(node -> node.role == NodeRole.DEDICATED_VOTER).toList();
     eligibleNodes = nodesById.values().stream().filter(NodePlan::isEligible).toList();
     RangeMap rangeMap = state.getRangeMap();
     Map<Integer, List<KeySample>> samplesByIndex =
@@ -102,9 +111,10 @@ final class ClusterPlan {
     return ranges.stream().filter(range -> range.getSpan().keyspace() == keyspace).toList();
   }
 
-  /** Returns the number of members that are not leaving. */
+  /** Returns the number of members that are neither leaving nor dedicated voters. */
   int getRemainingNodeCount() {
-    return (int) nodesById.values().stream().filter(node -> node.role != NodeRole.LEAVING).count();
+    return (int) nodesById.values().stream().filter(node -> node.role != NodeRole.LEAVING).count()
+        - dedicatedVoters.size();
   }
 
   /** Returns false for a node whose replica group must be completed before it is balanced. */

@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
  * count, the nodes form disjoint replica groups, and a read of any keys needs one node per group.
  */
 final class InitialLayout {
-  private static final long MAX_STORED_BYTES = 1 << 20;
+  static final long MAX_STORED_BYTES = 1 << 20;
   private static final int BISECTION_STEP_COUNT = 50;
 
   private List<Long> laidOutNodeIds = List.of();

@@ -40,7 +40,8 @@ final class LogVoterPolicy {
         Comparator.comparingInt((NodeInfo node) -> countsByZone.getOrDefault(node.zone(), 0))
             .thenComparing(node -> node.getNodeId() != observation.getLeaderId())
             .thenComparing(node -> !currentVoters.contains(node.getNodeId()))
-            .thenComparing(node -> !observation.isReachable(node.getNodeId()));
+            .thenComparing(node -> !observation.isReachable(node.getNodeId()))
+            .thenComparing(node -> !observation.getState().isDedicatedVoter(node.getNodeId()));
     List<Long> voters = new ArrayList<>();
     while (voters.size() < voterCount && !candidates.isEmpty()) {
       NodeInfo chosen = Collections.min(candidates, preference);

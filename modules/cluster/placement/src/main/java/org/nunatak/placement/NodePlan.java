@@ -3,7 +3,6 @@ package org.nunatak.placement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.NodeInfo;
 import org.nunatak.protocol.NodeStatistics;
 
@@ -38,10 +37,10 @@ final class NodePlan {
   private int incomingCount;
   private long incomingBytes;
 
-  NodePlan(NodeInfo node, ClusterObservation observation, ClusterSettings settings) {
+  NodePlan(NodeInfo node, NodeRole role, ClusterObservation observation) {
     nodeId = node.getNodeId();
     zone = node.zone();
-    role = NodeRole.classifyNode(node, observation, settings);
+    this.role = role;
     isReachable = observation.isReachable(nodeId);
     silenceDuration = observation.getSilenceDuration(nodeId);
     NodeStatistics statistics = observation.getStatistics(nodeId);

@@ -8,6 +8,8 @@ import org.nunatak.protocol.NodeInfo;
 public enum NodeRole {
   /** Reachable and active, so it may receive replicas. */
   ELIGIBLE,
+  /** A log voter that should store no range; see {@link DedicatedVoterPolicy}. */
+  DEDICATED_VOTER,
   /** Unreachable, but not yet for long enough to replace its replicas. */
   SUSPECTED,
   /** Lost, being decommissioned, or unreachable for longer than the repair delay. */

@@ -53,6 +53,28 @@ final class RepairPolicy {
     }
   }
 
+  /** Plans moves of healthy ranges off the dedicated voters, to as many zones as before. */
+  void planVoterDrains() {
+    for (NodePlan source : plan.dedicatedVoters) {
+      for (RangePlan range : List.copyOf(source.ranges)) {
+        if (!range.voters.stream().allMatch(voter -> voter.isReachable)) {
+          continue;
+        }
+        if (range.nonVoters.contains(source)) {
+          range.changeReplicas(() -> range.nonVoters.remove(source));
+          continue;
+        }
+        NodePlan target = chooseTarget(range, source);
+        if (target != null
+            && (target.zone.equals(source.zone)
+                || range.countVotersInZone(target.zone) < range.countVotersInZone(source.zone))
+            && target.canReceive(range)) {
+          range.replaceVoter(source, target);
+        }
+      }
+    }
+  }
+
   private void repairRange(RangePlan range) {
     Predicate<NodePlan> isDropped =
         node -> range.isFilledOn(node) ? node.role == NodeRole.LEAVING : isUnusable(node);
@@ -77,6 +99,10 @@ final class RepairPolicy {
 
   private void addVoter(RangePlan range, @Nullable NodePlan replaced, boolean isUrgent) {
     NodePlan target = chooseTarget(range, replaced);
+    if (target == null) {
+      // A missing replica is worse than a voter that stores one.
+      target = chooseTarget(range, replaced, plan.dedicatedVoters);
+    }
     if (target != null && (isUrgent || target.canReceive(range))) {
       range.replaceVoter(replaced, target);
     }
@@ -84,9 +110,15 @@ final class RepairPolicy {
 
   /** Prefers an unused zone, a node that has the data, a replica group, and then a small node. */
   private @Nullable NodePlan chooseTarget(RangePlan range, @Nullable NodePlan replaced) {
+    return chooseTarget(range, replaced, plan.eligibleNodes);
+  }
+
+  private @Nullable NodePlan chooseTarget(
+      RangePlan range, @Nullable NodePlan replaced, List<NodePlan> candidates) {
     Set<NodePlan> groupNodes = findGroupNodes(range);
-    return plan.eligibleNodes.stream()
-        .filter(node -> !range.voters.contains(node) && node.hasDiskSpaceFor(range))
+    return candidates.stream()
+        .filter(
+            node -> node.isReachable && !range.voters.contains(node) && node.hasDiskSpaceFor(range))
         .min(
             Comparator.comparingInt((NodePlan node) ->
                     range.countVotersInZone(node.zone)

@@ -85,8 +85,10 @@ class BalancerTest {
     List<Range> lexicon = cluster.getState().getRangeMap().getRanges(Keyspace.LEXICON);
     assertThat(lexicon).hasSize(64);
     assertThat(cluster.getState().getNodes())
-        .allMatch(node ->
-            lexicon.stream().filter(range -> range.isStoredOn(node.getNodeId())).count() == 4);
+        .filteredOn(node -> !cluster.getState().isDedicatedVoter(node.getNodeId()))
+        .map(node -> lexicon.stream().filter(range -> range.isStoredOn(node.getNodeId())).count())
+        .hasSize(45)
+        .containsOnly(4L, 5L);
     cluster.actionCount = 0;
     for (int second = 0; second < 30; second++) {
       IntStream.range(0, 256)
@@ -302,7 +304,7 @@ class BalancerTest {
     failedIds.forEach(cluster::restoreNode);
     cluster.runFor(Duration.ofSeconds(30));
     assertThat(cluster.getRelativeWork().getMax()).isLessThan(1.5);
-    assertThat(cluster.countGroups()).isEqualTo(16);
+    assertThat(cluster.countGroups()).isEqualTo(15);
   }
 
   /** Earlier versions gave every node of a small cluster read replicas of whole key spaces. */
