@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -143,6 +142,7 @@ final class FrameWriter {
     fillChunk(chunk);
     if (chunk.readableBytes() == CHUNK_BYTES) {
       fullChunkCount.incrementAndGet();
+      budget.recordBacklogBytes(CHUNK_BYTES);
     }
     if (isPlaintext) {
       ((DirectSocketChannel) target).writeDirectly(chunk);
@@ -154,17 +154,15 @@ final class FrameWriter {
       chunk.release();
       return true;
     }
-    ChannelFuture write = target.writeAndFlush(chunk);
-    if (!write.isDone() && target.eventLoop().inEventLoop()) {
-      budget.recordBlockedWrite();
-    }
-    write.addListener(_ -> {
-      if (!write.isSuccess()) {
-        isClosed = true;
-        target.close();
-      }
-      continueOnEventLoop(target);
-    });
+    target
+        .writeAndFlush(chunk)
+        .addListener(write -> {
+          if (!write.isSuccess()) {
+            isClosed = true;
+            target.close();
+          }
+          continueOnEventLoop(target);
+        });
     return false;
   }
 

@@ -188,7 +188,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
 
   @Override
   public boolean isCongested() {
-    return queueBudget.hasRecentBlockedWrite();
+    return queueBudget.hasRecentBacklog();
   }
 
   /** Stops the control loops, closes all connections and fails all pending calls. */

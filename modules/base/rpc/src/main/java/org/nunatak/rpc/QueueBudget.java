@@ -1,6 +1,7 @@
 package org.nunatak.rpc;
 
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import org.nunatak.runtime.memory.MemoryAccount;
 import org.nunatak.runtime.memory.NodeMemory;
@@ -10,12 +11,14 @@ final class QueueBudget {
   /** What each queue may hold regardless of the others, so that stalled peers starve nobody. */
   private static final long GUARANTEED_QUEUE_BYTES = 1 << 20;
 
-  private static final long BLOCKED_WRITE_EXPIRY_NANOS = Duration.ofSeconds(3).toNanos();
+  private static final long BACKLOG_BYTES = 1 << 20;
+  private static final long BACKLOG_EXPIRY_NANOS = Duration.ofSeconds(3).toNanos();
 
   private final long limitBytes;
   private final MemoryAccount account;
   private final LongAdder queuedBytes = new LongAdder();
-  private volatile long blockedWriteNanos = System.nanoTime() - BLOCKED_WRITE_EXPIRY_NANOS;
+  private final AtomicLong backlogByteCount = new AtomicLong();
+  private volatile long lastBacklogNanos = System.nanoTime() - BACKLOG_EXPIRY_NANOS;
 
   QueueBudget(NodeMemory memory) {
     account = memory.getSystemAccount().openChild("outbound queues");
@@ -29,13 +32,19 @@ final class QueueBudget {
         || (queueBytes < limitBytes / 2 && queuedBytes.sum() < limitBytes);
   }
 
-  /** Records that the send buffer of a socket was full. */
-  void recordBlockedWrite() {
-    blockedWriteNanos = System.nanoTime();
+  /** Records {@code byteCount} bytes that have left a queue too long for one write. */
+  void recordBacklogBytes(int byteCount) {
+    if (backlogByteCount.addAndGet(byteCount) % BACKLOG_BYTES < byteCount) {
+      lastBacklogNanos = System.nanoTime();
+    }
   }
 
-  boolean hasRecentBlockedWrite() {
-    return System.nanoTime() - blockedWriteNanos < BLOCKED_WRITE_EXPIRY_NANOS;
+  /**
+   * Returns whether the sum of those bytes has recently passed a multiple of {@link
+   * #BACKLOG_BYTES}.
+   */
+  boolean hasRecentBacklog() {
+    return System.nanoTime() - lastBacklogNanos < BACKLOG_EXPIRY_NANOS;
   }
 
   /** Records that a queue has grown by {@code byteCount}, or shrunk, to {@code queueBytes}. */

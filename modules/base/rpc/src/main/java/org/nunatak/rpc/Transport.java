@@ -46,9 +46,7 @@ public interface Transport {
   /** Sends a request for which the receiver sends no response. */
   <Q> void send(Peer peer, RpcMethod<Q, ?> method, Q request);
 
-  /**
-   * Returns whether this node has sent more than a connection could carry within the last seconds.
-   */
+  /** Returns whether this node has recently sent bursts that may fill the queue of a link. */
   default boolean isCongested() {
     return false;
   }
