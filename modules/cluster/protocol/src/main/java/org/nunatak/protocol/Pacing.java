@@ -73,7 +73,7 @@ public final class Pacing {
         : BASE_INTERVAL.plus(INTERVAL_PER_RELAY.multipliedBy(relayCount));
   }
 
-  /** Returns the interval for a node that addresses the voters in place of its relay. */
+  /** Returns the interval for a node that fetches the log from a voter in place of its relay. */
   public static Duration getBypassInterval(int relayCount, ClusterState state) {
     return relayCount == 0
         ? Duration.ZERO

@@ -21,6 +21,7 @@ import org.nunatak.runtime.Empty;
  * the same time. It asks all of them if that is slow.
  */
 final class SnapshotRequest {
+  private static final Duration MAX_FIRST_RETRY_DELAY = Duration.ofMillis(100);
   private static final Duration LAST_RETRY_DELAY = Duration.ofMillis(40);
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
   static final Duration TIMEOUT = Duration.ofSeconds(5);
@@ -47,7 +48,7 @@ final class SnapshotRequest {
   static CompletableFuture<Long> start(GatewayContext context, ProbeTargets probeTargets) {
     ProbeTargets.Choice choice = probeTargets.chooseTargets(context.loop().getNanoTime());
     SnapshotRequest request = new SnapshotRequest(context, probeTargets, choice.voters());
-    Duration retryDelay = Comparators.min(choice.retryDelay(), LAST_RETRY_DELAY.dividedBy(2));
+    Duration retryDelay = Comparators.min(choice.retryDelay(), MAX_FIRST_RETRY_DELAY);
     request.probe(choice.targets(), choice.targets().isEmpty(), retryDelay);
     return request.future;
   }

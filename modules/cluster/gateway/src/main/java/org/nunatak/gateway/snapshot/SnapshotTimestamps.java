@@ -28,7 +28,12 @@ final class SnapshotTimestamps {
   private static final int BURST_READER_COUNT = 8;
 
   private static final int IN_FLIGHT_LIMIT = 4;
-  private static final Duration RELAY_TIMEOUT = Duration.ofMillis(40);
+
+  /** A slower request suggests overloaded voters, whose load its repeated probes would multiply. */
+  private static final Duration CONGESTION_LATENCY = Duration.ofMillis(20);
+
+  private static final Duration MIN_RELAY_TIMEOUT = Duration.ofMillis(40);
+  private static final Duration MAX_RELAY_TIMEOUT = Duration.ofMillis(160);
 
   /** About as long as the leader takes to replace a failed relay. */
   private static final Duration RELAY_AVOIDANCE_DURATION = Duration.ofMillis(400);
@@ -42,6 +47,11 @@ final class SnapshotTimestamps {
 
   /** Written before the request's first message is sent. */
   private volatile StartedRequest lastRequest = new StartedRequest(0, new CompletableFuture<>());
+
+  /**
+   * Follows the latency, because bypassing a relay that waits for the voters adds to their load.
+   */
+  private volatile Duration relayTimeout = MIN_RELAY_TIMEOUT;
 
   // Guarded by this.
   private @Nullable CompletableFuture<Long> nextTimestamp;
@@ -84,7 +94,7 @@ final class SnapshotTimestamps {
   }
 
   private CompletableFuture<Long> addReader(boolean isForwarded) {
-    long costNanos = COST_NANOS_PER_NODE * context.getState().getNodes().size();
+    long costNanos = getReaderCostNanos();
     long nowNanos = context.loop().getNanoTime();
     CompletableFuture<Long> timestamp;
     synchronized (this) {
@@ -137,7 +147,7 @@ final class SnapshotTimestamps {
 
   private Duration getInterval(int relayCount, boolean isBypassing) {
     if (isBypassing) {
-      return Pacing.getBypassInterval(relayCount, context.getState());
+      return Duration.ofNanos(getReaderCostNanos());
     }
     return findRemoteRelay() == null
         ? Pacing.getInterval(relayCount)
@@ -150,20 +160,38 @@ final class SnapshotTimestamps {
   }
 
   private CompletableFuture<Long> askVoters(long requestNumber) {
+    long startNanos = context.loop().getNanoTime();
     return SnapshotRequest.start(context, probeTargets)
         .whenComplete((timestamp, failure) -> {
           if (failure == null) {
             recordAnswer(requestNumber, timestamp);
           }
+          if (context.loop().getNanoTime() - startNanos > CONGESTION_LATENCY.toNanos()) {
+            exhaustShare();
+          }
           endRequest();
         });
   }
 
+  private long getReaderCostNanos() {
+    return COST_NANOS_PER_NODE * context.getState().getNodes().size();
+  }
+
+  private synchronized void exhaustShare() {
+    nextPermitNanos = context.loop().getNanoTime() + 2 * BURST_READER_COUNT * getReaderCostNanos();
+  }
+
   private CompletableFuture<Long> askRelay(Peer relay, long requestNumber) {
+    long startNanos = context.loop().getNanoTime();
     return context
         .transport()
-        .call(relay, RelayMethods.GET_SNAPSHOT, Empty.INSTANCE, RELAY_TIMEOUT)
+        .call(relay, RelayMethods.GET_SNAPSHOT, Empty.INSTANCE, relayTimeout)
         .handle((timestamp, failure) -> {
+          long latencyNanos = context.loop().getNanoTime() - startNanos;
+          relayTimeout =
+              Duration.ofNanos(
+                  Math.clamp(
+                      3 * latencyNanos, MIN_RELAY_TIMEOUT.toNanos(), MAX_RELAY_TIMEOUT.toNanos()));
           CompletableFuture<Long> result;
           if (failure == null) {
             recordAnswer(requestNumber, timestamp);
