@@ -31,9 +31,11 @@ An entry describes the code as it was at the time; [docs/](../README.md#document
 - [A clock for commit times](commit-times.md)
 - [The cost of filtering the log for many nodes](log-delivery.md)
 - [Relays](relays.md)
+- [Slow machines on the path of a commit](commit-tails.md)
 - [Hot subjects on 12 nodes](hot-subjects.md)
 - [Admission of commits](commit-admission.md)
 - [Snapshots in a large cluster](snapshots.md)
+- [Snapshots from a majority of the followers](snapshot-quorums.md)
 
 ## Cluster
 

@@ -37,6 +37,8 @@ A quarter of the machines were of the second kind.
 
 ## Delegation
 
+[A majority of the followers](snapshot-quorums.md) has since replaced the single delegate.
+
 The leader sends its committed position to one follower, one call at a time. The follower offers only what it was sent,
 and the leader acknowledges only what the follower has confirmed. A query probes that follower and two others, so the
 leader gets 300 messages a second in place of 4,000. The call overlaps the delivery of the commit to its ranges, which takes longer.
