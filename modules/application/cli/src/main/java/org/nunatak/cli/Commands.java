@@ -21,7 +21,9 @@ final class Commands {
           LoadCommand.class,
           BackupCommand.class,
           RestoreCommand.class,
-          RevertCommand.class);
+          RevertCommand.class,
+          UndoCommand.class,
+          PatchCommand.class);
 
   private Commands() {}
 
@@ -56,8 +58,10 @@ final class Commands {
     commands.put("backup", BackupCommand.class);
     commands.put("restore", RestoreCommand.class);
     commands.put("revert", RevertCommand.class);
+    commands.put("undo", UndoCommand.class);
     commands.put("recover", RecoverCommand.class);
     commands.put("changes", ChangesCommand.class);
+    commands.put("patch", PatchCommand.class);
 
     // Benchmarking
     commands.put("generate", GenerateCommand.class);

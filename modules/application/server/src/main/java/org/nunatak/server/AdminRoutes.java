@@ -19,6 +19,7 @@ import org.nunatak.admin.UndoReport;
 import org.nunatak.admin.UndoService;
 import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.gateway.snapshot.TimelineService;
+import org.nunatak.load.parse.PatchParser;
 import org.nunatak.protocol.Attribution;
 import org.nunatak.protocol.Futures;
 import org.nunatak.runtime.AuditLog;
@@ -106,6 +107,12 @@ record AdminRoutes(
         "graph",
         "default",
         "all");
+    routes.add(
+        "POST",
+        "/undo",
+        Role.WRITE,
+        createHandler("undo", BULK_OPERATION_BYTES, this::undoCommit),
+        "commit");
     routes.add(
         "GET",
         "/changes",
@@ -251,6 +258,25 @@ record AdminRoutes(
     exchange.sendJson(report);
   }
 
+  private void undoCommit(HttpExchange exchange, Deadline deadline) throws IOException {
+    exchange.requireEmptyBody();
+    refuseIdempotencyKey(exchange);
+    long commitTimestamp = exchange.getParameters().getRequiredLong("commit");
+    if (commitTimestamp == 0) {
+      throw Parameters.createInvalidValueException("commit", "0", "a positive integer");
+    }
+    UndoReport report =
+        undoService.undoCommit(
+            findPosition(commitTimestamp), exchange.getPrincipal().name(), deadline);
+    startAuditEvent(exchange, "undo", report.timestamp())
+        .addKeyValue("commit", commitTimestamp)
+        .addKeyValue("added", report.addedCount())
+        .addKeyValue("retracted", report.retractedCount())
+        .log();
+    exchange.setSnapshot(report.timestamp());
+    exchange.sendJson(report);
+  }
+
   private static void refuseIdempotencyKey(HttpExchange exchange) {
     if (exchange.getIdempotencyKey() != null) {
       throw new HttpException(400, exchange.getPath() + " takes no Idempotency-Key");
@@ -279,7 +305,7 @@ record AdminRoutes(
           after,
           through,
           filter,
-          exchange.openResponseBody("application/rdf-patch"),
+          exchange.openResponseBody(PatchParser.MEDIA_TYPE),
           exchange::tryReserveMemory);
     }
   }

@@ -69,6 +69,8 @@ class SecurityTest {
                   "POST /data/*",
                   "DELETE /data/*",
                   "POST /revert",
+                  "POST /undo",
+                  "POST /patch",
                   "POST /load/close",
                   "POST /load/count",
                   "POST /load/intern",

@@ -22,6 +22,7 @@ public final class UndoService {
   private final BulkWriters bulkWriters;
   private final GraphScanner scanner;
   private final SnapshotReverter reverter;
+  private final CommitUndoer undoer;
 
   UndoService(
       AdminReads reads, TermReader termReader, BulkWriters bulkWriters, GraphScanner scanner) {
@@ -30,6 +31,19 @@ public final class UndoService {
     this.bulkWriters = bulkWriters;
     this.scanner = scanner;
     reverter = new SnapshotReverter(reads);
+    undoer = new CommitUndoer(reads, bulkWriters);
+  }
+
+  /**
+   * Inverts the net changes of the commit at {@code position}.
+   *
+   * @throws StoreException {@code CONFLICT} if a later commit wrote one of those statements
+   */
+  public UndoReport undoCommit(long position, String user, Deadline deadline) {
+    try (Snapshot _ = reads.openSnapshot(OptionalLong.of(position));
+        Snapshot _ = reads.openSnapshot(OptionalLong.of(position - 1))) {
+      return undoer.undoCommit(position, user, deadline);
+    }
   }
 
   /** A null {@code graphs} selects all. */

@@ -65,6 +65,11 @@ public final class GraphStore {
     return replaceGraph(graphIri, List.of(), options);
   }
 
+  /** Applies an RDF Patch to any graphs, and returns the commit timestamp. */
+  public long applyPatch(RdfDocument patch, RequestOptions options) {
+    return updateRunner.applyPatch(patch, options);
+  }
+
   private static Node toNode(@Nullable String graphIri) {
     RdfSource.checkAbsolute("graph", graphIri);
     return graphIri == null ? GraphPatterns.DEFAULT_GRAPH : NodeFactory.createURI(graphIri);

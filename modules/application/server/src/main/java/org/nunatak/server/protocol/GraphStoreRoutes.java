@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.snapshot.TimelineService;
 import org.nunatak.load.parse.ParserMemory;
+import org.nunatak.load.parse.PatchParser;
 import org.nunatak.load.parse.RdfFormat;
 import org.nunatak.server.http.HttpException;
 import org.nunatak.server.http.HttpExchange;
@@ -54,6 +55,7 @@ public record GraphStoreRoutes(
   }
 
   public void addTo(Routes routes) {
+    routes.add("POST", "/patch", Role.WRITE, this::handlePatch, "snapshot");
     for (String path : List.of(PATH, PATH + "/*")) {
       routes.add("GET", path, Role.READ, this::handleGet, READ_PARAMETERS);
       routes.add(
@@ -82,6 +84,15 @@ public record GraphStoreRoutes(
     String graphIri = identifyGraph(exchange);
     exchange.describe(
         OPERATION, exchange.getMethod() + " " + (graphIri == null ? "default graph" : graphIri));
+    runHandler(exchange, graphIri, defaultTimeout, handler);
+  }
+
+  private void runHandler(
+      HttpExchange exchange,
+      @Nullable String graphIri,
+      Duration defaultTimeout,
+      GraphHandler handler)
+      throws IOException {
     try (var registration = runningRequests.registerRequest(exchange, defaultTimeout)) {
       String baseIri = Objects.requireNonNullElse(graphIri, ProtocolOptions.BASE_IRI);
       handler.handle(
@@ -97,6 +108,27 @@ public record GraphStoreRoutes(
               baseIri,
               settings.maximumQueryAge));
     }
+  }
+
+  private void handlePatch(HttpExchange exchange) throws IOException {
+    exchange.describe(OPERATION, "POST /patch");
+    runHandler(
+        exchange,
+        null,
+        RunningRequests.TRANSFER_TIMEOUT,
+        (_, _, options) -> applyPatch(exchange, options));
+  }
+
+  private void applyPatch(HttpExchange exchange, RequestOptions options) throws IOException {
+    MediaType contentType = exchange.getContentType();
+    String mediaType = contentType == null ? "" : MediaTypes.getUtf8Essence(contentType);
+    if (!mediaType.equals(PatchParser.MEDIA_TYPE)) {
+      throw new HttpException(
+          415, "Content-Type is '%s', expected %s".formatted(mediaType, PatchParser.MEDIA_TYPE));
+    }
+    RdfDocument patch = new RdfDocument(openBody(exchange, RdfFormat.NQUADS), mediaType);
+    exchange.setSnapshot(timelines.toTimestamp(store.applyPatch(patch, options)));
+    exchange.setStatus(204);
   }
 
   /** Sends the store, which only quads can express, or one graph. */
@@ -217,11 +249,7 @@ public record GraphStoreRoutes(
     String mediaType = contentType == null ? "" : MediaTypes.getUtf8Essence(contentType);
     if (contentType == null || !mediaType.equals("multipart/form-data")) {
       RdfFormat format = requireFormat(RdfFormat.findByMediaType(mediaType), mediaType);
-      ParserMemory memory = ParserMemory.forFormat(format);
-      InputStream body =
-          exchange.openRequestBody(
-              ParserMemory.FIXED_BYTES, memory.bytesPerInputByte(), memory.maxHeldBytes());
-      return List.of(new RdfDocument(body, format.getMediaType()));
+      return List.of(new RdfDocument(openBody(exchange, format), format.getMediaType()));
     }
     exchange.reserveMemory(ParserMemory.FIXED_BYTES);
     List<RdfDocument> documents = new ArrayList<>();
@@ -239,6 +267,12 @@ public record GraphStoreRoutes(
     }
     exchange.reserveMemory(maxParserBytes);
     return List.copyOf(documents);
+  }
+
+  private static InputStream openBody(HttpExchange exchange, RdfFormat format) throws IOException {
+    ParserMemory memory = ParserMemory.forFormat(format);
+    return exchange.openRequestBody(
+        ParserMemory.FIXED_BYTES, memory.bytesPerInputByte(), memory.maxHeldBytes());
   }
 
   /** Browsers and curl label most RDF files as plain text or bytes, so the name goes first. */

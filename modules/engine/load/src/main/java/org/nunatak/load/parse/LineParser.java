@@ -17,12 +17,19 @@ final class LineParser {
   private static final int CHUNK_BYTES = 128 << 10;
   private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
 
+  /** Parses the content of a line from {@code start}, and returns the index after its final dot. */
+  @FunctionalInterface
+  interface RowParser {
+    int parseRow(byte[] data, int start) throws LineSyntaxException;
+  }
+
   private final RdfSource source;
   private final QuadBatcher batcher;
   private final TermBatchBuilder terms;
   private final LineTermScanner scanner;
   private final byte[] defaultGraph;
   private final @Nullable InvalidLineHandler invalidLineHandler;
+  private RowParser rowParser = this::parseStatement;
   private long lineNumber = 1;
 
   LineParser(
@@ -33,6 +40,18 @@ final class LineParser {
     terms = batcher.getTerms();
     scanner = new LineTermScanner(terms, source.blankNodeScope());
     defaultGraph = source.getGraphTerm();
+  }
+
+  void setRowParser(RowParser rowParser) {
+    this.rowParser = rowParser;
+  }
+
+  LineTermScanner getScanner() {
+    return scanner;
+  }
+
+  long getLineNumber() {
+    return lineNumber;
   }
 
   void parseLines(InputStream input, LargeBufferPermit permit) throws IOException {
@@ -97,7 +116,7 @@ final class LineParser {
   private int parseLine(byte[] data, int start) throws LineSyntaxException {
     int index = scanner.findToken(data, start);
     if (!isLineEnd(data[index]) && data[index] != '#') {
-      index = scanner.findToken(data, parseStatement(data, index));
+      index = scanner.findToken(data, rowParser.parseRow(data, index));
     }
     if (data[index] == '#') {
       return findLineEnd(data, index);
@@ -108,7 +127,7 @@ final class LineParser {
     return index;
   }
 
-  private int parseStatement(byte[] data, int start) throws LineSyntaxException {
+  int parseStatement(byte[] data, int start) throws LineSyntaxException {
     int index =
         scanner.findToken(data, readResource(data, start, "an IRI or a blank node as the subject"));
     if (data[index] != '<') {
@@ -135,7 +154,7 @@ final class LineParser {
 
   private int readResource(byte[] data, int index, String expected) throws LineSyntaxException {
     return switch (data[index]) {
-      case '<' -> scanner.readIri(data, index);
+      case '<' -> scanner.readIriOrBracketedBlankNode(data, index);
       case '_' -> scanner.readBlankNode(data, index);
       default -> throw createMismatch(data, index, expected);
     };

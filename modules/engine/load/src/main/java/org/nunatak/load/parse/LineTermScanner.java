@@ -29,10 +29,16 @@ final class LineTermScanner {
   private final TermBatchBuilder datatype = new TermBatchBuilder();
   private final byte[] blankNodePrefix;
   private @Nullable LineWindow window;
+  private boolean preservesLabels;
 
   LineTermScanner(TermBatchBuilder terms, String blankNodeScope) {
     this.terms = terms;
     blankNodePrefix = blankNodeScope.getBytes(StandardCharsets.UTF_8);
+  }
+
+  /** Stops hashing long blank node labels, and accepts the form {@code <_:label>} of RDF Patch. */
+  void preserveLabels() {
+    preservesLabels = true;
   }
 
   /** While {@code newWindow} is not null, each method may move the line within its buffer. */
@@ -83,6 +89,17 @@ final class LineTermScanner {
                 ? "'" + (char) value + "'"
                 : "byte 0x%02X".formatted(value);
     return new LineSyntaxException(index, "expected %s, found %s".formatted(expected, actual));
+  }
+
+  int readIriOrBracketedBlankNode(byte[] data, int start) throws LineSyntaxException {
+    if (!preservesLabels || data[start + 1] != '_') {
+      return readIri(data, start);
+    }
+    int end = readBlankNode(data, start + 1);
+    if (data[end] != '>') {
+      throw createMismatch(data, end, "'>' at the end of the blank node");
+    }
+    return end + 1;
   }
 
   int readIri(byte[] data, int start) throws LineSyntaxException {
@@ -241,7 +258,7 @@ final class LineTermScanner {
       index = next;
     }
     terms.appendByte(TermBytes.BLANK).appendBytes(blankNodePrefix, 0, blankNodePrefix.length);
-    if (end - labelStart > LongLabels.MAX_LABEL_LENGTH) {
+    if (!preservesLabels && end - labelStart > LongLabels.MAX_LABEL_LENGTH) {
       // A label above the limit may continue beyond the window.
       checkByteCount(end - labelStart, start);
       byte[] hash = LongLabels.hashLabel(data, labelStart, end).getBytes(StandardCharsets.UTF_8);

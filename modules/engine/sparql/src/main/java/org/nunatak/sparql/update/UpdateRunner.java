@@ -192,12 +192,7 @@ public final class UpdateRunner {
     RequestDigest digest =
         new RequestDigest(
             replaces ? "replace" : "append", Objects.requireNonNullElse(graphIri, ""), options);
-    String keyValue = options.idempotencyKey();
-    // A retry could fail although, or because, its first attempt committed.
-    if (keyValue != null
-        && Futures.await(
-            runner.getGateway().hasOutcome(keyValue, options.deadline().getRemaining()),
-            options.deadline())) {
+    if (hasKeyOutcome(options)) {
       return repeatGraphChange(documents, digest, options);
     }
     GraphChange change =
@@ -208,6 +203,28 @@ public final class UpdateRunner {
     return key == null
         ? change
         : new GraphChange(change.timestamp(), findFirstBinding(key, options).graphExisted());
+  }
+
+  /** A retry could fail although, or because, its first attempt committed. */
+  private boolean hasKeyOutcome(RequestOptions options) {
+    String keyValue = options.idempotencyKey();
+    return keyValue != null
+        && Futures.await(
+            runner.getGateway().hasOutcome(keyValue, options.deadline().getRemaining()),
+            options.deadline());
+  }
+
+  /** Applies an RDF Patch, and returns the commit timestamp. */
+  public long applyPatch(RdfDocument patch, RequestOptions options) {
+    RequestDigest digest = new RequestDigest("patch", "", options);
+    if (hasKeyOutcome(options)) {
+      return repeatGraphChange(List.of(patch), digest, options).timestamp();
+    }
+    try (UpdateTransaction transaction =
+        new UpdateTransaction(runner, bulkWriters, options, digest, false)) {
+      digest.readDocument(patch, transaction::applyPatch);
+      return Futures.await(transaction.commitChanges(null));
+    }
   }
 
   /** Whether the graph exists affects only the status, so appends never conflict. */

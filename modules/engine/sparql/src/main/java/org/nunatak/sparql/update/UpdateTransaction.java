@@ -21,6 +21,7 @@ import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.load.encode.QuadEncoder;
 import org.nunatak.load.parse.ParseBudget;
 import org.nunatak.load.parse.ParseLimits;
+import org.nunatak.load.parse.PatchParser;
 import org.nunatak.load.parse.RdfParser;
 import org.nunatak.load.parse.RdfSource;
 import org.nunatak.load.write.BulkWriters;
@@ -348,6 +349,23 @@ final class UpdateTransaction implements AutoCloseable {
       }
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
+    }
+  }
+
+  /** Applies the rows of an RDF Patch in their order. */
+  void applyPatch(InputStream content) {
+    try {
+      PatchParser.parsePatch(
+          content,
+          "request body",
+          options.createParseBudget(),
+          new PatchApplier(changes, new QuadEncoder(dictionary), options.deadline()));
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    if (changes.getRetractedCount() > 0) {
+      // Requested last, so that commits during the upload do not conflict.
+      requestSnapshot();
     }
   }
 

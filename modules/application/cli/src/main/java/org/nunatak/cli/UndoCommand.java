@@ -1,0 +1,39 @@
+package org.nunatak.cli;
+
+import java.io.IOException;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import org.nunatak.admin.UndoReport;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** Undoes one commit. */
+@Command(description = "Undoes one retained commit as a new commit, and keeps later ones.")
+final class UndoCommand implements Callable<Integer> {
+  @Mixin private EndpointOptions endpoint = new EndpointOptions();
+
+  @Parameters(paramLabel = "T", description = "The timestamp of the commit.")
+  private long commitTimestamp;
+
+  @Override
+  public Integer call() throws IOException {
+    NodeClient.Request request =
+        endpoint
+            .createClient()
+            .createRequest("POST", "/undo")
+            .addParameter("commit", commitTimestamp);
+    UndoReport report =
+        WriteRequests.sendWrite(
+            () -> request.sendForJson(UndoReport.class),
+            "Repeat the command: a commit is undone at most once.");
+    System.out.printf(
+        Locale.ROOT,
+        "Undid commit %d: added %,d and retracted %,d statements at snapshot %d%n",
+        commitTimestamp,
+        report.addedCount(),
+        report.retractedCount(),
+        report.timestamp());
+    return 0;
+  }
+}
