@@ -99,6 +99,15 @@ public final class SpanSet {
         && (containsAll(keyspace) || contains(keyspace, order.getKey(quads, offset)));
   }
 
+  public boolean containsAnyQuad(IndexOrder order, long[] quads) {
+    for (int offset = 0; offset < quads.length; offset += IndexOrder.COLUMN_COUNT) {
+      if (containsQuad(order, quads, offset)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Returns the parts of {@code span} that are in this set. */
   public List<Span> intersect(Span span) {
     Key[] starts = startsByKeyspace[span.keyspace().ordinal()];

@@ -22,6 +22,7 @@ import org.nunatak.runtime.DamagedReplicaException;
 import org.nunatak.runtime.memory.SizeLimit;
 import org.nunatak.storage.StatementStore;
 import org.nunatak.storage.file.StoreDamage;
+import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.row.VersionBatch;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermIds;
@@ -50,6 +51,8 @@ final class RecordApplier {
   private volatile AppliedState state;
   private Predicate<ReplicaDamage> repairer = _ -> false;
   private Consumer<List<Span>> lossListener = _ -> {};
+  private Consumer<LogRecord.Intern> termListener = _ -> {};
+  private LogRecord.@Nullable Intern precedingTerms;
 
   /** The term batches since {@link #startTermRecording}; null if one is missing. */
   private @Nullable List<TermBatch> recordedTerms;
@@ -135,6 +138,10 @@ final class RecordApplier {
   void discardEndedLoads(long position) {
     ClusterState cluster = state.cluster();
     store.discardLoads(loadId -> loadId > position || cluster.isLoadOpen(loadId));
+  }
+
+  void setTermListener(Consumer<LogRecord.Intern> listener) {
+    termListener = listener;
   }
 
   /** {@code listener} gets the keys for which a publication names a seal that this node lost. */
@@ -223,6 +230,7 @@ final class RecordApplier {
     if (!(record instanceof LogRecord.Commit || record instanceof LogRecord.Intern)) {
       flushVersions();
     }
+    reportCommitTerms(record);
     boolean isFirstRecord = state.cluster().getNodes().isEmpty();
     ClusterState cluster = state.cluster().apply(record, position);
     if (cluster != state.cluster()) {
@@ -242,6 +250,18 @@ final class RecordApplier {
           publish(cluster, Coverage.of(getAssignedSpans(), List.of()));
       default -> {}
     }
+  }
+
+  private void reportCommitTerms(LogRecord record) {
+    SpanSet stored = state.coverage().stored();
+    if (precedingTerms != null
+        && record instanceof LogRecord.Commit commit
+        && !stored.containsAll(Keyspace.LEXICON)
+        && stored.containsAnyQuad(IndexOrder.SPO, commit.adds())) {
+      termListener.accept(precedingTerms);
+    }
+    precedingTerms =
+        record instanceof LogRecord.Intern intern && !intern.terms().hasLongTerm() ? intern : null;
   }
 
   private void flushVersions() {

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.lexicon.Lexicon;
@@ -12,6 +13,7 @@ import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.Heartbeat;
 import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.protocol.LeaderTracker;
+import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.LogStream;
 import org.nunatak.protocol.LogSubscription;
 import org.nunatak.protocol.Pacing;
@@ -207,6 +209,14 @@ public final class Replica {
   /** Also receives the changes of {@code spans}, and passes the log to {@code listener}. */
   public void setLogListener(@Nullable LogListener listener, SpanSet spans) {
     context.loop().execute(() -> follower.setListener(listener, spans));
+  }
+
+  /**
+   * Passes the new terms of most commits that add SPO rows here to {@code listener}, on the apply
+   * loop.
+   */
+  public void setTermListener(Consumer<LogRecord.Intern> listener) {
+    context.loop().execute(() -> context.storage().applier.setTermListener(listener));
   }
 
   /** Completes when everything applied so far is in a checkpoint. */

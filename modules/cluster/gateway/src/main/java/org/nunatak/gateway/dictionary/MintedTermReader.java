@@ -71,6 +71,9 @@ final class MintedTermReader {
             (term, _) -> term.remaining() + CACHE_ENTRY_OVERHEAD_BYTES);
     receivedTerms = new TermCache(memory, cacheBytes / 2);
     recentRowTerms = new TermCache(memory, cacheBytes / 4);
+    context
+        .replica()
+        .setTermListener(intern -> recentRowTerms.addTerms(intern.predictedIds(), intern.terms()));
     idRead =
         new ShardedRead<>(
             context,

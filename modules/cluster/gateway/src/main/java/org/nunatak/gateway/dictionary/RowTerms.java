@@ -60,7 +60,9 @@ public final class RowTerms {
     var _ = reader.fetchRowTerms(ids, RECENT_FETCH_BYTES, recentTerms::addTerms);
   }
 
-  /** Like {@link TermCache#copyTerm}, for the terms of {@link #loadRecentTerms}. */
+  /**
+   * Like {@link TermCache#copyTerm}, for the terms of recent commits and {@link #loadRecentTerms}.
+   */
   public int copyRecentTerm(long id, TermBatchBuilder target) {
     return recentTerms.copyTerm(id, target);
   }

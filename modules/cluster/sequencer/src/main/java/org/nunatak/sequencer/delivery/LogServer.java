@@ -24,6 +24,8 @@ import org.nunatak.sequencer.committed.IndexedRecord;
  * on the calling thread, because a hand-off costs more than filtering them.
  */
 public final class LogServer {
+  private static final int MAX_COMMIT_TERM_BYTES = 16 << 10;
+
   /** Filtering more than this for each subscriber would hold up the calling thread. */
   private static final int INLINE_BYTE_LIMIT = 64 << 10;
 
@@ -132,6 +134,7 @@ public final class LogServer {
     List<LogFetch.Entry> entries = new ArrayList<>();
     LogEntry last = null;
     for (LogEntry entry : logEntries) {
+      LogEntry preceding = last;
       last = entry;
       if (entry.payload().length == 0) {
         continue;
@@ -140,6 +143,9 @@ public final class LogServer {
       LogRecord part = fetch.filter().filterRecord(record);
       if (part == null) {
         continue;
+      }
+      if (preceding != null && fetch.filter().addsSubjectRows(part)) {
+        addCommitTerms(preceding, entries);
       }
       byte[] payload =
           part.equals(record.getRecord()) ? entry.payload() : LogRecord.CODEC.encode(part);
@@ -151,5 +157,21 @@ public final class LogServer {
     return last == null
         ? new LogFetch.Idle()
         : new LogFetch.Batch(entries, last.position(), last.hash(), false);
+  }
+
+  /**
+   * Sends all new terms of a commit, if the {@code preceding} entry has them, so that the replicas
+   * of its rows can attach them to their replies without a lookup.
+   */
+  private void addCommitTerms(LogEntry preceding, List<LogFetch.Entry> entries) {
+    int byteCount = preceding.payload().length;
+    if (byteCount > 0
+        && byteCount <= MAX_COMMIT_TERM_BYTES
+        && log.getRecord(preceding).getRecord() instanceof LogRecord.Intern) {
+      if (!entries.isEmpty() && entries.getLast().position() == preceding.position()) {
+        entries.removeLast();
+      }
+      entries.add(new LogFetch.Entry(preceding.position(), preceding.payload()));
+    }
   }
 }

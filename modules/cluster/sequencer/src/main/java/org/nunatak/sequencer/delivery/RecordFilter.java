@@ -60,6 +60,15 @@ final class RecordFilter {
     };
   }
 
+  /**
+   * Returns whether {@code part} is a commit that adds to the SPO keys of a node without all terms.
+   */
+  boolean addsSubjectRows(LogRecord part) {
+    return part instanceof LogRecord.Commit commit
+        && !spans.containsAll(Keyspace.LEXICON)
+        && spans.containsAnyQuad(IndexOrder.SPO, commit.adds());
+  }
+
   /** Returns whether {@code record} may change which spans the node stores. */
   boolean isChangedBy(LogRecord record, long nodeId) {
     return switch (record) {
