@@ -1,5 +1,6 @@
 package org.nunatak.gateway.dictionary;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -48,10 +49,24 @@ public final class RowTerms {
    * prefers the first ones. A term that is too long to be attached is empty.
    */
   public CompletableFuture<List<Attachment>> fetchTerms(long[] ids, int byteLimit) {
+    LongArrayList recentIds = new LongArrayList();
+    LongArrayList missingIds = new LongArrayList(ids.length);
+    TermBatchBuilder recent = new TermBatchBuilder();
+    for (long id : ids) {
+      if (recent.getSizeInBytes() < byteLimit && recentTerms.copyTerm(id, recent) > 0) {
+        recent.finishTerm();
+        recentIds.add(id);
+      } else {
+        missingIds.add(id);
+      }
+    }
     List<Attachment> parts = new ArrayList<>();
+    parts.add(new Attachment(recentIds.toLongArray(), recent.buildView()));
     return reader
         .fetchRowTerms(
-            ids, byteLimit, (partIds, terms) -> parts.add(new Attachment(partIds, terms)))
+            missingIds.toLongArray(),
+            byteLimit,
+            (partIds, terms) -> parts.add(new Attachment(partIds, terms)))
         .thenApply(_ -> parts);
   }
 

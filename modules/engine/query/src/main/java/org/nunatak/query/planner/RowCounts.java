@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import org.nunatak.gateway.read.RoundTrace;
 import org.nunatak.query.access.StatementSource;
 import org.nunatak.runtime.memory.AccountedCache;
 import org.nunatak.runtime.memory.NodeMemory;
@@ -19,8 +20,8 @@ final class RowCounts {
   private static final long INTERVAL_BYTES = 96;
   private static final long LIFETIME_NANOS = Duration.ofSeconds(5).toNanos();
 
-  /** A count of this size takes messages to many nodes, and rarely changes its magnitude. */
-  private static final long LARGE_ROW_COUNT = 100_000;
+  /** A count of this size rarely changes its magnitude. */
+  private static final long LARGE_ROW_COUNT = 1_000;
 
   private static final long LARGE_COUNT_LIFETIME_NANOS = Duration.ofMinutes(1).toNanos();
 
@@ -64,7 +65,8 @@ final class RowCounts {
     long requestNanos = entry.lastRequestNanos.get();
     if (nowNanos - requestNanos > lifetimeNanos
         && entry.lastRequestNanos.compareAndSet(requestNanos, nowNanos)) {
-      measureRowCount(source, keys, cachesZero);
+      // The query does not wait for this round.
+      new RoundTrace().traceRequest(() -> measureRowCount(source, keys, cachesZero));
     }
     return CompletableFuture.completedFuture(entry.rowCount);
   }

@@ -31,6 +31,9 @@ public final class RowTermStore implements AutoCloseable {
   private static final Duration DISK_RETRY_INTERVAL = Duration.ofSeconds(30);
   private static final int MAX_ATTACHMENT_BYTES = 256 << 10;
 
+  /** A fetch of missing terms may call every replica group, so they are collected for a while. */
+  private static final int STEPS_PER_FETCH = 10;
+
   /** Every node soon knows the first templates, which it fetches in one call. */
   private static final int COMMON_TEMPLATE_COUNT = 256;
 
@@ -78,8 +81,10 @@ public final class RowTermStore implements AutoCloseable {
         MemoryAccount memory = gateway.getMemory().getSystemAccount().openChild("row terms")) {
       ExtentMaintainer maintainer =
           new ExtentMaintainer(gateway, file, extents, compressor, demand, memory, lifetime);
-      while (true) {
-        rowTerms.loadRecentTerms(demand.takeMissingIds());
+      for (long stepCount = 0; ; stepCount++) {
+        if (stepCount % STEPS_PER_FETCH == 0) {
+          rowTerms.loadRecentTerms(demand.takeMissingIds());
+        }
         Thread.sleep(buildExtents(maintainer));
       }
     } catch (InterruptedException closed) {
