@@ -15,6 +15,12 @@ final class ReadSampler {
   /** The work of a seek. A scanned row counts 1. */
   static final int SEEK_WORK = 32;
 
+  /**
+   * A batch of prefixes counts little more than one seek, because its message costs more than its
+   * keys. Spreading those keys over more nodes would only multiply the messages.
+   */
+  private static final int PREFIXES_PER_WORK = 4;
+
   private static final int TARGET_SAMPLE_COUNT = 2_000;
   private static final long MINIMUM_INTERVAL = 4L * SEEK_WORK;
 
@@ -90,13 +96,13 @@ final class ReadSampler {
     public void seekPrefixes(long[][] prefixColumns, int prefixLength, int from, int to) {
       cursor.seekPrefixes(prefixColumns, prefixLength, from, to);
       Arrays.fill(lastStart, 0);
-      for (int index = from; index < to; index++) {
-        if (workUntilSample < SEEK_WORK || index == to - 1) {
-          for (int column = 0; column < prefixLength; column++) {
-            lastStart[column] = prefixColumns[column][index];
-          }
+      if (from < to) {
+        int index =
+            from + Math.floorMod(HashCommon.murmurHash3(workUntilSample + cursorCount), to - from);
+        for (int column = 0; column < prefixLength; column++) {
+          lastStart[column] = prefixColumns[column][index];
         }
-        addWork(SEEK_WORK);
+        addWork(SEEK_WORK + (to - from) / PREFIXES_PER_WORK);
       }
     }
 
