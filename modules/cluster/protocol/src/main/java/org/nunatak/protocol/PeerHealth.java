@@ -32,9 +32,16 @@ public final class PeerHealth {
   private static final int UNRESPONSIVENESS_PENALTY = 10_000;
   private static final int READ_AVERAGE_LENGTH = 64;
 
+  private static final Duration SLOW_START_DURATION = Duration.ofSeconds(30);
+  private static final long SLOW_START_CYCLE_MILLIS = 100;
+
+  /** Outweighs the preference for a zone, but no failure of another replica. */
+  private static final int SLOW_START_PENALTY = 4;
+
   private record Suspicions(Set<Long> nodeIds, long expiryNanos) {}
 
   private final LongSupplier nanoClock;
+  private final long creationNanos;
   private final Map<Long, PeerState> statesByNode = new ConcurrentHashMap<>();
   private final HedgeDelay hedgeDelay = new HedgeDelay();
   private volatile Suspicions suspicions = new Suspicions(Set.of(), 0);
@@ -47,6 +54,7 @@ public final class PeerHealth {
 
   public PeerHealth(LongSupplier nanoClock) {
     this.nanoClock = nanoClock;
+    creationNanos = nanoClock.getAsLong();
   }
 
   public PeerState getPeer(long nodeId) {
@@ -73,10 +81,27 @@ public final class PeerHealth {
     double latencyRatio =
         (double) peer.getReadLatencyNanos(nowNanos) / Math.max(1, meanReadLatencyNanos);
     return peer.getPendingRequestCount()
+        + (isSparedAfterStart(nodeId, peer.getUptime()) ? SLOW_START_PENALTY : 0)
         + SLOWNESS_PENALTY * Math.max(0, latencyRatio - SLOW_READ_RATIO)
         + (laggingNodeIds.contains(nodeId) ? LAG_PENALTY : 0)
         + (peer.hasRecentFailure(nowNanos) || !peer.isConnected() ? FAILURE_PENALTY : 0)
         + (isUnresponsive(nodeId) ? UNRESPONSIVENESS_PENALTY : 0);
+  }
+
+  /**
+   * Returns true for a share of the time that falls from 1 to 0 after a node's start, while its
+   * code and files are cold. In a large cluster, each node sends it too few reads to notice that.
+   */
+  private boolean isSparedAfterStart(long nodeId, Duration uptime) {
+    if (uptime.compareTo(SLOW_START_DURATION) >= 0) {
+      return false;
+    }
+    long cycleMillis =
+        Math.floorMod(
+            Duration.ofNanos(nanoClock.getAsLong() - creationNanos).toMillis() + nodeId,
+            SLOW_START_CYCLE_MILLIS);
+    return cycleMillis * SLOW_START_DURATION.toMillis()
+        > uptime.toMillis() * SLOW_START_CYCLE_MILLIS;
   }
 
   /** Records the latency of a short remote read. */
