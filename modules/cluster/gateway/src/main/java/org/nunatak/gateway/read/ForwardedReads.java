@@ -17,7 +17,6 @@ import org.nunatak.protocol.Span;
 import org.nunatak.replica.LocalRead;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.RpcMethod;
-import org.nunatak.runtime.Codec;
 import org.nunatak.runtime.Codecs;
 
 /**
@@ -37,16 +36,18 @@ public final class ForwardedReads<Q, R> {
     void acceptReply(long ticket, @Nullable R response);
   }
 
-  /** A request or its reply. The envelope of a request has one span, that of a reply none. */
-  record Message(long readerNodeId, long mailboxId, long ticket, ReadEnvelope envelope) {}
+  record Request(long readerNodeId, long mailboxId, long ticket, ReadEnvelope envelope) {}
+
+  /** {@code answer} is null if the replica could not read. */
+  record Reply(long mailboxId, long ticket, ReadEndpoint.@Nullable Reply answer) {}
 
   private final GatewayContext context;
   private final ReplicaChooser chooser;
   private final RpcMethod<Q, R> method;
   private final Handler<Q, R> handler;
   private final ReadServer server;
-  private final RpcMethod<Message, Boolean> requestMethod;
-  private final RpcMethod<Message, Boolean> replyMethod;
+  private final RpcMethod<Request, Boolean> requestMethod;
+  private final RpcMethod<Reply, Boolean> replyMethod;
   private final Map<Long, Mailbox<R>> mailboxesById = new MapMaker().weakValues().makeMap();
 
   /** Starts at random, so that the IDs of different processes do not collide. */
@@ -59,9 +60,12 @@ public final class ForwardedReads<Q, R> {
     this.handler = handler;
     server = new ReadServer(context, Runnable::run);
     lastId = new AtomicLong(context.environment().getRandom().nextLong());
-    Codec<Message> codec = Codecs.of(Message.class);
-    requestMethod = new RpcMethod<>(method.name(), codec, Codecs.of(Boolean.class), false);
-    replyMethod = new RpcMethod<>(method.name() + ".reply", codec, Codecs.of(Boolean.class), false);
+
+    requestMethod =
+        new RpcMethod<>(method.name(), Codecs.of(Request.class), Codecs.of(Boolean.class), false);
+    replyMethod =
+        new RpcMethod<>(
+            method.name() + ".reply", Codecs.of(Reply.class), Codecs.of(Boolean.class), false);
     context.transport().register(requestMethod, Runnable::run, this::handleRequest);
     context.transport().register(replyMethod, Runnable::run, this::handleReply);
   }
@@ -95,7 +99,7 @@ public final class ForwardedReads<Q, R> {
         .send(
             replica,
             requestMethod,
-            new Message(address.nodeId(), address.mailboxId(), ticket, envelope));
+            new Request(address.nodeId(), address.mailboxId(), ticket, envelope));
     return ticket;
   }
 
@@ -104,7 +108,7 @@ public final class ForwardedReads<Q, R> {
     return new HedgePolicy(context.peers().getHealth(), false).getCheckInterval();
   }
 
-  private CompletableFuture<Boolean> handleRequest(Message message) {
+  private CompletableFuture<Boolean> handleRequest(Request message) {
     ReadEnvelope request = message.envelope();
     ReplyAddress address =
         new ReplyAddress(
@@ -121,14 +125,15 @@ public final class ForwardedReads<Q, R> {
               R response =
                   handler.handleRead(
                       read, address, method.requestCodec().decode(request.payload()));
-              return new ReadEnvelope(
-                  server.checkReader(request),
-                  request.snapshot(),
-                  new long[0],
-                  method.responseCodec().encode(response));
+              ReadEnvelope envelope =
+                  new ReadEnvelope(
+                      server.checkReader(request),
+                      request.snapshot(),
+                      new long[0],
+                      method.responseCodec().encode(response));
+              return new ReadEndpoint.Reply(envelope, context.leaderTracker().getAppliedPoint());
             })
-        .exceptionally(_ -> new ReadEnvelope(null, request.snapshot(), new long[0], new byte[0]))
-        .thenApply(reply -> {
+        .handle((answer, _) -> {
           NodeInfo reader = context.getState().findNode(address.nodeId());
           if (reader != null) {
             context
@@ -136,22 +141,22 @@ public final class ForwardedReads<Q, R> {
                 .send(
                     reader.peer(),
                     replyMethod,
-                    new Message(address.nodeId(), address.mailboxId(), message.ticket(), reply));
+                    new Reply(address.mailboxId(), message.ticket(), answer));
           }
           return true;
         });
   }
 
-  private CompletableFuture<Boolean> handleReply(Message message) {
-    Mailbox<R> mailbox = mailboxesById.get(message.mailboxId());
-    ReadEnvelope reply = message.envelope();
-    if (reply.senderPoint() != null) {
-      context.leaderTracker().checkSharedHistory(reply.senderPoint());
+  private CompletableFuture<Boolean> handleReply(Reply reply) {
+    ReadEndpoint.Reply answer = reply.answer();
+    if (answer != null) {
+      server.checkReplica(answer);
     }
+    Mailbox<R> mailbox = mailboxesById.get(reply.mailboxId());
     if (mailbox != null) {
       mailbox.acceptReply(
-          message.ticket(),
-          reply.payload().length == 0 ? null : method.responseCodec().decode(reply.payload()));
+          reply.ticket(),
+          answer == null ? null : method.responseCodec().decode(answer.envelope().payload()));
     }
     return CompletableFuture.completedFuture(true);
   }

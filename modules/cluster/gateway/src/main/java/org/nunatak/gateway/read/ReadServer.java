@@ -20,7 +20,7 @@ import org.nunatak.replica.LocalRead;
 import org.nunatak.replica.Replica;
 import org.nunatak.runtime.StoreException;
 
-/** The checks with which a replica answers the read of another node. */
+/** The checks of history and coverage around a read between two nodes. */
 final class ReadServer {
   /** How long a replica waits to reach the snapshot before it refers the caller elsewhere. */
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofMillis(100);
@@ -42,6 +42,15 @@ final class ReadServer {
     }
     tracker.checkSharedHistory(readerPoint);
     return null;
+  }
+
+  /** Checks the history of the replica that has sent {@code reply} to this node. */
+  void checkReplica(ReadEndpoint.Reply reply) {
+    Lineage.Point replicaPoint = reply.envelope().senderPoint();
+    if (replicaPoint != null) {
+      context.leaderTracker().checkSharedHistory(replicaPoint);
+    }
+    context.leaderTracker().observeSourcePoint(reply.appliedPoint());
   }
 
   /** Waits briefly for {@code snapshot}, and fails unless all {@code spans} are served there. */
