@@ -23,6 +23,7 @@ import org.nunatak.protocol.TermShards;
 import org.nunatak.replica.Replica;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.runtime.ThreadClass;
 import org.nunatak.runtime.memory.AccountedCache;
 import org.nunatak.runtime.memory.NodeMemory;
 import org.nunatak.term.TermBatch;
@@ -86,14 +87,14 @@ final class MintedTermReader {
             reader,
             RpcMethod.of("lexicon.getTerms", TermRequest.class, TermBatch.class),
             (_, _, request) -> answerRequest(request),
-            true);
+            ThreadClass::isCurrentThreadBackground);
     rowTermRead =
         new ShardedRead<>(
             context,
             reader,
             RpcMethod.of("lexicon.getRowTerms", TermRequest.class, TermBatch.class),
             (read, _, request) -> readRowTerms(read.getLexicon(), request),
-            true);
+            () -> true);
   }
 
   /** Returns whether this node has every shard, as a replica or as a copy. */

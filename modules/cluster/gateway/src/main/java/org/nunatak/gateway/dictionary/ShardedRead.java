@@ -8,13 +8,14 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.context.GatewayContext;
 import org.nunatak.gateway.read.RangeReader;
 import org.nunatak.protocol.Range;
 import org.nunatak.protocol.Span;
 import org.nunatak.rpc.RpcMethod;
-import org.nunatak.runtime.ThreadClass;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermIds;
 
@@ -37,6 +38,7 @@ final class ShardedRead<Q, R> {
   }
 
   private final GatewayContext context;
+  private final BooleanSupplier isBackground;
   private final RangeReader.Operation<Q, R> smallOperation;
   private final RangeReader.Operation<Q, R> largeOperation;
   private final RangeReader.Operation<Q, R> backgroundOperation;
@@ -47,24 +49,23 @@ final class ShardedRead<Q, R> {
       RangeReader reader,
       RpcMethod<Q, R> method,
       RangeReader.Handler<Q, R> handler) {
-    this(context, reader, method, handler, false);
+    this(context, reader, method, handler, null);
   }
 
-  /**
-   * With {@code isForQueries}, a replica reads a large one at the priority of the thread that asks.
-   */
+  /** A replica reads a large batch at background priority if {@code isBackground} says so. */
   ShardedRead(
       GatewayContext context,
       RangeReader reader,
       RpcMethod<Q, R> method,
       RangeReader.Handler<Q, R> handler,
-      boolean isForQueries) {
+      @Nullable BooleanSupplier isBackground) {
+    this.isBackground = isBackground == null ? () -> false : isBackground;
     this.context = context;
     smallOperation = reader.register(method, Runnable::run, handler);
     Executor executor = context.environment().getIoExecutor();
     largeOperation = reader.register(createBulkMethod(method, ".large"), executor, handler);
     backgroundOperation =
-        isForQueries
+        isBackground != null
             ? reader.register(
                 createBulkMethod(method, ".background"),
                 context.environment().getBulkReadExecutor(),
@@ -108,7 +109,7 @@ final class ShardedRead<Q, R> {
             ? sequentialOperation
             : indexes.length <= SMALL_BATCH_SIZE && termBytes <= SMALL_RESPONSE_BYTES
                 ? smallOperation
-                : ThreadClass.isCurrentThreadBackground() ? backgroundOperation : largeOperation;
+                : isBackground.getAsBoolean() ? backgroundOperation : largeOperation;
     List<Span> spans =
         context.getState().getRangeMap().findLexiconRanges(Arrays.stream(shards)).stream()
             .map(Range::span)

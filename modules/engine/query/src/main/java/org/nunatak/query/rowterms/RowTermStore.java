@@ -50,8 +50,9 @@ public final class RowTermStore implements AutoCloseable {
     rowTerms = gateway.getTermResolver().getRowTerms();
     file = new PageFile(directory);
     extents = new ExtentTable(file);
+    // A background thread could be preempted for long while it holds a lock that replies need.
     thread =
-        ThreadClass.BACKGROUND
+        ThreadClass.REQUEST
             .createDaemonFactory("row-terms-")
             .newThread(() -> maintainUntilClosed(gateway));
     thread.start();
