@@ -1,5 +1,7 @@
 package org.nunatak.readcopy;
 
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.List;
@@ -20,12 +22,15 @@ final class ProfileCoordinator {
 
   private static final Duration NODE_TIMEOUT = Duration.ofSeconds(15);
 
-  private final CopyContext context;
+  private static final Logger LOGGER = LoggerFactory.getLogger(ProfileCoordinator.class);
+
+private final CopyContext context;
   private final SizeEstimator sizes;
   private final Map<Long, Long> reportNanosByNode = new TreeMap<>();
   private ProfilePlanner planner;
   private long startNanos;
   private boolean needsSizes;
+private List<String> loggedProfiles = List.of();
 
   /** Null until the first plan. */
   private @Nullable List<ProfileMessages.Route> routes;
@@ -65,7 +70,8 @@ final class ProfileCoordinator {
     if (isElected
         && nowNanos - startNanos >= STARTUP_DELAY.toNanos()
         && planner.updatePlan(sizes.getBytesByColumn(), nowNanos)) {
-      List<ProfileMessages.Route> newRoutes = planner.listRoutes();
+      if (!planner.describeProfiles().equals(loggedProfiles)) { loggedProfiles = planner.describeProfiles(); LOGGER.info("the profiles of read copies are: {}", String.join("; ", loggedProfiles)); }
+List<ProfileMessages.Route> newRoutes = planner.listRoutes();
       if (!newRoutes.equals(routes)) {
         routes = newRoutes;
         routeVersion = context.environment().getRandom().nextLong();

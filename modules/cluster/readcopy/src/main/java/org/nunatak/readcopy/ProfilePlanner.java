@@ -82,12 +82,10 @@ final class ProfilePlanner {
     Set<Column> served = new HashSet<>(holdings.servedColumns());
     for (ProfileMessages.Demand demand : report.demands()) {
       if (shapesByKey.size() < MAX_SHAPE_COUNT || shapesByKey.containsKey(demand.shapeKey())) {
-        boolean isHolder =
-            demand.columns().stream()
-                .allMatch(column -> column.hasTerms() || served.contains(column));
+        
         shapesByKey
             .computeIfAbsent(demand.shapeKey(), ShapeDemand::new)
-            .addQueries(demand, isHolder, nowNanos);
+            .addQueries(demand, served, nowNanos);
       }
     }
   }
@@ -138,6 +136,11 @@ final class ProfilePlanner {
     }
     routes.removeIf(route -> route.nodeIds().isEmpty());
     return routes;
+  }
+
+  /** Returns the numbers of shapes, columns and nodes of each profile. */
+  List<String> describeProfiles() {
+    return profilesById.values().stream().map(profile -> "%d shapes, %d columns, %d nodes".formatted(profile.columnsByShape.size(), profile.columns.size(), profile.nodeIds.size())).toList();
   }
 
   /** Returns false, and changes nothing, while {@code sizes} lacks a column of a profile. */
@@ -202,10 +205,12 @@ final class ProfilePlanner {
             .sorted(Comparator.comparingLong(shape -> -sumBytes(shape.columns)))
             .toList();
     for (ShapeDemand shape : shapes) {
-      Set<Column> columns = omitLargestTerms(shape.columns, byteLimit);
-      Profile profile =
-          chooseProfile(columns, shape.getSavedNanos(nowNanos), byteLimit, nodeCount, nowNanos);
-      if (profile != null) {
+      Set<Column> columns = new TreeSet<>(shape.columns);
+      Profile profile;
+      do {
+        profile = chooseProfile(columns, shape.getSavedNanos(nowNanos), byteLimit, nodeCount, nowNanos);
+      } while (profile == null && (sumBytes(columns) > byteLimit || countNodesPerProfile(nodeCount) < MIN_NODE_COUNT) && omitLargestTerms(columns));
+      if (profile != null) { shape.placedColumns = columns;
         profilesById.values().forEach(other -> other.columnsByShape.remove(shape));
         profilesById.put(profile.id, profile);
         profile.columns.addAll(columns);
@@ -215,19 +220,25 @@ final class ProfilePlanner {
     }
   }
 
-  /** Missing terms cost a query one round, and missing statements one for each step. */
-  private Set<Column> omitLargestTerms(Set<Column> allColumns, long byteLimit) {
-    Set<Column> columns = new TreeSet<>(allColumns);
-    for (Column column :
-        allColumns.stream()
-            .filter(Column::hasTerms)
-            .sorted(Comparator.comparingLong(other -> -sumBytes(Set.of(other))))
-            .toList()) {
-      if (sumBytes(columns) > byteLimit) {
-        columns.remove(column);
-      }
+  /**
+   * Removes the largest column of terms, and returns whether anything useful is left. Objects without
+   * their terms are read from the SPO replicas, which attach them and are fewer than those of the lexicon.
+   */
+  private boolean omitLargestTerms(Set<Column> columns) {
+    Column largest = columns.stream().filter(Column::hasTerms).max(Comparator.comparingLong(column -> sumBytes(Set.of(column)))).orElse(null);
+    if (largest == null || sumBytes(Set.of(largest)) == 0) {
+      return false;
     }
-    return columns;
+    columns.remove(largest);
+    if (largest.kind() == Column.Kind.OBJECT_TERMS && !columns.contains(new Column(largest.predicate(), Column.Kind.BY_OBJECT))) {
+      columns.removeIf(column -> column.predicate() == largest.predicate());
+    }
+    return !columns.isEmpty();
+  }
+
+  /** Returns the nodes that each profile could have if there were one more. */
+  private int countNodesPerProfile(int nodeCount) {
+    return nodeCount / (profilesById.size() + 1);
   }
 
   /**
@@ -249,7 +260,7 @@ final class ProfilePlanner {
       }
     }
     long byteCount = sumBytes(columns);
-    int nodesPerProfile = nodeCount / (profilesById.size() + 1);
+    int nodesPerProfile = countNodesPerProfile(nodeCount);
     // Small profiles fill sooner, and large ones need fewer nodes.
     boolean prefersNewProfile =
         best == null

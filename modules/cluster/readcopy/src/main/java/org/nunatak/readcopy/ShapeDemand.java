@@ -18,29 +18,37 @@ final class ShapeDemand {
 
   final long key;
   final Set<Column> columns = new TreeSet<>();
+
+/** The part of {@link #columns} that the shape's last profile had. */
+Set<Column> placedColumns = Set.of();
+
   private final DecayingSum recentQueries = new DecayingSum(SHORT_LIFETIME);
   private final DecayingSum queries = new DecayingSum(LONG_LIFETIME);
   private final DecayingSum remoteQueries = new DecayingSum(LONG_LIFETIME);
   private final DecayingSum remoteCalls = new DecayingSum(LONG_LIFETIME);
   private final DecayingSum holderQueries = new DecayingSum(LONG_LIFETIME);
-  private final DecayingSum holderNanos = new DecayingSum(LONG_LIFETIME);
+  private final DecayingSum holderCalls = new DecayingSum(LONG_LIFETIME);
+private final DecayingSum holderNanos = new DecayingSum(LONG_LIFETIME);
   private double callsPerQuery = DEFAULT_CALL_COUNT;
   private double nanosPerQuery;
+private double holderCallsPerQuery;
 
   ShapeDemand(long key) {
     this.key = key;
   }
 
-  /** {@code isFromHolder} says whether the queries ran on a node with the shape's statements. */
-  void addQueries(ProfileMessages.Demand demand, boolean isFromHolder, long nowNanos) {
+  /** Adds queries that ran on a node with {@code servedColumns}. */
+  void addQueries(ProfileMessages.Demand demand, Set<Column> servedColumns, long nowNanos) {
     columns.addAll(demand.columns());
     double queryCount = (double) demand.queryCount();
     recentQueries.addValue(queryCount, nowNanos);
     queries.addValue(queryCount, nowNanos);
-    if (isFromHolder) {
+    if (servedColumns.containsAll(placedColumns.isEmpty() ? columns : placedColumns)) {
       holderQueries.addValue(queryCount, nowNanos);
       holderNanos.addValue((double) demand.elapsedNanos(), nowNanos);
       nanosPerQuery = holderNanos.getSum(nowNanos) / holderQueries.getSum(nowNanos);
+holderCalls.addValue((double) demand.callCount(), nowNanos);
+holderCallsPerQuery = holderCalls.getSum(nowNanos) / holderQueries.getSum(nowNanos);
     } else {
       remoteQueries.addValue(queryCount, nowNanos);
       remoteCalls.addValue((double) demand.callCount(), nowNanos);
@@ -55,7 +63,7 @@ final class ShapeDemand {
 
   /** Returns the CPU time per second that forwarding saves, which itself takes one call. */
   double getSavedNanos(long nowNanos) {
-    return getRate(nowNanos) * Math.max(0, callsPerQuery - 1) * CopyCosts.CALL_NANOS;
+    return getRate(nowNanos) * Math.max(0, callsPerQuery - holderCallsPerQuery - 1) * CopyCosts.CALL_NANOS;
   }
 
   /** Returns the time per second that the queries take on nodes with their columns. */
