@@ -92,6 +92,22 @@ final class ColumnTermFetcher {
     return getTimestamps(generations.size()).containsKey(column);
   }
 
+  /**
+   * Deletes files of at least {@code byteCount} bytes as far as there are any, and returns whether
+   * there was one. Their terms are then read from the replicas.
+   */
+  boolean releaseBytes(long byteCount) {
+    long releasedBytes = 0;
+    for (Generation generation : generations) {
+      while (releasedBytes < byteCount && !generation.files().isEmpty()) {
+        ColumnTerms.SubsetFile file = generation.files().removeLast();
+        releasedBytes += file.byteCount();
+        terms.deleteFile(file, context.environment().getBackgroundExecutor());
+      }
+    }
+    return releasedBytes > 0;
+  }
+
   void requestPass() {
     nextPassNanos = context.loop().getNanoTime();
   }
@@ -163,7 +179,7 @@ final class ColumnTermFetcher {
   private void deleteGenerations(int keptCount) {
     List<ColumnTerms.SubsetFile> files = listFiles(keptCount);
     generations.subList(keptCount, generations.size()).clear();
-    context.environment().getBackgroundExecutor().execute(() -> files.forEach(terms::deleteFile));
+    files.forEach(file -> terms.deleteFile(file, context.environment().getBackgroundExecutor()));
   }
 
   private final class Pass {

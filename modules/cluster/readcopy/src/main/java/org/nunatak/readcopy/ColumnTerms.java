@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -76,11 +77,13 @@ final class ColumnTerms implements AutoCloseable {
     return file;
   }
 
-  /** Blocking. */
-  void deleteFile(SubsetFile file) {
-    closeFile(file);
-    directory.delete(file.name());
+  /** Stops counting {@code file} at once, and deletes it on {@code executor}. */
+  void deleteFile(SubsetFile file, Executor executor) {
     byteCount.addAndGet(-file.byteCount());
+    executor.execute(() -> {
+      closeFile(file);
+      directory.delete(file.name());
+    });
   }
 
   /** Appends the term of the minted {@code id} to the unfinished term, if a file has it. */

@@ -55,6 +55,11 @@ final class CopyBudget {
     reservedBytes.addAndGet(-byteCount);
   }
 
+  /** Returns by how much commits have taken the data past its limit. */
+  long getExcessBytes() {
+    return Math.max(0, getUsedBytes() - limitBytes);
+  }
+
   long getUsedBytes() {
     return storedBytes.getAsLong() + reservedBytes.get();
   }

@@ -95,12 +95,15 @@ final class CopySession implements AutoCloseable {
             FILL_RATE_FACTOR * copyBytesPerSecond,
             () ->
                 context.isLeader(context.self().nodeId()) && overloadController.isUnderPressure());
-    versionFetcher = new VersionFetcher(context, sources, statements, pacer, budget);
+
     termIdMemory =
         environment.getMemory().getSystemAccount().openChild("IDs of terms to copy", shareBytes);
     columnTermFetcher =
         new ColumnTermFetcher(
             context, sources, statements, columnTerms, budget, pacer, termIdMemory);
+    versionFetcher =
+        new VersionFetcher(
+            context, sources, statements, pacer, budget, columnTermFetcher::releaseBytes);
     termFileFetcher =
         new TermFileFetcher(
             context,
@@ -141,6 +144,7 @@ final class CopySession implements AutoCloseable {
     versionFetcher.setPlan(plan, nowNanos - filterChangeNanos >= FILTER_CHANGE_DELAY.toNanos());
     termFileFetcher.setPlan(plan);
     columnTermFetcher.setPlan(plan);
+    columnTermFetcher.releaseBytes(budget.getExcessBytes());
   }
 
   long getRecordsPerSecond() {
@@ -244,6 +248,7 @@ final class CopySession implements AutoCloseable {
       statements.skipTo(position);
     }
     statements.tick();
+
     ClusterState state = context.getState();
     // The replica offers a record before it applies it, so the state is no newer than this.
     loadPrefetcher.removeEndedLoads(state, offeredPosition);

@@ -1,7 +1,5 @@
 package org.nunatak.readcopy;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.List;
@@ -11,6 +9,8 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.context.Column;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs the {@link ProfilePlanner} on the node to which the others report. It stores nothing: a new
@@ -24,13 +24,13 @@ final class ProfileCoordinator {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ProfileCoordinator.class);
 
-private final CopyContext context;
+  private final CopyContext context;
   private final SizeEstimator sizes;
   private final Map<Long, Long> reportNanosByNode = new TreeMap<>();
   private ProfilePlanner planner;
   private long startNanos;
   private boolean needsSizes;
-private List<String> loggedProfiles = List.of();
+  private List<String> loggedProfiles = List.of();
 
   /** Null until the first plan. */
   private @Nullable List<ProfileMessages.Route> routes;
@@ -70,8 +70,11 @@ private List<String> loggedProfiles = List.of();
     if (isElected
         && nowNanos - startNanos >= STARTUP_DELAY.toNanos()
         && planner.updatePlan(sizes.getBytesByColumn(), nowNanos)) {
-      if (!planner.describeProfiles().equals(loggedProfiles)) { loggedProfiles = planner.describeProfiles(); LOGGER.info("the profiles of read copies are: {}", String.join("; ", loggedProfiles)); }
-List<ProfileMessages.Route> newRoutes = planner.listRoutes();
+      if (!planner.describeProfiles().equals(loggedProfiles)) {
+        loggedProfiles = planner.describeProfiles();
+        LOGGER.info("the profiles of read copies are: {}", String.join("; ", loggedProfiles));
+      }
+      List<ProfileMessages.Route> newRoutes = planner.listRoutes();
       if (!newRoutes.equals(routes)) {
         routes = newRoutes;
         routeVersion = context.environment().getRandom().nextLong();

@@ -82,7 +82,7 @@ final class ProfilePlanner {
     Set<Column> served = new HashSet<>(holdings.servedColumns());
     for (ProfileMessages.Demand demand : report.demands()) {
       if (shapesByKey.size() < MAX_SHAPE_COUNT || shapesByKey.containsKey(demand.shapeKey())) {
-        
+
         shapesByKey
             .computeIfAbsent(demand.shapeKey(), ShapeDemand::new)
             .addQueries(demand, served, nowNanos);
@@ -140,7 +140,12 @@ final class ProfilePlanner {
 
   /** Returns the numbers of shapes, columns and nodes of each profile. */
   List<String> describeProfiles() {
-    return profilesById.values().stream().map(profile -> "%d shapes, %d columns, %d nodes".formatted(profile.columnsByShape.size(), profile.columns.size(), profile.nodeIds.size())).toList();
+    return profilesById.values().stream()
+        .map(profile ->
+            "%d shapes, %d columns, %d nodes"
+                .formatted(
+                    profile.columnsByShape.size(), profile.columns.size(), profile.nodeIds.size()))
+        .toList();
   }
 
   /** Returns false, and changes nothing, while {@code sizes} lacks a column of a profile. */
@@ -208,9 +213,13 @@ final class ProfilePlanner {
       Set<Column> columns = new TreeSet<>(shape.columns);
       Profile profile;
       do {
-        profile = chooseProfile(columns, shape.getSavedNanos(nowNanos), byteLimit, nodeCount, nowNanos);
-      } while (profile == null && (sumBytes(columns) > byteLimit || countNodesPerProfile(nodeCount) < MIN_NODE_COUNT) && omitLargestTerms(columns));
-      if (profile != null) { shape.placedColumns = columns;
+        profile =
+            chooseProfile(columns, shape.getSavedNanos(nowNanos), byteLimit, nodeCount, nowNanos);
+      } while (profile == null
+          && (sumBytes(columns) > byteLimit || countNodesPerProfile(nodeCount) < MIN_NODE_COUNT)
+          && omitLargestTerms(columns));
+      if (profile != null) {
+        shape.placedColumns = columns;
         profilesById.values().forEach(other -> other.columnsByShape.remove(shape));
         profilesById.put(profile.id, profile);
         profile.columns.addAll(columns);
@@ -221,16 +230,22 @@ final class ProfilePlanner {
   }
 
   /**
-   * Removes the largest column of terms, and returns whether anything useful is left. Objects without
-   * their terms are read from the SPO replicas, which attach them and are fewer than those of the lexicon.
+   * Removes the largest column of terms, and returns whether anything useful is left. Objects
+   * without their terms are read from the SPO replicas, which attach them and are fewer than those
+   * of the lexicon.
    */
   private boolean omitLargestTerms(Set<Column> columns) {
-    Column largest = columns.stream().filter(Column::hasTerms).max(Comparator.comparingLong(column -> sumBytes(Set.of(column)))).orElse(null);
+    Column largest =
+        columns.stream()
+            .filter(Column::hasTerms)
+            .max(Comparator.comparingLong(column -> sumBytes(Set.of(column))))
+            .orElse(null);
     if (largest == null || sumBytes(Set.of(largest)) == 0) {
       return false;
     }
     columns.remove(largest);
-    if (largest.kind() == Column.Kind.OBJECT_TERMS && !columns.contains(new Column(largest.predicate(), Column.Kind.BY_OBJECT))) {
+    if (largest.kind() == Column.Kind.OBJECT_TERMS
+        && !columns.contains(new Column(largest.predicate(), Column.Kind.BY_OBJECT))) {
       columns.removeIf(column -> column.predicate() == largest.predicate());
     }
     return !columns.isEmpty();

@@ -19,8 +19,8 @@ final class ShapeDemand {
   final long key;
   final Set<Column> columns = new TreeSet<>();
 
-/** The part of {@link #columns} that the shape's last profile had. */
-Set<Column> placedColumns = Set.of();
+  /** The part of {@link #columns} that the shape's last profile had. */
+  Set<Column> placedColumns = Set.of();
 
   private final DecayingSum recentQueries = new DecayingSum(SHORT_LIFETIME);
   private final DecayingSum queries = new DecayingSum(LONG_LIFETIME);
@@ -28,10 +28,10 @@ Set<Column> placedColumns = Set.of();
   private final DecayingSum remoteCalls = new DecayingSum(LONG_LIFETIME);
   private final DecayingSum holderQueries = new DecayingSum(LONG_LIFETIME);
   private final DecayingSum holderCalls = new DecayingSum(LONG_LIFETIME);
-private final DecayingSum holderNanos = new DecayingSum(LONG_LIFETIME);
+  private final DecayingSum holderNanos = new DecayingSum(LONG_LIFETIME);
   private double callsPerQuery = DEFAULT_CALL_COUNT;
   private double nanosPerQuery;
-private double holderCallsPerQuery;
+  private double holderCallsPerQuery;
 
   ShapeDemand(long key) {
     this.key = key;
@@ -47,8 +47,8 @@ private double holderCallsPerQuery;
       holderQueries.addValue(queryCount, nowNanos);
       holderNanos.addValue((double) demand.elapsedNanos(), nowNanos);
       nanosPerQuery = holderNanos.getSum(nowNanos) / holderQueries.getSum(nowNanos);
-holderCalls.addValue((double) demand.callCount(), nowNanos);
-holderCallsPerQuery = holderCalls.getSum(nowNanos) / holderQueries.getSum(nowNanos);
+      holderCalls.addValue((double) demand.callCount(), nowNanos);
+      holderCallsPerQuery = holderCalls.getSum(nowNanos) / holderQueries.getSum(nowNanos);
     } else {
       remoteQueries.addValue(queryCount, nowNanos);
       remoteCalls.addValue((double) demand.callCount(), nowNanos);
@@ -63,7 +63,9 @@ holderCallsPerQuery = holderCalls.getSum(nowNanos) / holderQueries.getSum(nowNan
 
   /** Returns the CPU time per second that forwarding saves, which itself takes one call. */
   double getSavedNanos(long nowNanos) {
-    return getRate(nowNanos) * Math.max(0, callsPerQuery - holderCallsPerQuery - 1) * CopyCosts.CALL_NANOS;
+    return getRate(nowNanos)
+        * Math.max(0, callsPerQuery - holderCallsPerQuery - 1)
+        * CopyCosts.CALL_NANOS;
   }
 
   /** Returns the time per second that the queries take on nodes with their columns. */

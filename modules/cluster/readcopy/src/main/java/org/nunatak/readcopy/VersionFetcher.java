@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.context.Column;
@@ -56,6 +57,10 @@ final class VersionFetcher {
   private final StatementCopies copies;
   private final TransferPacer pacer;
   private final CopyBudget budget;
+
+  /** Frees the given bytes at the expense of terms, and returns false if there are none. */
+  private final LongPredicate spaceReclaimer;
+
   private final List<Fetch> fetches = new ArrayList<>();
 
   /** The planned chunks that were not stored when the plan arrived, in random order. */
@@ -72,7 +77,9 @@ final class VersionFetcher {
       CopySources sources,
       StatementCopies copies,
       TransferPacer pacer,
-      CopyBudget budget) {
+      CopyBudget budget,
+      LongPredicate spaceReclaimer) {
+    this.spaceReclaimer = spaceReclaimer;
     this.budget = budget;
     this.context = context;
     timeouts = context.createTransferTimeouts();
@@ -209,6 +216,10 @@ final class VersionFetcher {
     }
     if (!budget.tryReserve(chunk.getByteCount())) {
       fetches.remove(fetch);
+      if (spaceReclaimer.test(chunk.getByteCount() + 1L)) {
+        pacer.handleFailure();
+        return;
+      }
       missingChunks.clear();
       nextAdditionNanos = context.loop().getNanoTime() + BUDGET_RETRY_DELAY.toNanos();
       copies.dropSpans(fetch.layer, List.of(span));
