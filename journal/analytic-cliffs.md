@@ -102,7 +102,7 @@ One node, 1.5 million generated quads: three hierarchies and gene annotations in
 |---|---|---|---|
 | `COUNT(DISTINCT ?p)` of all statements | Only `DISTINCT` and `GROUP BY` asked for an order, so the scan used SPO and found no runs | So does the only argument of aggregates that ignore duplicates | 1,513,311; 70 rows |
 | `CONTAINS` with `VALUES ?p` | A lookup has no key range, so the text index was unused | `PredicateExpansion` | 420,079; 11 strings tested |
-| `subClassOf*` in `GRAPH ?g` from 170 terms | The planner assumed 1,000 graphs, which makes evaluating the path over the whole store look cheaper | The count comes from a sample | 296,877; 1,179 estimated rows, of 3,866 |
+| `subClassOf*` in `GRAPH ?g` from 170 terms | The planner assumed 1,000 graphs, which makes evaluating the path over the whole store look cheaper | `GraphCounter`. A first version took one sample of all statements, and counted two small graphs beside a large one as one | 296,877; 1,179 estimated rows, of 3,866 |
 
 The third took 22 s on real ontologies. That plan did not appear on the generated graph, so only the estimate is known to be corrected.
 

@@ -171,12 +171,28 @@ class RepeatabilityTest {
         "BIND(UUID() AS ?x) BIND(BNODE() AS ?y)",
         "BIND(UUID() AS ?x) FILTER(RAND() < 2)"
       })
-  void nestedGraphPatternRunsOnlyForTheValuesThatItIsJoinedWith(String operators) {
+  void nestedGraphPatternRunsOnlyForTheValuesThatItIsJoinedWith(
+      String operators, @TempDir Path directory) {
     String query =
         "SELECT (COUNT(*) AS ?rowCount) (COUNT(DISTINCT ?x) AS ?valueCount) { GRAPH ?g { ?s :p ?v GRAPH :country0 { ?s :p ?o %s } } }"
             .formatted(operators);
-    assertThat(cluster.explainQuery(query)).contains("KeyedJoin by ?g");
+    StringBuilder data =
+        new StringBuilder("GRAPH :country0 { :a :p 1, 2 } GRAPH :country1 { :a :p 3, 4 }");
+    for (int index = 0; index < 1000; index++) {
+      data.append(" GRAPH :other%d { :a :q 1 }".formatted(index));
+    }
+    try (TestCluster manyGraphs = new TestCluster(directory, 3)) {
+      manyGraphs.runUpdate("INSERT DATA { %s }".formatted(data));
+      assertThat(manyGraphs.explainQuery(query)).contains("KeyedJoin by ?g");
+      assertThat(manyGraphs.selectLines(query)).containsExactly("8 4");
+    }
     assertThat(cluster.selectLines(query)).containsExactly("8 4");
+  }
+
+  @Test
+  void plannerCountsSmallGraphsBesideALargeOne() {
+    assertThat(cluster.explainQuery("SELECT * { GRAPH ?g {} }"))
+        .contains("Graph ?g  (estimated rows 2)");
   }
 
   @Test

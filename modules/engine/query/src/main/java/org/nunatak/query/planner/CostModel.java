@@ -83,10 +83,8 @@ final class CostModel {
     return requireNonNull(estimates.get(quad));
   }
 
-  /** Estimates the number of graphs from a sample of all statements. */
   double estimateGraphCount() {
-    return measurements.getValue((statistics, source) ->
-        statistics.getDistinctCount(source, new TriplePattern(0, 0, 0), Pattern.Quad.GRAPH));
+    return measurements.getValue(Statistics::getGraphCount);
   }
 
   /** Estimates the matches of {@code quad} for one row of {@code input}. */

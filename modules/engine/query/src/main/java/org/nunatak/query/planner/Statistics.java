@@ -342,6 +342,15 @@ public final class Statistics {
         });
   }
 
+  /** Estimates the number of named graphs; at least 1. */
+  double getGraphCount(StatementSource source) {
+    TriplePattern everything = new TriplePattern(0, 0, 0);
+    return distinctCounts.getValue(
+        new Column(
+            everything, getSizeClass(getRowCount(source, everything)), AccessPath.NO_POSITION),
+        () -> (double) GraphCounter.estimateGraphCount(source));
+  }
+
   /** Returns the sorted values of {@code column} in evenly spaced rows. */
   private long[] getSample(StatementSource source, Column column) {
     return samples.getValue(column, () -> measureSample(source, column.pattern, column.position));
