@@ -80,7 +80,7 @@ public final class Sequencer implements AutoCloseable {
   private final CommittedLog committedLog = new CommittedLog();
   private final ControlPlaneCounters counters = new ControlPlaneCounters();
 
-  /** The idempotency keys, the entries that are not yet durable, and the leader's recent terms. */
+  /** The idempotency keys, the entries that are not yet durable, and the leader's windows. */
   private final MemoryAccount memory;
 
   private final SnapshotHistory history;
@@ -351,7 +351,7 @@ public final class Sequencer implements AutoCloseable {
           RecentRecords.BYTE_LIMIT
               + committedLog.getOutcomes().estimateBytes()
               + log.getPendingBytes()
-              + (leadership == null ? 0 : leadership.getAdmission().getTerms().estimateBytes()));
+              + (leadership == null ? 0 : leadership.getAdmission().estimateBytes()));
       ClusterMetadata metadata = committedLog.getHead().state().getMetadata();
       if (!metadata.nodes().isEmpty()) {
         transport.getClusterVersion().confirmVersion(metadata.getClusterVersion());

@@ -23,6 +23,7 @@ import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.EventLoop;
 import org.nunatak.runtime.ScrubbedFile;
+import org.nunatak.runtime.memory.MemoryAccount;
 import org.nunatak.storage.compaction.Compactor;
 import org.nunatak.storage.compaction.RunWriter;
 import org.nunatak.storage.compaction.VersionReconciler;
@@ -106,8 +107,12 @@ public final class LsmStore implements StatementStore {
     return new LsmStore(environment, directory, memtableByteLimit, segmentRowCount);
   }
 
+  /** The writer's batch, which keeps its buffers, and their sorted copy. */
+  private final MemoryAccount batchMemory;
+
   private LsmStore(
       Environment environment, Disk disk, long memtableByteLimit, int segmentRowCount) {
+    batchMemory = environment.getMemory().getSystemAccount().openChild("versions being added");
     this.memtableByteLimit = memtableByteLimit;
     this.segmentRowCount = segmentRowCount;
     flushByteCount = Math.clamp(memtableByteLimit / 6, 1, MAX_FLUSH_BYTES);
@@ -156,6 +161,7 @@ public final class LsmStore implements StatementStore {
 
   @Override
   public void addVersions(VersionBatch batch) {
+    batchMemory.forceSetBytes(2 * batch.estimateBytes());
     if (!batch.isEmpty()) {
       states.addRows(batch.sortRows(), batch.getMinTimestamp(), batch.getMaxTimestamp());
     }
@@ -433,6 +439,7 @@ public final class LsmStore implements StatementStore {
 
   @Override
   public void close() {
+    batchMemory.close();
     manifestFile.stopRepairs();
     directory.close();
     states.close();

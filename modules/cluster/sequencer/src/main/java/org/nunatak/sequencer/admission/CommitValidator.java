@@ -126,4 +126,8 @@ final class CommitValidator {
         .filter(replacement -> replacement.graphIds().length > 0)
         .toList();
   }
+
+  long estimateBytes() {
+    return changes.estimateBytes();
+  }
 }

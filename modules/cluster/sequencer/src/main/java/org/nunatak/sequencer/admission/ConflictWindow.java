@@ -84,4 +84,8 @@ final class ConflictWindow {
     }
     return hash;
   }
+
+  long estimateBytes() {
+    return statements.estimateBytes();
+  }
 }

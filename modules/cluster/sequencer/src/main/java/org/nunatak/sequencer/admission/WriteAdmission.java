@@ -191,4 +191,9 @@ public final class WriteAdmission {
               TouchedRanges.find(record, context.getState().getRangeMap()));
     };
   }
+
+  /** Returns the heap of the windows of recent changes and terms. */
+  public long estimateBytes() {
+    return validator.estimateBytes() + terms.estimateBytes();
+  }
 }

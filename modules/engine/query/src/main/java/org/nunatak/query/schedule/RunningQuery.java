@@ -24,6 +24,9 @@ public final class RunningQuery implements AutoCloseable {
   /** A shorter sleep is postponed, because each wakeup is costly. */
   private static final long MIN_SLEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
+  /** The many short arrays and buffers of a long query, which are not reserved one by one. */
+  private static final long LONG_QUERY_BYTES = 192 << 10;
+
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   /** The CPU time of a platform thread that needs no further charge. */
@@ -100,6 +103,7 @@ public final class RunningQuery implements AutoCloseable {
   private synchronized void admitAsLong() {
     if (!isLong()) {
       deadline.markLongRequest();
+      operatorAccount.reserveBytes(LONG_QUERY_BYTES);
       lastActiveNanos = System.nanoTime();
       coreShare = scheduler.admitLongQuery(this);
     }

@@ -65,4 +65,13 @@ public final class VersionBatch {
     }
     return sortedRows;
   }
+
+  /** Returns the size of the buffers. */
+  public long estimateBytes() {
+    long wordCount = 0;
+    for (LongArrayList rows : rowsByOrder) {
+      wordCount += rows.elements().length;
+    }
+    return wordCount * Long.BYTES;
+  }
 }
