@@ -40,7 +40,10 @@ The machine was too busy for that to resolve 3%. In a profile at that peak, acco
 ## Found afterwards
 
 - An independent tester (a model) ended a node of `320m` with 40 staged queries beside 12 large updates, in two of two runs. The heap held pages that a stage had fetched
-  without a window, the locks of spill files, and 18 MiB of decoded records in a cache of 4 MiB that weighed terms by their encoded size. These are now counted.
+  without a window, the locks of spill files, and 18 MiB of decoded records behind a cache of 4 MiB. Counting the first two, and weighing cached terms by their decoded size, did not suffice:
+  a node still ended in two of five runs. Samples of old objects then showed the replica's version batch with its sorted copy, the leader's conflict window, and short buffers of each stage.
+  With those counted too, no node ended in six runs, and at most 122 of 139 MiB survived a full collection. But three runs without any of these changes also ended none, so `mixed_memory_pressure` stays a known issue.
+  On such a heap the program itself takes most of the headroom.
 - Optional memory could fill the limit of a request or its user, so that a query which could have spilled got 413. It now gets at most 15% of the heap, or half of a user's limit.
 
 ## Open
