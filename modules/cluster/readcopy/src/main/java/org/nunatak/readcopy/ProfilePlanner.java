@@ -101,7 +101,7 @@ final class ProfilePlanner {
     profilesById.values().forEach(profile -> columns.addAll(profile.columns));
     for (ShapeDemand shape : shapesByKey.values()) {
       // A single query is not worth a measurement.
-      if (shape.getSavedNanos(nowNanos) >= CopyCosts.computeNanosPerSecond(0, IDLE_RECORD_RATE)) {
+      if (isFrequent(shape, nowNanos)) {
         columns.addAll(shape.columns);
       }
     }
@@ -216,6 +216,7 @@ final class ProfilePlanner {
         profile =
             chooseProfile(columns, shape.getSavedNanos(nowNanos), byteLimit, nodeCount, nowNanos);
       } while (profile == null
+          && isFrequent(shape, nowNanos)
           && (sumBytes(columns) > byteLimit || countNodesPerProfile(nodeCount) < MIN_NODE_COUNT)
           && omitLargestTerms(columns));
       if (profile != null) {
@@ -370,6 +371,10 @@ final class ProfilePlanner {
 
   private ProfileMessages.Holdings getHoldings(long nodeId) {
     return requireNonNull(holdingsByNode.get(nodeId));
+  }
+
+  private static boolean isFrequent(ShapeDemand shape, long nowNanos) {
+    return shape.getSavedNanos(nowNanos) >= CopyCosts.computeNanosPerSecond(0, IDLE_RECORD_RATE);
   }
 
   private static boolean isMature(Profile profile, long nowNanos) {

@@ -38,7 +38,7 @@ public final class RoundTrace {
 
   /** Adds a round of one call that another node has made for the request. */
   public void addCall(String cause) {
-    roundsByCause.merge(cause, new Rounds(1, 1), Rounds::add);
+    roundsByCause.merge(cause, new Rounds(HOPS_PER_ROUND, 1), Rounds::add);
   }
 
   /** Returns the rounds by the name of their method. */
