@@ -67,6 +67,7 @@ An entry describes the code as it was at the time; [docs/](../README.md#document
 - [Stages that wait for a silent node](stalled-stages.md)
 - [Terms of large queries in a large cluster](remote-terms.md)
 - [Reads when a node holds an eighth of the graph](small-budgets.md)
+- [Copies of columns, and forwarded queries](column-copies.md)
 - [One table of costs](cost-model.md)
 - [The fixed cost of a query](speculative-queries.md)
 - [The CPU time of a short query](query-cpu-time.md)
