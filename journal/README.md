@@ -33,6 +33,8 @@ An entry describes the code as it was at the time; [docs/](../README.md#document
 - [The cost of filtering the log for many nodes](log-delivery.md)
 - [Relays](relays.md)
 - [Slow machines on the path of a commit](commit-tails.md)
+- [Elections without a fault, and a control plane that rests](elections.md)
+- [Dedicated voters](dedicated-voters.md)
 - [Hot subjects on 12 nodes](hot-subjects.md)
 - [Admission of commits](commit-admission.md)
 - [Snapshots in a large cluster](snapshots.md)

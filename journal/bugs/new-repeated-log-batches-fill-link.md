@@ -1,6 +1,6 @@
 # New bug: repeated batches of the log filled a narrow link
 
-**Found by** an independent tester of outages (a model). Partly fixed: the elections remain.
+**Found by** an independent tester of outages (a model). The elections were [fixed later](../elections.md).
 
 **How it showed.** Three nodes had links of 40 Mbit/s, and 16 clients inserted 20,000 integers per update. The leader changed without a fault, and one follower acknowledged no update for up to 62 s.
 The fixer then found a simpler case: a voter that missed 100 such updates, and returned on 20 Mbit/s to an idle cluster, received 174 MB for a store of 70 MiB and had not caught up after 80 s.
@@ -27,7 +27,7 @@ The bulk connection also raised the count at 100 Mbit/s, from 2 to 7, and was dr
 
 **Cost.** A lost append of 1 MiB that no later one exposes is repeated after 3.2 s; one below 16 KiB as before. After timeouts, a voter may wait up to 1.9 s for a silent source, as other nodes did already.
 
-**Open.** Heartbeats still wait behind appends of up to 1 MiB, and a leader whose link is saturated hands over every 30 s. Suppressing that handover would also keep a leader whose link alone is narrow.
+**Left open then.** Heartbeats still wait behind appends of up to 1 MiB, and a leader whose link is saturated hands over every 30 s. Suppressing that handover would also keep a leader whose link alone is narrow.
 `test_saturated_link_election` shows it. With a load average above 100 on 32 cores, the same updates ended leaderships without any limit on the links, before the fix too, so the last column is noisy. The control of that test failed twice at that load, and passed once below it. A pushed part that arrives after the longest timeout, 1.9 s, is still discarded.
 
 **Tests.** `SlowLogStreamTest` and `SlowLinkTest.doesNotRepeatBatchesThatTakeLongerThanTheResendInterval` failed without the fix.

@@ -27,6 +27,9 @@ import org.nunatak.storage.StoreMaintenance;
 public final class NodeMetrics implements AutoCloseable {
   private static final Duration STATUS_CACHE_DURATION = Duration.ofSeconds(2);
 
+  /** Lets the gauges of one scrape share a report, whose creation reads every range. */
+  private static final Duration REPORT_CACHE_DURATION = Duration.ofMillis(250);
+
   private final MeterRegistry registry;
   private final JvmGcMetrics collectorMetrics = new JvmGcMetrics();
 
@@ -100,10 +103,12 @@ public final class NodeMetrics implements AutoCloseable {
         ClusterStatus::retainedLogBytes);
 
     Supplier<Optional<StatusReport.NodeReport>> report =
-        () ->
-            status.get().stream()
-                .flatMap(cluster -> StatusReports.createNodeReports(cluster).stream())
-                .findAny();
+        Suppliers.memoizeWithExpiration(
+            () ->
+                status.get().stream()
+                    .flatMap(cluster -> StatusReports.createNodeReports(cluster).stream())
+                    .findAny(),
+            REPORT_CACHE_DURATION);
     addGauge(
         report,
         "leader",

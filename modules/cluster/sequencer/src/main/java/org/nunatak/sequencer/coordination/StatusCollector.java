@@ -2,6 +2,7 @@ package org.nunatak.sequencer.coordination;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import java.time.Duration;
@@ -9,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.ClusterStatus;
 import org.nunatak.protocol.ClusterSummary;
@@ -38,6 +40,9 @@ public final class StatusCollector {
   /** The first one is the newest that is older than {@link #LAG_LIMIT}, if any is. */
   private final List<Sample> samples = new ArrayList<>();
 
+  /** All nodes ask for a summary at each scrape, and computing this reads every range. */
+  private Supplier<Boolean> isSettledInTick = Suppliers.memoize(this::isClusterSettled);
+
   public StatusCollector(
       LeaderContext context,
       AcknowledgementTracker acknowledgements,
@@ -62,6 +67,7 @@ public final class StatusCollector {
   }
 
   public void tick() {
+    isSettledInTick = Suppliers.memoize(this::isClusterSettled);
     samples.add(takeSample());
     while (samples.size() > 1 && getAge(samples.get(1)).compareTo(LAG_LIMIT) > 0) {
       samples.removeFirst();
@@ -116,7 +122,7 @@ public final class StatusCollector {
             context.committedLog().getHead().position(),
             acknowledgements.getSnapshot(),
             context.committedLog().getRetainedBytes(),
-            isClusterSettled(),
+            isSettledInTick.get(),
             (int) unreachableCount,
             node == null ? null : createNodeStatus(node)));
   }
