@@ -72,6 +72,14 @@ the stage. In the simulation, a stage of 100 ms with a silent owner ends within 
 uneven, and most may be empty, so the median alone cannot show that one is late: a replica repeats it after twice its own time too. That gain was not measured.
 A node that dies with rows for a later stage still costs the attempt.
 
+On six processes with 1.5 million triples, no copies and `--distributed-queries always`, three clients ran 80 queries/s for 32 s while one node was paused
+for 6 s and another killed (one run). No answer was wrong or failed, the longest stall was 125 ms, and two attempts were repeated, both after the kill.
+
+## Memory
+
+Received pages and inline blocks are now reserved. That did not end `test_mixed_memory_pressure`, in which a node ran out of heap in three of four runs. In a dump
+of 134 MiB, memtables held 32 and `VersionBatch` 25, against 6 for inline blocks. The encoding buffers of `BlockCodec` (3 MiB there) and pages on their sender are still in no account.
+
 ## Remaining design, by expected gain
 
 1. **Spread each kind of subject over all nodes.** A replica group holds adjacent ranges, so a kind with 7% of the statements is scanned and sent by 14 of 200 nodes, as in the
