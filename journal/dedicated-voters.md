@@ -28,7 +28,7 @@ The election timeout stays at 500 to 700 ms. Dedicated voters draw from its firs
 ## Results
 
 `DedicatedVoterPolicyTest` grows, shrinks, loses a voter and a zone, and runs short of disk space in the balancer's model, and ends with no further action each time. On 24 nodes in one process, the leader and two voters
-stored nothing after a load of 1.5 million triples, and there was no election after the first. The gain in latency needs separate machines, and has not been measured.
+stored nothing after a load of 1.5 million triples, which caused no election; [an overload afterwards did](elections.md#causes). The gain in latency needs separate machines, and has not been measured.
 
 ## Open
 

@@ -28,7 +28,10 @@ alone does not help against a standing queue. The keep-alives alone are shown by
 the search on another thread was not measured.
 
 The handovers under heavy queries did not reproduce, even before these changes: five nodes with 3 million triples and 40 sorting clients had none in 80 s, once on 11 cores and once on 3.
-That build already had fair shares of a node.
+That build already had fair shares of a node. The new build had none on 11 cores either.
+
+**Still open.** 24 nodes in one JVM of 6 GB, at a load average near 100 on 32 cores, had three `leader_timeout` elections and 30 relay changes in one run of `bench`, and 117 requests failed.
+Several HTTP threads were blocked for over 2 s at the same moments, so the whole process probably stalled. The cause was not established.
 
 **The price.** A leader that is both slow and sending bulk data stays, and so does one whose host stalls it only part of the time. A voter has one more connection per voter and relay.
 The heartbeats to all nodes still share the control connection, so `/health` can fail on a saturated link.
