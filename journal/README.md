@@ -63,6 +63,7 @@ An entry describes the code as it was at the time; [docs/](../README.md#document
 - [Finding and removing cliffs in analytic queries](analytic-cliffs.md)
 - [Joins over data on other nodes](remote-reads.md)
 - [Terms travel with rows](row-terms.md)
+- [Fewer rounds without copies: forwarded lookups, planning and adjacency](forwarded-lookups.md)
 - [Read copies](read-copies.md)
 - [Joins and aggregates across nodes](distributed-joins.md)
 - [Where the stages of a query run](stage-placement.md)
