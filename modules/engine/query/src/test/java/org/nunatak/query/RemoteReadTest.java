@@ -151,6 +151,7 @@ class RemoteReadTest {
         "SELECT * { { ?a :parent :item%1$d } UNION { :item%1$d :parent ?a } OPTIONAL { ?a :next/:label ?b } }",
         "SELECT * { :item%d :parent ?a . GRAPH ?g { ?a :class ?c } ?c :label ?label }",
         "SELECT * { :item%d :parent ?a . GRAPH :item1 { ?a :class+ ?c } }",
+        "SELECT * { :item%d :type ?c . GRAPH :item1 { ?a :class ?c } }",
         "SELECT * { :item%d ?p ?a . ?a ?q ?b }"
       })
   void chainsOfLookupsAgreeWithJena(String template) {

@@ -80,11 +80,8 @@ final class BoundQuad {
         || (isConstant(Quad.GRAPH) && !graphs.containsGraph(values[Quad.GRAPH]));
   }
 
-  /**
-   * Chooses the index. Between the graph-first order and another, the size of the first row's
-   * lookup decides, because graphs range from a few statements to most of the store.
-   */
-  AccessPath choosePath(Batch batch, boolean isDense, int sortSlot) {
+  /** Chooses among the orders that hold all graphs. */
+  AccessPath chooseTriplePath(boolean isDense, int sortSlot) {
     int boundMask = variableMask | constantMask;
     int nextPosition = ranges == null ? AccessPath.NO_POSITION : ranges.position();
     for (int position = 0; position < Quad.GRAPH && ranges == null; position++) {
@@ -92,7 +89,16 @@ final class BoundQuad {
         nextPosition = position;
       }
     }
-    AccessPath path = AccessPath.choosePath(boundMask, isDense ? constantMask : 0, nextPosition);
+    return AccessPath.choosePath(boundMask, isDense ? constantMask : 0, nextPosition);
+  }
+
+  /**
+   * Chooses the index. Between the graph-first order and another, the size of the first row's
+   * lookup decides, because graphs range from a few statements to most of the store.
+   */
+  AccessPath choosePath(Batch batch, boolean isDense, int sortSlot) {
+    int boundMask = variableMask | constantMask;
+    AccessPath path = chooseTriplePath(isDense, sortSlot);
     boolean isInNamedGraphs = operands[Quad.GRAPH] != Operands.NONE || values[Quad.GRAPH] != 0;
     // On other nodes, each estimate takes a round, which a subject's statements never repay.
     boolean isRemoteSubject = (boundMask >> Quad.SUBJECT & 1) != 0 && !source.isLocal();

@@ -63,6 +63,7 @@ public final class LookupStep extends Step {
   private final SlotSet boundSlots;
   private final boolean isLargeScan;
   private final boolean hasSubjectRestriction;
+  private boolean ignoresGraphOrder;
   private boolean filtersDuplicates;
   private @Nullable SortCutoff cutoff;
   private @Nullable KeyedScan keyedScan;
@@ -138,6 +139,12 @@ public final class LookupStep extends Step {
     int operand = quad.operands()[position];
     return (Operands.isConstant(operand) || boundSlots.contains(operand))
         && Operands.isConstant(quad.operands()[Pattern.Quad.PREDICATE]);
+  }
+
+  /** Spares a lookup the estimates by which it would choose the graph-first order. */
+  public LookupStep setIgnoresGraphOrder(boolean isIgnored) {
+    ignoresGraphOrder = isIgnored;
+    return this;
   }
 
   void setStar(IndexOrder order, Star operands) {
@@ -373,7 +380,11 @@ public final class LookupStep extends Step {
       boolean isDense = (variantKey & DENSE_BIT) != 0;
       BoundQuad bound = new BoundQuad(quad, variantKey & ~DENSE_BIT, driver.getBindings());
       AccessPath path =
-          requiredPath != null ? requiredPath : bound.choosePath(batch, isDense, demand.sortSlot());
+          requiredPath != null
+              ? requiredPath
+              : ignoresGraphOrder && hasKeys()
+                  ? bound.chooseTriplePath(isDense, demand.sortSlot())
+                  : bound.choosePath(batch, isDense, demand.sortSlot());
       RowReader reader =
           isOnOwner
               ? new MergingReader(driver.getBindings().source(), path.order())

@@ -154,15 +154,16 @@ final class CostModel {
             .addStep(
                 () ->
                     new LookupStep(
-                        quad,
-                        boundSlots,
-                        fanout >= LARGE_SCAN_ROW_COUNT,
-                        Double.isFinite(switchRowCount)
-                            ? new LookupStep.HashSwitch(
-                                buildHashJoin(quad, boundSlots),
-                                (long) switchRowCount,
-                                expectsSwitch)
-                            : null),
+                            quad,
+                            boundSlots,
+                            fanout >= LARGE_SCAN_ROW_COUNT,
+                            Double.isFinite(switchRowCount)
+                                ? new LookupStep.HashSwitch(
+                                    buildHashJoin(quad, boundSlots),
+                                    (long) switchRowCount,
+                                    expectsSwitch)
+                                : null)
+                        .setIgnoresGraphOrder(estimate.isInLargeGraph() && !inputs.isLocal()),
                 rowCount,
                 cost + seekCost)
             .bindSlots(quad.scope());

@@ -217,11 +217,13 @@ final class QuadEstimator {
         rowCount >= MIN_HUB_ROW_COUNT
             && rowCount >= statistics.getRowCount(source, general) / HUB_SHARE_DIVISOR;
     int graph = quad.operands()[Pattern.Quad.GRAPH];
+    boolean isInLargeGraph = false;
     if (Operands.isConstant(graph) && rowCount > SELECTIVE_ROW_COUNT) {
-      rowCount =
-          Math.min(rowCount, statistics.getGraphRowCount(source, bindings.getConstant(graph)));
+      long graphRowCount = statistics.getGraphRowCount(source, bindings.getConstant(graph));
+      isInLargeGraph = graphRowCount >= rowCount;
+      rowCount = Math.min(rowCount, graphRowCount);
     }
-    return new QuadEstimate(rowCount, isHub ? pattern : general, false);
+    return new QuadEstimate(rowCount, isHub ? pattern : general, false, isInLargeGraph);
   }
 
   private QuadEstimate restrictEstimate(
