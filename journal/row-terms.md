@@ -35,10 +35,28 @@ also reads ahead through its ranges. A node that no query reads fetches nothing.
   Together with terms on POS replies, that cut the lexicon messages of a cold cluster at 20 queries/s per
   node from 0.34 to 0.22 per query. Its p99 did not improve (49 ms before and 53 ms after, one run each).
 
-## Limits
+## From the heap to the disk
 
-This describes the first cache, which [a compressed one](small-budgets.md) has replaced.
-At an assumed 80 bytes per entry the cache holds 0.8 million terms per GB of `--memory`. With 750 million
-rows per node it therefore holds only the terms in use, and a query on cold subjects still pays the round.
-That size was not measured. A ring buffer in a mapped
-file would hold several times as many, but its writeback would compete with the fsyncs of commits.
+The cache, also [compressed](small-budgets.md), held only the terms in use. On 200 machines a query still made 3.0 calls to decode.
+
+| Option | Verdict |
+|---|---|
+| Terms in the SPO segments | Loads, compaction, copies and repair would all carry them, in a new durable format |
+| A hash table by ID in a mapped file | No duplicates, but building it writes pages at random, and a cold star reads one page per term |
+| Pages of 4 KiB in the order of the rows, in a temporary file | Chosen. A star reads one page, and the index takes 28 bytes of heap per page |
+
+The term of an ID never changes, so no page can be wrong, only incomplete. Readers therefore take no lock: they copy a page and verify its
+checksum, and one that was being overwritten reads as empty. An extent of up to 131,072 rows is built again once its misses and the change of
+its row count reach a 64th of its rows, and it reuses the terms that it has.
+
+In the setting of [forwarded lookups](forwarded-lookups.md), decoding fell from 2.07 calls and 0.65 rounds per query to 0.17 and 0.04.
+The price is space: the files took 101 MiB per copy of a graph whose indexes and lexicon take 101 MiB, probably because an object's term is
+repeated in each page that uses it. Leaving out the IRIs of objects was not tried. The files are also lost at a restart.
+
+- **Commits.** The log now sends a commit's new terms to the replicas of its SPO rows, which costs no message. Beside 200 commits/s,
+  decoding took 0.18 calls and 0.04 rounds. There is no run with complete pages and without this delivery.
+- **Fetching misses** twice a second, and rebuilding extents, then took 0.8 calls per query. Misses are now collected for 5 s, and a rebuild
+  uses the delivered terms. This was not measured again.
+- **The old mistake again.** The builder first ran at background priority. With 24 nodes in one process on a saturated machine, all event loops
+  stalled for up to 2.8 s during the build, and queries got 503. We suspect locks and safepoints that waited for starved builders. At the
+  priority of requests, one such run had no stall. The lexicon's side still runs in the background, so a build is slow without idle CPU.
