@@ -79,13 +79,27 @@ An independent tester (a model) read them and aimed faults at each promise. Scen
 | A copied log is unverified, and `chmod` stops nothing | Restores by `cp -a`, `cp -r` and `tar`; `chmod` and `chown` with a voter down | Held. A single node whose replica is then ahead of its log asks for `recover` |
 | Earlier releases open whole | Four nodes of 0.1.0, 0.2.0 and 0.3.0, stopped or killed under writes, with a lagging node; their full, incremental and extended backups | Held, with old snapshots and keys |
 
+A second tester (a model) took the open leads, the first one's fixes and the later changes. Each scenario on real processes ran once unless a row says otherwise.
+
+| Promise | Fault | Result |
+|---|---|---|
+| A term has one ID | An intact node reads or repairs the lexicon from a peer whose commits are then lost (simulation) | It kept wrong IDs in both cases; [fixed](lineage.md#terms-that-were-read-from-a-diverged-peer) |
+| An update conflicts if what it read has changed | 56 patterns, each with a concurrent commit, and again across an election; a sample of them with a large update | An aggregate under `GRAPH ?g` missed a new graph; fixed, and by the code for `SERVICE` there too |
+| One wrong clock of three has no effect | The founder's clock, with 20 seeds | In 2, a commit got its time just after the cluster had settled; fixed |
+| Updates are serializable; reads are current and untorn | Races of eight kinds with keyed retries, on 6 to 8 nodes, with pauses and kills of leaders, voters and column holders | Held in five runs. The last one added partitions and replacements of voters while snapshots were delegated |
+| Forwarded lookups, columns and stages change no answer | Queries compared with one node of 0.3.0, at current and old snapshots, across updates, loads, pauses and kills | Held in three runs, with 29,000 answers |
+| A dedicated voter answers like any node | 21 nodes: formats, datasets, snapshots, cancellation, disconnects, timeouts; the loss of a zone, and of all three such voters | Held. A result above 512 KiB is visibly aborted if the node that runs it fails while it streams |
+| A restored log is unverified | `rsync` onto a running voter, with four sets of options, with and without a restart of its peer | Held: 503 until the third voter returned |
+| A rolled-back voter overwrites nothing | Under a stale leader, during a change of voters, and from before the removal of all other voters (simulation, 29 seeds) | Held (`WitnessPollTest`) |
+| `recover` keeps what the replicas have | All logs are rolled back, on 3 and 4 nodes; then the voters' replicas too | It kept all commits; then it named the node that was ahead, and left it unchanged |
+
 Only read, or not tried:
 
-- A node that knows no later leadership can read the lexicon of a diverged peer beyond the fork, and may cache those IDs.
-- A new leader that has sampled two clocks takes the one closer to the last record. After a long outage, that can be a clock that is behind.
+- A new leader that has sampled two clocks takes the one closer to the last record. After a long outage, that can be a clock that is behind. Two clocks cannot show which is wrong.
+- A power loss in a node's first start, between the creation of its store directory and of its log, leaves that empty log unverified. That is safe, but it is the likely reason why `TrustedFiles` failed seed 12 at b29fad2b.
+- The first seed only ever joins a cluster. After `recover`, an emptied one can join the old cluster if only a removed node calls it.
 - A second `recover` from a survivor that has applied unconfirmed entries, but not the new timeline, may keep their old timestamps.
-- A voter whose log names only removed voters may never finish its poll, and then logs advice to run `recover`.
-- A rollback during a change of voters or under a stale leader; a late node racing the first write; restores by `rsync`; the editor in a browser; rolling upgrades.
+- A late node racing the first write; forwarded queries with credentials; a cloned snapshot delegate; the editor in a browser; rolling upgrades.
 
 ## Not tried
 
