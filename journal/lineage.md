@@ -46,8 +46,11 @@ rejoin as intact, and use them after the cluster had minted them for other terms
 | Replies name the replica's applied point, and `SourceGuard` checks the highest one against each heartbeat | Chosen. It costs three numbers per reply |
 
 The node halts without the flag `diverged`, because a restart discards its caches and copies. If the point is in a leadership that the leader does not know and beyond its log, the leader may
-be the outdated one, so the node only ignores it until that log reaches the position. Range reads and listings of term files carry the point. Stage results and forwarded lookups do not:
-they hold only terms of the query's snapshot, so a node would have to be cut off between such a query and applying that snapshot.
+be the outdated one, so the node only ignores it until that log reaches the position. Range reads, forwarded lookups and listings of term files carry the point. Stage results do not:
+they hold only terms of the query's snapshot, so a node would have to be cut off between such a query and applying that snapshot. The point also lacks a batch that its replica is just applying.
+
+A replica that repaired its lexicon from such a peer had those terms on its disk, where no restart removes them. `LexiconCopy` now stores a chunk only once the node has applied the
+source's point, so that it is either intact or diverged. Each chunk therefore waits for the node's lag behind its source; that cost was not measured.
 
 ## Tests
 

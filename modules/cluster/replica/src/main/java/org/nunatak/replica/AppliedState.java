@@ -15,6 +15,15 @@ import org.nunatak.protocol.SpanSet;
  */
 record AppliedState(
     long position, long hash, Lineage lineage, ClusterState cluster, Coverage coverage) {
+  /** Returns whether another history has {@code point}, which must not be beyond the position. */
+  boolean contradictsPoint(Lineage.Point point) {
+    Lineage.Mark mark = lineage.findMark(point.position());
+    return mark != null
+        && mark.leadershipId() != Lineage.UNKNOWN_LEADERSHIP
+        && point.leadershipId() > Lineage.NO_LEADERSHIP
+        && lineage.checkPoint(point) == Lineage.Verdict.CONTRADICTED;
+  }
+
   Lineage.Point getPoint() {
     return new Lineage.Point(lineage.getLastLeadershipId(), position, hash);
   }

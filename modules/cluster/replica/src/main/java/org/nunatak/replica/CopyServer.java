@@ -152,6 +152,7 @@ final class CopyServer {
         nextIndexes,
         Arrays.stream(termCounts).sum(),
         isComplete,
+        context.getState().getPoint(),
         chargeBytes(copy.limit(), byteCount));
   }
 

@@ -1,5 +1,6 @@
 package org.nunatak.replica;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -10,6 +11,7 @@ import org.nunatak.lexicon.Lexicon;
 import org.nunatak.lexicon.ShardDigest;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.Gap;
+import org.nunatak.protocol.Lineage;
 import org.nunatak.rpc.Peer;
 import org.nunatak.runtime.DivergenceException;
 import org.nunatak.runtime.StoreException;
@@ -20,6 +22,8 @@ import org.nunatak.term.TermBatch;
  * from the log. The applier records the log's terms for one such copy at a time.
  */
 final class LexiconCopy extends RangeCopy {
+  private static final Duration APPLY_TIMEOUT = Duration.ofSeconds(10);
+
   private final Lexicon lexicon;
 
   /** Interned one per task, so that the log's records are applied in between. */
@@ -62,6 +66,26 @@ final class LexiconCopy extends RangeCopy {
             limit),
         limit,
         isPrefixChecked ? this::addTerms : this::checkPrefix);
+  }
+
+  /**
+   * Waits until this node has applied the entries that minted the terms. If the cluster then loses
+   * those, this node counts as diverged too. See journal/lineage.md.
+   */
+  @Override
+  CompletableFuture<Void> confirmChunk(ReplicaMethods.CopiedChunk chunk) {
+    Lineage.Point point = ((ReplicaMethods.CopiedTerms) chunk).appliedPoint();
+    return Futures.waitAtMost(
+            context.loop(), context.writer().waitForApplied(point.position()), APPLY_TIMEOUT)
+        .thenRun(() -> {
+          AppliedState state = applier.getState();
+          if (state.position() < point.position() || state.contradictsPoint(point)) {
+            throw new StoreException(
+                StoreException.Code.UNAVAILABLE,
+                "this node has not applied position %d of node %s"
+                    .formatted(point.position(), source));
+          }
+        });
   }
 
   /** A load can mint terms faster than the throttle permits, so those are not throttled. */

@@ -67,6 +67,11 @@ abstract sealed class RangeCopy permits StatementCopy, LexiconCopy {
   /** Called when the source fails or refuses, after which the copy ends. */
   abstract void handleFailure(StoreException failure);
 
+  /** Completes once {@code chunk} may be stored. Called on any thread. */
+  CompletableFuture<Void> confirmChunk(ReplicaMethods.CopiedChunk chunk) {
+    return CompletableFuture.completedFuture(null);
+  }
+
   final boolean isOpen() {
     return !isCancelled && applier.getState().coverage().isOpen(part);
   }
@@ -104,7 +109,8 @@ abstract sealed class RangeCopy permits StatementCopy, LexiconCopy {
         shared
             .timeouts()
             .startCall(
-                source, timeout -> context.transport().call(source, method, request, timeout)),
+                source, timeout -> context.transport().call(source, method, request, timeout))
+            .thenCompose(chunk -> confirmChunk(chunk).thenApply(_ -> chunk)),
         context.loop(),
         chunk -> {
           isFetching = false;

@@ -92,6 +92,7 @@ public final class ReplicaMethods {
    * @param nextIndexes for each shard, the index that follows {@code batches}
    * @param termCount the number of terms in all requested shards of the source
    * @param isComplete whether the terms include everything up to the minimum position
+   * @param appliedPoint that of the source after it has read the terms
    */
   record CopiedTerms(
       List<TermBatch> batches,
@@ -99,6 +100,7 @@ public final class ReplicaMethods {
       long[] nextIndexes,
       long termCount,
       boolean isComplete,
+      Lineage.Point appliedPoint,
       long delayNanos)
       implements CopiedChunk {
     @Override

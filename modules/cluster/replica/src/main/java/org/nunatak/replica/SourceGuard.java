@@ -26,7 +26,11 @@ final class SourceGuard {
     Lineage.Point point = context.leaderTracker().getSourcePoint();
     AppliedState state = context.getState();
     if (point.position() <= state.position()) {
-      return checkAppliedPoint(point, state.lineage());
+      if (state.contradictsPoint(point)) {
+        haltNode(point);
+        return false;
+      }
+      return true;
     }
     long leadershipId = heartbeat.lineage().getLastLeadershipId();
     return switch (heartbeat.lineage().checkPoint(point)) {
@@ -44,17 +48,6 @@ final class SourceGuard {
         yield leadershipId == confirmedLeadershipId;
       }
     };
-  }
-
-  private boolean checkAppliedPoint(Lineage.Point point, Lineage lineage) {
-    Lineage.Mark mark = lineage.findMark(point.position());
-    if (mark != null
-        && mark.leadershipId() != Lineage.UNKNOWN_LEADERSHIP
-        && lineage.checkPoint(point) == Lineage.Verdict.CONTRADICTED) {
-      haltNode(point);
-      return false;
-    }
-    return true;
   }
 
   /** Returns false if the contradicted {@code point} may instead be a successor's of the sender. */

@@ -28,6 +28,7 @@ import org.nunatak.protocol.LeaderTracker;
 import org.nunatak.protocol.Lineage;
 import org.nunatak.protocol.LogFetch;
 import org.nunatak.protocol.Span;
+import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.DivergenceException;
 import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.StoreException;
@@ -325,6 +326,60 @@ final class DivergedNodeTest {
     assertThat(simulation.await(findIds(reader, lostTerms, snapshot)))
         .containsOnly(TermIds.UNBOUND);
     commitQuads(reader, 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRepairedLexiconDoesNotKeepTheTermsOfLostCommits(boolean copiesDivergedNode) {
+    startCluster(12);
+    simulation.runFor(TIMEOUT);
+    ClusterState state = getGateway(diverged).getClusterState();
+    List<Member> replicas =
+        state.getRangeMap().getRanges(Keyspace.LEXICON).stream()
+            .map(range ->
+                range.voters().stream()
+                    .filter(nodeId -> !state.getLogVoters().contains(nodeId))
+                    .map(cluster::findMember)
+                    .toList())
+            .filter(nonVoters -> nonVoters.size() > 1)
+            .findFirst()
+            .orElseThrow();
+    Member damaged = replicas.getFirst();
+    diverged = replicas.getLast();
+    others =
+        cluster.listMembers().stream()
+            .filter(member -> member != damaged && member != diverged)
+            .toList();
+    internTerms("early");
+    simulation.runFor(Duration.ofSeconds(1));
+    simulation.await(damaged.getSession().getNode().prepareShutdown());
+    damaged.getMachine().kill();
+    Disk lexicon =
+        damaged
+            .getMachine()
+            .getDisk()
+            .openDirectory(damaged.getStorePath())
+            .openDirectory("lexicon");
+    lexicon.listNames().forEach(lexicon::delete);
+    simulation.runFor(Duration.ofSeconds(1));
+    List<Runnable> rollbacks = takeDeviceSnapshots();
+    TermBatch lostTerms = internTerms("lost");
+    simulation.runFor(Duration.ofSeconds(1));
+    others.forEach(member -> member.getMachine().crash());
+    if (!copiesDivergedNode) {
+      diverged.getMachine().kill();
+    }
+    cluster.startMember(damaged);
+    simulation.runFor(TIMEOUT.multipliedBy(3));
+    diverged.getMachine().kill();
+    rollbacks.forEach(Runnable::run);
+    others.forEach(cluster::startMember);
+    simulation.runFor(TIMEOUT);
+
+    long snapshot = simulation.await(commitQuad(others.getFirst()));
+    long[] ids = simulation.await(findIds(damaged, lostTerms, snapshot));
+
+    assertThat(ids).containsOnly(TermIds.UNBOUND);
   }
 
   private void restartLeaders(int restartCount) {
