@@ -1,6 +1,8 @@
 package org.nunatak.clustersimulation;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.simulatedruntime.SimulatedDisk;
 import org.nunatak.simulatedruntime.SimulatedNode;
@@ -10,6 +12,7 @@ final class Member {
   private final SimulatedNode machine;
   private final String zone;
   private final SimulatedDisk systemDisk = new SimulatedDisk(0);
+  private final Set<String> incompleteStorePaths = new HashSet<>();
   private @Nullable Session session;
   private long nodeId;
   private boolean isRetired;
@@ -85,6 +88,20 @@ final class Member {
 
   String getStorePath() {
     return "store-" + nodeId;
+  }
+
+  /** Notes the stores without a log of identities that have never run. Called before each start. */
+  void recordIncompleteStores() {
+    SimulatedDisk disk = machine.getDisk();
+    disk.listNames().stream()
+        .filter(name -> name.startsWith("store-") && !name.equals(getStorePath()))
+        .filter(name -> !disk.getFileSizes().containsKey(name + "/log/state"))
+        .forEach(incompleteStorePaths::add);
+  }
+
+  /** Returns whether the current identity's first start ended between its store and its log. */
+  boolean hadIncompleteStore() {
+    return incompleteStorePaths.contains(getStorePath());
   }
 
   /** Returns whether the log of the current identity counts as complete. */

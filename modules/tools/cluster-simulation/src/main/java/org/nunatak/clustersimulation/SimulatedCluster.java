@@ -131,6 +131,7 @@ final class SimulatedCluster {
     machine.restart();
     // A container volume changes the owner and mode of all files before each start.
     machine.getDisk().changeAttributes();
+    member.recordIncompleteStores();
     TappedTransport transport =
         new TappedTransport(
             machine.getTransport(),

@@ -28,7 +28,8 @@ final class TrustedFiles {
     if (outdatedMembers.remove(member)) {
       recorder.check(
           this, !member.hasVerifiedLog(), "%s trusts an outdated copy of its log", member);
-    } else if (!damagedMembers.contains(member)) {
+    } else if (!damagedMembers.contains(member) && !member.hadIncompleteStore()) {
+      // A node cannot distinguish a log that it has never created from a deleted one.
       recorder.check(this, member.hasVerifiedLog(), "%s distrusts its intact log", member);
     }
   }
