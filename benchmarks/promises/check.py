@@ -8,6 +8,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 from pathlib import Path
 
+from clients import get_subjects
 from history import (
     MARKER_GROUP,
     STATUS_NOT_SENT,
@@ -163,10 +164,13 @@ class Checker:
 
     def check_conflicts(self) -> Iterator[str]:
         changes = defaultdict(list)
+        adds_by_subject = defaultdict(list)
         for timestamp, write_id in self.commits:
             write = self.writes[write_id]
             for statement in flatten_statements(write.adds) | flatten_statements(write.retractions):
                 changes[statement].append((timestamp, write_id))
+            for group, row in flatten_statements(write.adds):
+                adds_by_subject[group, row.split("\t")[0]].append((timestamp, write_id, row))
         for write_id, attempts in self.attempts.items():
             write = self.writes[write_id]
             base = write.base_snapshot or self.get_observed_timestamp(self.get_start_time(write_id))
@@ -179,6 +183,18 @@ class Checker:
             commit_timestamp = self.timestamps.get(write_id, 0)
             if write.base_snapshot and collisions and min(collisions)[0] < commit_timestamp:
                 yield f"{write_id}, base {base}, committed despite {min(collisions)}"
+            if write.kind == "delete_where":
+                # It reads one subject, so a statement that this subject gains conflicts too.
+                group = next(name for name in write.adds if name != MARKER_GROUP)
+                adds = adds_by_subject[group, get_subjects(group)[0]]
+                for timestamp, other_id, row in adds[bisect.bisect_left(adds, (base + 1,)) :]:
+                    if other_id == write_id or row in write.retractions.get(group, []):
+                        continue
+                    collisions.add((timestamp, other_id))
+                    if timestamp < commit_timestamp and not any(
+                        timestamp < later < commit_timestamp for later, _ in changes[group, row]
+                    ):
+                        yield f"{write_id}, base {base}, missed {row!r}, added at {timestamp}"
             for attempt in attempts:
                 if attempt.status == 409 and not any(
                     self.get_start_time(other_id) < attempt.end_time for _, other_id in collisions
