@@ -90,13 +90,13 @@ A second tester (a model) took the open leads, the first one's fixes and the lat
 | Forwarded lookups, columns and stages change no answer | Queries compared with one node of 0.3.0, at current and old snapshots, across updates, loads, pauses and kills | Held in three runs, with 29,000 answers |
 | A dedicated voter answers like any node | 21 nodes: formats, datasets, snapshots, cancellation, disconnects, timeouts; the loss of a zone, and of all three such voters | Held. A result above 512 KiB is visibly aborted if the node that runs it fails while it streams |
 | A restored log is unverified | `rsync` onto a running voter, with four sets of options, with and without a restart of its peer | Held: 503 until the third voter returned |
+| An intact log is trusted | A power loss in a node's first start, between its store directory and its log (simulation) | That empty log is unverified, which is safe. `TrustedFiles` now permits it |
 | A rolled-back voter overwrites nothing | Under a stale leader, during a change of voters, and from before the removal of all other voters (simulation, 29 seeds) | Held (`WitnessPollTest`) |
 | `recover` keeps what the replicas have | All logs are rolled back, on 3 and 4 nodes; then the voters' replicas too | It kept all commits; then it named the node that was ahead, and left it unchanged |
 
 Only read, or not tried:
 
 - A new leader that has sampled two clocks takes the one closer to the last record. After a long outage, that can be a clock that is behind. Two clocks cannot show which is wrong.
-- A power loss in a node's first start, between the creation of its store directory and of its log, leaves that empty log unverified. That is safe, but it is the likely reason why `TrustedFiles` failed seed 12 at b29fad2b.
 - The first seed only ever joins a cluster. After `recover`, an emptied one can join the old cluster if only a removed node calls it.
 - A second `recover` from a survivor that has applied unconfirmed entries, but not the new timeline, may keep their old timestamps.
 - A late node racing the first write; forwarded queries with credentials; a cloned snapshot delegate; the editor in a browser; rolling upgrades.
