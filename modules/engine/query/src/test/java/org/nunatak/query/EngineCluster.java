@@ -30,7 +30,7 @@ import org.nunatak.runtime.memory.NodeMemory;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.term.TermBatch;
 
-/** In-process nodes with an engine each. Queries run on the last node. */
+/** In-process nodes with an engine each. Queries run on the last node by default. */
 final class EngineCluster implements AutoCloseable {
   static final String NAMESPACE = "http://example.org/";
   static final Duration TIMEOUT = Duration.ofMinutes(2);
@@ -42,7 +42,8 @@ final class EngineCluster implements AutoCloseable {
   private final NodeMemory memory;
 
   private final List<NodeMemory> memories = new ArrayList<>();
-  private final Gateway gateway;
+  private Gateway gateway;
+  private int coordinatorIndex;
 
   EngineCluster(Path directory, int nodeCount, long heapByteLimit, long spillByteLimit) {
     this(directory, nodeCount, 4L << 30, heapByteLimit, spillByteLimit);
@@ -61,7 +62,8 @@ final class EngineCluster implements AutoCloseable {
               new MemoryLimits(heapByteLimit, spillByteLimit, directory.resolve("spill")),
               LongUnaryOperator.identity()));
     }
-    gateway = cluster.getGateway(nodeCount - 1);
+    coordinatorIndex = nodeCount - 1;
+    gateway = cluster.getGateway(coordinatorIndex);
     cluster.waitUntilSettled();
   }
 
@@ -87,7 +89,12 @@ final class EngineCluster implements AutoCloseable {
   }
 
   QueryEngine getEngine() {
-    return engines.getLast();
+    return engines.get(coordinatorIndex);
+  }
+
+  void setCoordinator(int nodeIndex) {
+    coordinatorIndex = nodeIndex;
+    gateway = cluster.getGateway(nodeIndex);
   }
 
   List<QueryEngine> getEngines() {

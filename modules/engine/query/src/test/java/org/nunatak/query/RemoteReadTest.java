@@ -162,9 +162,10 @@ class RemoteReadTest {
   void replicasForwardTheNextLookups() throws InterruptedException {
     String template = "SELECT * { :item%d :next ?a . ?b :next ?a . ?b :parent ?c . ?d :parent ?c }";
     RoundTrace.Rounds forwarded = null;
-    // One replica group has all ranges until the balancer has moved some.
+    // Nothing is forwarded unless two groups other than the coordinator's have the keys.
     for (int attempt = 0; attempt < 300 && forwarded == null; attempt++) {
       Thread.sleep(attempt == 0 ? 0 : 200);
+      cluster.setCoordinator(attempt % cluster.getEngines().size());
       forwarded = traceQueries(template, 1, 250).getRoundsByCause().get("query.forward");
     }
     assertThat(requireNonNull(forwarded).roundCount())
