@@ -147,3 +147,42 @@ Each of three rounds ran the versions in this order, and then Virtuoso. Cells li
 | Load, 1,000 triples/s | 116, 116, 117 | 317, 316, 312 | 317, 316, 317 |
 | Analytic geometric mean | 156, 151, 137 | 86, 80, 90 | 82, 84, 86 |
 | That over the mean of the four clients alone | 1.91, 1.88, 1.95 | 2.32, 2.42, 2.54 | 2.84, 3.03, 2.79 |
+
+## Development builds of 0.4.0 against 0.3.0
+
+Each comparison alternated 54b82345 and the named commit three times on an otherwise idle machine with 32 cores. Cells list the runs in order. No answer was wrong.
+
+### Three nodes
+
+981e06b1 has the memory accounts, fair shares, serializable updates and the new rules for keys and times, but not yet column copies.
+The nodes had 16 cores and the driver the others, with 10 million triples. The question was what those changes cost.
+
+| | 54b82345 | 981e06b1 |
+|---|---|---|
+| Queries/s, 32 clients | 33,552, 37,549, 36,303 | 35,021, 36,223, 35,400 |
+| Analytic geometric mean, ms | 7.9, 7.6, 7.5 | 7.8, 7.5, 8.3 |
+| Commits/s, 150 clients | 16,807, 17,823, 16,837 | 17,359, 16,352, 16,113 |
+| Load, s | 9.8, 8.0, 9.2 | 9.9, 9.6, 9.8 |
+
+The medians are 2.5 to 6.5% worse. Only that of commits lies outside the earlier range.
+
+### 24 nodes that each hold an eighth of the graph
+
+`benchmarks/stand_in/run.py` with 24 processes, 20 million triples and
+`--memory 2g --cores 2 --text-index=false --max-range-size 4m --added-round-trip 3ms`. Caches and copies had 50 MiB, divided to suit each design:
+37 and 13 for 54b82345, 8 and 42 for 6a61c092. The row terms on disk of 6a61c092 come on top of that, so the comparison favours it.
+Queries ran at 2,000/s for 12 s after 55 s, and then commits at 2,000/s for 8 s after 15 s.
+
+| | 54b82345 | 6a61c092 |
+|---|---|---|
+| Query p50, ms | 16.1, 15.7, 15.7 | 11.8, 11.3, 11.2 |
+| Query p99, ms | 32.8, 33.0, 33.3 | 19.5, 20.6, 23.3 |
+| Read calls per query, without the snapshot | 4.57, 4.17, 4.49 | 1.72, 1.78, 2.06 |
+| All messages between nodes per query | 8.3, 7.8, 8.2 | 5.3, 5.5, 6.0 |
+| CPU of all nodes per query, ms | 5.5, 5.5, 5.1 | 4.4, 4.6, 4.0 |
+| Commit p50, ms | 44.3, 46.1, 46.6 | 42.2, 37.1, 36.4 |
+| Commit p99, ms | 98, 106, 120 | 89, 63, 60 |
+| Cores during the commits | 18.8, 19.4, 19.4 | 18.1, 15.3, 14.3 |
+
+Read rounds fell from 2.5 to 2.8 to between 1.25 and 1.4. That build itself reported 0.8 to 0.9, because it counted a forwarded query as half a round;
+the missing half is added here, and the counter has been corrected.

@@ -116,7 +116,7 @@ class LocalNode:
                 stderr=log,
                 start_new_session=True,
             )
-        self._process_id_file.write_text(str(process.pid))
+        self._process_id_file.write_text(f"{process.pid}\n")
 
     def send_signal(self, signal_number: signal.Signals) -> None:
         if process_id := self.find_process_id():

@@ -90,7 +90,7 @@ def add_shares(column: Column, section: str, values: dict[str, float], divisor: 
             column[section, name] = value / divisor
 
 
-def summarize_nodes(nodes: list[Any]) -> Column:
+def summarize_nodes(nodes: list[Any], has_queries: bool) -> Column:
     column: Column = {("Step", "nodes measured"): len(nodes)}
     increases = sum_by_key(item for node in nodes for item in node["increases"].items())
     gauges = sum_by_key(item for node in nodes for item in node["gauges"].items())
@@ -113,7 +113,7 @@ def summarize_nodes(nodes: list[Any]) -> Column:
     column["Machines", "copies per node, MB"] = copy_bytes / len(nodes) / 1e6
     column["Machines", "nodes filling copies"] = gauges["copies_filling"]
     messages = select_metric(rates, "rpc_requests_total")
-    if query_rate := select_metric(rates, "requests_total")["query"]:
+    if has_queries and (query_rate := select_metric(rates, "requests_total")["query"]):
         column["Per query", "CPU of all nodes, ms"] = 1000 * sum(cores.values()) / query_rate
         column["Per query", "messages of all kinds"] = sum(messages.values()) / query_rate
         for unit in ("rounds", "calls"):
@@ -149,7 +149,8 @@ def summarize_step(step: Any) -> Column:
             column["Machines", f"{label}, maximum"] = max(host[key] for host in hosts)
         column["Machines", "MB/s sent by all"] = sum(host["sent_bytes"] for host in hosts) / 1e6
     if nodes := [node for result in results for node in result.get("nodes", {}).values()]:
-        column |= summarize_nodes(nodes)
+        has_queries = any(section in ("Queries", "Analytic") for section, _ in column)
+        column |= summarize_nodes(nodes, has_queries)
     return column
 
 
