@@ -73,6 +73,10 @@ One run of 7,500 checked queries, at 300 a second; times mean nothing there.
 The goal of 2 calls and 2 rounds with the snapshot's **was missed**. Five shapes did not fit whole. The coordinator placed all shapes
 within two seconds and moved none afterwards. Filling took over two minutes, probably because the background threads got little CPU on that machine.
 
+With three replicas, 2 million triples, opaque IRIs, uniform keys, 20 commits/s and a load of 1% of the graph every 20 s, all answers were right, but only 41% of
+the queries were forwarded, and nodes were still copying after 100 s. The likely causes are that a load too short for a head start opens a gap in every
+layer, which withdraws the routes for seconds, and that the growth made the coordinator pack profiles again.
+
 ## Mistakes
 
 - Terms filled the budget, after which a new column of statements never fitted. Statements now displace terms.

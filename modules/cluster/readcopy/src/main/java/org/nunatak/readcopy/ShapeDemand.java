@@ -63,8 +63,11 @@ final class ShapeDemand {
 
   /** Returns the CPU time per second that forwarding saves, which itself takes one call. */
   double getSavedNanos(long nowNanos) {
+    // Only a shape that was placed in part keeps making calls on its holders.
+    double remainingCallCount =
+        placedColumns.isEmpty() || placedColumns.equals(columns) ? 0 : holderCallsPerQuery;
     return getRate(nowNanos)
-        * Math.max(0, callsPerQuery - holderCallsPerQuery - 1)
+        * Math.max(0, callsPerQuery - remainingCallCount - 1)
         * CopyCosts.CALL_NANOS;
   }
 
