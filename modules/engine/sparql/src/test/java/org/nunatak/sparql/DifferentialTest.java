@@ -89,13 +89,12 @@ class DifferentialTest {
     }
   }
 
-  /** The smaller budget holds only some chunks, so that reads combine copies and replicas. */
-  @ParameterizedTest
-  @ValueSource(longs = {16 << 10, 1 << 30})
-  void agreesWithJenaOnReadCopies(long copyByteLimit) throws InterruptedException {
+  /** {@link #agreesWithJenaOnCopiedColumns} has the reads that combine copies and replicas. */
+  @Test
+  void agreesWithJenaOnReadCopies() throws InterruptedException {
     forcedPlanCount = 1;
     try (TestCluster cluster =
-        new TestCluster(directory, 6, createSettings(16 << 10, copyByteLimit), _ -> false)) {
+        new TestCluster(directory, 6, createSettings(16 << 10, 1 << 30), _ -> false)) {
       RandomSparql warmUp = new RandomSparql(0, true);
       cluster.runUpdate("INSERT DATA { " + warmUp.generateComponents(300) + " }");
       cluster.waitUntilCopied();
