@@ -14,7 +14,7 @@ final class ColumnCopyTest {
     Scenario large = Scenario.createLarge(seed, 8);
     Scenario scenario =
         new Scenario(
-            seed + Long.getLong("firstSeed", 0),
+            seed,
             large.nodeCount(),
             0,
             large.zoneCount(),
