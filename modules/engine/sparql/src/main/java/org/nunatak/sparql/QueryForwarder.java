@@ -29,7 +29,7 @@ final class QueryForwarder {
   /** After this many nodes the caller runs the query itself. */
   private static final int MAX_ATTEMPT_COUNT = 3;
 
-  /** The best of this many random nodes gets a query. */
+  /** The best of this many nodes gets a query. */
   private static final int CANDIDATE_COUNT = 4;
 
   /** A longer text would delay the other messages on its connection. */
@@ -41,6 +41,7 @@ final class QueryForwarder {
   /**
    * Where a query may run.
    *
+   * @param nodeIds tried from a random index if they are holders, and otherwise from the first
    * @param areHolders whether the nodes have the columns of a shape that is usually short. Such a
    *     query is hedged, and is left to the caller if its result has more than one part, so that no
    *     failure of a holder can fail it
@@ -271,7 +272,8 @@ final class QueryForwarder {
 
     private @Nullable Peer chooseTarget() {
       List<Long> nodeIds = targets.nodeIds();
-      int firstIndex = ThreadLocalRandom.current().nextInt(nodeIds.size());
+      int firstIndex =
+          targets.areHolders() ? ThreadLocalRandom.current().nextInt(nodeIds.size()) : 0;
       Peer best = null;
       double bestCost = Double.MAX_VALUE;
       for (int offset = 0, candidateCount = 0;

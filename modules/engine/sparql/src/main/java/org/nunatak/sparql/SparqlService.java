@@ -2,10 +2,14 @@ package org.nunatak.sparql;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.read.RoundTrace;
 import org.nunatak.gateway.snapshot.Snapshot;
@@ -101,7 +105,10 @@ public final class SparqlService {
             .filter(node -> node.state() == NodeInfo.State.ACTIVE)
             .map(NodeInfo::getNodeId)
             .filter(nodeId -> !state.isDedicatedVoter(nodeId))
-            .toList();
+            .collect(Collectors.toCollection(ArrayList::new));
+    // A shape goes to the same few nodes each time, because they have its statistics and its plan.
+    Collections.rotate(
+        dataNodeIds, Objects.hash(gateway.getNodeId(), query.shape.getColumnUsage().getShapeKey()));
     // Each node has its own list of the hosts that SERVICE may call.
     return query.shape.hasService()
         ? timestamp
