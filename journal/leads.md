@@ -121,3 +121,11 @@ Most suspected crashes and hangs of the first tests are untried. The testers of 
 - A request loses its snapshot if its node is paused or cut off for 30 s. A reviewer (a model) noted that this is a trade-off against the growth of old versions, not a necessity.
 - A node's memory accounts add up to more than its heap. With deep regular expressions, a node of 256 MiB once had 382 MiB resident.
 - The check that a node still owns its `lock` file has not run on NFS or FUSE.
+
+The independent tests of 0.4.0's mechanisms, and their authors, left these:
+
+- The check of term IDs from a peer with lost commits covers neither the results of stages nor a batch that the peer is still applying.
+- With only two voters' clocks, a wrong one can set commit times.
+- Timestamps are reused after a start from old copies of all directories, and after a cluster is emptied and loaded again.
+- A large update can be serialized at its snapshot instead of its timestamp. Whether a query between the two can see an anomaly was not examined.
+- Nobody but their author has checked 190c8ebd, 5a02db46, f44a533c and 9339f103, or aimed faults at undo, patches and forwarded lookups.

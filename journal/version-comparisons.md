@@ -186,3 +186,25 @@ Queries ran at 2,000/s for 12 s after 55 s, and then commits at 2,000/s for 8 s 
 
 Read rounds fell from 2.5 to 2.8 to between 1.25 and 1.4. That build itself reported 0.8 to 0.9, because it counted a forwarded query as half a round;
 the missing half is added here, and the counter has been corrected.
+
+### 24 nodes without copies
+
+The same cluster with `--cache-size 8m --max-local-copy-size 0`. Queries ran for 8 s after 27 s, and then one analytic client and the commits for 8 s after 10 s.
+The host withheld much CPU time during the first pair.
+
+| | 54b82345 | bc0d8f3b |
+|---|---|---|
+| Query p50, ms | 23.9, 21.8, 21.6 | 21.9, 14.9, 14.3 |
+| Query p99, ms | 50, 42, 42 | 68, 32, 27 |
+| Read calls per query | 7.4, 7.2, 7.3 | 5.4, 4.3, 3.8 |
+| Read rounds per query | 4.1, 4.0, 4.0 | 2.9, 2.5, 2.4 |
+| CPU of all nodes per query, ms | 7.5, 6.2, 5.6 | 10.2, 6.1, 5.7 |
+| Commit p50, ms | 40.7, 35.3, 35.3 | 39.2, 35.8, 36.1 |
+| Commit p99, ms | 76, 61, 62 | 68, 59, 61 |
+| Analytic geometric mean, ms | 84, 72, 68 | 143, 124, 131 |
+
+Commits gained nothing here, so their gain with copies probably comes from the filtered log, and not from the commit path.
+
+The analytic loss showed as 14 calls for statistics per query. The client's node was a dedicated voter, which forwarded each query to a random
+node, so nearly every query was planned anew. efe481f2 sends each shape to the same nodes. In a further comparison, with the analytic client alone
+after 15 s, it took 87, 108 and 91 ms against 88, 91 and 99. Large queries are therefore no faster than in 0.3.0 at this size.
