@@ -175,12 +175,15 @@ final class TestCluster implements AutoCloseable {
             .filter(usage ->
                 usage.getShapeKey() != ColumnUsage.NO_SHAPE_KEY && !usage.listColumns().isEmpty())
             .toList();
+    // Calls that a holder reports do not show what forwarding saves, so the nodes report in turn.
+    int reportCount = 0;
     while (copies.stream()
         .anyMatch(node ->
             usages.stream().anyMatch(usage -> node.findHolders(usage.getShapeKey()).isEmpty()))) {
       assertThat(System.nanoTime() - deadlineNanos).as("time past the deadline").isNegative();
+      ReadCopies reporter = copies.get(reportCount++ % copies.size());
       usages.forEach(
-          usage -> copies.getFirst().recordQuery(usage.getShapeKey(), usage::listColumns, 100, 0));
+          usage -> reporter.recordQuery(usage.getShapeKey(), usage::listColumns, 100, 0));
       Thread.sleep(50);
     }
   }
