@@ -57,6 +57,8 @@ public interface Environment {
 
   OverloadController getOverloadController();
 
+  BackgroundScheduler getBackgroundScheduler();
+
   NodeMemory getMemory();
 
   default CommitTimer getCommitTimer() {

@@ -39,6 +39,9 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   private final StolenCpuMeter stolenCpuMeter = new StolenCpuMeter();
   private final OverloadController overloadController =
       new OverloadController(System::nanoTime, Runtime.getRuntime().availableProcessors());
+  private final BackgroundScheduler backgroundScheduler =
+      new BackgroundScheduler(
+          System::nanoTime, Runtime.getRuntime().availableProcessors(), overloadController);
   private final Consumer<Throwable> haltHandler;
   private final List<ThreadEventLoop> eventLoops = new CopyOnWriteArrayList<>();
   private final AtomicBoolean isStopped = new AtomicBoolean();
@@ -109,6 +112,11 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   @Override
   public NodeMemory getMemory() {
     return memory;
+  }
+
+  @Override
+  public BackgroundScheduler getBackgroundScheduler() {
+    return backgroundScheduler;
   }
 
   @Override

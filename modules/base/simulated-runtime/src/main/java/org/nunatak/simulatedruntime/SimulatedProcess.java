@@ -7,6 +7,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.BackgroundScheduler;
 import org.nunatak.runtime.Cancellable;
 import org.nunatak.runtime.CommitTimer;
 import org.nunatak.runtime.Disk;
@@ -29,6 +30,7 @@ final class SimulatedProcess implements Environment {
   private final SplittableRandom random;
   private final SyncMonitor syncMonitor;
   private final OverloadController overloadController;
+  private final BackgroundScheduler backgroundScheduler;
   private final NodeMemory memory = new NodeMemory(/* heapBytes= */ 1L << 30);
   private final ArrayDeque<Runnable> deferredTasks = new ArrayDeque<>();
   private long clockOffsetNanos;
@@ -45,6 +47,8 @@ final class SimulatedProcess implements Environment {
     // As with System.nanoTime, the origin is arbitrary and differs between processes.
     clockOffsetNanos = random.nextLong(1L << 40, 1L << 50);
     overloadController = new OverloadController(simulation::getNanoTime, /* coreCount= */ 1);
+    backgroundScheduler =
+        new BackgroundScheduler(simulation::getNanoTime, /* coreCount= */ 4, overloadController);
   }
 
   @Override
@@ -93,6 +97,11 @@ final class SimulatedProcess implements Environment {
   @Override
   public NodeMemory getMemory() {
     return memory;
+  }
+
+  @Override
+  public BackgroundScheduler getBackgroundScheduler() {
+    return backgroundScheduler;
   }
 
   @Override

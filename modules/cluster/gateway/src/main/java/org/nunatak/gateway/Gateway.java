@@ -21,6 +21,7 @@ import org.nunatak.protocol.Retrier;
 import org.nunatak.protocol.Submission;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.rpc.Transport;
+import org.nunatak.runtime.BackgroundScheduler;
 import org.nunatak.runtime.Cancellable;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.OverloadController;
@@ -125,6 +126,8 @@ public interface Gateway {
   double readStolenCpuFraction();
 
   OverloadController getOverloadController();
+
+  BackgroundScheduler getBackgroundScheduler();
 
   NodeMemory getMemory();
 

@@ -33,6 +33,7 @@ import org.nunatak.replica.Replica;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.rpc.Transport;
+import org.nunatak.runtime.BackgroundScheduler;
 import org.nunatak.runtime.Cancellable;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.Environment;
@@ -109,6 +110,11 @@ public final class NodeGateway implements Gateway {
   @Override
   public NodeMemory getMemory() {
     return context.environment().getMemory();
+  }
+
+  @Override
+  public BackgroundScheduler getBackgroundScheduler() {
+    return context.environment().getBackgroundScheduler();
   }
 
   @Override

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.nunatak.runtime.BackgroundScheduler;
 import org.nunatak.runtime.Cancellable;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.Environment;
@@ -84,6 +85,11 @@ final class CopyEnvironment implements Environment, EventLoop {
   @Override
   public NodeMemory getMemory() {
     return node.getMemory();
+  }
+
+  @Override
+  public BackgroundScheduler getBackgroundScheduler() {
+    return node.getBackgroundScheduler();
   }
 
   @Override

@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.BackgroundScheduler;
 import org.nunatak.runtime.Cancellable;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.Environment;
@@ -25,6 +26,8 @@ final class OfflineEnvironment implements Environment {
   private final Disk disk;
   private final NodeLifecycle lifecycle;
   private final OverloadController overloadController = new OverloadController(() -> 0, 1);
+  private final BackgroundScheduler backgroundScheduler =
+      new BackgroundScheduler(() -> 0, 1, overloadController);
   private final RandomGenerator random = new SplittableRandom(0);
   private @Nullable Throwable haltCause;
 
@@ -89,6 +92,11 @@ final class OfflineEnvironment implements Environment {
   @Override
   public NodeMemory getMemory() {
     return NodeMemory.getStandalone();
+  }
+
+  @Override
+  public BackgroundScheduler getBackgroundScheduler() {
+    return backgroundScheduler;
   }
 
   @Override

@@ -1,0 +1,53 @@
+package org.nunatak.runtime;
+
+/** The kinds of background work of a {@link BackgroundScheduler}. */
+public enum WorkClass {
+  /** Copies for which commits may be waiting. */
+  URGENT_REPAIR(Double.POSITIVE_INFINITY, 1),
+
+  /** Copies of ranges that lack a replica. */
+  REPAIR(0.75, 8),
+
+  /** Copies of ranges that have all their replicas. */
+  MOVE(1.0 / 16, 2),
+
+  /** Compactions whose further delay would cost requests more than they do. */
+  OVERDUE_COMPACTION(Double.POSITIVE_INFINITY, 1),
+
+  COMPACTION(0.25, 4),
+
+  OPTIONAL_COMPACTION(0.05, 1),
+
+  /** Bulk loads and restores, which set their guaranteed rate. */
+  LOAD(0.75, 4),
+
+  /** Large batches of terms that the leader sends through the log. */
+  LOGGED_TERMS(0.5, 1),
+
+  /** Transfers that fill or refresh read copies. */
+  READ_COPY(0.25, 4),
+
+  /** Building the terms of SPO rows. Its time includes waiting for the lexicon's replicas. */
+  ROW_TERMS(0.5, 2),
+
+  /** Rows that the stages of long queries send to each other. */
+  EXCHANGE(0.5, 4),
+
+  /** Backups, exports and the archive. */
+  BACKUP(0.25, 2),
+
+  TEXT_INDEX(0.25, 1),
+
+  SCRUB(1.0 / 32, 1);
+
+  /** The cores that the class gets however slow requests are. */
+  final double guaranteedCores;
+
+  /** The relative share of the budget that the guarantees leave. */
+  final int weight;
+
+  WorkClass(double guaranteedCores, int weight) {
+    this.guaranteedCores = guaranteedCores;
+    this.weight = weight;
+  }
+}
