@@ -27,6 +27,9 @@
     <module>modules/cluster/node</module>
 
     <module>modules/engine/expression</module>
+    <module>modules/engine/query-execution</module>
+    <module>modules/engine/query-planning</module>
+    <module>modules/engine/query-distribution</module>
     <module>modules/engine/query</module>
     <module>modules/engine/load</module>
     <module>modules/engine/sparql</module>
@@ -200,6 +203,21 @@
       <dependency>
         <groupId>org.nunatak</groupId>
         <artifactId>nunatak-expression</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.nunatak</groupId>
+        <artifactId>nunatak-query-execution</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.nunatak</groupId>
+        <artifactId>nunatak-query-planning</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.nunatak</groupId>
+        <artifactId>nunatak-query-distribution</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

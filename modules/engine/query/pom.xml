@@ -12,28 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>org.nunatak</groupId>
-      <artifactId>nunatak-gateway</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.nunatak</groupId>
-      <artifactId>nunatak-expression</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>it.unimi.dsi</groupId>
-      <artifactId>fastutil-core</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>com.github.ben-manes.caffeine</groupId>
-      <artifactId>caffeine</artifactId>
+      <artifactId>nunatak-query-distribution</artifactId>
     </dependency>
     <dependency>
       <groupId>org.nunatak</groupId>
       <artifactId>nunatak-node</artifactId>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>org.nunatak</groupId>
-      <artifactId>nunatak-simulated-runtime</artifactId>
       <scope>test</scope>
     </dependency>
     <dependency>

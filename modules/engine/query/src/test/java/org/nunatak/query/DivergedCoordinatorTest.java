@@ -8,8 +8,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nunatak.expression.QueryTerms;
 import org.nunatak.gateway.Gateway;
+import org.nunatak.node.Histories;
 import org.nunatak.query.distributed.DistributionMode;
-import org.nunatak.query.distributed.Histories;
 
 class DivergedCoordinatorTest {
   @Test

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.snapshot.Snapshot;
+import org.nunatak.node.Histories;
 import org.nunatak.node.LocalCluster;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.LeaderTracker;

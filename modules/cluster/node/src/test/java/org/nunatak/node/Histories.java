@@ -1,4 +1,4 @@
-package org.nunatak.query.distributed;
+package org.nunatak.node;
 
 import org.nunatak.protocol.AppliedHistory;
 import org.nunatak.protocol.LeaderTracker;
