@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.nunatak.gateway.bulk.BulkCommits;
 import org.nunatak.gateway.commit.Transaction;
+import org.nunatak.gateway.context.LeaderClient;
 import org.nunatak.gateway.context.ReadCopies;
 import org.nunatak.gateway.dictionary.TermResolver;
 import org.nunatak.gateway.read.ForwardedReads;
@@ -121,6 +122,8 @@ public interface Gateway {
   long getNodeId();
 
   LeaderTracker getLeaderTracker();
+
+  LeaderClient getLeaderClient();
 
   /** Returns the fraction of this machine's recent CPU demand that its host denied. Blocking. */
   double readStolenCpuFraction();

@@ -98,6 +98,7 @@ public final class NodeGateway implements Gateway {
         heartbeat -> replica.reportProgress(heartbeat, snapshots.findOldestPin()));
   }
 
+  @Override
   public LeaderClient getLeaderClient() {
     return context.leader();
   }

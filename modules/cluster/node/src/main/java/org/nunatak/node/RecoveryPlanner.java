@@ -222,7 +222,8 @@ final class RecoveryPlanner {
             List.of(),
             Math.min(watermark, lastPosition),
             metadata.finalizedVersion(),
-            metadata.forks()),
+            metadata.forks(),
+            metadata.jobs()),
         reports.stream()
             .map(report ->
                 new RecoveryPlan.Survivor(

@@ -83,6 +83,7 @@ final class ModelCluster implements ClusterObservation {
                 List.of(),
                 0,
                 0,
+                List.of(),
                 List.of()));
     for (int index = 1; index < nodeCount; index++) {
       addNode("zone" + index % zoneCount);

@@ -1,6 +1,7 @@
 package org.nunatak.protocol;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.ProgramVersion;
 import org.nunatak.runtime.Since;
 
@@ -22,7 +23,11 @@ public record ClusterMetadata(
     List<OpenLoad> loads,
     long watermark,
     @Since(4) int finalizedVersion,
-    @Since(4) List<Timeline.Fork> forks) {
+    @Since(4) List<Timeline.Fork> forks,
+    @Since(4) List<ClusterJob> jobs) {
+  public @Nullable ClusterJob findJob(long jobId) {
+    return jobs.stream().filter(job -> job.id() == jobId).findAny().orElse(null);
+  }
 
   public Timeline getTimeline() {
     return new Timeline(forks);

@@ -17,7 +17,9 @@ import org.nunatak.runtime.StoreException;
 public final class ClusterState {
   /** The state before the first record, which has no nodes and no ranges. */
   public static final ClusterState EMPTY =
-      of(new ClusterMetadata(0, List.of(), List.of(), List.of(), List.of(), 0, 0, List.of()));
+      of(
+          new ClusterMetadata(
+              0, List.of(), List.of(), List.of(), List.of(), 0, 0, List.of(), List.of()));
 
   /** A smaller cluster has no dedicated voters. */
   public static final int MIN_LARGE_NODE_COUNT = 19;
@@ -46,6 +48,7 @@ public final class ClusterState {
     List<OpenLoad> loads = metadata.loads();
     RangeMap ranges = rangeMap;
     List<Timeline.Fork> forks = metadata.forks();
+    List<ClusterJob> jobs = metadata.jobs();
     long watermark = metadata.watermark();
     int finalizedVersion = metadata.finalizedVersion();
     switch (record) {
@@ -74,6 +77,8 @@ public final class ClusterState {
           loads = put(loads, new OpenLoad(loadId, true), OpenLoad::loadId);
       case LogRecord.AbortLoad(long loadId) -> loads = remove(loads, loadId, OpenLoad::loadId);
       case LogRecord.Publish publish -> loads = remove(loads, publish.loadId(), OpenLoad::loadId);
+      case LogRecord.PutJob(ClusterJob job) -> jobs = put(jobs, job, ClusterJob::id);
+      case LogRecord.RemoveJob(long jobId) -> jobs = remove(jobs, jobId, ClusterJob::id);
       case LogRecord.SetTimeline(Timeline timeline) -> forks = timeline.forks();
       case LogRecord.SetWatermark(long timestamp) -> watermark = timestamp;
       case LogRecord.SetClusterVersion(int version) -> finalizedVersion = version;
@@ -87,7 +92,8 @@ public final class ClusterState {
             loads,
             watermark,
             finalizedVersion,
-            forks),
+            forks,
+            jobs),
         ranges);
   }
 

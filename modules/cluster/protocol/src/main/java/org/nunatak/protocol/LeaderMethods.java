@@ -76,6 +76,15 @@ public final class LeaderMethods {
   /** The answer to {@link #INTERN_BULK} while too many large batches wait. */
   public static final long NOT_ORDERED = -1;
 
+  /**
+   * Stores a job. Fails with {@code CONFLICT} unless it has the next {@link ClusterJob#version}.
+   */
+  public static final RpcMethod<ClusterJob, Empty> PUT_JOB =
+      RpcMethod.ofControl("leader.putJob", ClusterJob.class, Empty.class);
+
+  public static final RpcMethod<Long, Empty> REMOVE_JOB =
+      RpcMethod.ofControl("leader.removeJob", Long.class, Empty.class);
+
   /** Returns a committed position whose {@link Timeline} follows the backup of a restore. */
   public static final RpcMethod<TimelineRequest, Long> BEGIN_TIMELINE =
       RpcMethod.ofControl("leader.beginTimeline", TimelineRequest.class, Long.class);

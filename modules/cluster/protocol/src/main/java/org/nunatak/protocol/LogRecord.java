@@ -173,6 +173,16 @@ public sealed interface LogRecord extends LogPayload {
   @Since(4)
   record SetTimeline(Timeline timeline) implements LogRecord {}
 
+  /** Adds a job or changes it. */
+  @Tag(0x10B1)
+  @Since(4)
+  record PutJob(ClusterJob job) implements LogRecord {}
+
+  /** Forgets a job. */
+  @Tag(0x10B2)
+  @Since(4)
+  record RemoveJob(long jobId) implements LogRecord {}
+
   /** Advances the oldest readable snapshot. */
   @Tag(0x7B7E)
   record SetWatermark(long timestamp) implements LogRecord {}

@@ -103,7 +103,8 @@ final class ReplicaRewinder {
             metadata.loads(),
             Math.min(metadata.watermark(), position),
             metadata.finalizedVersion(),
-            metadata.forks()),
+            metadata.forks(),
+            metadata.jobs()),
         state.coverage().stored().subtract(keptSpans).getSpans().stream()
             .map(span -> new Gap(span, 0, position))
             .toList(),

@@ -43,6 +43,7 @@ final class InitialMetadata {
         List.of(),
         0,
         clusterVersion,
+        List.of(),
         List.of());
   }
 

@@ -17,6 +17,7 @@ import org.nunatak.runtime.CommitTimer;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.sequencer.admission.WriteAdmission;
 import org.nunatak.sequencer.coordination.HeartbeatSender;
+import org.nunatak.sequencer.coordination.JobCoordinator;
 import org.nunatak.sequencer.coordination.LineageCoordinator;
 import org.nunatak.sequencer.coordination.LoadCoordinator;
 import org.nunatak.sequencer.coordination.MembershipCoordinator;
@@ -109,6 +110,10 @@ final class Leadership {
 
   LoadCoordinator getLoads() {
     return loads;
+  }
+
+  JobCoordinator getJobs() {
+    return new JobCoordinator(context);
   }
 
   MembershipCoordinator getMembership() {

@@ -251,6 +251,8 @@ public final class Sequencer implements AutoCloseable {
     register(
         LeaderMethods.BEGIN_TIMELINE,
         (leader, request) -> leader.getLoads().beginTimeline(request));
+    register(LeaderMethods.PUT_JOB, (leader, job) -> leader.getJobs().putJob(job));
+    register(LeaderMethods.REMOVE_JOB, (leader, id) -> leader.getJobs().removeJob(id));
     register(LeaderMethods.BEGIN_LOAD, (leader, _) -> leader.getLoads().beginLoad());
     register(LeaderMethods.KEEP_LOAD_ALIVE, (leader, id) -> leader.getLoads().keepLoadAlive(id));
     register(LeaderMethods.PREPARE_LOAD, (leader, load) -> leader.getLoads().prepareLoad(load));

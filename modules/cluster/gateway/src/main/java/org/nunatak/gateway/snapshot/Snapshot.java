@@ -13,6 +13,9 @@ public interface Snapshot extends AutoCloseable {
   /** Returns the statements in this node's read copies, or null. Closed with the snapshot. */
   @Nullable LocalRead getCopyRead();
 
+  /** Restarts the maximum query age, after which the snapshot is no longer protected. */
+  void renewPin();
+
   @Override
   void close();
 }

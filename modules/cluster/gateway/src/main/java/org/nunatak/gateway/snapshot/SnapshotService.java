@@ -97,7 +97,7 @@ public final class SnapshotService {
   }
 
   private final class PinnedSnapshot implements Snapshot {
-    final long startNanos = context.loop().getNanoTime();
+    volatile long startNanos = context.loop().getNanoTime();
     private final LocalRead read;
     private final @Nullable LocalRead copyRead;
 
@@ -119,6 +119,11 @@ public final class SnapshotService {
     @Override
     public @Nullable LocalRead getCopyRead() {
       return copyRead;
+    }
+
+    @Override
+    public void renewPin() {
+      startNanos = context.loop().getNanoTime();
     }
 
     @Override

@@ -1,6 +1,7 @@
 package org.nunatak.sequencer.coordination;
 
 import java.time.Duration;
+import org.nunatak.protocol.ClusterJob;
 import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.NodeInfo;
@@ -101,7 +102,11 @@ public final class RetentionCoordinator {
   }
 
   private long findOldestPin() {
-    long oldestPin = Long.MAX_VALUE;
+    long oldestPin =
+        context.getState().getMetadata().jobs().stream()
+            .mapToLong(ClusterJob::heldPosition)
+            .min()
+            .orElse(ClusterJob.NO_HOLD);
     for (NodeInfo node : context.getState().getNodes()) {
       if (context.nodes().getSilenceInLeadership(node.getNodeId()).compareTo(PIN_TIMEOUT) < 0) {
         ProgressReport progress = context.nodes().getProgress(node.getNodeId());

@@ -1,0 +1,33 @@
+package org.nunatak.protocol;
+
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A long operation, such as a backup, whose state is in the log so that any node can continue it.
+ *
+ * @param version counts the job's records from 1. The leader accepts only the next one, so a node
+ *     that has lost the job can no longer change it
+ * @param ownerNodeId the node that runs the job
+ * @param heldPosition the watermark does not pass this position, or {@link #NO_HOLD}
+ * @param state encoded by the owner
+ */
+public record ClusterJob(long id, long version, long ownerNodeId, long heldPosition, byte[] state) {
+  public static final long NO_HOLD = Long.MAX_VALUE;
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof ClusterJob job
+        && id == job.id
+        && version == job.version
+        && ownerNodeId == job.ownerNodeId
+        && heldPosition == job.heldPosition
+        && Arrays.equals(state, job.state);
+  }
+
+  @Override
+  public int hashCode() {
+    return Objects.hash(id, version);
+  }
+}

@@ -1,0 +1,42 @@
+package org.nunatak.sequencer.coordination;
+
+import java.util.concurrent.CompletableFuture;
+import org.nunatak.protocol.ClusterJob;
+import org.nunatak.protocol.ClusterMetadata;
+import org.nunatak.protocol.LogRecord;
+import org.nunatak.runtime.Empty;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.sequencer.leader.LeaderContext;
+
+/** Orders the changes of {@link ClusterJob}s. A repeated request has no further effect. */
+public record JobCoordinator(LeaderContext context) {
+  /** See {@link LeaderMethods#PUT_JOB}. */
+  public CompletableFuture<Empty> putJob(ClusterJob job) {
+    ClusterMetadata metadata = context.getState().getMetadata();
+    if (metadata.getClusterVersion() < 4) {
+      throw new StoreException(
+          StoreException.Code.INVALID_INPUT,
+          "jobs need cluster version 4; run 'nunatak upgrade finalize'");
+    }
+    ClusterJob current = metadata.findJob(job.id());
+    if (!job.equals(current)) {
+      if (job.version() != (current == null ? 0 : current.version()) + 1) {
+        throw new StoreException(
+            StoreException.Code.CONFLICT,
+            "job %d was changed by another request".formatted(job.id()));
+      }
+      if (current == null || job.heldPosition() != current.heldPosition()) {
+        context.getState().checkReadable(job.heldPosition());
+      }
+      context.appender().append(new LogRecord.PutJob(job));
+    }
+    return context.appender().waitForLastCommit();
+  }
+
+  public CompletableFuture<Empty> removeJob(long jobId) {
+    if (context.getState().getMetadata().findJob(jobId) != null) {
+      context.appender().append(new LogRecord.RemoveJob(jobId));
+    }
+    return context.appender().waitForLastCommit();
+  }
+}
