@@ -57,7 +57,7 @@ final class DataServices implements AutoCloseable {
             gateway.getMemory().getHeapBytes() / 100 * LOAD_HEAP_PERCENT);
     closer.register(bulkWriters::close);
     bulkWriters.getDocumentEncoder().setNodeContexts(settings.readJsonLdContexts());
-    bulkWriters.getThrottle().setGuaranteedRate(settings.guaranteedLoadRate);
+    bulkWriters.setGuaranteedRate(settings.guaranteedLoadRate);
     gateway.getOverloadController().setLatencyTarget(settings.queryLatencyTarget);
     node.setScrubInterval(settings.scrubInterval);
     node.getStoreMaintenance().setLoadThreadLimit(bulkWriters::getMergeThreadLimit);

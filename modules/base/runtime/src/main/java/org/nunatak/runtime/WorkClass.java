@@ -24,8 +24,11 @@ public enum WorkClass {
   /** Large batches of terms that the leader sends through the log. */
   LOGGED_TERMS(0.5, 1),
 
-  /** Transfers that fill or refresh read copies. */
+  /** Transfers that fill read copies. */
   READ_COPY(0.25, 4),
+
+  /** New lexicon files of copied shards, which mostly repeat known terms. */
+  TERM_REFRESH(1.0 / 16, 1),
 
   /** Building the terms of SPO rows. Its time includes waiting for the lexicon's replicas. */
   ROW_TERMS(0.5, 2),

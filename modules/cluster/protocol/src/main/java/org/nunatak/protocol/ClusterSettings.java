@@ -40,7 +40,7 @@ public record ClusterSettings(
     int directRoundSize,
     Duration keyLifetime) {
   private static final long DEFAULT_LOCAL_COPY_BYTE_LIMIT = 8L << 30;
-  private static final long DEFAULT_COPY_BYTES_PER_SECOND = 32L << 20;
+  private static final long DEFAULT_COPY_BYTES_PER_SECOND = 0;
   private static final int DEFAULT_RELAY_THRESHOLD = 16;
 
   /** A commit with new terms takes two entries. */

@@ -22,6 +22,7 @@ import org.nunatak.lexicon.TermSubset;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.Span;
+import org.nunatak.runtime.WorkAccount;
 import org.nunatak.runtime.memory.MemoryAccount;
 import org.nunatak.storage.key.Key;
 import org.nunatak.storage.key.KeyInterval;
@@ -58,7 +59,8 @@ final class ColumnTermFetcher {
   private final StatementCopies statements;
   private final ColumnTerms terms;
   private final CopyBudget budget;
-  private final TransferPacer pacer;
+  private final WorkAccount workAccount;
+  private final FailureDelay failureDelay;
   private final MemoryAccount memory;
   private final List<Generation> generations = new ArrayList<>();
   private List<Column> columns = List.of();
@@ -71,14 +73,15 @@ final class ColumnTermFetcher {
       StatementCopies statements,
       ColumnTerms terms,
       CopyBudget budget,
-      TransferPacer pacer,
+      WorkAccount workAccount,
       MemoryAccount memory) {
     this.context = context;
     this.sources = sources;
     this.statements = statements;
     this.terms = terms;
     this.budget = budget;
-    this.pacer = pacer;
+    this.workAccount = workAccount;
+    failureDelay = new FailureDelay(context.loop()::getNanoTime);
     this.memory = memory;
     requestPass();
   }
@@ -249,7 +252,7 @@ final class ColumnTermFetcher {
         return;
       }
       while (!isOverBudget && (!retries.isEmpty() || ids.findFirstShard() >= 0)) {
-        if (fetchCount == MAX_FETCH_COUNT || !pacer.isReady()) {
+        if (fetchCount == MAX_FETCH_COUNT || !canFetch()) {
           return;
         }
         startFetch(
@@ -298,7 +301,7 @@ final class ColumnTermFetcher {
           _ -> {
             fetchCount--;
             retries.add(ids);
-            pacer.handleFailure();
+            failureDelay.recordFailure();
           });
     }
 
@@ -307,7 +310,7 @@ final class ColumnTermFetcher {
         retries.add(Arrays.copyOfRange(ids, reply.idCount(), ids.length));
       }
       int byteCount = reply.file().length;
-      pacer.chargeBytes(byteCount);
+      workAccount.chargeBytes(byteCount);
       if (byteCount == 0) {
         return;
       }
@@ -346,5 +349,9 @@ final class ColumnTermFetcher {
           callback,
           context.environment()::halt);
     }
+  }
+
+  private boolean canFetch() {
+    return failureDelay.hasElapsed() && workAccount.getDelayNanos() == 0;
   }
 }

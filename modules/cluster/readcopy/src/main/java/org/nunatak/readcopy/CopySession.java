@@ -14,7 +14,8 @@ import org.nunatak.protocol.Span;
 import org.nunatak.protocol.SpanSet;
 import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.Environment;
-import org.nunatak.runtime.OverloadController;
+import org.nunatak.runtime.WorkAccount;
+import org.nunatak.runtime.WorkClass;
 import org.nunatak.runtime.memory.MemoryAccount;
 import org.nunatak.storage.LsmStore;
 import org.nunatak.storage.StoreMaintenance;
@@ -29,14 +30,8 @@ final class CopySession implements AutoCloseable {
   /** The log that may wait for the copy loop. Beyond it the copies skip and fetch the changes. */
   private static final long MAX_QUEUED_BYTES = 8 << 20;
 
-  /**
-   * Queries are slow until the copies are filled, so that is worth more than a move. Only the
-   * leader slows down for it, because all commits pass through it.
-   */
+  /** Queries are slow until the copies are filled, so they may exceed the rate limit of ranges. */
   private static final int FILL_RATE_FACTOR = 4;
-
-  /** By default this leaves 16 MB/s under pressure, five times what a nightly load produces. */
-  private static final int PREFETCH_RATE_FACTOR = 2;
 
   /**
    * The memtables, the recent terms and the IDs of missing terms get equal shares of the memory.
@@ -88,42 +83,22 @@ final class CopySession implements AutoCloseable {
             context, LsmStore.open(environment, directory.openDirectory("statements"), shareBytes));
     budget = new CopyBudget(this::getStoredBytes, directory::getUsedBytes);
     statements.getStore().setCompactionAdmission(budget::hasDiskSpace);
-    OverloadController overloadController = environment.getOverloadController();
-    TransferPacer pacer =
-        new TransferPacer(
-            context.loop()::getNanoTime,
-            FILL_RATE_FACTOR * copyBytesPerSecond,
-            () ->
-                context.isLeader(context.self().nodeId()) && overloadController.isUnderPressure());
+    WorkAccount fillAccount = environment.getBackgroundScheduler().getAccount(WorkClass.READ_COPY);
+    fillAccount.setMaxByteRate(FILL_RATE_FACTOR * copyBytesPerSecond);
+    WorkAccount refreshAccount =
+        environment.getBackgroundScheduler().getAccount(WorkClass.TERM_REFRESH);
+    refreshAccount.setMaxByteRate(copyBytesPerSecond);
 
     termIdMemory =
         environment.getMemory().getSystemAccount().openChild("IDs of terms to copy", shareBytes);
     columnTermFetcher =
         new ColumnTermFetcher(
-            context, sources, statements, columnTerms, budget, pacer, termIdMemory);
+            context, sources, statements, columnTerms, budget, fillAccount, termIdMemory);
     versionFetcher =
         new VersionFetcher(
-            context, sources, statements, pacer, budget, columnTermFetcher::releaseBytes);
-    termFileFetcher =
-        new TermFileFetcher(
-            context,
-            termFiles,
-            budget,
-            pacer,
-            new TransferPacer(
-                context.loop()::getNanoTime,
-                copyBytesPerSecond,
-                overloadController::isUnderPressure));
-    loadPrefetcher =
-        new LoadPrefetcher(
-            context,
-            statements,
-            sources.loadRows,
-            budget,
-            new TransferPacer(
-                context.loop()::getNanoTime,
-                PREFETCH_RATE_FACTOR * copyBytesPerSecond,
-                overloadController::isUnderPressure));
+            context, sources, statements, fillAccount, budget, columnTermFetcher::releaseBytes);
+    termFileFetcher = new TermFileFetcher(context, termFiles, budget, fillAccount, refreshAccount);
+    loadPrefetcher = new LoadPrefetcher(context, statements, sources.loadRows, budget, fillAccount);
     statements.setDropListener(versionFetcher::cancelFetches);
   }
 

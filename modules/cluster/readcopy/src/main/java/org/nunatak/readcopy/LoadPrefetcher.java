@@ -18,6 +18,7 @@ import org.nunatak.protocol.Span;
 import org.nunatak.protocol.SpanSet;
 import org.nunatak.rpc.Peer;
 import org.nunatak.runtime.Empty;
+import org.nunatak.runtime.WorkAccount;
 import org.nunatak.storage.read.TransferChunk;
 import org.nunatak.storage.staging.DetachedRun;
 
@@ -43,7 +44,7 @@ final class LoadPrefetcher implements AutoCloseable {
 
   private final CopyContext context;
   private final StatementCopies copies;
-  private final TransferPacer pacer;
+  private final WorkAccount workAccount;
   private final CopyBudget budget;
   private final LoadRowSource rowSource;
   private final Map<Long, Load> loadsById = new TreeMap<>();
@@ -53,12 +54,12 @@ final class LoadPrefetcher implements AutoCloseable {
       StatementCopies copies,
       LoadRowSource rowSource,
       CopyBudget budget,
-      TransferPacer pacer) {
+      WorkAccount workAccount) {
     this.budget = budget;
     this.rowSource = rowSource;
     this.context = context;
     this.copies = copies;
-    this.pacer = pacer;
+    this.workAccount = workAccount;
   }
 
   /** Starts to fetch a load that is about to be published, and completes once it is fetched. */
@@ -131,7 +132,7 @@ final class LoadPrefetcher implements AutoCloseable {
         .forEach(load -> {
           while (load.fetchCount < MAX_FETCH_COUNT
               && !load.missingSpans.isEmpty()
-              && pacer.isReady()) {
+              && workAccount.getDelayNanos() == 0) {
             startFetch(load, load.missingSpans.removeFirst());
           }
           if (load.fetchCount == 0 && load.missingSpans.isEmpty()) {
@@ -173,7 +174,7 @@ final class LoadPrefetcher implements AutoCloseable {
   private void storeRows(
       Load load, LoadRowSource.Request request, long sourceId, TransferChunk chunk) {
     LogRecord.StagedSpan staged = request.staged();
-    pacer.chargeBytes(chunk.getByteCount());
+    workAccount.chargeBytes(chunk.getByteCount());
     Span span = staged.span();
     long byteCount = chunk.getByteCount();
     if (!budget.tryReserve(byteCount)) {

@@ -17,6 +17,7 @@ import org.nunatak.protocol.Span;
 import org.nunatak.protocol.SpanSet;
 import org.nunatak.protocol.TransferTimeouts;
 import org.nunatak.rpc.Peer;
+import org.nunatak.runtime.WorkAccount;
 
 /**
  * Copies the lexicon files of the planned shards from their replicas, one file at a time. A term's
@@ -30,10 +31,10 @@ final class TermFileFetcher {
   private final TransferTimeouts timeouts;
   private final TermFileSet files;
   private final CopyBudget budget;
-  private final TransferPacer fillPacer;
+  private final WorkAccount fillAccount;
 
   /** Paces the files of shards that are copied already, which mostly repeat known terms. */
-  private final TransferPacer refreshPacer;
+  private final WorkAccount refreshAccount;
 
   /** The replicas that remain to be asked in this pass. */
   private final Deque<Peer> sources = new ArrayDeque<>();
@@ -49,14 +50,14 @@ final class TermFileFetcher {
       CopyContext context,
       TermFileSet files,
       CopyBudget budget,
-      TransferPacer fillPacer,
-      TransferPacer refreshPacer) {
+      WorkAccount fillAccount,
+      WorkAccount refreshAccount) {
     this.budget = budget;
     this.context = context;
     timeouts = context.createTransferTimeouts();
     this.files = files;
-    this.fillPacer = fillPacer;
-    this.refreshPacer = refreshPacer;
+    this.fillAccount = fillAccount;
+    this.refreshAccount = refreshAccount;
     nextPassNanos = context.loop().getNanoTime();
   }
 
@@ -148,7 +149,7 @@ final class TermFileFetcher {
     private final long bootId;
     private final TermFile file;
     private final long localNumber;
-    private final TransferPacer pacer;
+    private final WorkAccount workAccount;
     private long nextOffset;
     private int readCount;
     private boolean hasFailed;
@@ -159,17 +160,17 @@ final class TermFileFetcher {
       this.bootId = bootId;
       this.file = file;
       this.localNumber = localNumber;
-      pacer =
+      workAccount =
           file.runs().stream()
                   .mapToInt(TermFile.Run::shard)
                   .filter(missingShards::containsShard)
                   .allMatch(currentShards::containsShard)
-              ? refreshPacer
-              : fillPacer;
+              ? refreshAccount
+              : fillAccount;
     }
 
     void startReads() {
-      while (readCount < MAX_READ_COUNT && !isRead() && pacer.isReady()) {
+      while (readCount < MAX_READ_COUNT && !isRead() && workAccount.getDelayNanos() == 0) {
         startRead(
             nextOffset,
             (int) Math.min(context.chunkBytes() / 4 + 1, file.byteCount() - nextOffset));
@@ -194,7 +195,7 @@ final class TermFileFetcher {
     private void startRead(long offset, int byteCount) {
       readCount++;
       nextOffset += byteCount;
-      pacer.chargeBytes(byteCount);
+      workAccount.chargeBytes(byteCount);
       CopySources.TermFileRequest request =
           new CopySources.TermFileRequest(bootId, file.number(), offset, byteCount);
       Futures.onCompletion(

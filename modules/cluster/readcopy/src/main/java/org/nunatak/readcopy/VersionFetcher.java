@@ -22,6 +22,7 @@ import org.nunatak.protocol.SpanSet;
 import org.nunatak.protocol.TransferTimeouts;
 import org.nunatak.rpc.Peer;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.runtime.WorkAccount;
 import org.nunatak.storage.read.TransferChunk;
 
 /**
@@ -55,7 +56,8 @@ final class VersionFetcher {
   private final TransferTimeouts timeouts;
   private final CopySources sources;
   private final StatementCopies copies;
-  private final TransferPacer pacer;
+  private final WorkAccount workAccount;
+  private final FailureDelay failureDelay;
   private final CopyBudget budget;
 
   /** Frees the given bytes at the expense of terms, and returns false if there are none. */
@@ -76,7 +78,7 @@ final class VersionFetcher {
       CopyContext context,
       CopySources sources,
       StatementCopies copies,
-      TransferPacer pacer,
+      WorkAccount workAccount,
       CopyBudget budget,
       LongPredicate spaceReclaimer) {
     this.spaceReclaimer = spaceReclaimer;
@@ -85,7 +87,8 @@ final class VersionFetcher {
     timeouts = context.createTransferTimeouts();
     this.sources = sources;
     this.copies = copies;
-    this.pacer = pacer;
+    this.workAccount = workAccount;
+    failureDelay = new FailureDelay(context.loop()::getNanoTime);
   }
 
   /**
@@ -127,7 +130,7 @@ final class VersionFetcher {
 
   /** Fills gaps and, if {@code mayAddChunks}, then opens gaps for further chunks. */
   void startFetches(boolean mayAddChunks) {
-    while (fetches.size() < MAX_FETCH_COUNT && pacer.isReady() && !copies.getStore().isFull()) {
+    while (fetches.size() < MAX_FETCH_COUNT && canFetch() && !copies.getStore().isFull()) {
       Fetch fetch =
           copies.getCoverageByLayer().keySet().stream()
               .map(this::findUnfetchedPart)
@@ -187,7 +190,7 @@ final class VersionFetcher {
             range.voters().stream().filter(nodeId -> !failedSourceIds.contains(nodeId)).toList());
     if (source == null) {
       failedSourceIds.clear();
-      pacer.handleFailure();
+      failureDelay.recordFailure();
       return;
     }
 
@@ -209,7 +212,7 @@ final class VersionFetcher {
   private void importVersions(Fetch fetch, CopySources.Versions reply) {
     TransferChunk chunk = reply.chunk();
     Span span = fetch.part.span();
-    pacer.chargeBytes(chunk.getByteCount());
+    workAccount.chargeBytes(chunk.getByteCount());
     if (fetch.isCancelled) {
       fetches.remove(fetch);
       return;
@@ -217,7 +220,7 @@ final class VersionFetcher {
     if (!budget.tryReserve(chunk.getByteCount())) {
       fetches.remove(fetch);
       if (spaceReclaimer.test(chunk.getByteCount() + 1L)) {
-        pacer.handleFailure();
+        failureDelay.recordFailure();
         return;
       }
       missingChunks.clear();
@@ -244,10 +247,14 @@ final class VersionFetcher {
 
   private void handleFailure(Fetch fetch, StoreException failure) {
     fetches.remove(fetch);
-    pacer.handleFailure();
+    failureDelay.recordFailure();
     // The replica has collected retractions that the copied versions need.
     if (failure.getCode() == StoreException.Code.SNAPSHOT_COLLECTED && !fetch.isCancelled) {
       copies.dropSpans(fetch.layer, List.of(fetch.part.span()));
     }
+  }
+
+  private boolean canFetch() {
+    return failureDelay.hasElapsed() && workAccount.getDelayNanos() == 0;
   }
 }

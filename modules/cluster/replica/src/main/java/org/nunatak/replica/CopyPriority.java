@@ -1,13 +1,19 @@
 package org.nunatak.replica;
 
+import org.nunatak.runtime.WorkClass;
+
 /** Why a range is copied, from the most to the least pressing reason. */
-public enum CopyPriority {
-  /** Commits may be waiting for the copy, so it is not throttled. */
-  URGENT,
+enum CopyPriority {
+  /** Commits may be waiting for the copy. */
+  URGENT(WorkClass.URGENT_REPAIR),
+  /** The range lacks a replica. */
+  REPAIR(WorkClass.REPAIR),
+  /** The range is fully replicated. */
+  MOVE(WorkClass.MOVE);
 
-  /** The range lacks a replica. The copy gets the configured rate. */
-  REPAIR,
+  final WorkClass workClass;
 
-  /** The range is fully replicated. The copy slows down while the node's queries are slow. */
-  MOVE
+  CopyPriority(WorkClass workClass) {
+    this.workClass = workClass;
+  }
 }

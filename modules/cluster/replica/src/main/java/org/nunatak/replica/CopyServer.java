@@ -22,16 +22,8 @@ final class CopyServer {
 
   private final ReplicaContext context;
 
-  /** Shared by all receivers, each of which is told how long to wait before its next request. */
-  private final CopyThrottle throttle;
-
-  CopyServer(ReplicaContext context, CopyLimits limits) {
+  CopyServer(ReplicaContext context) {
     this.context = context;
-    throttle =
-        new CopyThrottle(
-            context.loop()::getNanoTime,
-            limits.bytesPerSecond(),
-            context.environment().getOverloadController()::isUnderPressure);
   }
 
   void registerHandlers() {
@@ -158,8 +150,7 @@ final class CopyServer {
 
   /** Returns how long the receiver must wait before its next request, in nanoseconds. */
   private long chargeBytes(ReplicaMethods.ChunkLimit limit, int byteCount) {
-    throttle.chargeBytes(byteCount, limit.priority());
-    return throttle.getDelayNanos(limit.priority());
+    return context.getCopyAccount(limit.priority()).chargeBytes(byteCount);
   }
 
   private static void checkSource(AppliedState state, Span span, long position) {

@@ -29,7 +29,7 @@ final class GapFiller {
   private final ReplicaContext context;
   private final RangeCopy.Shared shared;
 
-  /** In the order of their last fetches, so that they take turns at the throttle. */
+  /** In the order of their last fetches, so that they take turns. */
   private final List<RangeCopy> copies = new ArrayList<>();
 
   /** The sources whose last copy ended without filling its part. */
@@ -40,19 +40,18 @@ final class GapFiller {
 
   GapFiller(ReplicaContext context, CopyLimits limits) {
     this.context = context;
+    context.getCopyAccount(CopyPriority.REPAIR).setMaxByteRate(limits.bytesPerSecond());
+    context.getCopyAccount(CopyPriority.MOVE).setMaxByteRate(limits.bytesPerSecond());
     shared =
         new RangeCopy.Shared(
             context,
             limits,
-            new CopyThrottle(
-                context.loop()::getNanoTime,
-                limits.bytesPerSecond(),
-                context.environment().getOverloadController()::isUnderPressure),
+            new FetchDelays(context),
             new TransferTimeouts(context.loop()::getNanoTime, MIN_CALL_TIMEOUT),
             this::advanceCopies);
   }
 
-  /** Resumes copying after a failure, backpressure or the throttle's delay. */
+  /** Resumes copying after a failure, backpressure or the scheduler's delay. */
   void tick() {
     hasRecentFailure = false;
     removeEndedCopies();
@@ -101,7 +100,7 @@ final class GapFiller {
             .orElseThrow();
     for (RangeCopy copy : List.copyOf(copies)) {
       CopyPriority priority = copy.isCatchingUp() ? CopyPriority.URGENT : nodePriority;
-      if (copy.canFetchChunk() && shared.throttle().getDelayNanos(priority) == 0) {
+      if (copy.canFetchChunk() && shared.delays().canFetch(copy.source, priority)) {
         copies.remove(copy);
         copies.add(copy);
         copy.fetchChunk(priority);

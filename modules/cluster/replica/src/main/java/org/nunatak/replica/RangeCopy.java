@@ -20,7 +20,7 @@ abstract sealed class RangeCopy permits StatementCopy, LexiconCopy {
   record Shared(
       ReplicaContext context,
       CopyLimits limits,
-      CopyThrottle throttle,
+      FetchDelays delays,
       TransferTimeouts timeouts,
       Runnable progressListener) {}
 
@@ -41,7 +41,7 @@ abstract sealed class RangeCopy permits StatementCopy, LexiconCopy {
     applier = context.storage().applier;
   }
 
-  /** Returns whether {@link #fetchChunk} may be called, apart from the throttle. */
+  /** Returns whether {@link #fetchChunk} may be called, apart from its delay. */
   final boolean canFetchChunk() {
     return !isFetching && !hasFailed && isOpen() && hasCapacityForChunk();
   }
@@ -100,9 +100,6 @@ abstract sealed class RangeCopy permits StatementCopy, LexiconCopy {
       T request,
       ReplicaMethods.ChunkLimit limit,
       Consumer<R> chunkHandler) {
-    CopyThrottle throttle = shared.throttle();
-    // Charging in advance keeps the other copies from fetching at the same moment.
-    long chargedNanos = throttle.chargeBytes(limit.byteCount(), limit.priority());
     isFetching = true;
     CompletableFuture<Void> handled = new CompletableFuture<>();
     Futures.onCompletion(
@@ -114,11 +111,7 @@ abstract sealed class RangeCopy permits StatementCopy, LexiconCopy {
         context.loop(),
         chunk -> {
           isFetching = false;
-          double unusedFraction = 1 - (double) chunk.getByteCount() / limit.byteCount();
-          throttle.releaseNanos((long) ((double) chargedNanos * unusedFraction));
-          if (chunk.delayNanos() > 0) {
-            throttle.postponeTransfers(chunk.delayNanos());
-          }
+          shared.delays().recordChunk(source, limit.priority(), chunk);
           if (isOpen()) {
             chunkHandler.accept(chunk);
           }
@@ -129,7 +122,7 @@ abstract sealed class RangeCopy permits StatementCopy, LexiconCopy {
           // The next tick replaces this copy.
           isFetching = false;
           hasFailed = true;
-          throttle.releaseNanos(chargedNanos);
+
           handleFailure(StoreException.from(failure));
           handled.complete(null);
         });

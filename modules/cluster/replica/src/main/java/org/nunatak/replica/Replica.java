@@ -76,8 +76,7 @@ public final class Replica {
     ReplicaWriter writer = new ReplicaWriter(environment, loop, storage, logSyncedPosition);
     context =
         new ReplicaContext(environment, loop, transport, leaderTracker, self, storage, writer);
-    CopyLimits copyLimits = CopyLimits.fromSettings(settings);
-    filler = new GapFiller(context, copyLimits);
+    filler = new GapFiller(context, CopyLimits.fromSettings(settings));
     repairer = new DamageRepairer(context, filler);
     scrubber = new Scrubber(environment, loop, List.of(storage.store, storage.lexicon));
     follower = new LogFollower(context, this::repeatProgress);
@@ -93,7 +92,7 @@ public final class Replica {
     bootId = environment.getRandom().nextLong();
     writer.setProgressListener(this::handleProgress);
     leaderTracker.setHeartbeatFilter(new HistoryGuard(context)::acceptHeartbeat);
-    new CopyServer(context, copyLimits).registerHandlers();
+    new CopyServer(context).registerHandlers();
     new StagingServer(context, stagedTermByteLimit).registerHandlers();
     new StatisticsReporter(context, sampler, () -> reclaimableBytes).scheduleReport();
     loop.execute(this::tick);

@@ -8,6 +8,7 @@ import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.Transport;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.EventLoop;
+import org.nunatak.runtime.WorkAccount;
 import org.nunatak.storage.read.StoreView;
 
 /** What the parts of a running replica share. {@code loop} is the apply loop. */
@@ -24,6 +25,11 @@ record ReplicaContext(
 
   AppliedState getState() {
     return storage.applier.getState();
+  }
+
+  /** Returns the account of the copies that this node sends and receives. */
+  WorkAccount getCopyAccount(CopyPriority priority) {
+    return environment.getBackgroundScheduler().getAccount(priority.workClass);
   }
 
   /** Completes once {@code position}, which a peer asks for, is applied or a timeout has passed. */

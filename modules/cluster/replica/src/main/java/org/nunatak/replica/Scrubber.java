@@ -9,6 +9,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.EventLoop;
 import org.nunatak.runtime.VerifiableFiles;
+import org.nunatak.runtime.WorkAccount;
+import org.nunatak.runtime.WorkClass;
 
 /**
  * Finds damage in files that nothing reads. Each pass verifies all files once, spread evenly over
@@ -23,6 +25,7 @@ final class Scrubber {
 
   private final Environment environment;
   private final EventLoop loop;
+  private final WorkAccount account;
   private final List<VerifiableFiles> fileSets;
   private final AtomicLong verifiedByteCount = new AtomicLong();
   private final AtomicLong completedPassCount = new AtomicLong();
@@ -33,6 +36,7 @@ final class Scrubber {
   Scrubber(Environment environment, EventLoop loop, List<VerifiableFiles> fileSets) {
     this.environment = environment;
     this.loop = loop;
+    account = environment.getBackgroundScheduler().getAccount(WorkClass.SCRUB);
     this.fileSets = new CopyOnWriteArrayList<>(fileSets);
     setInterval(Replica.DEFAULT_SCRUB_INTERVAL);
     loop.schedule(SIZE_CHECK_INTERVAL, this::checkFileSizes);
@@ -71,7 +75,9 @@ final class Scrubber {
             ? 1
             : (double) pass.tasks().getLast().byteCount() / (double) pass.byteCount();
     loop.schedule(
-        Duration.ofNanos((long) (fraction * (double) pass.interval().toNanos())),
+        Duration.ofNanos(
+            Math.max(
+                (long) (fraction * (double) pass.interval().toNanos()), account.getDelayNanos())),
         () -> runTask(pass));
   }
 
@@ -81,7 +87,9 @@ final class Scrubber {
         () -> {
           if (!pass.tasks().isEmpty()) {
             VerifiableFiles.Task task = pass.tasks().removeLast();
+            long startNanos = loop.getNanoTime();
             task.verification().run();
+            account.chargeNanos(loop.getNanoTime() - startNanos);
             verifiedByteCount.addAndGet(task.byteCount());
           }
         },

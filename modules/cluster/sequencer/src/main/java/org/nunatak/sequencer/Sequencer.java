@@ -34,6 +34,7 @@ import org.nunatak.protocol.TermProbe;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.rpc.Transport;
+import org.nunatak.runtime.BackgroundScheduler;
 import org.nunatak.runtime.CommitTimer;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.Empty;
@@ -90,6 +91,7 @@ public final class Sequencer implements AutoCloseable {
   private final SnapshotDelegate snapshotDelegate;
   private final TailServer tailServer;
   private final CommitTimer timer;
+  private final BackgroundScheduler scheduler;
   private final HistoryServer historyServer;
   private final LongSupplier wallClock;
   private final BooleanSupplier isDiskStalled;
@@ -130,6 +132,7 @@ public final class Sequencer implements AutoCloseable {
     this.transport = transport;
     this.self = self;
     timer = environment.getCommitTimer();
+    scheduler = environment.getBackgroundScheduler();
     memory = environment.getMemory().getSystemAccount().openChild("the sequencer");
     this.settings = settings;
     snapshotDelegate = new SnapshotDelegate(environment.getRandom());
@@ -405,7 +408,8 @@ public final class Sequencer implements AutoCloseable {
               initialReplication,
               keyExpiry,
               counters,
-              timer);
+              timer,
+              scheduler);
       leadership =
           new Leadership(
               self.peer(),

@@ -153,7 +153,7 @@ public final class LsmStore implements StatementStore {
     EventLoop eventLoop = environment.createEventLoop("compaction");
     compactor =
         new Compactor(
-            states, directory, eventLoop, environment.getOverloadController(), segmentRowCount);
+            states, directory, eventLoop, environment.getBackgroundScheduler(), segmentRowCount);
     checkpointer =
         new Checkpointer(states, loads, directory, manifestFile, eventLoop, segmentRowCount);
     compactor.requestCompactionAfter(WATERMARK_DELAY);

@@ -42,6 +42,7 @@ public final class NodeMetrics implements AutoCloseable {
             new JvmMemoryMetrics(),
             new MemoryMetrics(node.getGateway().getMemory()),
             new ControlPlaneMetrics(node),
+            new BackgroundMetrics(node.getGateway().getBackgroundScheduler()),
             new JvmThreadMetrics(),
             new ProcessorMetrics(),
             new FileDescriptorMetrics(),

@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.load.parse.JsonLdContext;
-import org.nunatak.load.write.LoadThrottle;
+import org.nunatak.load.write.BulkWriters;
 import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.query.distributed.DistributionMode;
 import org.nunatak.runtime.memory.ProcessMemory;
@@ -314,7 +314,7 @@ public final class SharedSettings {
   @Option(
       names = "--guaranteed-load-rate",
       paramLabel = "COUNT",
-      defaultValue = "" + LoadThrottle.DEFAULT_GUARANTEED_RATE,
+      defaultValue = "" + BulkWriters.DEFAULT_GUARANTEED_RATE,
       description =
           "Statements per second that a load gets, on all nodes together, however slow queries are.")
   public long guaranteedLoadRate;
@@ -325,7 +325,7 @@ public final class SharedSettings {
       defaultValue = "20ms",
       converter = Units.DurationConverter.class,
       description =
-          "Query p99 above which a node slows its compactions, its range moves and, down to guaranteed-load-rate, its loads.")
+          "Query p99 above which a node slows its background work, and its loads down to guaranteed-load-rate.")
   public Duration queryLatencyTarget = Duration.ZERO;
 
   @Option(
@@ -378,10 +378,10 @@ public final class SharedSettings {
   @Option(
       names = "--max-copy-rate",
       paramLabel = "SIZE",
-      defaultValue = "32m",
+      defaultValue = "0",
       converter = Units.SizeConverter.class,
       description =
-          "Bytes per second that a node receives, and sends, to move or repair ranges; 0 is no limit. Moves get a quarter of it while queries miss query-latency-target. Copies for a range without a majority are exempt.")
+          "Upper limit on the bytes per second that a node receives and sends to move ranges, and on those to repair them; with 0 only the load of the node limits them. Copies for a range without a majority are exempt.")
   public long maximumCopyBytesPerSecond;
 
   @Option(

@@ -15,8 +15,11 @@ import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.Submission;
 import org.nunatak.protocol.Submission.NewTerms;
 import org.nunatak.protocol.TermShards;
+import org.nunatak.runtime.BackgroundScheduler;
 import org.nunatak.runtime.EventLoop;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.runtime.WorkAccount;
+import org.nunatak.runtime.WorkClass;
 import org.nunatak.sequencer.leader.LogAppender;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermIds;
@@ -26,20 +29,30 @@ import org.nunatak.term.TermIds;
  * refused batch leaves no trace, so no repeated lookup can cause another.
  */
 public final class TermAdmission {
+  /**
+   * The leader sends large batches to all voters and relays on the thread and the connections of
+   * its heartbeats (journal/load-failures.md).
+   */
+  private static final long MAX_SENT_BYTES_PER_SECOND = 32 << 20;
+
+  private static final Duration MAX_BULK_DELAY = Duration.ofMillis(500);
+
   private final EventLoop loop;
   private final LogAppender appender;
   private final WriteGuard guard;
   private final TermIdPredictor predictor;
-  private final BulkEntryPacer pacer;
+  private final WorkAccount bulkAccount;
   private final FutureSequence bulkInterns = new FutureSequence();
   private final FutureSequence stagedAdmissions = new FutureSequence();
   private @Nullable StoreException closeFailure;
 
-  TermAdmission(EventLoop loop, LogAppender appender, WriteGuard guard) {
+  TermAdmission(
+      EventLoop loop, LogAppender appender, WriteGuard guard, BackgroundScheduler scheduler) {
     this.loop = loop;
     this.appender = appender;
     this.guard = guard;
-    pacer = new BulkEntryPacer(loop.getNanoTime());
+    bulkAccount = scheduler.getAccount(WorkClass.LOGGED_TERMS);
+    bulkAccount.setMaxByteRate(MAX_SENT_BYTES_PER_SECOND);
     predictor = new TermIdPredictor(appender.getLastPosition());
   }
 
@@ -64,14 +77,14 @@ public final class TermAdmission {
    */
   public CompletableFuture<Long> internBulk(NewTerms newTerms) {
     TermBatch terms = newTerms.terms();
-    Duration delay =
-        pacer.reserveBytes(
-            terms.getStart(terms.getCount()),
-            appender.getState().getNodes().size(),
-            loop.getNanoTime());
-    if (delay == null) {
+    Duration delay = Duration.ofNanos(bulkAccount.getDelayNanos());
+    if (delay.compareTo(MAX_BULK_DELAY) > 0) {
       return CompletableFuture.completedFuture(LeaderMethods.NOT_ORDERED);
     }
+    // Four followers, and about the square root of the node count as relays.
+    int nodeCount = appender.getState().getNodes().size();
+    double receiverCount = Math.min(nodeCount - 1, 4 + Math.sqrt(nodeCount));
+    bulkAccount.chargeBytes((long) (receiverCount * terms.getStart(terms.getCount())));
     return Futures.delay(loop, delay)
         .thenCompose(_ ->
             bulkInterns.submit(() ->

@@ -31,7 +31,7 @@ public final class WriteAdmission {
     reservations = new ReservationTable(context.loop());
     validator = new CommitValidator(context, reservations);
     guard = new WriteGuard(context, acknowledgements);
-    terms = new TermAdmission(context.loop(), context.appender(), guard);
+    terms = new TermAdmission(context.loop(), context.appender(), guard, context.scheduler());
   }
 
   public TermAdmission getTerms() {

@@ -5,6 +5,7 @@ import org.nunatak.placement.Placement;
 import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.InitialReplication;
+import org.nunatak.runtime.BackgroundScheduler;
 import org.nunatak.runtime.CommitTimer;
 import org.nunatak.runtime.EventLoop;
 import org.nunatak.runtime.StoreException;
@@ -24,7 +25,8 @@ public record LeaderContext(
     InitialReplication initialReplication,
     KeyExpiry keyExpiry,
     ControlPlaneCounters counters,
-    CommitTimer timer) {
+    CommitTimer timer,
+    BackgroundScheduler scheduler) {
 
   /** Returns the state after all appended records. */
   public ClusterState getState() {

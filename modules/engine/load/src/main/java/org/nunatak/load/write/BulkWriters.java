@@ -12,16 +12,26 @@ import org.apache.jena.sys.JenaSystem;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.SystemEnvironment;
+import org.nunatak.runtime.WorkAccount;
+import org.nunatak.runtime.WorkClass;
 import org.nunatak.runtime.memory.MemoryAccount;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.segment.SegmentEncoder;
 
-/** Creates the {@link BulkWriter}s of one node, which share its threads, memory and throttle. */
+/** Creates the {@link BulkWriter}s of one node, which share its threads, memory and rate. */
 public final class BulkWriters implements AutoCloseable {
   static {
     // Jena's class initializers deadlock if two threads are the first to use it.
     JenaSystem.init();
   }
+
+  /** The quads per second that a load may always process, on all of its nodes together. */
+  public static final long DEFAULT_GUARANTEED_RATE = 600_000;
+
+  /** The approximate CPU time for parsing, encoding and sorting a quad. */
+  private static final int NANOS_PER_ADDED_QUAD = 1000;
+
+  private static final int NANOS_PER_MERGED_ROW = 50;
 
   private static final int MIN_RUN_QUAD_COUNT = 4096;
   private static final int QUAD_BYTES = IndexOrder.COLUMN_COUNT * Long.BYTES;
@@ -42,11 +52,13 @@ public final class BulkWriters implements AutoCloseable {
   private final ExecutorService mergeExecutor;
   private final Semaphore sortPermits;
   private final ThreadLocal<QuadSorter> sorters = ThreadLocal.withInitial(QuadSorter::new);
-  private final LoadThrottle throttle;
+  private final WorkAccount workAccount;
   private final AtomicLong nextFileNumber = new AtomicLong();
 
   /** The open writers. */
   private final Map<BulkWriter, Double> rateShares = new ConcurrentHashMap<>();
+
+  private long guaranteedRate = DEFAULT_GUARANTEED_RATE;
 
   /**
    * Empties {@code scratchDirectory}, which it uses exclusively. Sorting takes two thirds of {@code
@@ -58,7 +70,7 @@ public final class BulkWriters implements AutoCloseable {
     directory.listNames().forEach(directory::delete);
     this.memoryByteLimit = memoryByteLimit;
     account = gateway.getMemory().openRequest("(loads)");
-    throttle = new LoadThrottle(System::nanoTime, gateway.getOverloadController());
+    workAccount = gateway.getBackgroundScheduler().getAccount(WorkClass.LOAD);
     documentEncoder = new DocumentEncoder(gateway, memoryByteLimit / 3);
     int coreCount = Runtime.getRuntime().availableProcessors();
     sorterCount = Math.clamp(Math.min(Math.ceilDiv(coreCount, 3), memoryByteLimit >> 25), 1, 8);
@@ -83,8 +95,20 @@ public final class BulkWriters implements AutoCloseable {
     return writer;
   }
 
-  public LoadThrottle getThrottle() {
-    return throttle;
+  /** Sets the quads per second that a load always gets, on all of its nodes together. */
+  public synchronized void setGuaranteedRate(long quadsPerSecond) {
+    guaranteedRate = quadsPerSecond;
+    updateShares();
+  }
+
+  /** Blocks until the scheduler permits adding {@code quadCount} quads. */
+  void acquireAddedQuads(long quadCount) {
+    workAccount.acquireNanos(quadCount * NANOS_PER_ADDED_QUAD);
+  }
+
+  /** Blocks until the scheduler permits merging {@code rowCount} rows of one order. */
+  void acquireMergedRows(long rowCount) {
+    workAccount.acquireNanos(rowCount * NANOS_PER_MERGED_ROW);
   }
 
   public Gateway getGateway() {
@@ -138,7 +162,9 @@ public final class BulkWriters implements AutoCloseable {
 
   private synchronized void updateShares() {
     double sum = rateShares.values().stream().mapToDouble(Double::doubleValue).sum();
-    throttle.setGuaranteedShare(sum == 0 ? 1 : Math.min(1, sum));
+    double rateShare = sum == 0 ? 1 : Math.min(1, sum);
+    int nanosPerQuad = NANOS_PER_ADDED_QUAD + IndexOrder.values().length * NANOS_PER_MERGED_ROW;
+    workAccount.setGuaranteedCores(rateShare * guaranteedRate * nanosPerQuad / 1e9);
     account.forceSetBytes(rateShares.isEmpty() ? 0 : memoryByteLimit);
   }
 

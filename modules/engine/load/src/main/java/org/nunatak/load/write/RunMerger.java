@@ -35,9 +35,6 @@ final class RunMerger {
   private static final long MIN_SLICE_BYTES = 2 << 20;
   private static final int SLICES_PER_THREAD = 2;
 
-  /** Merging a row of one order costs about a twentieth of what the throttle counts as a quad. */
-  private static final int ROWS_PER_THROTTLED_QUAD = 20;
-
   private final BulkWriters node;
   private final RunFile file;
   private final Deadline deadline;
@@ -97,7 +94,7 @@ final class RunMerger {
         view.mergeRuns(group, KeyInterval.ALL),
         _ -> Key.MAX,
         (segment, rowCount, firstKey, lastKey) -> {
-          awaitThrottle(rowCount);
+          awaitScheduler(rowCount);
           extents.add(file.appendSegment(segment, firstKey, lastKey));
         });
     return new RunFile.Run(group.getFirst().order(), extents);
@@ -138,7 +135,7 @@ final class RunMerger {
                 .span()
                 .getEnd(),
         (segment, rowCount, firstKey, lastKey) -> {
-          awaitThrottle(rowCount);
+          awaitScheduler(rowCount);
           if (!pendingReceipts.isEmpty()) {
             receipts.add(Futures.await(pendingReceipts.remove(), deadline));
           }
@@ -151,12 +148,12 @@ final class RunMerger {
     return receipts;
   }
 
-  private void awaitThrottle(int rowCount) {
+  private void awaitScheduler(int rowCount) {
     deadline.checkActive();
     if (hasFailed || isCancelled.getAsBoolean()) {
       throw new StoreException(StoreException.Code.CANCELLED, "the load was cancelled");
     }
-    node.getThrottle().acquire(rowCount / ROWS_PER_THROTTLED_QUAD);
+    node.acquireMergedRows(rowCount);
   }
 
   /** Returns only when no task runs, so that the caller can unmap their input. */

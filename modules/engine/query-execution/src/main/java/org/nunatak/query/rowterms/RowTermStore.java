@@ -12,6 +12,8 @@ import org.nunatak.gateway.dictionary.RowTerms;
 import org.nunatak.lexicon.TermCompressor;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.ThreadClass;
+import org.nunatak.runtime.WorkAccount;
+import org.nunatak.runtime.WorkClass;
 import org.nunatak.runtime.memory.MemoryAccount;
 import org.nunatak.storage.key.Key;
 import org.nunatak.term.IriTemplates;
@@ -43,11 +45,13 @@ public final class RowTermStore implements AutoCloseable {
   private final TermCompressor compressor = new TermCompressor();
   private final TermDemand demand = new TermDemand();
   private final Deadline lifetime = Deadline.createUnlimited();
+  private final WorkAccount workAccount;
   private final Thread thread;
 
   /** Keeps the terms in a temporary file in {@code directory}. */
   public RowTermStore(Gateway gateway, Path directory) {
     rowTerms = gateway.getTermResolver().getRowTerms();
+    workAccount = gateway.getBackgroundScheduler().getAccount(WorkClass.ROW_TERMS);
     file = new PageFile(directory);
     extents = new ExtentTable(file);
     // A background thread could be preempted for long while it holds a lock that replies need.
@@ -96,12 +100,21 @@ public final class RowTermStore implements AutoCloseable {
   }
 
   /** Works for about one interval at most, and returns the length of the pause that follows. */
-  private Duration buildExtents(ExtentMaintainer maintainer) {
+  private Duration buildExtents(ExtentMaintainer maintainer) throws InterruptedException {
     try {
       long endNanos = System.nanoTime() + INTERVAL.toNanos();
       boolean hasWork = demand.hasRecentRequest();
-      while (hasWork && System.nanoTime() - endNanos < 0) {
+      while (hasWork) {
+        long startNanos = System.nanoTime();
+        long delayNanos = workAccount.getDelayNanos();
+        if (startNanos + delayNanos - endNanos >= 0) {
+          return Duration.ofNanos(Math.max(0, endNanos - startNanos));
+        }
+        Thread.sleep(Duration.ofNanos(delayNanos));
         hasWork = maintainer.buildNextExtent();
+        if (hasWork) {
+          workAccount.chargeNanos(System.nanoTime() - startNanos - delayNanos);
+        }
       }
     } catch (IOException failure) {
       LOGGER.debug("cannot write row terms", failure);

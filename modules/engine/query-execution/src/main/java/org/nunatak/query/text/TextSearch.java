@@ -26,6 +26,8 @@ import org.nunatak.runtime.DamagedReplicaException;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.ThreadClass;
 import org.nunatak.runtime.ThreadPools;
+import org.nunatak.runtime.WorkAccount;
+import org.nunatak.runtime.WorkClass;
 import org.nunatak.term.TermIds;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,7 +45,8 @@ public final class TextSearch implements AutoCloseable {
   private static final int MATCH_LIMIT_MARGIN = 64;
 
   /**
-   * An index that yields waits this multiple of each segment's time, so it takes a quarter core.
+   * During a load, the index waits this multiple of each segment's time, so it takes a quarter
+   * core.
    */
   private static final int PAUSE_FACTOR = 3;
 
@@ -163,10 +166,12 @@ public final class TextSearch implements AutoCloseable {
   }
 
   private void updateIndex() {
+    WorkAccount account = gateway.getBackgroundScheduler().getAccount(WorkClass.TEXT_INDEX);
     try {
       boolean hasAdded = true;
       while (hasAdded
           && System.nanoTime() - nextUpdateNanos >= 0
+          && account.getDelayNanos() == 0
           && isEnabled
           && !updateExecutor.isShutdown()) {
         if (isDamaged.getAndSet(false)) {
@@ -176,8 +181,12 @@ public final class TextSearch implements AutoCloseable {
         // A load needs the cores, and no query can match its new terms before it is published.
         boolean isLoading = !gateway.getClusterState().getLoads().isEmpty();
         hasAdded = isLoading ? index.addFullSegment() : index.addSegment();
-        if (isLoading || gateway.getOverloadController().isUnderPressure()) {
-          nextUpdateNanos = startNanos + (1 + PAUSE_FACTOR) * (System.nanoTime() - startNanos);
+        long durationNanos = System.nanoTime() - startNanos;
+        if (hasAdded) {
+          account.chargeNanos(durationNanos);
+        }
+        if (isLoading) {
+          nextUpdateNanos = startNanos + (1 + PAUSE_FACTOR) * durationNanos;
         }
       }
     } catch (IOException | RuntimeException failure) {

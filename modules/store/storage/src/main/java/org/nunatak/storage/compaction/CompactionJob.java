@@ -1,5 +1,6 @@
 package org.nunatak.storage.compaction;
 
+import org.nunatak.runtime.WorkClass;
 import org.nunatak.storage.state.SegmentIndex;
 
 /**
@@ -14,9 +15,11 @@ public record CompactionJob(SegmentIndex inputs, boolean isMajor, double priorit
   private static final double REQUIRED_PRIORITY = 1;
   private static final double OVERDUE_PRIORITY = 8;
 
-  /** Returns whether a further delay would cost queries more than the job does. */
-  boolean isOverdue() {
-    return priority >= OVERDUE_PRIORITY;
+  WorkClass getWorkClass() {
+    if (priority >= OVERDUE_PRIORITY) {
+      return WorkClass.OVERDUE_COMPACTION;
+    }
+    return isRequired() ? WorkClass.COMPACTION : WorkClass.OPTIONAL_COMPACTION;
   }
 
   boolean isRequired() {

@@ -7,9 +7,10 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.BackgroundScheduler;
 import org.nunatak.runtime.Cancellable;
 import org.nunatak.runtime.EventLoop;
-import org.nunatak.runtime.OverloadController;
+import org.nunatak.runtime.WorkAccount;
 import org.nunatak.storage.file.SegmentDirectory;
 import org.nunatak.storage.file.SegmentFile;
 import org.nunatak.storage.key.IndexOrder;
@@ -23,11 +24,6 @@ public final class Compactor {
   /** An optional job waits for this multiple of the previous job's duration. */
   private static final int OPTIONAL_PAUSE_FACTOR = 4;
 
-  /**
-   * Under pressure, a required job waits for this multiple, which leaves it a quarter of a core.
-   */
-  private static final int PRESSURE_PAUSE_FACTOR = 3;
-
   /** After this long without a new version, optional jobs do not wait. */
   private static final Duration IDLE_DELAY = Duration.ofSeconds(5);
 
@@ -36,7 +32,7 @@ public final class Compactor {
   private final StateManager states;
   private final SegmentDirectory directory;
   private final EventLoop eventLoop;
-  private final OverloadController overloadController;
+  private final BackgroundScheduler scheduler;
   private final int segmentRowCount;
 
   private volatile LongPredicate admission = _ -> true;
@@ -55,12 +51,12 @@ public final class Compactor {
       StateManager states,
       SegmentDirectory directory,
       EventLoop eventLoop,
-      OverloadController overloadController,
+      BackgroundScheduler scheduler,
       int segmentRowCount) {
     this.states = states;
     this.directory = directory;
     this.eventLoop = eventLoop;
-    this.overloadController = overloadController;
+    this.scheduler = scheduler;
     this.segmentRowCount = segmentRowCount;
     lastEndNanos = eventLoop.getNanoTime();
     lastWriteNanos = lastEndNanos;
@@ -144,7 +140,9 @@ public final class Compactor {
 
   private void runJob(StateManager.Task task, CompactionJob job) {
     long startNanos = eventLoop.getNanoTime();
-    long delayNanos = lastEndNanos + getPauseFactor(job) * lastDurationNanos - startNanos;
+    long pauseEndNanos = lastEndNanos + getPauseFactor(job) * lastDurationNanos;
+    WorkAccount account = scheduler.getAccount(job.getWorkClass());
+    long delayNanos = Math.max(pauseEndNanos - startNanos, account.getDelayNanos());
     if (delayNanos > 0) {
       requestCompactionAfter(Duration.ofNanos(delayNanos));
       return;
@@ -164,6 +162,7 @@ public final class Compactor {
     compactedRowCount.addAndGet(rewrite.inputs().stream().mapToLong(Slice::getRowCount).sum());
     lastEndNanos = eventLoop.getNanoTime();
     lastDurationNanos = lastEndNanos - startNanos;
+    account.chargeNanos(lastDurationNanos);
     requestCompaction();
   }
 
@@ -181,10 +180,7 @@ public final class Compactor {
   }
 
   private int getPauseFactor(CompactionJob job) {
-    int factor = (isStoreIdle() || job.isRequired()) ? 0 : OPTIONAL_PAUSE_FACTOR;
-    return !job.isOverdue() && overloadController.isUnderPressure()
-        ? (factor + 1) * (PRESSURE_PAUSE_FACTOR + 1) - 1
-        : factor;
+    return (isStoreIdle() || job.isRequired()) ? 0 : OPTIONAL_PAUSE_FACTOR;
   }
 
   private boolean isStoreIdle() {
