@@ -43,11 +43,15 @@ rejoin as intact, and use them after the cluster had minted them for other terms
 |---|---|
 | Read the lexicon only up to the reader's position | Not built. Shards do not record the position of a term |
 | Clear all term caches and read copies at each election | Not built. Every failover would cost a new copy of the lexicon |
-| Replies name the replica's applied point, and `SourceGuard` checks the highest one against each heartbeat | Chosen. It costs three numbers per reply |
+| Replies name the replica's applied point, and `SourceGuard` checks the highest one of each leadership against each heartbeat | Chosen. It costs three numbers per reply |
 
 The node halts without the flag `diverged`, because a restart discards its caches and copies. If the point is in a leadership that the leader does not know and beyond its log, the leader may
 be the outdated one, so the node only ignores it until that log reaches the position. Range reads, forwarded lookups and listings of term files carry the point. Stage results do not:
-they hold only terms of the query's snapshot, so a node would have to be cut off between such a query and applying that snapshot. The point also lacks a batch that its replica is just applying.
+they hold only terms of the query's snapshot, so a node would have to be cut off between such a query and applying that snapshot.
+
+Two holes in the first version each gave wrong IDs in `DivergedNodeTest`. A term is readable as soon as it is minted, so the point is now the end of the batch that the replica is applying.
+Making the read wait for that batch would have cost every lookup. And only the highest point was kept, so a reply from the new history, before the first heartbeat, hid one from the lost history.
+The original test had meanwhile stopped reading any ID, because its peer no longer stored a shard at that moment; it now asserts that it does.
 
 A replica that repaired its lexicon from such a peer had those terms on its disk, where no restart removes them. `LexiconCopy` now stores a chunk only once the node has applied the
 source's point, so that it is either intact or diverged. Each chunk therefore waits for the node's lag behind its source; that cost was not measured.

@@ -4,11 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -43,12 +44,12 @@ public final class LeaderTracker {
   private final PeerHealth peerHealth;
   private final List<Consumer<Heartbeat>> listeners = new CopyOnWriteArrayList<>();
   private final AtomicLong knownSnapshot = new AtomicLong();
-  private final AtomicReference<Lineage.Point> sourcePoint =
-      new AtomicReference<>(AppliedHistory.EMPTY.getPoint());
+  private final Map<Long, Lineage.Point> sourcePointsByLeadership = new ConcurrentHashMap<>();
   private volatile @Nullable Heartbeat lastHeartbeat;
   private volatile long lastHeartbeatNanos;
   private volatile Predicate<Heartbeat> heartbeatFilter = _ -> true;
   private volatile Supplier<AppliedHistory> appliedHistory = () -> AppliedHistory.EMPTY;
+  private volatile Supplier<Lineage.Point> visiblePoint = () -> appliedHistory.get().getPoint();
 
   public LeaderTracker(EventLoop loop, Transport transport) {
     this(loop, transport, new PeerHealth(loop::getNanoTime));
@@ -77,6 +78,11 @@ public final class LeaderTracker {
     appliedHistory = supplier;
   }
 
+  /** Sets the thread-safe source of {@link #getAppliedPoint}. */
+  public void setVisiblePoint(Supplier<Lineage.Point> supplier) {
+    visiblePoint = supplier;
+  }
+
   /** Returns the end of the history that this node knows, which its requests for data name. */
   public Lineage.Point getKnownPoint() {
     return getKnownPoint(0);
@@ -89,22 +95,37 @@ public final class LeaderTracker {
         .getKnownPoint(getFollowedLineage(), Math.max(getKnownSnapshot(), snapshot));
   }
 
-  /** Returns the end of what this node has applied, which its replies with data name. */
+  /**
+   * Returns the end of what this node has applied or is applying. A reply with data names the
+   * result of a call after its read.
+   */
   public Lineage.Point getAppliedPoint() {
-    return appliedHistory.get().getPoint();
+    return visiblePoint.get();
   }
 
   /** Records the {@link #getAppliedPoint} of a node whose terms this node may cache or copy. */
   public void observeSourcePoint(Lineage.Point point) {
-    if (point.leadershipId() > Lineage.NO_LEADERSHIP) {
-      sourcePoint.accumulateAndGet(
-          point, (known, added) -> added.position() > known.position() ? added : known);
+    Lineage.Point previous = sourcePointsByLeadership.get(point.leadershipId());
+    if (point.leadershipId() > Lineage.NO_LEADERSHIP
+        && (previous == null || point.position() > previous.position())) {
+      sourcePointsByLeadership.merge(
+          point.leadershipId(),
+          point,
+          (known, added) -> added.position() > known.position() ? added : known);
     }
   }
 
-  /** Returns the argument of {@link #observeSourcePoint} with the highest position. */
-  public Lineage.Point getSourcePoint() {
-    return requireNonNull(sourcePoint.get());
+  /**
+   * Returns the highest argument of {@link #observeSourcePoint} for each leadership. A point of one
+   * leadership proves nothing about a lower one of another.
+   */
+  public List<Lineage.Point> getSourcePoints() {
+    return List.copyOf(sourcePointsByLeadership.values());
+  }
+
+  /** Forgets {@code point}, which is in this node's own applied history. */
+  public void removeSourcePoint(Lineage.Point point) {
+    sourcePointsByLeadership.remove(point.leadershipId(), point);
   }
 
   /** Returns whether {@code point} names a leadership of which this node has not learned. */

@@ -144,7 +144,7 @@ final class CopyServer {
         nextIndexes,
         Arrays.stream(termCounts).sum(),
         isComplete,
-        context.getState().getPoint(),
+        context.leaderTracker().getAppliedPoint(),
         chargeBytes(copy.limit(), byteCount));
   }
 

@@ -26,6 +26,7 @@ final class HistoryGuard {
     this.context = context;
     sourceGuard = new SourceGuard(context);
     context.leaderTracker().setAppliedHistory(context.storage()::getAppliedHistory);
+    context.leaderTracker().setVisiblePoint(context.storage().applier::getVisiblePoint);
   }
 
   /** Returns whether to follow the sender. If the heartbeat does not show that, asks the sender. */

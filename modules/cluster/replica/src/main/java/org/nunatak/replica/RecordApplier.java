@@ -30,7 +30,7 @@ import org.nunatak.term.TermIds;
 /**
  * Applies log records to the local statement store and lexicon. It is a deterministic function of
  * the log, except that it opens a gap where it lacks data that a record refers to. Confined to one
- * thread, apart from {@link #getState}.
+ * thread, apart from {@link #getState} and {@link #getVisiblePoint}.
  */
 final class RecordApplier {
   /** A larger recording is abandoned, and the copy fetches those terms with its next chunks. */
@@ -49,6 +49,7 @@ final class RecordApplier {
 
   private final List<Long> watermarkPins = new ArrayList<>();
   private volatile AppliedState state;
+  private volatile Lineage.Point visiblePoint;
   private Predicate<ReplicaDamage> repairer = _ -> false;
   private Consumer<List<Span>> lossListener = _ -> {};
   private Consumer<LogRecord.Intern> termListener = _ -> {};
@@ -77,12 +78,18 @@ final class RecordApplier {
     state =
         new AppliedState(
             checkpoint.position(), checkpoint.hash(), saved.lineage(), cluster, coverage);
+    visiblePoint = state.getPoint();
     checkpoint.stagedTerms().forEach(staged -> stagedBatches.addBatch(staged, SearchStarts.NONE));
     updateWatermark();
   }
 
   AppliedState getState() {
     return state;
+  }
+
+  /** Returns the end of the delivery that is being applied, or else of the last one. */
+  Lineage.Point getVisiblePoint() {
+    return visiblePoint;
   }
 
   /** Omits the staged terms, with which the write-ahead log file {@code walFileNumber} starts. */
@@ -97,32 +104,43 @@ final class RecordApplier {
   }
 
   void apply(LogFetch.Advance advance) {
-    Lineage lineage = state.lineage();
-    switch (advance) {
-      case LogFetch.Batch batch -> {
-        for (LogFetch.Entry entry : batch.entries()) {
-          LogRecord record = LogRecord.decode(entry.payload());
-          applyRecord(record, entry.position());
-          if (record instanceof LogRecord.SetLineage setLineage) {
-            lineage = setLineage.predictLineage();
-          } else if (record instanceof LogRecord.BeginLeadership(Lineage.Mark mark)) {
-            lineage = lineage.appendMark(mark);
+    Lineage lineage =
+        switch (advance) {
+          case LogFetch.Batch batch -> applyBatch(batch);
+          case LogFetch.Reset reset -> {
+            applyReset(reset);
+            yield Lineage.EMPTY;
           }
-        }
-        flushVersions();
-      }
-      case LogFetch.Reset reset -> {
-        applyReset(reset);
-        lineage = Lineage.EMPTY;
-      }
-      case LogFetch.LineageReset reset -> {
-        applyReset(reset.reset());
-        lineage = reset.lineage();
-      }
-    }
+          case LogFetch.LineageReset reset -> {
+            applyReset(reset.reset());
+            yield reset.lineage();
+          }
+        };
     state =
         new AppliedState(
             advance.position(), advance.hash(), lineage, state.cluster(), state.coverage());
+    visiblePoint = state.getPoint();
+  }
+
+  /** Returns the lineage at the end of {@code batch}. */
+  private Lineage applyBatch(LogFetch.Batch batch) {
+    List<LogRecord> records =
+        batch.entries().stream().map(entry -> LogRecord.decode(entry.payload())).toList();
+    Lineage lineage = state.lineage();
+    for (LogRecord record : records) {
+      if (record instanceof LogRecord.SetLineage setLineage) {
+        lineage = setLineage.predictLineage();
+      } else if (record instanceof LogRecord.BeginLeadership(Lineage.Mark mark)) {
+        lineage = lineage.appendMark(mark);
+      }
+    }
+    // Readers see each term as soon as it is minted, before the applied position covers it.
+    visiblePoint = new Lineage.Point(lineage.getLastLeadershipId(), batch.position(), batch.hash());
+    for (int index = 0; index < records.size(); index++) {
+      applyRecord(records.get(index), batch.entries().get(index).position());
+    }
+    flushVersions();
+    return lineage;
   }
 
   /** Sets the action that turns damage into gaps, and returns whether it did. */

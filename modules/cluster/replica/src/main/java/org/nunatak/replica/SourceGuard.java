@@ -1,5 +1,7 @@
 package org.nunatak.replica;
 
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.Heartbeat;
 import org.nunatak.protocol.HistoryCheck;
@@ -13,7 +15,9 @@ import org.nunatak.protocol.Lineage;
  */
 final class SourceGuard {
   private final ReplicaContext context;
-  private volatile long confirmedLeadershipId = Lineage.NO_LEADERSHIP;
+
+  /** The last check that a leader has confirmed, for each leadership of a source point. */
+  private final Map<Long, HistoryCheck> confirmedChecks = new ConcurrentHashMap<>();
 
   SourceGuard(ReplicaContext context) {
     this.context = context;
@@ -23,13 +27,19 @@ final class SourceGuard {
    * Returns whether the log of the sender, which has all that this node applied, has all it read.
    */
   boolean acceptHeartbeat(Heartbeat heartbeat) {
-    Lineage.Point point = context.leaderTracker().getSourcePoint();
+    return context.leaderTracker().getSourcePoints().stream()
+        .allMatch(point -> acceptPoint(point, heartbeat));
+  }
+
+  private boolean acceptPoint(Lineage.Point point, Heartbeat heartbeat) {
     AppliedState state = context.getState();
     if (point.position() <= state.position()) {
       if (state.contradictsPoint(point)) {
         haltNode(point);
         return false;
       }
+      context.leaderTracker().removeSourcePoint(point);
+      confirmedChecks.remove(point.leadershipId());
       return true;
     }
     long leadershipId = heartbeat.lineage().getLastLeadershipId();
@@ -42,10 +52,12 @@ final class SourceGuard {
         yield false;
       }
       case UNKNOWN -> {
-        if (leadershipId != confirmedLeadershipId) {
-          askLeader(heartbeat, new HistoryCheck(leadershipId, point, null));
+        HistoryCheck check = new HistoryCheck(leadershipId, point, null);
+        boolean isConfirmed = check.equals(confirmedChecks.get(point.leadershipId()));
+        if (!isConfirmed) {
+          askLeader(heartbeat, check);
         }
-        yield leadershipId == confirmedLeadershipId;
+        yield isConfirmed;
       }
     };
   }
@@ -68,7 +80,7 @@ final class SourceGuard {
         context.loop(),
         result -> {
           switch (result) {
-            case CONFIRMED -> confirmedLeadershipId = check.leadershipId();
+            case CONFIRMED -> confirmedChecks.put(check.point().leadershipId(), check);
             case DIVERGED, UNVERIFIABLE -> haltNode(check.point());
             case LEADER_INCOMPLETE, NOT_LEADER -> {}
           }

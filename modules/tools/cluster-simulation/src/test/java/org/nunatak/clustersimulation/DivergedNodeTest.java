@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.apache.jena.graph.NodeFactory;
 import org.junit.jupiter.api.Test;
@@ -277,21 +278,7 @@ final class DivergedNodeTest {
   @CsvSource({"false, 0, 0", "true, 0, 0", "true, 1, 0", "true, 0, 3"})
   void anIntactNodeDoesNotUseTheTermIdsOfLostCommits(
       boolean readsDivergedNode, int lostLeadershipCount, int missedLeadershipCount) {
-    startCluster(9);
-    List<Member> nonVoters =
-        cluster.listMembers().stream()
-            .filter(member ->
-                !getGateway(member).getClusterState().getLogVoters().contains(member.getNodeId()))
-            .sorted(Comparator.comparingLong(DivergedNodeTest::countLexiconRanges))
-            .toList();
-    Member reader = nonVoters.getFirst();
-    diverged = nonVoters.getLast();
-    others =
-        cluster.listMembers().stream()
-            .filter(member -> member != reader && member != diverged)
-            .toList();
-    simulation.getNetwork().partition(List.of(reader.getMachine()));
-    simulation.runFor(Duration.ofMillis(100));
+    Member reader = startClusterWithPartitionedReader();
     List<Runnable> rollbacks = takeDeviceSnapshots();
     restartLeaders(lostLeadershipCount);
     TermBatch lostTerms = internTerms("lost");
@@ -300,32 +287,55 @@ final class DivergedNodeTest {
     if (!readsDivergedNode) {
       diverged.getMachine().kill();
     }
-    simulation.getNetwork().heal();
-    simulation.runFor(Duration.ofSeconds(4));
-    for (int index = 0; index < lostTerms.getCount(); index++) {
-      findIds(reader, lostTerms.viewTerm(index), RangeReader.ANY_SNAPSHOT);
-    }
-    simulation.runFor(TIMEOUT);
-    diverged.getMachine().kill();
+    assertThat(readTermsWithoutLeader(reader, lostTerms) > 0).isEqualTo(readsDivergedNode);
     if (missedLeadershipCount > 0) {
       simulation.getNetwork().partition(List.of(reader.getMachine()));
     }
-    rollbacks.forEach(Runnable::run);
-    others.forEach(cluster::startMember);
-    simulation.runFor(TIMEOUT);
-    internTerms("later");
-    commitQuads(others.getFirst(), 50);
-    long snapshot = simulation.await(commitQuad(others.getFirst()));
+    long snapshot = replaceLostCommits(rollbacks);
     restartLeaders(missedLeadershipCount);
-    simulation.getNetwork().heal();
-    simulation.runFor(Duration.ofSeconds(1));
-    assertThat(haltedMembers).isSubsetOf(readsDivergedNode ? List.of(reader) : List.of());
-    haltedMembers.forEach(cluster::startMember);
-    simulation.runFor(TIMEOUT);
+    assertLostTermsAreUnknown(
+        reader, lostTerms, snapshot, readsDivergedNode ? List.of(reader) : List.of());
+  }
 
-    assertThat(simulation.await(findIds(reader, lostTerms, snapshot)))
-        .containsOnly(TermIds.UNBOUND);
-    commitQuads(reader, 1);
+  /** The simulation runs on inside a batch, as if the apply thread were preempted. */
+  @Test
+  void anIntactNodeDoesNotUseTheTermIdsOfALostBatchThatItsPeerWasApplying() throws Exception {
+    Member reader = startClusterWithPartitionedReader();
+
+    List<Runnable> rollbacks = takeDeviceSnapshots();
+    TermBatch lostTerms = createTerms("lost");
+    List<Long> readCounts = new ArrayList<>();
+    ApplyInterceptor.runAfterInterning(
+        diverged.getSession().getNode(),
+        () -> {
+          others.forEach(member -> member.getMachine().crash());
+          readCounts.add(readTermsWithoutLeader(reader, lostTerms));
+        });
+    others
+        .getFirst()
+        .getSession()
+        .call("intern", gateway -> gateway.getTermResolver().internTerms(lostTerms));
+    simulation.runUntil(() -> !readCounts.isEmpty(), Duration.ofMinutes(1));
+    assertThat(readCounts.getFirst()).as("IDs read during the batch").isPositive();
+
+    long snapshot = replaceLostCommits(rollbacks);
+    assertLostTermsAreUnknown(reader, lostTerms, snapshot, List.of(reader));
+  }
+
+  @Test
+  void aReadFromTheNewHistoryDoesNotHideOneFromALostHistory() {
+    Member reader = startClusterWithPartitionedReader();
+    List<Runnable> rollbacks = takeDeviceSnapshots();
+    TermBatch lostTerms = internTerms("lost");
+    simulation.runFor(Duration.ofSeconds(1));
+    others.forEach(member -> member.getMachine().crash());
+    assertThat(readTermsWithoutLeader(reader, lostTerms)).isPositive();
+    simulation.getNetwork().partition(List.of(reader.getMachine()));
+    long snapshot = replaceLostCommits(rollbacks);
+
+    // The effect of a reply that arrives before the first heartbeat.
+    getTracker(reader).observeSourcePoint(getTracker(others.getFirst()).getAppliedPoint());
+    assertLostTermsAreUnknown(reader, lostTerms, snapshot, List.of(reader));
   }
 
   @ParameterizedTest
@@ -382,6 +392,65 @@ final class DivergedNodeTest {
     assertThat(ids).containsOnly(TermIds.UNBOUND);
   }
 
+  private Member startClusterWithPartitionedReader() {
+    startCluster(9);
+    // Until the initial layout, only log voters store ranges.
+    simulation.runFor(TIMEOUT);
+    List<Member> nonVoters =
+        cluster.listMembers().stream()
+            .filter(member ->
+                !getGateway(member).getClusterState().getLogVoters().contains(member.getNodeId()))
+            .sorted(Comparator.comparingLong(DivergedNodeTest::countLexiconRanges))
+            .toList();
+    Member reader = nonVoters.getFirst();
+    diverged = nonVoters.getLast();
+    others =
+        cluster.listMembers().stream()
+            .filter(member -> member != reader && member != diverged)
+            .toList();
+    simulation.getNetwork().partition(List.of(reader.getMachine()));
+    simulation.runFor(Duration.ofMillis(100));
+    return reader;
+  }
+
+  /** Kills the diverged node afterwards, and returns the number of IDs that it has sent. */
+  private long readTermsWithoutLeader(Member reader, TermBatch terms) {
+    simulation.getNetwork().heal();
+    simulation.runFor(Duration.ofSeconds(4));
+    List<CompletableFuture<long[]>> reads =
+        IntStream.range(0, terms.getCount())
+            .mapToObj(index -> findIds(reader, terms.viewTerm(index), RangeReader.ANY_SNAPSHOT))
+            .toList();
+    simulation.runFor(TIMEOUT);
+    diverged.getMachine().kill();
+    return reads.stream()
+        .filter(
+            read -> read.state() == Future.State.SUCCESS && read.resultNow()[0] != TermIds.UNBOUND)
+        .count();
+  }
+
+  /** Returns a snapshot after the positions of the lost commits. */
+  private long replaceLostCommits(List<Runnable> rollbacks) {
+    rollbacks.forEach(Runnable::run);
+    others.forEach(cluster::startMember);
+    simulation.runFor(TIMEOUT);
+    internTerms("later");
+    commitQuads(others.getFirst(), 50);
+    return simulation.await(commitQuad(others.getFirst()));
+  }
+
+  private void assertLostTermsAreUnknown(
+      Member reader, TermBatch lostTerms, long snapshot, List<Member> permittedHalts) {
+    simulation.getNetwork().heal();
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(haltedMembers).isSubsetOf(permittedHalts);
+    haltedMembers.forEach(cluster::startMember);
+    simulation.runFor(TIMEOUT);
+    assertThat(simulation.await(findIds(reader, lostTerms, snapshot)))
+        .containsOnly(TermIds.UNBOUND);
+    commitQuads(reader, 1);
+  }
+
   private void restartLeaders(int restartCount) {
     for (int count = 0; count < restartCount; count++) {
       Member leader = cluster.findMember(getTracker(others.getFirst()).getLeader().nodeId());
@@ -392,12 +461,15 @@ final class DivergedNodeTest {
     }
   }
 
+  private static TermBatch createTerms(String prefix) {
+    return TermBatch.fromNodes(
+        IntStream.range(0, 50)
+            .mapToObj(index -> NodeFactory.createLiteralString(prefix + " literal " + index))
+            .toList());
+  }
+
   private TermBatch internTerms(String prefix) {
-    TermBatch terms =
-        TermBatch.fromNodes(
-            IntStream.range(0, 50)
-                .mapToObj(index -> NodeFactory.createLiteralString(prefix + " literal " + index))
-                .toList());
+    TermBatch terms = createTerms(prefix);
     simulation.await(
         others
             .getFirst()
