@@ -40,6 +40,7 @@ final class Commands {
     commands.put("server", ServerCommand.class);
     commands.put("cluster", ClusterCommand.class);
     commands.put("node", NodeCommand.class);
+    commands.put("roles", RolesCommand.class);
     commands.put("upgrade", UpgradeCommand.class);
     commands.put("status", StatusCommand.class);
     commands.put("credentials", CredentialsCommand.class);

@@ -72,7 +72,8 @@ final class CredentialsCommand {
               names = "--role",
               paramLabel = "ROLE",
               required = true,
-              description = "read, write or admin.")
+              description =
+                  "read, write or admin, on all graphs; or restricted, to what `nunatak roles` grants.")
           Role role)
       throws IOException {
     ClusterCredentials credentials = new ClusterCredentials(directory);

@@ -181,10 +181,14 @@ record AdminRoutes(
     try (Snapshot snapshot = openSnapshot(exchange)) {
       OutputStream body = exchange.openResponseBody("application/n-quads");
       if (graphs == null) {
-        service.exportStatements(snapshot, body);
+        service.exportStatements(snapshot, exchange.getAccess().readable(), body);
       } else {
         graphExporter.exportGraphs(
-            snapshot, graphs, body, message -> new HttpException(emptyGraphStatus, message));
+            snapshot,
+            graphs,
+            exchange.getAccess().readable(),
+            body,
+            message -> new HttpException(emptyGraphStatus, message));
       }
     }
   }
@@ -247,7 +251,11 @@ record AdminRoutes(
     long targetSnapshot = exchange.getParameters().getRequiredLong("to");
     UndoReport report =
         undoService.revertToSnapshot(
-            findPosition(targetSnapshot), graphs, exchange.getPrincipal().name(), deadline);
+            findPosition(targetSnapshot),
+            graphs,
+            exchange.getPrincipal().name(),
+            exchange.getAccess(),
+            deadline);
     startAuditEvent(exchange, "revert", report.timestamp())
         .addKeyValue("to", targetSnapshot)
         .addKeyValue("added", report.addedCount())
@@ -267,7 +275,10 @@ record AdminRoutes(
     }
     UndoReport report =
         undoService.undoCommit(
-            findPosition(commitTimestamp), exchange.getPrincipal().name(), deadline);
+            findPosition(commitTimestamp),
+            exchange.getPrincipal().name(),
+            exchange.getAccess(),
+            deadline);
     startAuditEvent(exchange, "undo", report.timestamp())
         .addKeyValue("commit", commitTimestamp)
         .addKeyValue("added", report.addedCount())
@@ -305,6 +316,7 @@ record AdminRoutes(
           after,
           through,
           filter,
+          exchange.getAccess().readable(),
           exchange.openResponseBody(PatchParser.MEDIA_TYPE),
           exchange::tryReserveMemory);
     }

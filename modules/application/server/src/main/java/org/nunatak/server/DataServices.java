@@ -17,6 +17,7 @@ import org.nunatak.query.QueryEngine;
 import org.nunatak.query.distributed.StageCoordinator;
 import org.nunatak.query.text.TextSearch;
 import org.nunatak.server.files.DataDirectory;
+import org.nunatak.server.http.GrantAuthorizer;
 import org.nunatak.server.http.Routes;
 import org.nunatak.server.monitoring.RunningRequests;
 import org.nunatak.server.monitoring.StatementCounter;
@@ -109,6 +110,7 @@ final class DataServices implements AutoCloseable {
                 gateway.getMemory().getHeapBytes() / HEAP_BYTES_PER_BODY_BYTE);
     SnapshotTimeResolver timeResolver =
         new SnapshotTimeResolver(gateway.getCommitHistory(), gateway.getTimelines());
+    routes.setGrantAuthorizer(new GrantAuthorizer(gateway.getAccess()));
     routes.setTicketSource(gateway::getSnapshotTicket);
     routes.setKeyWatcher(
         () -> gateway.getLeaderTracker().getExpiredKeyPosition().orElse(Routes.NO_POSITION),

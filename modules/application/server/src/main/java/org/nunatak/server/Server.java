@@ -48,9 +48,12 @@ import org.nunatak.server.monitoring.StatusService;
 import org.nunatak.server.monitoring.TrafficMetrics;
 import org.nunatak.server.security.CertificateMonitor;
 import org.nunatak.server.security.NodeCredentials;
+import org.nunatak.server.security.OidcAuthenticator;
 import org.nunatak.server.security.PemFiles;
+import org.nunatak.server.security.UserDirectory;
 import org.nunatak.server.security.UserFile;
 import org.nunatak.server.settings.NodeAddresses;
+import org.nunatak.server.settings.OidcSettings;
 import org.nunatak.server.settings.ServerSettings;
 import org.nunatak.server.settings.SharedSettings;
 import org.nunatak.server.settings.UserLimitRules;
@@ -83,6 +86,7 @@ public final class Server implements AutoCloseable {
 
   private @Nullable HttpListener listener;
   private @Nullable Node node;
+  private @Nullable UserDirectory userDirectory;
   private boolean closed;
 
   public Server(ServerSettings settings, NodeMemory memory) throws IOException {
@@ -231,6 +235,7 @@ public final class Server implements AutoCloseable {
     closer.register(new NodeMetrics(registry, startedNode, statusService, dispatcher)::close);
     new OperationRoutes(startedNode, statusService, services.getStatementCounter(), registry)
         .addTo(routes);
+    new RoleRoutes(startedNode.getGateway().getAccess(), userDirectory).addTo(routes);
     WebPageRoutes.addTo(routes, settings.shared.unionGraph, settings.shared.retention);
     dispatcher.setRoutes(routes);
     startedNode
@@ -296,15 +301,26 @@ public final class Server implements AutoCloseable {
       return new AccessPolicy(null, Role.ADMIN, allowedOrigins, allowedHosts);
     }
     UserFile users = credentials.readUsers();
+    OidcSettings oidc = settings.shared.oidc;
+    UserDirectory directory =
+        new UserDirectory(
+            users,
+            oidc.issuer == null ? null : new OidcAuthenticator(oidc),
+            settings.shared.anonymousRole);
+    userDirectory = directory;
     Function<String, UserLimits> limitSource =
-        name -> limits.findLimits(name, users.findRole(name).orElse(settings.shared.anonymousRole));
+        name -> {
+          // The account of an anonymous client is named after its address.
+          Role role = directory.findRole(name);
+          return limits.findLimits(name, role == Role.NONE ? directory.anonymousRole() : role);
+        };
     repeatTask(
         () -> {
           users.reloadIfChanged();
           memory.getUsers().updateLimits(limitSource);
         },
         UserFile.RELOAD_INTERVAL);
-    return new AccessPolicy(users, settings.shared.anonymousRole, allowedOrigins, allowedHosts);
+    return new AccessPolicy(directory, settings.shared.anonymousRole, allowedOrigins, allowedHosts);
   }
 
   private void monitorCertificates(NodeCredentials credentials) throws IOException {

@@ -12,6 +12,8 @@ import java.util.Map;
 import org.junit.jupiter.api.extension.AfterAllCallback;
 import org.junit.jupiter.api.extension.BeforeAllCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
+import org.nunatak.server.http.Principal;
+import org.nunatak.server.http.Role;
 import org.nunatak.server.security.ClusterCredentials;
 import org.nunatak.server.security.TrustedCertificates;
 
@@ -71,6 +73,16 @@ final class ClusterExtension implements BeforeAllCallback, AfterAllCallback {
 
   ClusterCredentials getCredentials() {
     return new ClusterCredentials(directory.resolve("credentials"));
+  }
+
+  /** Adds a user, and waits until every node has read the changed file. */
+  void addUser(String userName, Role role) throws Exception {
+    getCredentials().addUser(new Principal(userName, role));
+    for (int nodeIndex = 0; nodeIndex < nodeCount; nodeIndex++) {
+      while (createClient(nodeIndex, userName).sendRequest("GET", "/session").statusCode() == 401) {
+        Thread.sleep(20);
+      }
+    }
   }
 
   String readToken(String userName) throws IOException {

@@ -86,6 +86,9 @@ class SecurityTest {
           Role.ADMIN,
               List.of(
                   "POST /init",
+                  "GET /roles",
+                  "PUT /roles",
+                  "DELETE /roles",
                   "POST /decommission",
                   "POST /upgrade/finalize",
                   "POST /check",
@@ -121,6 +124,7 @@ class SecurityTest {
 
   @Test
   void enforcesTheRoleOfEveryRoute() throws Exception {
+    CLUSTER.addUser("restricted", Role.RESTRICTED);
     for (ExpectedRoute route : listRoutes()) {
       for (Role role : Role.values()) {
         TestClient client =
@@ -265,7 +269,7 @@ class SecurityTest {
   private static List<ExpectedRoute> listRoutes() {
     List<ExpectedRoute> routes = new ArrayList<>();
     for (Role role : Role.values()) {
-      for (String route : ROUTES_BY_ROLE.get(role)) {
+      for (String route : ROUTES_BY_ROLE.getOrDefault(role, List.of())) {
         List<String> words = Splitter.on(' ').splitToList(route);
         routes.add(new ExpectedRoute(words.getFirst(), words.getLast(), role));
       }

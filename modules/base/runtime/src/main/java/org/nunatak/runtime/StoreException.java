@@ -27,7 +27,9 @@ public final class StoreException extends RuntimeException {
     /** A defect. */
     INTERNAL,
     /** The idempotency key belongs to a different request. Nothing was applied. */
-    KEY_REUSED
+    KEY_REUSED,
+    /** The user lacks a grant. Nothing was applied. */
+    FORBIDDEN
   }
 
   private final Code code;

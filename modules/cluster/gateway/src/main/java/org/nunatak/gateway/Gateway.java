@@ -3,6 +3,7 @@ package org.nunatak.gateway;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.nunatak.gateway.access.AccessService;
 import org.nunatak.gateway.bulk.BulkCommits;
 import org.nunatak.gateway.commit.Transaction;
 import org.nunatak.gateway.context.LeaderClient;
@@ -109,6 +110,8 @@ public interface Gateway {
   BulkCommits getBulkCommits();
 
   CommitHistory getCommitHistory();
+
+  AccessService getAccess();
 
   /** Returns the conversion between the timestamps of clients and those of this interface. */
   TimelineService getTimelines();

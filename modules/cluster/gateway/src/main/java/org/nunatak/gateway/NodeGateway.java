@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.nunatak.gateway.access.AccessService;
 import org.nunatak.gateway.bulk.BulkCommitService;
 import org.nunatak.gateway.bulk.BulkCommits;
 import org.nunatak.gateway.commit.Committer;
@@ -48,6 +49,7 @@ public final class NodeGateway implements Gateway {
   private final long clusterId;
   private final SnapshotService snapshots;
   private final TimelineService timelines;
+  private final AccessService access;
   private final RangeReader reader;
   private final ReadCopies copies;
   private final ClusterTermResolver resolver;
@@ -87,6 +89,7 @@ public final class NodeGateway implements Gateway {
             this::getReadCopies);
     snapshots = new SnapshotService(context, maximumQueryAge);
     timelines = new TimelineService(context, snapshots);
+    access = new AccessService(context, snapshots);
     reader = new RoutingRangeReader(context);
     copies = copyFactory.apply(reader);
     resolver = new ClusterTermResolver(context, reader, termCacheBytes);
@@ -229,6 +232,11 @@ public final class NodeGateway implements Gateway {
   @Override
   public TimelineService getTimelines() {
     return timelines;
+  }
+
+  @Override
+  public AccessService getAccess() {
+    return access;
   }
 
   @Override

@@ -84,6 +84,8 @@ public record RecoveryPlan(
     // The old cluster may have acknowledged other commits in place of the unconfirmed entries.
     records.add(
         new LogRecord.SetTimeline(metadata.getTimeline().forkAt(commitPosition, randomBits)));
+    // A survivor may have applied other rules, and replicas skip the checkpoint.
+    records.add(new LogRecord.SetAccessRules(metadata.getAccessRules()));
     // Only this record makes a replica change the keys that it stores.
     records.add(new LogRecord.ReplaceRanges(metadata.ranges()));
     for (NodeInfo node : listRemovedNodes()) {

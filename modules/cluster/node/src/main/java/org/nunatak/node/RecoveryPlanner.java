@@ -223,7 +223,9 @@ final class RecoveryPlanner {
             Math.min(watermark, lastPosition),
             metadata.finalizedVersion(),
             metadata.forks(),
-            metadata.jobs()),
+            metadata.jobs(),
+            metadata.accessRevision(),
+            metadata.roles()),
         reports.stream()
             .map(report ->
                 new RecoveryPlan.Survivor(

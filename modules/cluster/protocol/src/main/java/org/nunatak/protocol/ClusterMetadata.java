@@ -14,6 +14,7 @@ import org.nunatak.runtime.Since;
  * @param finalizedVersion the cluster version, or 0 if a release before 0.4.0 created the cluster
  *     and no later upgrade was finalized
  * @param forks those of the {@link Timeline}
+ * @param accessRevision with {@code roles}, the {@link AccessRules}
  */
 public record ClusterMetadata(
     int replicationFactor,
@@ -24,13 +25,19 @@ public record ClusterMetadata(
     long watermark,
     @Since(4) int finalizedVersion,
     @Since(4) List<Timeline.Fork> forks,
-    @Since(4) List<ClusterJob> jobs) {
+    @Since(4) List<ClusterJob> jobs,
+    @Since(4) long accessRevision,
+    @Since(4) List<AccessRules.GraphRole> roles) {
   public @Nullable ClusterJob findJob(long jobId) {
     return jobs.stream().filter(job -> job.id() == jobId).findAny().orElse(null);
   }
 
   public Timeline getTimeline() {
     return new Timeline(forks);
+  }
+
+  public AccessRules getAccessRules() {
+    return new AccessRules(accessRevision, roles);
   }
 
   /** Returns the watermark as clients see it. */

@@ -19,7 +19,8 @@ public final class ClusterState {
   public static final ClusterState EMPTY =
       of(
           new ClusterMetadata(
-              0, List.of(), List.of(), List.of(), List.of(), 0, 0, List.of(), List.of()));
+              0, List.of(), List.of(), List.of(), List.of(), 0, 0, List.of(), List.of(), 0,
+              List.of()));
 
   /** A smaller cluster has no dedicated voters. */
   public static final int MIN_LARGE_NODE_COUNT = 19;
@@ -49,6 +50,7 @@ public final class ClusterState {
     RangeMap ranges = rangeMap;
     List<Timeline.Fork> forks = metadata.forks();
     List<ClusterJob> jobs = metadata.jobs();
+    AccessRules accessRules = metadata.getAccessRules();
     long watermark = metadata.watermark();
     int finalizedVersion = metadata.finalizedVersion();
     switch (record) {
@@ -80,6 +82,7 @@ public final class ClusterState {
       case LogRecord.PutJob(ClusterJob job) -> jobs = put(jobs, job, ClusterJob::id);
       case LogRecord.RemoveJob(long jobId) -> jobs = remove(jobs, jobId, ClusterJob::id);
       case LogRecord.SetTimeline(Timeline timeline) -> forks = timeline.forks();
+      case LogRecord.SetAccessRules(AccessRules rules) -> accessRules = rules;
       case LogRecord.SetWatermark(long timestamp) -> watermark = timestamp;
       case LogRecord.SetClusterVersion(int version) -> finalizedVersion = version;
     }
@@ -93,7 +96,9 @@ public final class ClusterState {
             watermark,
             finalizedVersion,
             forks,
-            jobs),
+            jobs,
+            accessRules.revision(),
+            accessRules.roles()),
         ranges);
   }
 

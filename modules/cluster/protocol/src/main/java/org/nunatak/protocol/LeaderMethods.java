@@ -120,6 +120,16 @@ public final class LeaderMethods {
   public static final RpcMethod<PreparedVersion, Empty> SET_CLUSTER_VERSION =
       RpcMethod.ofControl("leader.setClusterVersion", PreparedVersion.class, Empty.class);
 
+  /**
+   * Commits rules if their revision is the next one, and returns whether they are the current ones.
+   */
+  public static final RpcMethod<AccessRules, Boolean> SET_ACCESS_RULES =
+      RpcMethod.of("leader.setAccessRules", AccessRules.class, Boolean.class);
+
+  /** Returns committed rules that include those at the given snapshot. */
+  public static final RpcMethod<Long, AccessRules> GET_ACCESS_RULES =
+      RpcMethod.of("leader.getAccessRules", Long.class, AccessRules.class);
+
   public static final RpcMethod<Empty, ClusterStatus> GET_STATUS =
       RpcMethod.ofControl("leader.status", Empty.class, ClusterStatus.class);
 

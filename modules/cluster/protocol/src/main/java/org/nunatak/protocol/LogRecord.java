@@ -183,6 +183,11 @@ public sealed interface LogRecord extends LogPayload {
   @Since(4)
   record RemoveJob(long jobId) implements LogRecord {}
 
+  /** Replaces the roles and their grants. */
+  @Tag(0xACCE)
+  @Since(4)
+  record SetAccessRules(AccessRules rules) implements LogRecord {}
+
   /** Advances the oldest readable snapshot. */
   @Tag(0x7B7E)
   record SetWatermark(long timestamp) implements LogRecord {}

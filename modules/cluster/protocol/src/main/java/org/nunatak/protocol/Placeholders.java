@@ -9,11 +9,15 @@ public final class Placeholders {
     return -1L - termIndex;
   }
 
+  public static int getTermIndex(long placeholder) {
+    return (int) (-1 - placeholder);
+  }
+
   /** Returns a copy of {@code quads} with {@code ids[i]} in place of the placeholder of term i. */
   public static long[] resolve(long[] quads, long[] ids) {
     long[] resolved = new long[quads.length];
     for (int cell = 0; cell < quads.length; cell++) {
-      resolved[cell] = quads[cell] < 0 ? ids[(int) (-1 - quads[cell])] : quads[cell];
+      resolved[cell] = quads[cell] < 0 ? ids[getTermIndex(quads[cell])] : quads[cell];
     }
     return resolved;
   }

@@ -104,7 +104,9 @@ final class ReplicaRewinder {
             Math.min(metadata.watermark(), position),
             metadata.finalizedVersion(),
             metadata.forks(),
-            metadata.jobs()),
+            metadata.jobs(),
+            metadata.accessRevision(),
+            metadata.roles()),
         state.coverage().stored().subtract(keptSpans).getSpans().stream()
             .map(span -> new Gap(span, 0, position))
             .toList(),

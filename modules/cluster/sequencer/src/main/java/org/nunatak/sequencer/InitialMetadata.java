@@ -44,6 +44,8 @@ final class InitialMetadata {
         0,
         clusterVersion,
         List.of(),
+        List.of(),
+        0,
         List.of());
   }
 

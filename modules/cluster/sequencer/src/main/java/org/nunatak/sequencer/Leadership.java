@@ -16,6 +16,7 @@ import org.nunatak.rpc.Transport;
 import org.nunatak.runtime.CommitTimer;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.sequencer.admission.WriteAdmission;
+import org.nunatak.sequencer.coordination.AccessCoordinator;
 import org.nunatak.sequencer.coordination.HeartbeatSender;
 import org.nunatak.sequencer.coordination.JobCoordinator;
 import org.nunatak.sequencer.coordination.LineageCoordinator;
@@ -114,6 +115,10 @@ final class Leadership {
 
   JobCoordinator getJobs() {
     return new JobCoordinator(context);
+  }
+
+  AccessCoordinator getAccess() {
+    return new AccessCoordinator(context);
   }
 
   MembershipCoordinator getMembership() {

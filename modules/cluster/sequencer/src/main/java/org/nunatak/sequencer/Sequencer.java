@@ -256,6 +256,10 @@ public final class Sequencer implements AutoCloseable {
         (leader, request) -> leader.getLoads().beginTimeline(request));
     register(LeaderMethods.PUT_JOB, (leader, job) -> leader.getJobs().putJob(job));
     register(LeaderMethods.REMOVE_JOB, (leader, id) -> leader.getJobs().removeJob(id));
+    register(LeaderMethods.SET_ACCESS_RULES, (leader, rules) -> leader.getAccess().setRules(rules));
+    register(
+        LeaderMethods.GET_ACCESS_RULES,
+        (leader, snapshot) -> leader.getAccess().getRules(snapshot));
     register(LeaderMethods.BEGIN_LOAD, (leader, _) -> leader.getLoads().beginLoad());
     register(LeaderMethods.KEEP_LOAD_ALIVE, (leader, id) -> leader.getLoads().keepLoadAlive(id));
     register(LeaderMethods.PREPARE_LOAD, (leader, load) -> leader.getLoads().prepareLoad(load));

@@ -8,11 +8,13 @@ import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import org.nunatak.gateway.Gateway;
+import org.nunatak.gateway.access.GraphFilter;
 import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.load.write.BulkWriter;
 import org.nunatak.load.write.BulkWriters;
 import org.nunatak.load.write.GraphScanner;
 import org.nunatak.protocol.Attribution;
+import org.nunatak.protocol.GraphScope;
 import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.Span;
 import org.nunatak.runtime.CorruptDataException;
@@ -73,12 +75,14 @@ public final class AdminService implements AutoCloseable {
   }
 
   /** Writes all statements as N-Quads. */
-  public void exportStatements(Snapshot snapshot, OutputStream output) {
+  public void exportStatements(Snapshot snapshot, GraphScope readableGraphs, OutputStream output) {
+    GraphFilter filter = new GraphFilter(readableGraphs, reads.getGateway().getDictionary());
     QuadWriter writer = new QuadWriter(reads.getGateway(), output, /* bracketsBlankNodes= */ false);
     statementReader.readSegments(
         snapshot.getTimestamp(),
         Span.ofAll(Keyspace.SPO),
-        segment -> writer.writeQuads(StatementReader.decodeQuads(segment), _ -> {}));
+        segment ->
+            writer.writeQuads(filter.selectQuads(StatementReader.decodeQuads(segment)), _ -> {}));
     writer.flush();
   }
 
@@ -133,6 +137,7 @@ public final class AdminService implements AutoCloseable {
       Snapshot after,
       Snapshot through,
       ChangeFilter filter,
+      GraphScope readableGraphs,
       OutputStream output,
       LongPredicate memoryReserver) {
     ChangeFeed.Window window = new ChangeFeed.Window(after.getTimestamp(), through.getTimestamp());
@@ -141,10 +146,14 @@ public final class AdminService implements AutoCloseable {
         new AttributionReader(gateway.getCommitHistory(), window.through());
     PatchWriter writer = new PatchWriter(gateway, output);
     String user = filter.user();
+    GraphFilter graphFilter = new GraphFilter(readableGraphs, gateway.getDictionary());
     changeFeed.readChanges(
         window,
         ChangeSelector.resolveFilter(filter, gateway.getDictionary(), window.through()),
         change -> {
+          if (!graphFilter.includesGraph(change.quad().fourth())) {
+            return;
+          }
           Attribution attribution = attributions.findAttribution(change.timestamp());
           if (user == null || (attribution != null && attribution.user().equals(user))) {
             writer.addChange(change, attribution);

@@ -1,10 +1,16 @@
 package org.nunatak.admin;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.gateway.access.GraphAccess;
+import org.nunatak.gateway.access.GraphFilter;
 import org.nunatak.gateway.commit.Transaction;
 import org.nunatak.gateway.read.RangeReader;
 import org.nunatak.gateway.snapshot.Snapshot;
@@ -12,12 +18,14 @@ import org.nunatak.load.write.BulkWriter;
 import org.nunatak.load.write.BulkWriters;
 import org.nunatak.protocol.Attribution;
 import org.nunatak.protocol.Keyspace;
+import org.nunatak.protocol.PatternSet;
 import org.nunatak.protocol.Span;
 import org.nunatak.replica.LocalRead;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.storage.key.IndexOrder;
+import org.nunatak.storage.key.Key;
 import org.nunatak.storage.read.SegmentReader;
 import org.nunatak.storage.read.StoreView;
 import org.nunatak.term.TermBatch;
@@ -29,29 +37,34 @@ final class CommitUndoer {
   /** {@code conflictPosition} is a later commit that wrote a statement of {@code changes}, or 0. */
   record CheckedChunk(StoreView.VersionChunk changes, long conflictPosition) {}
 
+  /** {@code graphIds} ascend; null selects all graphs. */
+  record Request(long position, long @Nullable [] graphIds) {}
+
   private final AdminReads reads;
   private final BulkWriters bulkWriters;
-  private final RangeReader.Operation<Long, CheckedChunk> commitRead;
+  private final RangeReader.Operation<Request, CheckedChunk> commitRead;
 
   CommitUndoer(AdminReads reads, BulkWriters bulkWriters) {
     this.reads = reads;
     this.bulkWriters = bulkWriters;
     commitRead =
         reads.registerScan(
-            RpcMethod.ofBulk("admin.readCommit", Long.class, CheckedChunk.class),
-            (read, spans, position) -> readChunk(read, spans.getFirst(), position));
+            RpcMethod.ofBulk("admin.readCommit", Request.class, CheckedChunk.class),
+            (read, spans, request) -> readChunk(read, spans.getFirst(), request));
   }
 
   /** The snapshot {@code position - 1} must be pinned. */
-  UndoReport undoCommit(long position, String user, Deadline deadline) {
+  UndoReport undoCommit(long position, String user, GraphAccess access, Deadline deadline) {
     try (Snapshot base = reads.openSnapshot(OptionalLong.empty());
         InverseChanges inverse = new InverseChanges()) {
-      scanCommit(position, base, deadline, inverse);
+      Request request = new Request(position, findUndoneGraphs(position, access, deadline));
+      scanCommit(request, base, deadline, inverse);
       if (inverse.addedCount + inverse.retractedCount == 0) {
         throw new StoreException(
             StoreException.Code.INVALID_INPUT,
             "no statement changed at timestamp " + reads.toTimestamp(position));
       }
+      access.confirmGrants();
       try {
         return new UndoReport(
             reads.toTimestamp(inverse.commitChanges(base.getTimestamp(), user, deadline)),
@@ -61,7 +74,7 @@ final class CommitUndoer {
         if (failure.getCode() == StoreException.Code.CONFLICT) {
           // Names the commit after the base snapshot that caused the conflict.
           try (Snapshot current = reads.openSnapshot(OptionalLong.empty())) {
-            scanCommit(position, current, deadline, null);
+            scanCommit(request, current, deadline, null);
           }
         }
         throw failure;
@@ -69,17 +82,51 @@ final class CommitUndoer {
     }
   }
 
+  /**
+   * Returns the readable graphs that the commit changed, or null for all. Each must be writable.
+   */
+  private long @Nullable [] findUndoneGraphs(long position, GraphAccess access, Deadline deadline) {
+    if (access.writable().includesAll()) {
+      return null;
+    }
+    Map<Long, Key> quadsByGraph = new TreeMap<>();
+    AdminReads.scanSpan(
+        Span.ofAll(Keyspace.SPO),
+        remainder -> {
+          deadline.checkActive();
+          StoreView.VersionChunk changes =
+              reads
+                  .readFirstRange(commitRead, position, remainder, new Request(position, null))
+                  .changes();
+          ChangeChunks.decodeChunk(
+              changes,
+              IndexOrder.SPO,
+              change -> quadsByGraph.put(change.quad().fourth(), change.quad()));
+          return changes.end();
+        });
+    long[] quads =
+        GraphFilter.create(access.readable(), reads.getGateway(), deadline)
+            .selectQuads(
+                quadsByGraph.values().stream()
+                    .flatMapToLong(quad -> Arrays.stream(quad.toArray()))
+                    .toArray());
+    access.createWriteCheck(reads.getGateway().getDictionary()).accept(quads, quads.length / WIDTH);
+    return IntStream.rangeClosed(1, quads.length / WIDTH)
+        .mapToLong(count -> quads[count * WIDTH - 1])
+        .toArray();
+  }
+
   /** Throws {@code CONFLICT} if a commit in (position, snapshot] wrote a changed statement. */
   private void scanCommit(
-      long position, Snapshot snapshot, Deadline deadline, @Nullable InverseChanges inverse) {
+      Request request, Snapshot snapshot, Deadline deadline, @Nullable InverseChanges inverse) {
     AdminReads.scanSpan(
         Span.ofAll(Keyspace.SPO),
         remainder -> {
           deadline.checkActive();
           CheckedChunk chunk =
-              reads.readFirstRange(commitRead, snapshot.getTimestamp(), remainder, position);
+              reads.readFirstRange(commitRead, snapshot.getTimestamp(), remainder, request);
           if (chunk.conflictPosition() != 0) {
-            throw createConflict(position, chunk.conflictPosition());
+            throw createConflict(request.position(), chunk.conflictPosition());
           }
           if (inverse != null) {
             ChangeChunks.decodeChunk(chunk.changes(), IndexOrder.SPO, inverse::invertChange);
@@ -103,14 +150,15 @@ final class CommitUndoer {
                     : " (by %s at %s)".formatted(attribution.user(), attribution.formatTime())));
   }
 
-  private static CheckedChunk readChunk(LocalRead read, Span span, long position) {
+  private static CheckedChunk readChunk(LocalRead read, Span span, Request request) {
+    long position = request.position();
     StoreView view = read.getView();
     StoreView.VersionChunk changes =
         ChangeChunks.exportChunk(
             view,
             span,
             new ChangeFeed.Window(position - 1, position),
-            ChangeSelector.ALL_NET_CHANGES);
+            new ChangeSelector(PatternSet.WILDCARD, PatternSet.WILDCARD, request.graphIds(), true));
     Predicate<long[]> hasLaterVersion =
         view.createChangeTest(position, read.getTimestamp(), List.of());
     for (SegmentReader reader = new SegmentReader(changes.data()); reader.next(); ) {

@@ -5,24 +5,35 @@ import java.util.function.Function;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.load.write.GraphScanner;
+import org.nunatak.protocol.GraphScope;
 import org.nunatak.storage.key.IndexOrder;
 
 /** Exports selected graphs as N-Quads. Blocks. Thread-safe. */
 public record GraphExporter(Gateway gateway, GraphScanner scanner) {
   /**
-   * Fails if a named graph has no statements, so that a mistyped IRI is no empty export.
+   * Fails if a named graph has no statements, so that a mistyped IRI is no empty export. A graph
+   * outside {@code readableGraphs} has none.
    *
    * @param errorFactory creates that failure from its message
    */
   public void exportGraphs(
       Snapshot snapshot,
       GraphSelection graphs,
+      GraphScope readableGraphs,
       OutputStream output,
       Function<String, RuntimeException> errorFactory) {
+    for (int index = 0; index < graphs.graphIris().size(); index++) {
+      if (!readableGraphs.includesGraph(graphs.graphIris().get(index))) {
+        throw errorFactory.apply(graphs.describeEmptyGraph(index));
+      }
+    }
     QuadWriter writer = new QuadWriter(gateway, output, /* bracketsBlankNodes= */ false);
     long[] graphIds =
         graphs.findGraphIds(gateway.getDictionary(), snapshot.getTimestamp(), errorFactory);
     for (int index = 0; index < graphIds.length; index++) {
+      if (graphIds[index] == IndexOrder.DEFAULT_GRAPH && !readableGraphs.includesDefaultGraph()) {
+        continue;
+      }
       if (!writeGraph(snapshot, graphIds[index], writer)
           && graphIds[index] != IndexOrder.DEFAULT_GRAPH) {
         throw errorFactory.apply(graphs.describeEmptyGraph(index));

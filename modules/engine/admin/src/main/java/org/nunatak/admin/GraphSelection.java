@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.apache.jena.graph.NodeFactory;
+import org.nunatak.gateway.access.GraphAccess;
 import org.nunatak.load.parse.RdfSource;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.storage.key.IndexOrder;
@@ -19,6 +20,13 @@ public record GraphSelection(boolean includesDefaultGraph, List<String> graphIri
     }
     graphIris.forEach(iri -> RdfSource.checkAbsolute("graph", iri));
     graphIris = graphIris.stream().distinct().toList();
+  }
+
+  void checkWritable(GraphAccess access) {
+    graphIris.forEach(access::checkWritable);
+    if (includesDefaultGraph) {
+      access.checkWritable(null);
+    }
   }
 
   /** Returns the IDs in the order of {@link #describeGraph}. Fails for a name that has none. */

@@ -3,7 +3,10 @@ package org.nunatak.admin;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.gateway.access.GraphAccess;
+import org.nunatak.gateway.access.GraphFilter;
 import org.nunatak.gateway.read.RangeReader;
 import org.nunatak.load.write.BulkWriter;
 import org.nunatak.protocol.Keyspace;
@@ -41,7 +44,14 @@ final class SnapshotReverter {
 
   /** Both snapshots must be pinned. Commits nothing if they do not differ. */
   UndoReport revertStatements(
-      Request request, long baseSnapshot, BulkWriter writer, String user, Deadline deadline) {
+      Request request,
+      long baseSnapshot,
+      BulkWriter writer,
+      String user,
+      GraphAccess access,
+      Deadline deadline) {
+    GraphFilter filter = GraphFilter.create(access.readable(), reads.getGateway(), deadline);
+    ObjIntConsumer<long[]> writeCheck = access.createWriteCheck(reads.getGateway().getDictionary());
     LongAdder addCount = new LongAdder();
     LongAdder retractionCount = new LongAdder();
     AdminReads.scanSpan(
@@ -50,12 +60,17 @@ final class SnapshotReverter {
           deadline.checkActive();
           Difference difference =
               reads.readFirstRange(differenceRead, baseSnapshot, remainder, request);
-          writer.addQuads(difference.adds(), difference.adds().length / WIDTH);
-          writer.retractQuads(difference.retractions(), difference.retractions().length / WIDTH);
-          addCount.add(difference.adds().length / WIDTH);
-          retractionCount.add(difference.retractions().length / WIDTH);
+          long[] adds = filter.selectQuads(difference.adds());
+          long[] retractions = filter.selectQuads(difference.retractions());
+          writeCheck.accept(adds, adds.length / WIDTH);
+          writeCheck.accept(retractions, retractions.length / WIDTH);
+          writer.addQuads(adds, adds.length / WIDTH);
+          writer.retractQuads(retractions, retractions.length / WIDTH);
+          addCount.add(adds.length / WIDTH);
+          retractionCount.add(retractions.length / WIDTH);
           return difference.end();
         });
+    access.confirmGrants();
     boolean isUnchanged = addCount.sum() + retractionCount.sum() == 0;
     return new UndoReport(
         reads.toTimestamp(

@@ -6,6 +6,7 @@ import java.io.OutputStream;
 import java.util.Arrays;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.gateway.access.GraphAccess;
 import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.load.write.BulkWriter;
 import org.nunatak.load.write.BulkWriters;
@@ -35,30 +36,37 @@ public final class UndoService {
   }
 
   /**
-   * Inverts the net changes of the commit at {@code position}.
+   * Inverts the net changes of the commit at {@code position} to the readable graphs.
    *
    * @throws StoreException {@code CONFLICT} if a later commit wrote one of those statements
    */
-  public UndoReport undoCommit(long position, String user, Deadline deadline) {
+  public UndoReport undoCommit(long position, String user, GraphAccess access, Deadline deadline) {
     try (Snapshot _ = reads.openSnapshot(OptionalLong.of(position));
         Snapshot _ = reads.openSnapshot(OptionalLong.of(position - 1))) {
-      return undoer.undoCommit(position, user, deadline);
+      return undoer.undoCommit(position, user, access, deadline);
     }
   }
 
-  /** A null {@code graphs} selects all. */
+  /** A null {@code graphs} selects all readable ones. */
   public UndoReport revertToSnapshot(
-      long timestamp, @Nullable GraphSelection graphs, String user, Deadline deadline) {
+      long timestamp,
+      @Nullable GraphSelection graphs,
+      String user,
+      GraphAccess access,
+      Deadline deadline) {
+    if (graphs != null) {
+      graphs.checkWritable(access);
+    }
     try (Snapshot target = reads.openSnapshot(OptionalLong.of(timestamp));
         Snapshot base = reads.openSnapshot(OptionalLong.empty());
         BulkWriter writer = bulkWriters.createWriter()) {
-      long[] graphIds =
-          graphs == null ? null : Arrays.stream(findGraphIds(graphs, base)).sorted().toArray();
+      long[] graphIds = graphs == null ? null : findRevertedGraphIds(graphs, access, base);
       return reverter.revertStatements(
           new SnapshotReverter.Request(target.getTimestamp(), graphIds),
           base.getTimestamp(),
           writer,
           user,
+          access,
           deadline);
     }
   }
@@ -88,5 +96,15 @@ public final class UndoService {
 
   private long[] findGraphIds(GraphSelection graphs, Snapshot snapshot) {
     return graphs.findGraphIds(reads.getGateway().getDictionary(), snapshot.getTimestamp());
+  }
+
+  /**
+   * The error for an unknown IRI would tell a restricted user whether a hidden graph mentions it.
+   */
+  private long[] findRevertedGraphIds(
+      GraphSelection graphs, GraphAccess access, Snapshot snapshot) {
+    return access.readable().includesAll()
+        ? Arrays.stream(findGraphIds(graphs, snapshot)).sorted().toArray()
+        : graphs.findKnownGraphIds(reads.getGateway().getDictionary(), snapshot.getTimestamp());
   }
 }

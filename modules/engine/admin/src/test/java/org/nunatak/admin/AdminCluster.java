@@ -27,6 +27,7 @@ import org.nunatak.node.LocalCluster;
 import org.nunatak.protocol.Attribution;
 import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.Futures;
+import org.nunatak.protocol.GraphScope;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.FileDisk;
 import org.nunatak.storage.key.IndexOrder;
@@ -142,7 +143,7 @@ final class AdminCluster implements AutoCloseable {
   String exportText(OptionalLong timestamp) {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     try (Snapshot snapshot = getService().openSnapshot(timestamp)) {
-      getService().exportStatements(snapshot, output);
+      getService().exportStatements(snapshot, GraphScope.ALL, output);
     }
     return output.toString(StandardCharsets.UTF_8);
   }

@@ -13,6 +13,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.nunatak.gateway.access.GraphAccess;
 import org.nunatak.load.write.GraphScanner;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
@@ -44,7 +45,9 @@ class CancellationTest {
 
       cancelAtEachStep(
           cluster,
-          deadline -> undoService.revertToSnapshot(loadTimestamp, null, "admin", deadline));
+          deadline ->
+              undoService.revertToSnapshot(
+                  loadTimestamp, null, "admin", GraphAccess.UNRESTRICTED, deadline));
       cancelAtEachStep(
           cluster,
           deadline ->

@@ -21,6 +21,7 @@ import org.apache.jena.sparql.core.Quad;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nunatak.gateway.snapshot.Snapshot;
+import org.nunatak.protocol.GraphScope;
 
 class ChangeFeedTest {
   @TempDir Path directory;
@@ -160,7 +161,7 @@ class ChangeFeedTest {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     try (Snapshot after = cluster.getService().openSnapshot(OptionalLong.of(afterTimestamp));
         Snapshot through = cluster.getService().openSnapshot(OptionalLong.of(throughTimestamp))) {
-      cluster.getService().writeChanges(after, through, filter, output, _ -> false);
+      cluster.getService().writeChanges(after, through, filter, GraphScope.ALL, output, _ -> false);
     }
     return output.toString(StandardCharsets.UTF_8);
   }

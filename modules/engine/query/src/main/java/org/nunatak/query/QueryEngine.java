@@ -26,6 +26,7 @@ import org.nunatak.query.access.GraphSet;
 import org.nunatak.query.access.LocalSource;
 import org.nunatak.query.access.OverlaySource;
 import org.nunatak.query.access.RecordingSource;
+import org.nunatak.query.access.RestrictedSource;
 import org.nunatak.query.access.SpanOperations;
 import org.nunatak.query.access.StatementSource;
 import org.nunatak.query.algebra.QueryAlgebra;
@@ -292,6 +293,9 @@ public final class QueryEngine implements AutoCloseable {
                 openSource(request.snapshot(), request.terms().getDeadline()),
                 request.snapshot().getCopyRead(),
                 constants);
+    source =
+        RestrictedSource.restrictSource(
+            source, request.readableGraphs(), gateway, request.terms().getDeadline());
     if (request.readRecorder() != null) {
       source = new RecordingSource(source, request.readRecorder());
     }
@@ -304,6 +308,7 @@ public final class QueryEngine implements AutoCloseable {
         constants,
         GraphSet.of(request.dataset().defaultGraphs(), true),
         GraphSet.of(request.dataset().namedGraphs(), false),
+        request.readableGraphs(),
         new HashMap<>());
   }
 

@@ -3,6 +3,7 @@ package org.nunatak.query;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.QueryTerms;
 import org.nunatak.gateway.snapshot.Snapshot;
+import org.nunatak.protocol.GraphScope;
 import org.nunatak.query.access.ChangeLog;
 
 /**
@@ -10,6 +11,7 @@ import org.nunatak.query.access.ChangeLog;
  *
  * @param terms the dictionary of the execution, which also holds its deadline
  * @param parameterIds the ID in {@code terms} of each parameter
+ * @param readableGraphs the graphs whose statements the user may see
  * @param overlay the changes that the transaction has not yet committed, if any
  * @param readRecorder present if the transaction must be checked against what it reads
  */
@@ -18,6 +20,7 @@ public record QueryRequest(
     QueryTerms terms,
     long[] parameterIds,
     QueryDataset dataset,
+    GraphScope readableGraphs,
     ChangeLog.@Nullable Overlay overlay,
     ServiceHandler serviceHandler,
     @Nullable ReadRecorder readRecorder) {
@@ -27,8 +30,9 @@ public record QueryRequest(
       QueryTerms terms,
       long[] parameterIds,
       QueryDataset dataset,
+      GraphScope readableGraphs,
       ServiceHandler serviceHandler) {
-    this(snapshot, terms, parameterIds, dataset, null, serviceHandler, null);
+    this(snapshot, terms, parameterIds, dataset, readableGraphs, null, serviceHandler, null);
   }
 
   /**

@@ -24,6 +24,7 @@ import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.node.LocalCluster;
 import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.Futures;
+import org.nunatak.protocol.GraphScope;
 import org.nunatak.query.table.MemoryLimits;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.memory.NodeMemory;
@@ -158,7 +159,12 @@ final class EngineCluster implements AutoCloseable {
       QueryTerms terms = new QueryTerms(gateway.getDictionary(), snapshot.getTimestamp(), deadline);
       return action.apply(
           new QueryRequest(
-              snapshot, terms, terms.resolveNodes(parameters), dataset, (_, _, _, _) -> {}));
+              snapshot,
+              terms,
+              terms.resolveNodes(parameters),
+              dataset,
+              GraphScope.ALL,
+              (_, _, _, _) -> {}));
     }
   }
 

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nunatak.gateway.Gateway;
+import org.nunatak.protocol.GraphScope;
 import org.nunatak.query.access.GraphSet;
 import org.nunatak.query.access.LocalSource;
 import org.nunatak.query.distributed.DistributionMode;
@@ -127,6 +128,7 @@ class WideRowBuffersTest {
                   request.terms(),
                   request.parameterIds(),
                   request.dataset(),
+                  request.readableGraphs(),
                   (_, _, _, consumer) -> consumer.accept(solutions));
           cluster.getEngine().executeQuery(query, remoteRequest, (_, _) -> true);
           return true;
@@ -178,6 +180,7 @@ class WideRowBuffersTest {
             new long[0],
             GraphSet.of(null, true),
             GraphSet.of(null, false),
+            GraphScope.ALL,
             Map.of());
     return new Execution(
         bindings,

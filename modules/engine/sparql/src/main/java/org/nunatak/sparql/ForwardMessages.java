@@ -2,6 +2,7 @@ package org.nunatak.sparql;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.protocol.GraphScope;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.runtime.Empty;
 
@@ -30,6 +31,7 @@ final class ForwardMessages {
       List<String> defaultGraphs,
       List<String> namedGraphs,
       boolean unionGraph,
+      GraphScope readableGraphs,
       String baseIri,
       long prefixHash,
       ResultFormat format,

@@ -8,6 +8,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import org.nunatak.gateway.Gateway;
+import org.nunatak.gateway.access.GraphAccess;
 import org.nunatak.rpc.Transport;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.Empty;
@@ -107,7 +108,8 @@ final class ForwardServer {
               options.namedGraphs(),
               options.unionGraph(),
               options.baseIri(),
-              query.user()),
+              query.user(),
+              GraphAccess.createReadOnly(options.readableGraphs())),
           ticket,
           options.format(),
           result);

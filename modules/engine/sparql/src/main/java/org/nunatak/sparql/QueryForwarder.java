@@ -79,6 +79,7 @@ final class QueryForwarder {
             options.defaultGraphs(),
             options.namedGraphs(),
             options.unionGraph(),
+            options.access().readable(),
             options.baseIri(),
             prefixHash,
             format,

@@ -3,6 +3,7 @@ package org.nunatak.sparql;
 import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.gateway.access.GraphAccess;
 import org.nunatak.load.parse.ParseBudget;
 import org.nunatak.protocol.Attribution;
 import org.nunatak.runtime.Deadline;
@@ -24,9 +25,10 @@ public record RequestOptions(
     List<String> namedGraphs,
     boolean unionGraph,
     String baseIri,
-    String user) {
+    String user,
+    GraphAccess access) {
 
-  /** Creates the options of a request without a user. */
+  /** Creates the options of a request of the node itself, which may use all graphs. */
   public RequestOptions(
       Deadline deadline,
       OptionalLong snapshot,
@@ -43,7 +45,8 @@ public record RequestOptions(
         namedGraphs,
         unionGraph,
         baseIri,
-        Attribution.NO_USER);
+        Attribution.NO_USER,
+        GraphAccess.UNRESTRICTED);
   }
 
   /** Returns these options for a read at {@code timestamp} under {@code newDeadline}. */
@@ -56,7 +59,8 @@ public record RequestOptions(
         namedGraphs,
         unionGraph,
         baseIri,
-        user);
+        user,
+        access);
   }
 
   public boolean hasDataset() {

@@ -25,6 +25,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.gateway.context.ReadCopies;
 import org.nunatak.protocol.ClusterSettings;
+import org.nunatak.protocol.GraphScope;
 import org.nunatak.query.distributed.DistributionMode;
 import org.nunatak.query.distributed.StageCoordinator;
 import org.nunatak.runtime.StoreException;
@@ -41,6 +42,17 @@ class DifferentialTest {
   private static final int MAX_FORCED_ROW_COUNT = 200_000;
   private static final String ALL_QUADS =
       "SELECT * { { ?s ?p ?o } UNION { GRAPH ?g { ?s ?p ?o } } }";
+
+  /** Every so many queries, one also runs for a user who may read only some graphs. */
+  private static final int RESTRICTED_QUERY_INTERVAL =
+      Integer.getInteger("restrictedQueryInterval", 5);
+
+  private static final List<GraphScope> RESTRICTED_SCOPES =
+      List.of(
+          new GraphScope(false, true, List.of("http://example.org/g1"), List.of()),
+          new GraphScope(false, false, List.of(), List.of("http://example.org/g")),
+          new GraphScope(
+              false, true, List.of("http://example.org/alpha"), List.of("http://example.org/g2")));
 
   @TempDir Path directory;
 
@@ -348,6 +360,9 @@ class DifferentialTest {
         skippedQueries.add(query);
       } else {
         difference = comparePlans(cluster, new JenaOracle(query, expected), query, options);
+        if (difference.isEmpty() && totalQueryCount % RESTRICTED_QUERY_INTERVAL == 0) {
+          difference = compareRestrictedQuery(cluster, query, expected, snapshot);
+        }
       }
     } catch (StoreException failure) {
       difference = query + "\n  " + failure;
@@ -367,6 +382,23 @@ class DifferentialTest {
     if (!difference.isEmpty()) {
       differences.add(difference);
     }
+  }
+
+  private String compareRestrictedQuery(
+      TestCluster cluster, String query, DatasetGraph dataset, OptionalLong snapshot) {
+    GraphScope scope = RESTRICTED_SCOPES.get(totalQueryCount % RESTRICTED_SCOPES.size());
+    DatasetGraph expected = DatasetGraphFactory.create();
+    dataset.stream()
+        .filter(
+            quad -> scope.includesGraph(quad.isDefaultGraph() ? null : quad.getGraph().getURI()))
+        .forEach(expected::add);
+    String difference =
+        comparePlans(
+            cluster,
+            new JenaOracle(query, expected),
+            query,
+            TestCluster.createRestrictedOptions(snapshot, scope));
+    return difference.isEmpty() ? "" : difference + "\n  restricted to " + scope;
   }
 
   private String comparePlans(

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nunatak.gateway.Gateway;
+import org.nunatak.protocol.GraphScope;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.memory.NodeMemory;
@@ -69,6 +70,14 @@ final class QueryForwarderTest {
   }
 
   @Test
+  void targetKeepsToTheReadableGraphs() {
+    RequestOptions options =
+        TestCluster.createRestrictedOptions(OptionalLong.empty(), GraphScope.NONE);
+
+    assertThat(forwardQuery(createTargets(false, 1), SMALL_QUERY, options)).isEqualTo("?o\n");
+  }
+
+  @Test
   void stoppedTargetFailsNoQuery() {
     String expected = runLocally(SMALL_QUERY);
     QueryForwarder.Targets targets = createTargets(false, 1, 2);
@@ -106,12 +115,16 @@ final class QueryForwarderTest {
 
   /** Returns an empty string if no target takes the query. */
   private String forwardQuery(QueryForwarder.Targets targets, String text) {
+    return forwardQuery(targets, text, TestCluster.createOptions());
+  }
+
+  private String forwardQuery(QueryForwarder.Targets targets, String text, RequestOptions options) {
     ByteArrayOutputStream body = new ByteArrayOutputStream();
     OptionalLong timestamp =
         forwarder.forwardQuery(
             targets,
             text,
-            TestCluster.createOptions(),
+            options,
             ResultFormat.TSV,
             (data, length, _) -> body.write(data, 0, length));
     assertThat(timestamp.isPresent()).isEqualTo(body.size() > 0);

@@ -26,11 +26,13 @@ import org.apache.jena.riot.resultset.ResultSetLang;
 import org.apache.jena.sparql.exec.RowSet;
 import org.apache.jena.sparql.exec.RowSetRewindable;
 import org.nunatak.gateway.Gateway;
+import org.nunatak.gateway.access.GraphAccess;
 import org.nunatak.gateway.context.ReadCopies;
 import org.nunatak.load.write.BulkWriters;
 import org.nunatak.node.LocalCluster;
 import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.Futures;
+import org.nunatak.protocol.GraphScope;
 import org.nunatak.query.QueryEngine;
 import org.nunatak.query.column.ColumnUsage;
 import org.nunatak.query.distributed.StageCoordinator;
@@ -117,6 +119,20 @@ final class TestCluster implements AutoCloseable {
     RequestOptions base = createOptions();
     return new RequestOptions(
         base.deadline(), snapshot, idempotencyKey, List.of(), List.of(), false, base.baseIri());
+  }
+
+  static RequestOptions createRestrictedOptions(OptionalLong snapshot, GraphScope readableGraphs) {
+    RequestOptions base = createOptions();
+    return new RequestOptions(
+        base.deadline(),
+        snapshot,
+        null,
+        List.of(),
+        List.of(),
+        false,
+        base.baseIri(),
+        "restricted",
+        GraphAccess.createReadOnly(readableGraphs));
   }
 
   List<StageCoordinator> getCoordinators() {

@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.commit.ConflictRetry;
 import org.nunatak.gateway.commit.ReadSet;
+import org.nunatak.protocol.GraphScope;
 import org.nunatak.protocol.IdempotencyKey;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.PatternSet;
@@ -63,7 +64,7 @@ record Change(
   @Nullable ReadSet createReadSet(@Nullable ConflictRetry retry) {
     return reads.isEmpty()
         ? null
-        : new ReadSet(baseSnapshot, Quads.flatten(reads), mayReorder, retry);
+        : new ReadSet(baseSnapshot, Quads.flatten(reads), mayReorder, retry, GraphScope.ALL);
   }
 
   /** Returns whether {@code quad} matches one of {@link #reads}. */

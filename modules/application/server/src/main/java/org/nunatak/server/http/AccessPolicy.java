@@ -1,7 +1,5 @@
 package org.nunatak.server.http;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.net.InetAddresses;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
@@ -10,6 +8,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.Locale;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +28,8 @@ public record AccessPolicy(
   /** Looks up the user that a token belongs to. */
   @FunctionalInterface
   public interface Authenticator {
-    @Nullable Principal findPrincipal(String token);
+    /** Completes with null for an unknown token. Does not block. */
+    CompletableFuture<@Nullable Principal> authenticateToken(String token);
   }
 
   static void requireRole(Principal principal, Role role) {
@@ -45,21 +45,31 @@ public record AccessPolicy(
             .formatted(principal.name(), principal.role(), role));
   }
 
-  /** Returns the sender of {@code request} if it has {@code requiredRole}. */
-  Principal authorize(HttpServerRequest request, Role requiredRole) {
+  /**
+   * Returns the sender of {@code request} if it has {@code requiredRole}, or is restricted and so
+   * left to the {@link GrantAuthorizer}.
+   */
+  CompletableFuture<Principal> authorize(HttpServerRequest request, Role requiredRole) {
     if (requiredRole == Role.NONE) {
-      return Principal.createAnonymous(Role.NONE);
+      return CompletableFuture.completedFuture(Principal.createAnonymous(Role.NONE));
     }
     checkFetchSite(request);
     String authorization = request.getHeader(HttpHeaders.AUTHORIZATION);
-    boolean anonymous = authenticator == null || authorization == null;
-    Principal principal =
-        anonymous
-            ? Principal.createAnonymous(anonymousRole)
-            : authenticate(requireNonNull(authenticator), authorization);
-    requireRole(principal, requiredRole);
-    if (anonymous) {
-      checkHost(request);
+    if (authenticator != null && authorization != null) {
+      return authenticate(authenticator, authorization)
+          .thenApply(principal -> checkPrincipal(principal, requiredRole));
+    }
+    Principal principal = checkPrincipal(Principal.createAnonymous(anonymousRole), requiredRole);
+    checkHost(request);
+    return CompletableFuture.completedFuture(principal);
+  }
+
+  private static Principal checkPrincipal(@Nullable Principal principal, Role requiredRole) {
+    if (principal == null) {
+      throw new HttpException(401, "the credentials are not valid");
+    }
+    if (principal.role() != Role.RESTRICTED) {
+      requireRole(principal, requiredRole);
     }
     return principal;
   }
@@ -117,30 +127,30 @@ public record AccessPolicy(
     }
   }
 
-  private static Principal authenticate(Authenticator authenticator, String authorization) {
+  private static CompletableFuture<@Nullable Principal> authenticate(
+      Authenticator authenticator, String authorization) {
     String value = authorization.substring(authorization.indexOf(' ') + 1).strip();
-    Principal principal = null;
     if (authorization.regionMatches(true, 0, "Bearer ", 0, 7)) {
-      principal = authenticator.findPrincipal(value);
-    } else if (authorization.regionMatches(true, 0, "Basic ", 0, 6)) {
-      principal = authenticateBasic(authenticator, value);
+      return authenticator.authenticateToken(value);
     }
-    if (principal == null) {
-      throw new HttpException(401, "the credentials are not valid");
-    }
-    return principal;
+    return authorization.regionMatches(true, 0, "Basic ", 0, 6)
+        ? authenticateBasic(authenticator, value)
+        : CompletableFuture.completedFuture(null);
   }
 
-  private static @Nullable Principal authenticateBasic(
+  private static CompletableFuture<@Nullable Principal> authenticateBasic(
       Authenticator authenticator, String encoded) {
     String nameAndToken;
     try {
       nameAndToken = new String(Base64.getDecoder().decode(encoded), StandardCharsets.UTF_8);
     } catch (IllegalArgumentException e) {
-      return null;
+      return CompletableFuture.completedFuture(null);
     }
-    Principal principal =
-        authenticator.findPrincipal(nameAndToken.substring(nameAndToken.indexOf(':') + 1));
-    return principal != null && nameAndToken.startsWith(principal.name() + ':') ? principal : null;
+    return authenticator
+        .authenticateToken(nameAndToken.substring(nameAndToken.indexOf(':') + 1))
+        .<@Nullable Principal>thenApply(principal ->
+            principal != null && nameAndToken.startsWith(principal.name() + ':')
+                ? principal
+                : null);
   }
 }

@@ -149,7 +149,7 @@ public final class HttpDispatcher {
       accessPolicy.checkOrigin(request);
       Routes.Route route = findRoute(request);
       if (route != null) {
-        receiveRequest(request, route, accessPolicy.authorize(request, route.role()));
+        authorizeRequest(request, route);
       }
     } catch (HttpException e) {
       sendError(request.response(), e);
@@ -197,7 +197,47 @@ public final class HttpDispatcher {
     return null;
   }
 
-  private void receiveRequest(HttpServerRequest request, Routes.Route route, Principal principal) {
+  /** The first use of an identity provider's token is verified on another thread. */
+  private void authorizeRequest(HttpServerRequest request, Routes.Route route) {
+    long arrivalPosition =
+        ArrivalPosition.getInstance(HttpListener.getChannel(request)).getPosition();
+    CompletableFuture<Principal> principal = accessPolicy.authorize(request, route.role());
+    Runnable receiver =
+        () -> {
+          try {
+            receiveRequest(request, route, getPrincipal(principal), arrivalPosition);
+          } catch (HttpException e) {
+            sendError(request.response(), e);
+          }
+        };
+    if (principal.isDone()) {
+      receiver.run();
+      return;
+    }
+    request.pause();
+    Context context = requireNonNull(Vertx.currentContext());
+    principal.whenComplete((_, _) ->
+        context.runOnContext(_ -> {
+          if (!request.response().closed()) {
+            receiver.run();
+            request.resume();
+          }
+        }));
+  }
+
+  private static Principal getPrincipal(CompletableFuture<Principal> authorization) {
+    if (!authorization.isCompletedExceptionally()) {
+      return authorization.resultNow();
+    }
+    if (authorization.exceptionNow() instanceof HttpException refusal) {
+      throw refusal;
+    }
+    LOGGER.error("authentication failed", authorization.exceptionNow());
+    throw new HttpException(500, "the credentials could not be checked");
+  }
+
+  private void receiveRequest(
+      HttpServerRequest request, Routes.Route route, Principal principal, long arrivalPosition) {
     long contentLength = RequestFraming.getContentLength(request);
     RequestBody body = new RequestBody(HttpListener.getChannel(request), contentLength);
     RequestAccount account =
@@ -206,8 +246,8 @@ public final class HttpDispatcher {
     HttpExchange exchange = new HttpExchange(request, body, principal, account);
     String keyValue = exchange.getIdempotencyKey();
     if (keyValue != null) {
-      long position = ArrivalPosition.getInstance(HttpListener.getChannel(request)).getPosition();
-      exchange.setKeyWatch(requireNonNull(routes).watchKey(keyValue, position));
+
+      exchange.setKeyWatch(requireNonNull(routes).watchKey(keyValue, arrivalPosition));
     }
     long bodyBytes = body.isStreamed() ? RequestBody.STREAMED_BODY_BYTES : contentLength;
     if (bodyBytes > ConnectionGuard.INCLUDED_INPUT_BYTES
@@ -291,6 +331,9 @@ public final class HttpDispatcher {
   private void runHandler(
       HttpServerRequest request, Routes.Route route, HttpExchange exchange, Context context) {
     try {
+      if (exchange.getPrincipal().role() == Role.RESTRICTED) {
+        requireNonNull(routes).authorizeRestrictedUser(exchange, route);
+      }
       if (!route.parameterNames().contains(Routes.ANY_PARAMETER)) {
         exchange.getParameters().checkNames(route.parameterNames());
       }
@@ -381,6 +424,7 @@ public final class HttpDispatcher {
     int status =
         switch (storeException.getCode()) {
           case INVALID_INPUT -> 400;
+          case FORBIDDEN -> 403;
           case CONFLICT -> 409;
           case SNAPSHOT_COLLECTED -> exchange.isWithinOwnSnapshotLifetime() ? 503 : 410;
           case LIMIT_EXCEEDED -> 413;

@@ -15,8 +15,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.gateway.access.GraphAccess;
 import org.nunatak.gateway.snapshot.SnapshotService;
 import org.nunatak.load.parse.Decompression;
+import org.nunatak.protocol.GraphScope;
 import org.nunatak.runtime.Cancellable;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.memory.RequestAccount;
@@ -60,10 +62,12 @@ public final class HttpExchange {
   private final HttpServerRequest request;
   private final RequestBody requestBody;
   private final ResponseBody responseBody;
-  private final Principal principal;
+
   private final RequestAccount memory;
   private final long startNanos = System.nanoTime();
   private final CompletableFuture<@Nullable Void> disconnection = new CompletableFuture<>();
+  private volatile Principal principal;
+  private GraphAccess access;
   private @Nullable Parameters parameters;
   private @Nullable Continuation continuation;
   private String operation = "other";
@@ -81,6 +85,12 @@ public final class HttpExchange {
     this.memory = memory;
     this.requestBody = requestBody;
     this.principal = principal;
+    access =
+        switch (principal.role()) {
+          case NONE, RESTRICTED -> GraphAccess.createReadOnly(GraphScope.NONE);
+          case READ -> GraphAccess.createReadOnly(GraphScope.ALL);
+          case WRITE, ADMIN -> GraphAccess.UNRESTRICTED;
+        };
     String acceptEncoding = request.getHeader(HttpHeaders.ACCEPT_ENCODING);
     responseBody =
         new ResponseBody(
@@ -138,7 +148,39 @@ public final class HttpExchange {
     return principal;
   }
 
-  /** Refuses the request unless the client has {@code role}, for routes whose needs vary. */
+  /** Returns the graphs that the client may read and write. */
+  public GraphAccess getAccess() {
+    return access;
+  }
+
+  void setGrants(Principal grantee, GraphAccess grantedAccess) {
+    principal = grantee;
+    access = grantedAccess;
+  }
+
+  /** Like {@link #requireRole}, for a handler that keeps to {@link #getAccess}. */
+  public void requireRoleOnSomeGraph(Role role) {
+    if (role != Role.ADMIN
+        && !(role == Role.WRITE ? access.writable() : access.readable()).isEmpty()) {
+      return;
+    }
+    if (principal.role() == Role.RESTRICTED && !principal.isAnonymous()) {
+      throw new HttpException(
+          403, "no role gives user %s %s access to a graph".formatted(principal.name(), role));
+    }
+    requireRole(role);
+  }
+
+  /**
+   * Refuses the request if its body arrived after its authorization, and a grant was revoked since.
+   */
+  public void confirmGrantsAfterBody() {
+    if (requestBody.isStreamed()) {
+      access.confirmGrants();
+    }
+  }
+
+  /** Refuses the request unless the client has {@code role} on all graphs. */
   public void requireRole(Role role) {
     AccessPolicy.requireRole(principal, role);
   }

@@ -1,8 +1,18 @@
 package org.nunatak.server.http;
 
-/** An authenticated user, or the anonymous one. */
-public record Principal(String name, Role role) {
-  private static final String ANONYMOUS_NAME = "(anonymous)";
+import java.util.List;
+
+/**
+ * An authenticated user, or the anonymous one.
+ *
+ * @param groups those that an identity provider has asserted
+ */
+public record Principal(String name, Role role, List<String> groups) {
+  public static final String ANONYMOUS_NAME = "(anonymous)";
+
+  public Principal(String name, Role role) {
+    this(name, role, List.of());
+  }
 
   static Principal createAnonymous(Role role) {
     return new Principal(ANONYMOUS_NAME, role);

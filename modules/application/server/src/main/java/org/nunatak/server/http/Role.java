@@ -6,6 +6,8 @@ import java.util.Locale;
 public enum Role {
   /** No access to data. */
   NONE,
+  /** Only what the roles in the cluster's log grant. */
+  RESTRICTED,
   /** Queries, exports, status and metrics. */
   READ,
   /** Updates and loads. */

@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.snapshot.SnapshotService;
 import org.nunatak.runtime.Cancellable;
 
@@ -41,6 +42,7 @@ public final class Routes {
               404,
               "no resource at %s; queries go to /sparql\nresources: %s"
                   .formatted(path, String.join(" ", routesByPath.keySet())));
+  private @Nullable GrantAuthorizer grantAuthorizer;
   private LongSupplier ticketSource = () -> SnapshotService.NO_TICKET;
   private LongSupplier expiredKeySource = () -> NO_POSITION;
   private BiFunction<String, Long, Cancellable> keyWatcher = (_, _) -> () -> {};
@@ -58,6 +60,19 @@ public final class Routes {
             .computeIfAbsent(path, _ -> new TreeMap<>())
             .put(method, new Route(method, path, role, handler, Set.of(parameterNames)));
     checkArgument(previous == null, "duplicate route %s %s", method, path);
+  }
+
+  public void setGrantAuthorizer(GrantAuthorizer authorizer) {
+    grantAuthorizer = authorizer;
+  }
+
+  /** Without an authorizer, as before the node has a cluster, a restricted user has no grants. */
+  void authorizeRestrictedUser(HttpExchange exchange, Route route) {
+    if (grantAuthorizer == null) {
+      exchange.requireRole(route.role());
+    } else {
+      grantAuthorizer.authorizeExchange(exchange, route);
+    }
   }
 
   /** Sets the source of {@link HttpExchange#getSnapshotTicket}, which must not block. */

@@ -26,6 +26,7 @@ import org.nunatak.rpc.RpcMethod;
 import org.nunatak.rpc.Transport;
 import org.nunatak.runtime.Empty;
 import org.nunatak.server.http.Principal;
+import org.nunatak.server.http.Role;
 import org.nunatak.server.monitoring.StatusReport.LatencyHistogram;
 import org.nunatak.server.monitoring.StatusReport.LoadReport;
 import org.nunatak.server.monitoring.StatusReport.NodeReport;
@@ -113,6 +114,9 @@ public final class StatusService {
             .orElseGet(() -> getLocalMetadata().listMembers());
     Map<Long, Activity> activities = callNodes(members, GET_ACTIVITY, Empty.INSTANCE);
     ClusterStatus status = leaderStatus.orElseGet(() -> createLocalStatus(activities.keySet()));
+    if (!reader.role().includes(Role.READ)) {
+      return createRestrictedReport(status, activities.values(), reader);
+    }
     List<NodeReport> nodes = StatusReports.createNodeReports(status);
     Map<String, LatencyHistogram> latencies = new TreeMap<>();
     for (Activity activity : activities.values()) {
@@ -121,11 +125,7 @@ public final class StatusService {
           .forEach((name, counts) -> latencies.merge(name, counts, LatencyHistogram::addHistogram));
     }
     return new StatusReport(
-        nodes.stream()
-            .filter(report -> report.logRole().equals("leader"))
-            .map(NodeReport::address)
-            .findAny()
-            .orElse(null),
+        findLeaderAddress(nodes),
         status.isSettled(),
         status.metadata().getTimeline().toTimestamp(status.snapshot()),
         status.metadata().getOldestTimestamp(),
@@ -144,6 +144,38 @@ public final class StatusService {
         UserReports.mergeReports(
             activities.values().stream().flatMap(activity -> activity.users().stream()), reader),
         latencies);
+  }
+
+  /** Sizes, keys, loads and other users' requests would reveal what hidden graphs contain. */
+  private static StatusReport createRestrictedReport(
+      ClusterStatus status, Collection<Activity> activities, Principal reader) {
+    return new StatusReport(
+        findLeaderAddress(StatusReports.createNodeReports(status)),
+        status.isSettled(),
+        status.metadata().getTimeline().toTimestamp(status.snapshot()),
+        status.metadata().getOldestTimestamp(),
+        status.metadata().replicationFactor(),
+        status.metadata().getClusterVersion(),
+        0,
+        null,
+        List.of(),
+        List.of(),
+        List.of(),
+        activities.stream()
+            .flatMap(activity -> activity.requests().stream())
+            .filter(request -> reader.canManageRequestsOf(request.user()))
+            .toList(),
+        UserReports.mergeReports(
+            activities.stream().flatMap(activity -> activity.users().stream()), reader),
+        Map.of());
+  }
+
+  private static @Nullable String findLeaderAddress(List<NodeReport> nodes) {
+    return nodes.stream()
+        .filter(report -> report.logRole().equals("leader"))
+        .map(NodeReport::address)
+        .findAny()
+        .orElse(null);
   }
 
   private static @Nullable StatementCount countStatements(

@@ -55,6 +55,7 @@ final class ProtocolOptions {
         namedGraphs,
         unionGraph,
         baseIri,
-        exchange.getPrincipal().name());
+        exchange.getPrincipal().name(),
+        exchange.getAccess());
   }
 }

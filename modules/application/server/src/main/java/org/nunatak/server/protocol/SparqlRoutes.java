@@ -105,6 +105,7 @@ public record SparqlRoutes(
           "Content-Type is '%s', expected %s, %s or %s"
               .formatted(mediaType, QUERY_TYPE, UPDATE_TYPE, FORM_TYPE));
     }
+    exchange.confirmGrantsAfterBody();
     String query = parameters.get("query");
     String update = parameters.get("update");
     if (query != null && update == null && acceptsQueries) {
@@ -187,7 +188,7 @@ public record SparqlRoutes(
   }
 
   private void executeUpdate(HttpExchange exchange, String text) throws IOException {
-    exchange.requireRole(Role.WRITE);
+    exchange.requireRoleOnSomeGraph(Role.WRITE);
     // A form sends its blank fields too.
     exchange.getParameters().removeIfEmpty("default-graph-uri");
     exchange.getParameters().checkNames(UPDATE_PARAMETERS);

@@ -24,7 +24,6 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.server.files.TextFiles;
-import org.nunatak.server.http.AccessPolicy;
 import org.nunatak.server.http.Principal;
 import org.nunatak.server.http.Role;
 import org.slf4j.Logger;
@@ -34,11 +33,11 @@ import org.slf4j.LoggerFactory;
  * The users of a cluster, one per line: {@code NAME ROLE SHA-256-OF-TOKEN}. Tokens are 256 random
  * bits, so a fast hash protects them and authentication costs no more than a lookup.
  */
-public final class UserFile implements AccessPolicy.Authenticator {
+public final class UserFile {
   private static final Logger LOGGER = LoggerFactory.getLogger(UserFile.class);
   private static final Splitter FIELD_SPLITTER = Splitter.onPattern("\\s+");
   private static final Pattern VALID_LINE =
-      Pattern.compile("\\S+\\s+(none|read|write|admin)\\s+[0-9a-f]{64}");
+      Pattern.compile("\\S+\\s+(none|restricted|read|write|admin)\\s+[0-9a-f]{64}");
   private static final int TOKEN_BYTES = 32;
 
   public static final Duration RELOAD_INTERVAL = Duration.ofMillis(500);
@@ -68,7 +67,6 @@ public final class UserFile implements AccessPolicy.Authenticator {
     setPrincipals(contents.principalsByHash);
   }
 
-  @Override
   public @Nullable Principal findPrincipal(String token) {
     return principalsByHash.get(hashToken(token));
   }
@@ -175,7 +173,7 @@ public final class UserFile implements AccessPolicy.Authenticator {
       if (!VALID_LINE.matcher(line).matches()) {
         if (error == null) {
           error =
-              "%s, line %d: expected a name, a role (read, write or admin) and a SHA-256 hash"
+              "%s, line %d: expected a name, a role (restricted, read, write or admin) and a SHA-256 hash"
                   .formatted(file, lineNumber);
         }
         continue;

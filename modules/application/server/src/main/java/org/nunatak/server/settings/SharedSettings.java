@@ -26,6 +26,7 @@ import org.nunatak.server.security.RemoteHostPolicy;
 import org.nunatak.sparql.syntax.DefaultPrefixes;
 import org.slf4j.event.Level;
 import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /**
@@ -108,8 +109,11 @@ public final class SharedSettings {
       names = "--anonymous-role",
       paramLabel = "ROLE",
       defaultValue = "none",
-      description = "With credentials, the role of requests that present none: none or read.")
+      description =
+          "With credentials, the role of requests that present none: none, restricted or read.")
   public Role anonymousRole = Role.NONE;
+
+  @Mixin public OidcSettings oidc = new OidcSettings();
 
   @Option(
       names = "--allowed-origins",
@@ -486,8 +490,9 @@ public final class SharedSettings {
         "https-certificate requires credentials and https=true");
     checkArgument(
         Role.READ.includes(anonymousRole),
-        "anonymous-role is %s, expected none or read",
+        "anonymous-role is %s, expected none, restricted or read",
         anonymousRole);
+    oidc.checkValues(credentialsDirectory != null);
     var _ = getRemoteHostPolicy();
     var _ = new UserLimitRules(userLimits);
     for (String origin : allowedOrigins) {

@@ -25,7 +25,9 @@ public final class UserLimitRules {
       List<String> words = WORD_SPLITTER.splitToList(entry);
       checkArgument(
           words.size() > 1
-              && words.getFirst().matches("\\*|role:(read|write|admin)|(?!role:)[\\w.@:%-]+"),
+              && words
+                  .getFirst()
+                  .matches("\\*|role:(restricted|read|write|admin)|(?!role:)[\\w.@:%/-]+"),
           "user-limits has '%s', expected a user, an address, role:ROLE or *, and then limits such as memory=1g",
           entry);
       Map<String, Double> values = new HashMap<>();

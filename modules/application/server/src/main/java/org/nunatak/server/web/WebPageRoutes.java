@@ -6,12 +6,14 @@ import com.google.common.io.Resources;
 import java.io.IOException;
 import java.net.URL;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.nunatak.server.http.HttpException;
 import org.nunatak.server.http.HttpExchange;
 import org.nunatak.server.http.Principal;
 import org.nunatak.server.http.Role;
 import org.nunatak.server.http.Routes;
+import org.nunatak.server.security.RoleDefinition;
 
 /** The query editor and the dashboard. The files hold no data, so they need no role. */
 public final class WebPageRoutes {
@@ -33,7 +35,13 @@ public final class WebPageRoutes {
    * idempotency key lasts.
    */
   record Session(
-      String user, String role, boolean anonymous, boolean unionGraph, long retentionMillis) {}
+      String user,
+      String role,
+      boolean anonymous,
+      boolean unionGraph,
+      long retentionMillis,
+      List<String> read,
+      List<String> write) {}
 
   public static void addTo(Routes routes, boolean unionGraph, Duration retention) {
     routes.add(
@@ -58,7 +66,9 @@ public final class WebPageRoutes {
             principal.role().toString(),
             principal.isAnonymous(),
             unionGraph,
-            retention.toMillis()));
+            retention.toMillis(),
+            RoleDefinition.formatScope(exchange.getAccess().readable()),
+            RoleDefinition.formatScope(exchange.getAccess().writable())));
   }
 
   private static void sendFile(HttpExchange exchange, String name) throws IOException {

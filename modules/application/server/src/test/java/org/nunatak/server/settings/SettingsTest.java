@@ -63,7 +63,7 @@ class SettingsTest {
           port = 65000                 | expected 1 to 64535
           host = 0.0.0.0               | refusing to listen on 0.0.0.0 without authentication
           host = ::                    | refusing to listen
-          anonymous-role = admin       | expected none or read
+          anonymous-role = admin       | expected none, restricted or read
           allowed-origins = *          | or * with credentials
           allowed-remote-hosts = http://a.example/ | expected HOST or HOST:PORT
           https-key = key.pem          | must be set together

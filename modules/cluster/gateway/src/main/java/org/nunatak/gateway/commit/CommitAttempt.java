@@ -219,7 +219,7 @@ public final class CommitAttempt {
     CompletableFuture<List<Key>> staleReads =
         reads != null && validation.includesReads()
             ? staleReadFinder.findDifferences(
-                reads.patterns(), progress.readPosition(), validation.position(), getDeadline())
+                reads, progress.readPosition(), validation.position(), getDeadline())
             : CompletableFuture.completedFuture(List.of());
     return request
         .validator()

@@ -35,7 +35,7 @@ public final class Committer {
     this.snapshots = snapshots;
     this.resolver = resolver;
     keyWatches = new KeyWatches(context);
-    staleReadFinder = new StaleReadFinder(context, reader);
+    staleReadFinder = new StaleReadFinder(context, reader, resolver);
   }
 
   /** Starts an attempt at the transaction {@code id}, whose client key is {@code key}, if any. */

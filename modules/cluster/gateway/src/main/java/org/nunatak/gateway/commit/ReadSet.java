@@ -1,6 +1,7 @@
 package org.nunatak.gateway.commit;
 
 import org.jspecify.annotations.Nullable;
+import org.nunatak.protocol.GraphScope;
 import org.nunatak.protocol.Placeholders;
 
 /**
@@ -10,11 +11,16 @@ import org.nunatak.protocol.Placeholders;
  *     presence or absence at {@code snapshot} has affected the update
  * @param mayReorder whether it may be serialized at its snapshot, and not only at its commit
  * @param retry present if a conflict leads to another evaluation
+ * @param graphs those that the update could read. A change in another one is no conflict
  */
 public record ReadSet(
-    long snapshot, long[] patterns, boolean mayReorder, @Nullable ConflictRetry retry) {
+    long snapshot,
+    long[] patterns,
+    boolean mayReorder,
+    @Nullable ConflictRetry retry,
+    GraphScope graphs) {
   /** Returns this set with {@code ids[i]} in place of the placeholder of term i. */
   public ReadSet resolvePlaceholders(long[] ids) {
-    return new ReadSet(snapshot, Placeholders.resolve(patterns, ids), mayReorder, retry);
+    return new ReadSet(snapshot, Placeholders.resolve(patterns, ids), mayReorder, retry, graphs);
   }
 }

@@ -1,11 +1,17 @@
 package org.nunatak.gateway.commit;
 
+import com.google.common.primitives.Longs;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.nunatak.gateway.access.GraphFilter;
 import org.nunatak.gateway.context.GatewayContext;
+import org.nunatak.gateway.dictionary.TermResolver;
 import org.nunatak.gateway.read.RangeReader;
+import org.nunatak.protocol.GraphScope;
 import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.PatternSet;
 import org.nunatak.protocol.Span;
@@ -21,14 +27,32 @@ import org.nunatak.storage.read.StoreView;
 final class StaleReadFinder {
   private static final int WIDTH = IndexOrder.COLUMN_COUNT;
 
-  /** Asks for a match of {@code patterns} whose presence differs from that at a timestamp. */
-  record DifferenceQuery(long[] patterns, long afterTimestamp) {}
+  /** The graphs that a replica reports at once if the update could not read all. */
+  private static final int GRAPH_BATCH_SIZE = 1024;
+
+  /**
+   * Asks for matches of {@code patterns} whose presence differs from that at a timestamp: one in
+   * each of up to {@code graphLimit} graphs that are not among {@code ignoredGraphIds}.
+   */
+  record DifferenceQuery(
+      long[] patterns, long afterTimestamp, int graphLimit, long[] ignoredGraphIds) {
+    DifferenceQuery ignoreGraphs(long[] graphIds) {
+      return new DifferenceQuery(
+          patterns,
+          afterTimestamp,
+          graphLimit,
+          Arrays.stream(Longs.concat(ignoredGraphIds, graphIds)).distinct().toArray());
+    }
+  }
+
+  private final TermResolver resolver;
 
   private final GatewayContext context;
   private final RangeReader.Operation<DifferenceQuery, CollisionFinder.Changes> differenceRead;
   private final RangeReader.Operation<DifferenceQuery, CollisionFinder.Changes> differenceScan;
 
-  StaleReadFinder(GatewayContext context, RangeReader reader) {
+  StaleReadFinder(GatewayContext context, RangeReader reader, TermResolver resolver) {
+    this.resolver = resolver;
     this.context = context;
     differenceRead =
         reader.register(
@@ -48,11 +72,47 @@ final class StaleReadFinder {
 
   /** Returns the SPO keys of some matches that are present at only one of the timestamps. */
   CompletableFuture<List<Key>> findDifferences(
-      long[] patterns, long afterTimestamp, long throughTimestamp, Deadline deadline) {
-    if (afterTimestamp >= throughTimestamp || patterns.length == 0) {
+      ReadSet reads, long afterTimestamp, long throughTimestamp, Deadline deadline) {
+    if (afterTimestamp >= throughTimestamp || reads.patterns().length == 0) {
       return CompletableFuture.completedFuture(List.of());
     }
-    DifferenceQuery query = new DifferenceQuery(patterns, afterTimestamp);
+    boolean readsAllGraphs = reads.graphs().includesAll();
+    DifferenceQuery query =
+        new DifferenceQuery(
+            reads.patterns(), afterTimestamp, readsAllGraphs ? 1 : GRAPH_BATCH_SIZE, new long[0]);
+    return readsAllGraphs
+        ? readDifferences(query, throughTimestamp, deadline)
+        : readVisibleDifferences(query, reads.graphs(), throughTimestamp, deadline);
+  }
+
+  /** Replicas know graphs only by ID, so this repeats the query without those that prove hidden. */
+  private CompletableFuture<List<Key>> readVisibleDifferences(
+      DifferenceQuery query, GraphScope graphs, long throughTimestamp, Deadline deadline) {
+    return readDifferences(query, throughTimestamp, deadline)
+        .thenCompose(quads -> {
+          if (quads.isEmpty()) {
+            return CompletableFuture.completedFuture(quads);
+          }
+          long[] graphIds = quads.stream().mapToLong(Key::fourth).toArray();
+          return resolver
+              .getTerms(graphIds, graphIds.length, Integer.MAX_VALUE)
+              .thenCompose(names -> {
+                List<Key> visibleQuads =
+                    IntStream.range(0, graphIds.length)
+                        .filter(index -> GraphFilter.includesName(graphs, names, index))
+                        .mapToObj(quads::get)
+                        .toList();
+                return visibleQuads.isEmpty()
+                    ? readVisibleDifferences(
+                        query.ignoreGraphs(graphIds), graphs, throughTimestamp, deadline)
+                    : CompletableFuture.completedFuture(visibleQuads);
+              });
+        });
+  }
+
+  private CompletableFuture<List<Key>> readDifferences(
+      DifferenceQuery query, long throughTimestamp, Deadline deadline) {
+    long[] patterns = query.patterns();
     return context
         .waitForAppliedOrTimeout(throughTimestamp)
         .thenComposeAsync(
@@ -108,6 +168,7 @@ final class StaleReadFinder {
       LocalRead read, List<Span> spans, DifferenceQuery query) {
     context.getState().checkReadable(query.afterTimestamp());
     PatternSet patterns = PatternSet.of(query.patterns());
+    LongSet seenGraphIds = new LongOpenHashSet(query.ignoredGraphIds());
     return new CollisionFinder.Changes(
         spans.stream()
             .flatMap(span ->
@@ -118,8 +179,9 @@ final class StaleReadFinder {
                         query.afterTimestamp(),
                         read.getTimestamp(),
                         quad -> patterns.coversPattern(quad, 0)))
-            .limit(1)
             .map(StoreView.Difference::quad)
+            .filter(quad -> seenGraphIds.add(quad.fourth()))
+            .limit(query.graphLimit())
             .toList());
   }
 }

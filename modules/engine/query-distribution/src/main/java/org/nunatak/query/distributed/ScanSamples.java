@@ -15,6 +15,7 @@ import org.nunatak.query.access.AccessPath;
 import org.nunatak.query.access.ClusterSource;
 import org.nunatak.query.access.Keys;
 import org.nunatak.query.access.Prefixes;
+import org.nunatak.query.access.RestrictedSource;
 import org.nunatak.query.access.StatementSource;
 import org.nunatak.query.column.ColumnSource;
 import org.nunatak.query.execution.ScanKeys;
@@ -145,7 +146,8 @@ final class ScanSamples {
     return subjectKeys.getValue(
         rangeCount,
         () ->
-            ColumnSource.unwrapSource(source) instanceof ClusterSource cluster
+            ColumnSource.unwrapSource(RestrictedSource.unwrapForSampling(source))
+                    instanceof ClusterSource cluster
                 ? cluster.sampleRanges(IndexOrder.SPO, count)
                 : source.sampleKeys(IndexOrder.SPO, List.of(KeyInterval.ALL), count * rangeCount));
   }

@@ -293,6 +293,7 @@ public final class StageCoordinator {
         bindings.terms().getTerms(bindings.constants(), bindings.constants().length),
         decodeGraphs(bindings.terms(), bindings.defaultGraphs()),
         decodeGraphs(bindings.terms(), bindings.namedGraphs()),
+        bindings.readableGraphs(),
         bindings.textCandidates(),
         execution.getProfile() != null,
         false);

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.protocol.GraphScope;
 import org.nunatak.protocol.Lineage;
 import org.nunatak.query.exchange.BlockBuffer;
 import org.nunatak.query.exchange.Routing;
@@ -57,6 +58,7 @@ final class StageMessages {
       TermBatch constants,
       @Nullable TermBatch defaultGraphs,
       @Nullable TermBatch namedGraphs,
+      GraphScope readableGraphs,
       Map<Integer, long[]> textCandidates,
       boolean isProfiled,
       boolean isDelegated) {
@@ -71,6 +73,7 @@ final class StageMessages {
           constants,
           defaultGraphs,
           namedGraphs,
+          readableGraphs,
           textCandidates,
           isProfiled,
           delegates);

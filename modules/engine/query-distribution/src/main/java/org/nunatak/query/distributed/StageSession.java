@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.QueryTerms;
 import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.query.access.GraphSet;
+import org.nunatak.query.access.RestrictedSource;
 import org.nunatak.query.distributed.StageMessages.PageRequest;
 import org.nunatak.query.distributed.StageMessages.SessionContext;
 import org.nunatak.query.distributed.StageMessages.TaskId;
@@ -216,11 +217,16 @@ final class StageSession implements SessionTable.Session {
     services.gateway().getLeaderTracker().checkSharedHistory(context.senderPoint());
     QueryTerms terms = services.termsFactory().apply(opened, deadline);
     return new Bindings(
-        StageSnapshots.openSource(services, opened, deadline),
+        RestrictedSource.restrictSource(
+            StageSnapshots.openSource(services, opened, deadline),
+            context.readableGraphs(),
+            services.gateway(),
+            deadline),
         terms,
         terms.resolveTerms(context.constants()),
         resolveGraphs(terms, context.defaultGraphs(), true),
         resolveGraphs(terms, context.namedGraphs(), false),
+        context.readableGraphs(),
         context.textCandidates());
   }
 

@@ -14,6 +14,7 @@ import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.node.Histories;
 import org.nunatak.node.LocalCluster;
 import org.nunatak.protocol.Futures;
+import org.nunatak.protocol.GraphScope;
 import org.nunatak.protocol.LeaderTracker;
 import org.nunatak.protocol.Lineage;
 import org.nunatak.query.access.LocalSource;
@@ -122,6 +123,7 @@ class StageSessionTest {
             TermBatch.EMPTY,
             null,
             null,
+            GraphScope.ALL,
             Map.of(),
             false,
             false);

@@ -21,6 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.Futures;
+import org.nunatak.protocol.GraphScope;
 import org.nunatak.protocol.LeaderTracker;
 import org.nunatak.protocol.Lineage;
 import org.nunatak.protocol.PeerMonitor;
@@ -295,6 +296,7 @@ class StageSimulationTest {
               TermBatch.fromNodes(List.of()),
               null,
               null,
+              GraphScope.ALL,
               Map.of(),
               false,
               false);

@@ -3,6 +3,7 @@ package org.nunatak.query.execution;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.QueryTerms;
+import org.nunatak.protocol.GraphScope;
 import org.nunatak.query.access.GraphSet;
 import org.nunatak.query.access.StatementSource;
 import org.nunatak.query.access.ValueRanges;
@@ -13,6 +14,7 @@ import org.nunatak.query.algebra.Pattern;
  * The data on which one execution of a plan runs.
  *
  * @param constants the term ID of each constant operand
+ * @param readableGraphs the graphs to which {@code source} is restricted
  * @param textCandidates by the index of a text restriction, [start, end) pairs of the IDs that can
  *     satisfy it. Planning fills the map, and leaves out the restrictions that are only tested
  */
@@ -22,6 +24,7 @@ public record Bindings(
     long[] constants,
     GraphSet defaultGraphs,
     GraphSet namedGraphs,
+    GraphScope readableGraphs,
     Map<Integer, long[]> textCandidates) {
   /** Returns what {@link ValueRanges#findRanges} does in this execution. */
   public @Nullable ValueRanges findRanges(Pattern.Quad quad) {

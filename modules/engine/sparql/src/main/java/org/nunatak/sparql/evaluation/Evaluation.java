@@ -10,6 +10,7 @@ import org.apache.jena.sparql.core.Var;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.QueryTerms;
 import org.nunatak.gateway.snapshot.Snapshot;
+import org.nunatak.protocol.GraphScope;
 import org.nunatak.protocol.TermShards;
 import org.nunatak.query.PreparedQuery;
 import org.nunatak.query.QueryDataset;
@@ -20,6 +21,7 @@ import org.nunatak.query.ResultSink;
 import org.nunatak.query.ServiceHandler;
 import org.nunatak.query.access.ChangeLog;
 import org.nunatak.query.table.QueryMemory;
+import org.nunatak.runtime.StoreException;
 import org.nunatak.sparql.results.RowWriter;
 import org.nunatak.sparql.syntax.GraphPatterns;
 import org.nunatak.term.TermBatch;
@@ -31,6 +33,7 @@ public final class Evaluation {
   private final QueryEngine engine;
   private final Snapshot snapshot;
   private final QueryTerms terms;
+  private final GraphScope readableGraphs;
   private final ServiceHandler serviceHandler;
   private final Function<ResultSink, PrefetchingSink> prefetcherFactory;
   private QueryDataset dataset = QueryDataset.STORED;
@@ -42,11 +45,13 @@ public final class Evaluation {
       QueryEngine engine,
       Snapshot snapshot,
       QueryTerms terms,
+      GraphScope readableGraphs,
       ServiceHandler serviceHandler,
       Function<ResultSink, PrefetchingSink> prefetcherFactory) {
     this.engine = engine;
     this.snapshot = snapshot;
     this.terms = terms;
+    this.readableGraphs = readableGraphs;
     this.serviceHandler = serviceHandler;
     this.prefetcherFactory = prefetcherFactory;
   }
@@ -150,6 +155,11 @@ public final class Evaluation {
   }
 
   String explainPlan(PreparedQuery plan, boolean analyze) {
+    if (!readableGraphs.includesAll()) {
+      throw new StoreException(
+          StoreException.Code.FORBIDDEN,
+          "explain needs read access to all graphs, because plans derive from the statistics of all graphs");
+    }
     return analyze
         ? engine.analyzeQuery(plan, createRequest())
         : engine.explainQuery(plan, createRequest());
@@ -157,6 +167,13 @@ public final class Evaluation {
 
   private QueryRequest createRequest() {
     return new QueryRequest(
-        snapshot, terms, parameterIds, dataset, overlay, serviceHandler, readRecorder);
+        snapshot,
+        terms,
+        parameterIds,
+        dataset,
+        readableGraphs,
+        overlay,
+        serviceHandler,
+        readRecorder);
   }
 }

@@ -78,6 +78,7 @@ public final class QueryRunner {
         engine,
         snapshot,
         terms,
+        options.access().readable(),
         new HttpServiceHandler(remoteClient, options.deadline()),
         sink ->
             new PrefetchingSink(

@@ -7,9 +7,12 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.gateway.access.GraphAccess;
 import org.nunatak.gateway.commit.Transaction;
+import org.nunatak.gateway.dictionary.RequestDictionary;
 import org.nunatak.load.write.BulkWriter;
 import org.nunatak.load.write.BulkWriters;
 import org.nunatak.protocol.IdempotencyKey;
@@ -19,6 +22,7 @@ import org.nunatak.query.access.SortedChanges;
 import org.nunatak.query.table.Batch;
 import org.nunatak.query.table.QueryMemory;
 import org.nunatak.runtime.memory.MemoryAccount;
+import org.nunatak.sparql.RequestOptions;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBatchBuilder;
@@ -27,7 +31,8 @@ import org.nunatak.term.TermDictionary;
 /**
  * The net changes of one request. They stay on the heap, where later operations can read and undo
  * them. Past the size of a log record they go to a {@link BulkWriter}, or to a {@link ChangeLog}
- * while a later operation needs them. Within one operation, an add wins over a retraction.
+ * while a later operation needs them. Within one operation, an add wins over a retraction. A change
+ * of a graph that the user may not write is refused.
  */
 final class ChangeSet implements AutoCloseable {
 
@@ -51,6 +56,8 @@ final class ChangeSet implements AutoCloseable {
   private final BulkWriters bulkWriters;
   private final MemoryAccount memory;
   private final Supplier<QueryMemory> tableMemory;
+  private final GraphAccess access;
+  private final ObjIntConsumer<long[]> writeCheck;
 
   /** Whether the changes are only counted, so that none may go to a bulk writer. */
   private final boolean isDryRun;
@@ -86,10 +93,14 @@ final class ChangeSet implements AutoCloseable {
 
   ChangeSet(
       BulkWriters bulkWriters,
-      MemoryAccount memory,
+      RequestOptions options,
       Supplier<QueryMemory> tableMemory,
       boolean isDryRun) {
-    this.memory = memory;
+    memory = options.deadline().getMemory();
+    access = options.access();
+    writeCheck =
+        access.createWriteCheck(
+            new RequestDictionary(bulkWriters.getGateway().getTermResolver(), options.deadline()));
     this.tableMemory = tableMemory;
     this.isDryRun = isDryRun;
     this.bulkWriters = bulkWriters;
@@ -113,6 +124,7 @@ final class ChangeSet implements AutoCloseable {
   }
 
   void addQuads(long[] ids, int quadCount) {
+    writeCheck.accept(ids, quadCount);
     addedCount += quadCount;
     if (!reserveHeap(quadCount)) {
       if (retainsAdds || isDryRun) {
@@ -135,8 +147,23 @@ final class ChangeSet implements AutoCloseable {
         && deferredAdds.size() / WIDTH + quadCount <= DEFERRED_LIMIT;
   }
 
-  /** Adds quads that hold placeholders for {@code terms}, which saves a trip through the log. */
+  /**
+   * Refuses {@code quads} if a placeholder for {@code terms} names a graph that is not writable.
+   */
+  void checkNewGraphs(long[] quads, TermBatch terms) {
+    for (int cell = WIDTH - 1; cell < quads.length; cell += WIDTH) {
+      if (quads[cell] < 0) {
+        access.checkWritable(terms, Placeholders.getTermIndex(quads[cell]));
+      }
+    }
+  }
+
+  /**
+   * Adds quads that hold placeholders for {@code terms}, which saves a trip through the log. They
+   * must have passed {@link #checkNewGraphs}.
+   */
   void deferQuads(long[] ids, int quadCount, TermBatch terms) {
+    writeCheck.accept(ids, quadCount);
     addedCount += quadCount;
     long[] placeholders = new long[terms.getCount()];
     for (int index = 0; index < placeholders.length; index++) {
@@ -148,6 +175,7 @@ final class ChangeSet implements AutoCloseable {
   }
 
   void retractQuads(long[] ids, int quadCount) {
+    writeCheck.accept(ids, quadCount);
     retractedCount += quadCount;
     boolean spills = !reserveHeap(quadCount);
     // A retraction must also undo the adds in the log.

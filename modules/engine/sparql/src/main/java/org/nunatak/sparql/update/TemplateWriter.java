@@ -66,7 +66,7 @@ record TemplateWriter(ChangeSet changes, TermDictionary dictionary, Deadline dea
    * Passes the quads on in parts, with placeholders for local IDs and new blank nodes, and with the
    * terms of those.
    */
-  private static void decodeNewTerms(
+  private void decodeNewTerms(
       TemplateTerms terms, long[] ids, int quadCount, BiConsumer<long[], TermBatch> consumer) {
     long[] newIds = new long[quadCount * WIDTH];
     Arrays.setAll(
@@ -86,6 +86,7 @@ record TemplateWriter(ChangeSet changes, TermDictionary dictionary, Deadline dea
                   termIndexes[cell] < 0
                       ? ids[firstRow * WIDTH + cell]
                       : Placeholders.create(termIndexes[cell]));
+          changes.checkNewGraphs(quads, rows.terms());
           consumer.accept(quads, rows.terms());
         });
   }

@@ -189,6 +189,10 @@ public final class UpdateRunner {
       Node graph, GraphWrite write, List<RdfDocument> documents, RequestOptions options) {
     boolean replaces = write == GraphWrite.REPLACE;
     String graphIri = GraphPatterns.isDefaultGraph(graph) ? null : graph.getURI();
+    // Quads that are appended to the default graph may all name other graphs.
+    if (replaces || graphIri != null) {
+      options.access().checkWritable(graphIri);
+    }
     RequestDigest digest =
         new RequestDigest(
             replaces ? "replace" : "append", Objects.requireNonNullElse(graphIri, ""), options);

@@ -112,6 +112,12 @@ final class UpdateShape {
     if (target.isDefault()) {
       requireStoredDefaultGraph(transaction, "CLEAR and DROP");
     }
+    if (target.isDefault() || target.isOneNamedGraph()) {
+      transaction
+          .getOptions()
+          .access()
+          .checkWritable(target.isDefault() ? null : target.getGraph().getURI());
+    }
     if (!target.isAllNamed()) {
       transaction.clearGraph(getGraph(target));
     }

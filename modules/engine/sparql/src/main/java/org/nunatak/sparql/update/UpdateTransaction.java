@@ -86,8 +86,7 @@ final class UpdateTransaction implements AutoCloseable {
     this.digest = digest;
     this.runner = runner;
     this.options = options;
-    changes =
-        new ChangeSet(bulkWriters, options.deadline().getMemory(), this::getTableMemory, isDryRun);
+    changes = new ChangeSet(bulkWriters, options, this::getTableMemory, isDryRun);
     documentEncoder = bulkWriters.getDocumentEncoder();
     termAdmission = new TermAdmission(runner.getGateway(), options.deadline());
     dictionary =
@@ -118,7 +117,7 @@ final class UpdateTransaction implements AutoCloseable {
 
   /** Like {@link #commitChanges}, for a request whose changes are {@code data}. */
   CompletableFuture<Long> commitData(DataUpdate data, @Nullable ConflictRetry retry) {
-    checkAddedTerms(data);
+    checkData(data);
     Transaction transaction = createTransaction(data);
     if (transaction == null) {
       applyData(data);
@@ -131,7 +130,7 @@ final class UpdateTransaction implements AutoCloseable {
   /** Returns the effect that a commit would have, with {@code data} as further changes. */
   ChangeCounts countChanges(@Nullable DataUpdate data) {
     if (data != null) {
-      checkAddedTerms(data);
+      checkData(data);
       applyData(data);
     }
     ChangeLog.Overlay overlay = changes.createOverlay();
@@ -144,8 +143,15 @@ final class UpdateTransaction implements AutoCloseable {
             options.deadline());
   }
 
-  private static void checkAddedTerms(DataUpdate data) {
+  private void checkData(DataUpdate data) {
     for (DataUpdate.Block block : data.blocks()) {
+      for (int cell = WIDTH - 1; cell < block.quadTerms().length; cell += WIDTH) {
+        if (block.quadTerms()[cell] < 0) {
+          options.access().checkWritable(null);
+        } else {
+          options.access().checkWritable(data.terms(), block.quadTerms()[cell]);
+        }
+      }
       for (int termIndex : block.quadTerms()) {
         if (block.inserts() && termIndex >= 0) {
           ParseLimits.checkTermLength(data.terms().getLength(termIndex));
@@ -395,6 +401,7 @@ final class UpdateTransaction implements AutoCloseable {
 
   private CompletableFuture<Long> commitTransaction(
       Transaction transaction, @Nullable ConflictRetry retry) {
+    options.access().confirmGrants();
     options.deadline().checkActive();
     ReadRecorder.Reads reads = readRecorder.getReads();
     ReadSet readSet = createReadSet(reads.patterns(), options.deadline().isLongRequest(), retry);
@@ -406,6 +413,7 @@ final class UpdateTransaction implements AutoCloseable {
   }
 
   private long commitInBulk(@Nullable ConflictRetry retry) {
+    options.access().confirmGrants();
     options.deadline().checkActive();
     ReadRecorder.Reads reads = readRecorder.getReads();
     ReadSet readSet =
@@ -425,7 +433,8 @@ final class UpdateTransaction implements AutoCloseable {
             getBaseSnapshot(),
             patterns,
             isLarge && !isSnapshotFixed,
-            isSnapshotFixed ? null : retry);
+            isSnapshotFixed ? null : retry,
+            options.access().readable());
   }
 
   private long getBaseSnapshot() {

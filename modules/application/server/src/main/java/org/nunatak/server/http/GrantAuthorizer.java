@@ -1,0 +1,102 @@
+package org.nunatak.server.http;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.ImmutableSetMultimap;
+import java.time.Duration;
+import org.nunatak.gateway.access.AccessService;
+import org.nunatak.gateway.access.GraphAccess;
+import org.nunatak.gateway.snapshot.SnapshotService;
+import org.nunatak.protocol.AccessRules;
+import org.nunatak.protocol.Futures;
+import org.nunatak.protocol.GraphPermissions;
+import org.nunatak.runtime.StoreException;
+
+/** Resolves the grants of restricted users, from rules that are confirmed for each request. */
+public final class GrantAuthorizer {
+  /**
+   * The routes whose handlers keep to {@link HttpExchange#getAccess}. Any other needs its role on
+   * all graphs. An addition needs a case in {@code GraphPermissionsTest}.
+   */
+  private static final ImmutableSetMultimap<String, String> SCOPED_METHODS_BY_PATH =
+      ImmutableSetMultimap.<String, String>builder()
+          .putAll("/sparql", "GET", "POST")
+          .putAll("/update", "POST")
+          .putAll("/data", "GET", "PUT", "POST", "DELETE")
+          .putAll("/data/*", "GET", "PUT", "POST", "DELETE")
+          .putAll("/patch", "POST")
+          .putAll("/export", "GET")
+          .putAll("/changes", "GET")
+          .putAll("/revert", "POST")
+          .putAll("/undo", "POST")
+          .putAll("/status", "GET")
+          .putAll("/session", "GET")
+          .putAll("/running", "GET")
+          .putAll("/cancel", "POST")
+          .build();
+
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+  private static final int CACHED_PRINCIPAL_LIMIT = 1024;
+
+  private record Resolution(long revision, GraphPermissions permissions) {}
+
+  private final AccessService service;
+  private final Cache<Principal, Resolution> resolutions =
+      Caffeine.newBuilder().maximumSize(CACHED_PRINCIPAL_LIMIT).executor(Runnable::run).build();
+
+  public GrantAuthorizer(AccessService service) {
+    this.service = service;
+  }
+
+  /** Gives {@code exchange} the grants of its user, or refuses it. Blocks. */
+  void authorizeExchange(HttpExchange exchange, Routes.Route route) {
+    Principal principal = exchange.getPrincipal();
+    GraphPermissions permissions = fetchPermissions(principal, exchange.getSnapshotTicket());
+    exchange.setGrants(
+        new Principal(principal.name(), getRoleOnAllGraphs(permissions)),
+        new GraphAccess(
+            permissions.readable(),
+            permissions.writable(),
+            () -> checkNotRevoked(principal, permissions)));
+    if (SCOPED_METHODS_BY_PATH.containsEntry(route.path(), route.method())) {
+      exchange.requireRoleOnSomeGraph(route.role());
+    } else {
+      exchange.requireRole(route.role());
+    }
+  }
+
+  private static Role getRoleOnAllGraphs(GraphPermissions permissions) {
+    if (permissions.writable().includesAll()) {
+      return permissions.isAdministrator() ? Role.ADMIN : Role.WRITE;
+    }
+    return permissions.readable().includesAll() ? Role.READ : Role.RESTRICTED;
+  }
+
+  private void checkNotRevoked(Principal principal, GraphPermissions initialPermissions) {
+    if (!fetchPermissions(principal, SnapshotService.NO_TICKET)
+        .includesPermissions(initialPermissions)) {
+      throw new StoreException(
+          StoreException.Code.FORBIDDEN,
+          "a grant of user %s was revoked during this request".formatted(principal.name()));
+    }
+  }
+
+  private GraphPermissions fetchPermissions(Principal principal, long ticket) {
+    AccessRules rules;
+    try {
+      rules = Futures.await(service.requestRules(ticket, TIMEOUT));
+    } catch (StoreException failure) {
+      // A timeout would tell a writer that the outcome is unknown.
+      throw new StoreException(
+          StoreException.Code.UNAVAILABLE, "cannot confirm the grants: " + failure.getMessage());
+    }
+    Resolution resolution = resolutions.getIfPresent(principal);
+    if (resolution == null || resolution.revision != rules.revision()) {
+      resolution =
+          new Resolution(
+              rules.revision(), rules.resolvePermissions(principal.name(), principal.groups()));
+      resolutions.put(principal, resolution);
+    }
+    return resolution.permissions;
+  }
+}

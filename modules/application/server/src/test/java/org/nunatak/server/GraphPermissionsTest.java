@@ -1,0 +1,480 @@
+package org.nunatak.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.SubmissionPublisher;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.nunatak.gateway.commit.Transaction;
+import org.nunatak.load.parse.PatchParser;
+import org.nunatak.server.http.HttpExchange;
+import org.nunatak.server.http.Json;
+import org.nunatak.server.http.Role;
+import org.nunatak.server.monitoring.StatusReport;
+
+/**
+ * Sends each request of the restricted user ada to a partitioned cluster with hidden graphs, and to
+ * a reference store that has only her graphs. The responses must be equal.
+ */
+@Timeout(300)
+class GraphPermissionsTest {
+  /** Sends one request. {@code timestamp} is that of a commit to the same store. */
+  private interface Request {
+    HttpResponse<String> sendTo(TestClient client, long timestamp) throws Exception;
+  }
+
+  private record Timestamps(long restricted, long reference) {}
+
+  private static final String PREFIXES =
+      "PREFIX : <urn:x:> PREFIX open: <urn:open:> PREFIX own: <urn:own:> PREFIX hidden: <urn:hidden:> ";
+  private static final String ROLE =
+      """
+      {"users": ["ada"], "read": ["urn:open:*", "urn:exact"], "write": ["urn:own:*"]}\
+      """;
+  private static final String ALL_QUADS =
+      "SELECT * { { ?s ?p ?o } UNION { GRAPH ?g { ?s ?p ?o } } }";
+
+  @RegisterExtension
+  static final ClusterExtension CLUSTER =
+      ClusterExtension.createSecuredCluster(3)
+          .withSetting("replication-factor", "1")
+          .withSetting("max-local-copy-size", "0")
+          .withSetting("distributed-queries", "always");
+
+  @RegisterExtension
+  static final ClusterExtension REFERENCE = ClusterExtension.createSecuredCluster(1);
+
+  private static TestClient admin;
+  private static TestClient ada;
+  private static int requestCount;
+
+  @BeforeAll
+  static void createStores() throws Exception {
+    CLUSTER.addUser("ada", Role.RESTRICTED);
+    REFERENCE.addUser("ada", Role.WRITE);
+    admin = CLUSTER.createClient(0, "admin");
+    ada = CLUSTER.createClient(1, "ada");
+  }
+
+  @BeforeEach
+  void resetStores() throws Exception {
+    setRole(ROLE);
+    commitToBoth(
+        """
+        DROP ALL; INSERT DATA {
+          GRAPH open:1 { :a :next :b; :label "aspirin"; :part [ :dose 1 ] . :c :next :d }
+          GRAPH open:2 { :a :next :b . :d :label "ibuprofen"; :dose 2 }
+          GRAPH <urn:exact> { :d :next :e }
+          GRAPH own:1 { :e :next :f; :dose 3 } }
+        """,
+        """
+        INSERT DATA { :a :label "secret default"; :next :c .
+          GRAPH hidden:1 { :b :next :c . :a :next :b; :label "secret aspirin"; :dose 99; :part [ :dose 98 ] }
+          GRAPH <urn:exactly> { :secret :next :a; :about open:absent }
+          GRAPH <urn:open> { :f :next :secret } }
+        """);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        ALL_QUADS,
+        "SELECT ?g { GRAPH ?g {} }",
+        "SELECT ?g { VALUES ?g { hidden:1 open:1 open:absent } GRAPH ?g {} }",
+        "SELECT * { VALUES ?g { hidden:1 open:1 } GRAPH ?g { ?s :next ?o } }",
+        "ASK { GRAPH hidden:1 { :b :next :c } }",
+        "ASK { :a :next :c }",
+        "SELECT (COUNT(*) AS ?n) { ?s ?p ?o }",
+        "SELECT ?g (COUNT(*) AS ?n) { GRAPH ?g { ?s ?p ?o } } GROUP BY ?g",
+        "SELECT DISTINCT ?p { ?s ?p ?o }",
+        "SELECT DISTINCT ?s { GRAPH ?g { ?s ?p ?o } }",
+        "SELECT (MAX(?dose) AS ?max) { ?s :dose ?dose }",
+        "SELECT ?dose { ?s :dose ?dose FILTER(?dose > 1) } ORDER BY DESC(?dose) LIMIT 1",
+        "SELECT * { :a :next+ ?o }",
+        "SELECT * { ?s :next* ?o }",
+        "SELECT * { VALUES ?s { :secret } ?s :next? ?o }",
+        "SELECT * { ?s :next/:next ?o OPTIONAL { ?s :label ?label } }",
+        "SELECT * { ?s :next ?o FILTER NOT EXISTS { ?o :next ?x } }",
+        "SELECT * { ?s :label ?label FILTER(CONTAINS(?label, 'aspirin')) }",
+        "SELECT * FROM hidden:1 FROM open:2 { ?s ?p ?o }",
+        "SELECT * FROM NAMED hidden:1 FROM NAMED own:1 { GRAPH ?g { OPTIONAL { ?s ?p ?o } } }",
+        "SELECT * { GRAPH <urn:x-arq:UnionGraph> { ?s ?p ?o } }",
+        "SELECT * { GRAPH <urn:x-arq:DefaultGraph> { ?s ?p ?o } }",
+        "CONSTRUCT WHERE { ?s :next ?o }",
+        "DESCRIBE :a :secret"
+      })
+  void answersQueriesLikeTheReference(String query) throws Exception {
+    for (String parameter : List.of("union-graph=false", "union-graph=true")) {
+      assertThat(compareResponses((client, _) -> client.sendQuery(PREFIXES + query, parameter)))
+          .startsWith("200");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "/sparql",
+        "/export",
+        "/export?default",
+        "/export?graph=urn:open:1",
+        "/export?graph=urn:hidden:1",
+        "/export?graph=urn:open:absent",
+        "/export?snapshot=TIMESTAMP",
+        "/data",
+        "/data?default",
+        "/data?graph=urn:exact",
+        "/data?graph=urn:hidden:1",
+        "/data?graph=urn:hidden:1&format=nq",
+        "/changes?after=TIMESTAMP",
+        "/changes?after=TIMESTAMP&net=false",
+        "/changes?after=TIMESTAMP&default",
+        "/changes?after=TIMESTAMP&graph=urn:hidden:1",
+        "/changes?after=TIMESTAMP&subject=urn:x:a",
+        "/changes?after=TIMESTAMP&predicate=urn:x:dose",
+        "/changes?after=TIMESTAMP&user=admin"
+      })
+  void answersReadsLikeTheReference(String target) throws Exception {
+    Timestamps start =
+        commitToBoth("INSERT DATA { GRAPH open:3 { :a :dose 4 } }", "INSERT DATA { :a :dose 97 }");
+    commitToBoth("DROP GRAPH open:2", "INSERT DATA { GRAPH hidden:1 { :a :dose 96 } }");
+    commitUpdate(admin, "INSERT DATA { :a :dose 95 GRAPH hidden:2 { :a :dose 94 } }");
+
+    compareResponses(
+        start,
+        (client, timestamp) ->
+            client.sendRequest("GET", target.replace("TIMESTAMP", Long.toString(timestamp))));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT { GRAPH own:copy { ?s ?p ?o } } WHERE { { ?s ?p ?o } UNION { GRAPH ?g { ?s ?p ?o } } }",
+        "INSERT { GRAPH ?new { :a :from ?g } } WHERE { GRAPH ?g {} BIND(IRI(CONCAT('urn:own:', STR(?g))) AS ?new) }",
+        "INSERT { GRAPH own:1 { ?s ?p ?o } } USING hidden:1 WHERE { ?s ?p ?o }",
+        "INSERT { GRAPH own:1 { :a :is :known } } WHERE { GRAPH hidden:1 { :b :next :c } }",
+        "DELETE WHERE { GRAPH ?g { ?s :dose 99 } }",
+        "COPY hidden:1 TO own:1",
+        "ADD DEFAULT TO own:1",
+        "ADD open:1 TO own:2",
+        "CREATE GRAPH hidden:1"
+      })
+  void appliesUpdatesLikeTheReference(String update) throws Exception {
+    List<String> hiddenRows = selectHiddenRows();
+    for (String parameter : List.of("dry-run", "counts")) {
+      compareResponses((client, _) -> client.sendUpdate(PREFIXES + update, parameter));
+    }
+
+    compareContents();
+    assertThat(selectHiddenRows()).isEqualTo(hiddenRows);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT DATA { GRAPH own:1 { :a :b :c } GRAPH open:1 { :a :b :c } }",
+        "INSERT DATA { :a :b [] }",
+        "DELETE DATA { GRAPH hidden:1 { :b :next :c } }",
+        "DELETE DATA { GRAPH hidden:absent { :b :next :c } }",
+        "INSERT { GRAPH ?g { :a :b :c } } WHERE { BIND(IRI(CONCAT('urn:', 'new')) AS ?g) }",
+        "DELETE { GRAPH hidden:1 { ?s ?p ?o } } WHERE { GRAPH open:1 { ?s ?p ?o } }",
+        "WITH hidden:1 INSERT { :a :b :c } WHERE {}",
+        "MOVE open:1 TO own:1",
+        "COPY own:1 TO DEFAULT",
+        "DROP GRAPH hidden:1",
+        "CLEAR DEFAULT",
+        "DROP ALL"
+      })
+  void refusesUpdatesOfGraphsWithoutAWriteGrant(String update) throws Exception {
+    assertRefused((client, _) -> client.sendUpdate(PREFIXES + update, "dry-run"));
+    assertRefused((client, _) -> client.sendUpdate(PREFIXES + update));
+  }
+
+  @Test
+  void checksTheGraphsThatDocumentsName() throws Exception {
+    String ownQuad = "<urn:s> <urn:p> <urn:o> <urn:own:2> .\n";
+    String hiddenQuad = "<urn:x:b> <urn:x:next> <urn:x:c> <urn:hidden:1> .\n";
+    String bulkQuads = ownQuad.repeat(Transaction.QUAD_LIMIT + 1);
+    for (String quads :
+        List.of(hiddenQuad, "<urn:s> <urn:p> <urn:o> _:graph .", bulkQuads + hiddenQuad)) {
+      assertRefused((client, _) -> sendQuads(client, "POST", "/data", quads));
+      assertRefused(
+          (client, _) -> sendQuads(client, "PUT", "/data?graph=urn:own:2", ownQuad + quads));
+    }
+    assertRefused((client, _) -> client.sendRequest("DELETE", "/data?graph=urn:hidden:1"));
+    assertRefused((client, _) -> client.sendRequest("DELETE", "/data?default"));
+    assertRefused((client, _) -> sendPatch(client, "A " + ownQuad + "D " + hiddenQuad));
+
+    compareResponses((client, _) -> sendQuads(client, "POST", "/data", bulkQuads));
+    compareResponses((client, _) -> sendPatch(client, "D " + ownQuad));
+    compareResponses((client, _) -> sendQuads(client, "PUT", "/data?graph=urn:own:2", ownQuad));
+    compareResponses((client, _) -> client.sendRequest("DELETE", "/data?graph=urn:own:1"));
+    compareContents();
+  }
+
+  @Test
+  void dropsOnlyVisibleGraphs() throws Exception {
+    setRole(
+        """
+        {"users": ["ada"], "write": ["urn:open:*", "urn:exact", "urn:own:*"]}\
+        """);
+    List<String> hiddenRows = selectHiddenRows();
+
+    compareResponses((client, _) -> client.sendUpdate("DROP ALL", "counts"));
+
+    assertThat(admin.selectRows(ALL_QUADS)).containsExactlyInAnyOrderElementsOf(hiddenRows);
+  }
+
+  @Test
+  void reportsNoConflictWithAHiddenChange() throws Exception {
+    Request update =
+        (client, timestamp) ->
+            client.sendUpdate(
+                PREFIXES
+                    + "INSERT { GRAPH own:1 { :a :saw ?x } } WHERE { GRAPH ?g { ?s :dose ?x } }",
+                "snapshot=" + timestamp);
+    Timestamps start = commitToBoth("INSERT DATA { GRAPH own:1 { :a :b :c } }", "");
+    commitUpdate(admin, "INSERT DATA { :a :dose 90 GRAPH hidden:1 { :a :dose 91 } }");
+    assertThat(compareResponses(start, update)).startsWith("204");
+
+    commitUpdate(admin, "INSERT DATA { GRAPH open:1 { :z :dose 92 } }");
+    assertThat(update.sendTo(ada, start.restricted).statusCode()).isEqualTo(409);
+  }
+
+  @Test
+  void undoesAndRevertsOnlyVisibleChanges() throws Exception {
+    Request undo = (client, timestamp) -> client.sendRequest("POST", "/undo?commit=" + timestamp);
+    Request revert =
+        (client, timestamp) -> client.sendRequest("POST", "/revert?all&to=" + timestamp);
+    Timestamps commit =
+        commitToBoth(
+            "INSERT DATA { GRAPH own:1 { :a :b 1 } }",
+            "INSERT DATA { GRAPH hidden:1 { :a :b 1, 2 } }");
+    long hiddenCommit = commitUpdate(admin, "DELETE DATA { GRAPH hidden:1 { :a :b 1 } }");
+    List<String> hiddenRows = selectHiddenRows();
+
+    assertThat(undo.sendTo(ada, hiddenCommit).body()).startsWith("no statement changed");
+    assertThat(compareResponses(commit, undo)).startsWith("200");
+    compareContents();
+    assertThat(compareResponses(commit, revert)).startsWith("200");
+    compareContents();
+    assertThat(selectHiddenRows()).isEqualTo(hiddenRows);
+
+    long readOnlyCommit = commitUpdate(admin, "INSERT DATA { GRAPH open:1 { :a :b 1 } }");
+    assertRefused((client, _) -> undo.sendTo(client, readOnlyCommit));
+    assertRefused((client, _) -> revert.sendTo(client, commit.restricted));
+    assertRefused((client, _) ->
+        client.sendRequest("POST", "/revert?graph=urn:hidden:1&to=" + commit.restricted));
+  }
+
+  @Test
+  void separatesTheIdempotencyKeysOfUsers() throws Exception {
+    commitUpdate(admin.withHeaders("Idempotency-Key", "shared"), "INSERT DATA { :a :b 1, 2 }");
+    for (int attempt = 0; attempt < 2; attempt++) {
+      compareResponses((client, _) ->
+          client
+              .withHeaders("Idempotency-Key", "shared")
+              .sendUpdate(PREFIXES + "INSERT DATA { GRAPH own:1 { :a :b 1 } }", "counts"));
+    }
+  }
+
+  @Test
+  void withholdsStatistics() throws Exception {
+    assertRefused((client, _) -> client.sendQuery(ALL_QUADS, "explain=plan"));
+    assertRefused((client, _) -> client.sendQuery(ALL_QUADS, "explain=analyze"));
+    for (String path : List.of("/metrics", "/upgrade", "/roles")) {
+      assertRefused((client, _) -> client.sendRequest("GET", path));
+    }
+    assertRefused((client, _) -> client.sendRequest("POST", "/backup"));
+    assertRefused(
+        (client, _) -> client.sendText("PUT", "/roles?name=own", "application/json", ROLE));
+  }
+
+  @Test
+  void omitsDataAndOtherUsersRequestsFromTheStatus() throws Exception {
+    try (PendingUpload _ = new PendingUpload(admin, "urn:hidden:upload")) {
+      String body = ada.sendRequest("GET", "/status?count").body();
+      StatusReport report = Json.MAPPER.readValue(body, StatusReport.class);
+
+      assertThat(body).doesNotContain("hidden", "admin");
+      assertThat(report.statements()).isNull();
+      assertThat(List.of(report.nodes(), report.ranges(), report.loads(), report.queries()))
+          .allMatch(List::isEmpty);
+    }
+  }
+
+  @Test
+  void appliesARevocationOnEveryNodeAndToOldSnapshots() throws Exception {
+    String snapshot = "snapshot=" + commitUpdate(admin, "INSERT DATA { :a :b :c }");
+    for (int round = 0; round < 10; round++) {
+      String graph = "urn:open:" + (1 + round % 2);
+      setRole("{\"users\": [\"ada\"], \"read\": [\"%s\"]}".formatted(graph));
+      assertThat(
+              CLUSTER
+                  .createClient(round % 3, "ada")
+                  .selectRows("SELECT ?g { GRAPH ?g {} }", snapshot))
+          .containsExactly(graph);
+    }
+    assertRefused((client, _) ->
+        client.sendText("POST", "/sparql", "application/sparql-update", "INSERT DATA {}"));
+
+    assertThat(admin.sendRequest("DELETE", "/roles?name=team").statusCode()).isEqualTo(204);
+    assertRefused((client, _) -> client.sendQuery("ASK {}"));
+  }
+
+  @Test
+  void refusesAnUploadThatOutlastsItsGrant() throws Exception {
+    PendingUpload upload = new PendingUpload(ada, "urn:own:late");
+    try (upload) {
+      setRole(ROLE.replace("urn:own:*", "urn:own:1"));
+    }
+
+    assertThat(upload.response.join().statusCode()).isEqualTo(403);
+    assertThat(admin.sendRequest("GET", "/data?graph=urn:own:late").statusCode()).isEqualTo(404);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "",
+        "null",
+        "{\"reed\": []}",
+        "{\"read\": [null]}",
+        "{\"read\": [\"trials\"]}",
+        "{\"read\": [\"urn:*:a\"]}",
+        "{\"users\": [\"read\"]}"
+      })
+  void refusesAnInvalidRole(String definition) throws Exception {
+    String roles = admin.sendRequest("GET", "/roles").body();
+
+    assertThat(
+            admin.sendText("PUT", "/roles?name=team", "application/json", definition).statusCode())
+        .isEqualTo(400);
+    assertThat(admin.sendRequest("GET", "/roles").body()).isEqualTo(roles).contains("urn:own:*");
+  }
+
+  /** A Graph Store request that is running, and whose body ends when it is closed. */
+  private static final class PendingUpload implements AutoCloseable {
+    private final SubmissionPublisher<ByteBuffer> body = new SubmissionPublisher<>();
+    final CompletableFuture<HttpResponse<String>> response;
+
+    PendingUpload(TestClient client, String graphIri) throws Exception {
+      response =
+          client
+              .client()
+              .sendAsync(
+                  client
+                      .createRequest("/data?graph=" + graphIri)
+                      .header("Content-Type", "text/turtle")
+                      .POST(HttpRequest.BodyPublishers.fromPublisher(body))
+                      .build(),
+                  HttpResponse.BodyHandlers.ofString());
+      while (!admin.sendRequest("GET", "/status").body().contains(graphIri)
+          || !body.hasSubscribers()) {
+        Thread.sleep(10);
+      }
+    }
+
+    @Override
+    public void close() {
+      body.submit(StandardCharsets.UTF_8.encode("<urn:s> <urn:p> 1 ."));
+      body.close();
+      response.join();
+    }
+  }
+
+  private static void setRole(String definition) throws Exception {
+    HttpResponse<String> response =
+        admin.sendText("PUT", "/roles?name=team", "application/json", definition);
+    assertThat(response.statusCode()).as(response.body()).isEqualTo(204);
+  }
+
+  /** Commits both updates together to the cluster, and only the visible one to the reference. */
+  private static Timestamps commitToBoth(String visibleUpdate, String hiddenUpdate)
+      throws Exception {
+    return new Timestamps(
+        commitUpdate(admin, visibleUpdate + ";" + hiddenUpdate),
+        commitUpdate(REFERENCE.createClient(0, "admin"), visibleUpdate));
+  }
+
+  private static long commitUpdate(TestClient client, String update) throws Exception {
+    HttpResponse<String> response = client.sendUpdate(PREFIXES + update);
+    assertThat(response.statusCode()).as(response.body()).isEqualTo(204);
+    return response.headers().firstValueAsLong(HttpExchange.SNAPSHOT_HEADER).orElseThrow();
+  }
+
+  private static HttpResponse<String> sendQuads(
+      TestClient client, String method, String target, String quads) throws Exception {
+    return client.sendText(method, target, "application/n-quads", quads);
+  }
+
+  private static HttpResponse<String> sendPatch(TestClient client, String rows) throws Exception {
+    return client.sendText("POST", "/patch", PatchParser.MEDIA_TYPE, rows);
+  }
+
+  private static List<String> selectHiddenRows() throws Exception {
+    Set<String> visibleRows = Set.copyOf(ada.selectRows(ALL_QUADS));
+    return admin.selectRows(ALL_QUADS).stream()
+        .filter(row -> !visibleRows.contains(row))
+        .sorted()
+        .toList();
+  }
+
+  private static void assertRefused(Request request) throws Exception {
+    List<String> expectedRows = admin.selectRows(ALL_QUADS);
+    HttpResponse<String> response = request.sendTo(ada, 0);
+    assertThat(response.statusCode()).as(response.body()).isEqualTo(403);
+    assertThat(admin.selectRows(ALL_QUADS)).containsExactlyInAnyOrderElementsOf(expectedRows);
+  }
+
+  private static void compareContents() throws Exception {
+    compareResponses((client, _) -> client.sendQuery(ALL_QUADS));
+  }
+
+  private static String compareResponses(Request request) throws Exception {
+    return compareResponses(new Timestamps(0, 0), request);
+  }
+
+  /** Asserts that both stores give ada the same response, and returns its status and body. */
+  private static String compareResponses(Timestamps timestamps, Request request) throws Exception {
+    String expected =
+        fetchResponse(REFERENCE.createClient(0, "ada"), timestamps.reference, request);
+    assertThat(
+            fetchResponse(
+                CLUSTER.createClient(requestCount++ % 3, "ada"), timestamps.restricted, request))
+        .isEqualTo(expected);
+    return expected;
+  }
+
+  /** Omits what differs between any two stores: order, blank node labels, times and addresses. */
+  private static String fetchResponse(TestClient client, long timestamp, Request request)
+      throws Exception {
+    HttpResponse<String> response =
+        request.sendTo(
+            client.withHeaders(
+                "Accept", "text/tab-separated-values, application/n-triples, */*;q=0.1"),
+            timestamp);
+    return response.statusCode()
+        + "\n"
+        + response
+            .body()
+            .replace(client.url(), "")
+            .replaceAll("_:[\\w-]+", "_:")
+            .replaceAll("H time.*|\"timestamp\":\\d+", "")
+            .lines()
+            .sorted()
+            .collect(Collectors.joining("\n"));
+  }
+}

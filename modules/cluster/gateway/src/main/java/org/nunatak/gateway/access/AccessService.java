@@ -1,0 +1,92 @@
+package org.nunatak.gateway.access;
+
+import com.google.common.collect.Maps;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.nunatak.gateway.context.GatewayContext;
+import org.nunatak.gateway.snapshot.SnapshotService;
+import org.nunatak.protocol.AccessRules;
+import org.nunatak.protocol.AccessRules.GraphRole;
+import org.nunatak.protocol.Futures;
+import org.nunatak.protocol.LeaderMethods;
+import org.nunatak.runtime.Deadline;
+import org.nunatak.runtime.StoreException;
+
+/** Reads and changes the cluster's {@link AccessRules}. Thread-safe. */
+public record AccessService(GatewayContext context, SnapshotService snapshots) {
+  /** Every checkpoint of the log and of a replica repeats the rules. */
+  private static final int RULE_BYTE_LIMIT = 512 << 10;
+
+  /**
+   * Returns rules that include every change that was acknowledged before {@code ticket} was taken.
+   * They are confirmed like a snapshot, so a node that is cut off fails and grants nothing.
+   */
+  public CompletableFuture<AccessRules> requestRules(long ticket, Duration timeout) {
+    return snapshots
+        .requestTimestamp(ticket, timeout)
+        .thenCompose(snapshot ->
+            context
+                .waitForAppliedOrTimeout(snapshot)
+                .thenCompose(_ -> readRules(snapshot, timeout)));
+  }
+
+  private CompletableFuture<AccessRules> readRules(long snapshot, Duration timeout) {
+    return context.replica().getAppliedPosition() >= snapshot
+        ? CompletableFuture.completedFuture(context.getState().getMetadata().getAccessRules())
+        : context.leader().call(LeaderMethods.GET_ACCESS_RULES, snapshot, timeout);
+  }
+
+  /** Returns the current rules. Blocks. */
+  public AccessRules fetchRules(Duration timeout) {
+    return Futures.await(requestRules(SnapshotService.NO_TICKET, timeout));
+  }
+
+  /** Adds {@code role}, or replaces the one with its name. Blocks. */
+  public void putRole(GraphRole role, Deadline deadline) {
+    changeRoles(rolesByName -> rolesByName.put(role.name(), role), deadline);
+  }
+
+  /** Removes the role {@code name}, if there is one. Blocks. */
+  public void removeRole(String name, Deadline deadline) {
+    changeRoles(rolesByName -> rolesByName.remove(name), deadline);
+  }
+
+  /** Adds the roles of a backup, except those whose names the cluster already has. Blocks. */
+  public void restoreRules(AccessRules rules, Deadline deadline) {
+    changeRoles(
+        rolesByName -> rules.roles().forEach(role -> rolesByName.putIfAbsent(role.name(), role)),
+        deadline);
+  }
+
+  private void changeRoles(Consumer<Map<String, GraphRole>> change, Deadline deadline) {
+    while (true) {
+      deadline.checkActive();
+      AccessRules current = fetchRules(deadline.getRemaining());
+      Map<String, GraphRole> rolesByName =
+          new TreeMap<>(Maps.uniqueIndex(current.roles(), GraphRole::name));
+      change.accept(rolesByName);
+      AccessRules changed =
+          new AccessRules(current.revision() + 1, List.copyOf(rolesByName.values()));
+      if (changed.roles().equals(current.roles()) || commitRules(changed, deadline)) {
+        return;
+      }
+    }
+  }
+
+  /** Returns false if a concurrent change has taken the revision of {@code rules}. */
+  private boolean commitRules(AccessRules rules, Deadline deadline) {
+    int byteCount = AccessRules.CODEC.encode(rules).length;
+    if (byteCount > RULE_BYTE_LIMIT) {
+      throw new StoreException(
+          StoreException.Code.LIMIT_EXCEEDED,
+          "the roles would take %d bytes, and the limit is %d; grant prefixes in place of single graphs"
+              .formatted(byteCount, RULE_BYTE_LIMIT));
+    }
+    return Futures.await(
+        context.leader().call(LeaderMethods.SET_ACCESS_RULES, rules, deadline.getRemaining()));
+  }
+}

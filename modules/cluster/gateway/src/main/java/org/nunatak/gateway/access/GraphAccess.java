@@ -1,0 +1,96 @@
+package org.nunatak.gateway.access;
+
+import com.google.common.base.Ascii;
+import java.util.Arrays;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
+import org.apache.jena.graph.Node;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.protocol.GraphScope;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.storage.key.IndexOrder;
+import org.nunatak.term.TermBatch;
+import org.nunatak.term.TermDictionary;
+import org.nunatak.term.TermIds;
+
+/**
+ * The graphs that one request may read and write. Refusals are thrown as {@code FORBIDDEN}, and
+ * depend only on the grants, never on what a graph contains.
+ *
+ * @param revocationCheck see {@link #confirmGrants}
+ */
+public record GraphAccess(GraphScope readable, GraphScope writable, Runnable revocationCheck) {
+  public static final GraphAccess UNRESTRICTED =
+      new GraphAccess(GraphScope.ALL, GraphScope.ALL, () -> {});
+
+  private static final int WIDTH = IndexOrder.COLUMN_COUNT;
+  private static final int REPORTED_IRI_LENGTH_LIMIT = 500;
+
+  public static GraphAccess createReadOnly(GraphScope readable) {
+    return new GraphAccess(readable, GraphScope.NONE, () -> {});
+  }
+
+  /** Fails if a grant has been revoked since the request began. Blocks. */
+  public void confirmGrants() {
+    revocationCheck.run();
+  }
+
+  /** A null {@code graphIri} is the default graph. */
+  public void checkWritable(@Nullable String graphIri) {
+    if (!writable.includesGraph(graphIri)) {
+      throw createRefusal(describeGraph(graphIri));
+    }
+  }
+
+  /** Checks the graph that the term at {@code index} names. */
+  public void checkWritable(TermBatch names, int index) {
+    if (!GraphFilter.includesName(writable, names, index)) {
+      throw createRefusal(describeGraph(names, index));
+    }
+  }
+
+  /**
+   * Returns a check of the graphs of an array's first quads, which takes their count. It skips
+   * placeholders and local IDs, whose terms the caller must check.
+   */
+  public ObjIntConsumer<long[]> createWriteCheck(TermDictionary dictionary) {
+    if (writable.includesAll()) {
+      return (_, _) -> {};
+    }
+    GraphFilter filter = new GraphFilter(writable, dictionary);
+    return (quads, quadCount) -> {
+      long[] graphIds =
+          IntStream.range(0, quadCount)
+              .mapToLong(row -> quads[row * WIDTH + WIDTH - 1])
+              .filter(id -> id >= 0 && !TermIds.isLocal(id))
+              .toArray();
+      if (filter.selectRows(graphIds, graphIds.length, new int[graphIds.length])
+          < graphIds.length) {
+        long graphId =
+            Arrays.stream(graphIds)
+                .filter(id -> !filter.includesGraph(id))
+                .findFirst()
+                .orElseThrow();
+        throw createRefusal(describeGraph(dictionary.getTerms(new long[] {graphId}, 1), 0));
+      }
+    };
+  }
+
+  private static String describeGraph(TermBatch names, int index) {
+    Node name = names.isUnbound(index) ? null : names.getNode(index);
+    return name == null || name.isURI()
+        ? describeGraph(name == null ? null : name.getURI())
+        : "a graph without an IRI";
+  }
+
+  private static String describeGraph(@Nullable String iri) {
+    return iri == null
+        ? "the default graph"
+        : "graph <" + Ascii.truncate(iri, REPORTED_IRI_LENGTH_LIMIT, "...") + ">";
+  }
+
+  private static StoreException createRefusal(String graphDescription) {
+    return new StoreException(
+        StoreException.Code.FORBIDDEN, "no role of this user may write " + graphDescription);
+  }
+}

@@ -1,0 +1,36 @@
+package org.nunatak.sequencer.coordination;
+
+import java.util.concurrent.CompletableFuture;
+import org.nunatak.protocol.AccessRules;
+import org.nunatak.protocol.LeaderMethods;
+import org.nunatak.protocol.LogRecord;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.sequencer.leader.LeaderContext;
+
+/** Reads and changes the {@link AccessRules} on the leader. */
+public record AccessCoordinator(LeaderContext context) {
+  /** See {@link LeaderMethods#SET_ACCESS_RULES}. A delayed repetition undoes no later change. */
+  public CompletableFuture<Boolean> setRules(AccessRules rules) {
+    if (rules.revision() == getLatestRules().revision() + 1) {
+      context.appender().append(new LogRecord.SetAccessRules(rules));
+    }
+    boolean isCurrent = rules.equals(getLatestRules());
+    return context.appender().waitForLastCommit().thenApply(_ -> isCurrent);
+  }
+
+  /** See {@link LeaderMethods#GET_ACCESS_RULES}. */
+  public CompletableFuture<AccessRules> getRules(long snapshot) {
+    // A deposed leader either lacks the position, or cannot commit its own entry there.
+    if (context.appender().getLastPosition() < snapshot) {
+      throw new StoreException(
+          StoreException.Code.WRONG_NODE,
+          "the log of this leader ends before the requested snapshot");
+    }
+    AccessRules rules = getLatestRules();
+    return context.appender().waitForLastCommit().thenApply(_ -> rules);
+  }
+
+  private AccessRules getLatestRules() {
+    return context.getState().getMetadata().getAccessRules();
+  }
+}
