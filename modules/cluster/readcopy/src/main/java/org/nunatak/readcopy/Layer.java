@@ -39,10 +39,10 @@ record Layer(List<Long> predicates) {
         int rowCount = encoder.getRowCount();
         parts.add(
             new TransferChunk.Part(
-                encoder.finish(chunk.collectedTimestamp()), 0, rowCount, part.loadTimestamp()));
+                encoder.finish(chunk.retention().watermark()), 0, rowCount, part.loadTimestamp()));
       }
     }
-    return new TransferChunk(parts, chunk.end(), chunk.collectedTimestamp());
+    return new TransferChunk(parts, chunk.end(), chunk.retention());
   }
 
   private Collection<SegmentEncoder> encodeRows(TransferChunk.Part part) {

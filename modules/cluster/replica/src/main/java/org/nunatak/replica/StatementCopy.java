@@ -12,6 +12,7 @@ import org.nunatak.runtime.StoreException;
 import org.nunatak.storage.StatementStore;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
+import org.nunatak.storage.row.Retention;
 
 /**
  * Copies statement versions. They are a set, so they can arrive in any order relative to the log. A
@@ -107,7 +108,9 @@ final class StatementCopy extends RangeCopy {
     CompletableFuture<Void> imported =
         copied.isFullCopy()
             ? store.reconcileVersions(
-                order, span.getStart(), copied.chunk().raiseCollectedTimestamp(minimumSnapshot))
+                order,
+                span.getStart(),
+                copied.chunk().limitRetention(Retention.startAt(minimumSnapshot)))
             : store.importVersions(order, copied.chunk());
     Futures.onCompletion(
         imported,

@@ -13,6 +13,7 @@ import org.nunatak.runtime.EventLoop;
 import org.nunatak.runtime.ScrubbedFile;
 import org.nunatak.storage.compaction.VersionRewriter;
 import org.nunatak.storage.file.SegmentDirectory;
+import org.nunatak.storage.row.Retention;
 import org.nunatak.storage.staging.LoadStager;
 import org.nunatak.storage.state.IndexSet;
 import org.nunatak.storage.state.OrderState;
@@ -102,22 +103,22 @@ final class Checkpointer {
     List<Rewrite> rewrites = new ArrayList<>();
     try {
       List<SegmentIndex> indexes = new ArrayList<>();
-      long collectedTimestamp = tasks.getFirst().base.indexSet().getCollectedTimestamp();
+      Retention retention = tasks.getFirst().base.indexSet().getRetention();
       for (StateManager.Task task : tasks) {
         OrderState base = task.base.getOrder(task.order);
         SegmentIndex index = task.getIndex();
         if (!base.frozen().isEmpty()) {
           Rewrite rewrite =
-              new VersionRewriter(directory, segmentRowCount, task.watermark, task.flushedTimestamp)
+              new VersionRewriter(directory, segmentRowCount, task.retention, task.flushedTimestamp)
                   .flushMemtable(base.frozen(), index);
           rewrites.add(rewrite);
           states.installFlush(task, rewrite);
           index = rewrite.applyTo(index, List.of());
-          collectedTimestamp = Math.max(collectedTimestamp, rewrite.collectedTimestamp());
+          retention = retention.intersect(rewrite.retention());
         }
         indexes.add(index);
       }
-      return new IndexSet(indexes, collectedTimestamp);
+      return new IndexSet(indexes, retention);
     } finally {
       rewrites.forEach(Rewrite::releaseFiles);
       tasks.forEach(states::endTask);

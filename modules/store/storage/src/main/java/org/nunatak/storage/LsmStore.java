@@ -42,6 +42,7 @@ import org.nunatak.storage.read.LsmView;
 import org.nunatak.storage.read.MemtableSpiller;
 import org.nunatak.storage.read.StoreView;
 import org.nunatak.storage.read.TransferChunk;
+import org.nunatak.storage.row.Retention;
 import org.nunatak.storage.row.Rows;
 import org.nunatak.storage.row.VersionBatch;
 import org.nunatak.storage.row.VersionFilter;
@@ -131,7 +132,7 @@ public final class LsmStore implements StatementStore {
               manifest == null
                   ? Collections.nCopies(IndexOrder.values().length, SegmentIndex.EMPTY)
                   : manifest.openIndexes(files),
-              manifest == null ? 0 : manifest.collectedTimestamp(),
+              manifest == null ? Retention.ALL : manifest.getRetention(),
               view ->
                   new Memtable(
                       view, flushByteCount / STATEMENT_BYTES, environment.getBackgroundExecutor()));
@@ -181,8 +182,8 @@ public final class LsmStore implements StatementStore {
   }
 
   @Override
-  public void setWatermark(long timestamp) {
-    if (states.advanceWatermark(timestamp)) {
+  public void limitRetention(Retention retention) {
+    if (states.limitRetention(retention)) {
       compactor.requestCompactionAfter(WATERMARK_DELAY);
     }
   }
@@ -208,7 +209,8 @@ public final class LsmStore implements StatementStore {
   @Override
   public void replaceRecoveredMetadata(byte[] metadata) {
     Manifest manifest = requireNonNull(Manifest.readFile(manifestFile));
-    new Manifest(metadata, manifest.collectedTimestamp(), manifest.orders())
+    new Manifest(
+            metadata, manifest.collectedTimestamp(), manifest.orders(), manifest.namedSnapshots())
         .writeFile(directory.getDisk(), manifestFile);
   }
 
@@ -305,7 +307,7 @@ public final class LsmStore implements StatementStore {
         chunk,
         (slices, writer) -> {
           try (LsmView view = openLsmView()) {
-            return new VersionReconciler(view, order, interval, slices, chunk.collectedTimestamp())
+            return new VersionReconciler(view, order, interval, slices, chunk.retention())
                 .reconcileVersions(writer);
           }
         });
@@ -401,7 +403,10 @@ public final class LsmStore implements StatementStore {
                     .toList());
     try {
       return new ChunkExporter(
-              SegmentIndex.EMPTY.addRun(Slice.ofAll(files, 0)), List.of(), VersionFilter.ALL, 0)
+              SegmentIndex.EMPTY.addRun(Slice.ofAll(files, 0)),
+              List.of(),
+              VersionFilter.ALL,
+              Retention.ALL)
           .exportChunk(interval, byteLimit);
     } finally {
       files.forEach(SegmentFile::release);
@@ -426,7 +431,7 @@ public final class LsmStore implements StatementStore {
               .map(slice -> new Slice(slice.file(), slice.firstRow(), slice.rowLimit(), timestamp))
               .toList();
       if (!slices.isEmpty()) {
-        states.importSlices(order, slices, 0);
+        states.importSlices(order, slices, Retention.ALL);
       }
     }
     compactor.requestCompaction();
@@ -505,7 +510,7 @@ public final class LsmStore implements StatementStore {
           List<Slice> slices = chunk.writeSlices(directory);
           RunWriter writer = new RunWriter(directory, "imported", segmentRowCount, true);
           try {
-            states.installImport(task, selector.apply(slices, writer), chunk.collectedTimestamp());
+            states.installImport(task, selector.apply(slices, writer), chunk.retention());
           } finally {
             slices.forEach(slice -> slice.file().release());
             writer.finish().forEach(SegmentFile::release);

@@ -9,12 +9,14 @@ import org.nunatak.runtime.Codecs;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.FileFormat;
 import org.nunatak.runtime.ScrubbedFile;
+import org.nunatak.runtime.Since;
 import org.nunatak.runtime.UnsupportedFormatException;
 import org.nunatak.storage.file.RecoveredFiles;
 import org.nunatak.storage.file.SegmentFile;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
 import org.nunatak.storage.key.KeyInterval;
+import org.nunatak.storage.row.Retention;
 import org.nunatak.storage.state.HistorySlice;
 import org.nunatak.storage.state.IndexSet;
 import org.nunatak.storage.state.Partition;
@@ -25,16 +27,22 @@ import org.nunatak.storage.state.Slice;
  * The contents of a checkpoint.
  *
  * @param orders the slices of each {@link IndexOrder}, by ordinal
+ * @param namedSnapshots the snapshots up to {@code collectedTimestamp} that are still exact
  */
-record Manifest(byte[] metadata, long collectedTimestamp, List<OrderEntry> orders) {
+record Manifest(
+    byte[] metadata,
+    long collectedTimestamp,
+    List<OrderEntry> orders,
+    @Since(4) List<Long> namedSnapshots) {
   private static final String FILE_NAME = "manifest";
-  private static final FileFormat FORMAT = new FileFormat("statement-manifest", 1);
+  private static final FileFormat FORMAT = new FileFormat("statement-manifest", 2, 1);
 
   record OrderEntry(List<PartitionEntry> partitions, List<HistoryEntry> history) {}
 
   record PartitionEntry(Key start, List<SliceEntry> slices) {}
 
-  record HistoryEntry(SliceEntry slice, KeyInterval bounds, long obsoleteTimestamp) {}
+  record HistoryEntry(
+      SliceEntry slice, KeyInterval bounds, long obsoleteTimestamp, @Since(4) boolean isRetained) {}
 
   record SliceEntry(String fileName, int firstRow, int rowLimit, long loadTimestamp) {
     static SliceEntry of(Slice slice) {
@@ -51,8 +59,13 @@ record Manifest(byte[] metadata, long collectedTimestamp, List<OrderEntry> order
   static Manifest describeIndexes(IndexSet indexes, byte[] metadata) {
     return new Manifest(
         metadata,
-        indexes.getCollectedTimestamp(),
-        indexes.getIndexes().stream().map(Manifest::describeIndex).toList());
+        indexes.getRetention().watermark(),
+        indexes.getIndexes().stream().map(Manifest::describeIndex).toList(),
+        indexes.getRetention().namedSnapshots());
+  }
+
+  Retention getRetention() {
+    return new Retention(collectedTimestamp, namedSnapshots);
   }
 
   static ScrubbedFile locateFile(Disk disk) {
@@ -96,7 +109,10 @@ record Manifest(byte[] metadata, long collectedTimestamp, List<OrderEntry> order
     for (HistorySlice entry : index.getHistory()) {
       history.add(
           new HistoryEntry(
-              SliceEntry.of(entry.slice()), entry.bounds(), entry.obsoleteTimestamp()));
+              SliceEntry.of(entry.slice()),
+              entry.bounds(),
+              entry.obsoleteTimestamp(),
+              entry.isRetained()));
     }
     return new OrderEntry(partitions, history);
   }
@@ -122,7 +138,8 @@ record Manifest(byte[] metadata, long collectedTimestamp, List<OrderEntry> order
       if (slice == null) {
         lossListener.accept(entry.bounds());
       } else {
-        history.add(new HistorySlice(slice, entry.bounds(), entry.obsoleteTimestamp()));
+        history.add(
+            new HistorySlice(slice, entry.bounds(), entry.obsoleteTimestamp(), entry.isRetained()));
       }
     }
     return new SegmentIndex(partitions, history);

@@ -13,6 +13,7 @@ import org.nunatak.storage.key.KeyInterval;
 import org.nunatak.storage.read.GraphReplacement;
 import org.nunatak.storage.read.StoreView;
 import org.nunatak.storage.read.TransferChunk;
+import org.nunatak.storage.row.Retention;
 import org.nunatak.storage.row.VersionBatch;
 import org.nunatak.storage.staging.DetachedRun;
 import org.nunatak.storage.staging.Replacement;
@@ -35,10 +36,16 @@ public interface StatementStore extends StoreMaintenance, VerifiableFiles, AutoC
   void dropInterval(IndexOrder order, KeyInterval interval);
 
   /**
-   * Allows compaction to drop versions that no snapshot from {@code timestamp} on can see. Every
-   * key that has a version here must already have all its versions up to {@code timestamp}.
+   * Allows compaction to drop versions that no snapshot of {@code retention} can see. Every key
+   * that has a version here must already have all its versions up to the watermark. A snapshot that
+   * an earlier call has excluded stays excluded.
    */
-  void setWatermark(long timestamp);
+  void limitRetention(Retention retention);
+
+  /** Calls {@link #limitRetention} without named snapshots. */
+  default void setWatermark(long timestamp) {
+    limitRetention(Retention.startAt(timestamp));
+  }
 
   /** Returns the oldest snapshot that stays exact through the next flush or compaction. */
   long getOldestTimestamp();
@@ -101,8 +108,8 @@ public interface StatementStore extends StoreMaintenance, VerifiableFiles, AutoC
 
   /**
    * Like {@link #importVersions}, for a chunk with all versions of the keys from {@code start}.
-   * Local statements whose retraction the source has collected are retracted at the chunk's
-   * collected timestamp. No local version is removed.
+   * Local statements whose retraction the source has collected are retracted at the chunk's named
+   * snapshots and watermark. No local version is removed.
    */
   CompletableFuture<Void> reconcileVersions(IndexOrder order, Key start, TransferChunk chunk);
 

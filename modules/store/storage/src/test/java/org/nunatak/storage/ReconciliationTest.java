@@ -3,6 +3,7 @@ package org.nunatak.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -17,6 +18,7 @@ import org.nunatak.storage.key.Key;
 import org.nunatak.storage.key.KeyInterval;
 import org.nunatak.storage.read.StoreView;
 import org.nunatak.storage.read.TransferChunk;
+import org.nunatak.storage.row.Retention;
 import org.nunatak.storage.row.Rows;
 
 /** Stores miss changes that their peers have collected, and are reconciled with one another. */
@@ -27,6 +29,7 @@ final class ReconciliationTest {
 
   private final Simulation simulation = new Simulation(1);
   private final ModelStore model = new ModelStore();
+  private final List<Long> namedSnapshots = new ArrayList<>();
   private long timestamp;
 
   static LongStream listSeeds() {
@@ -36,6 +39,16 @@ final class ReconciliationTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void aReconciledStoreEqualsTheModelFromTheCollectedSnapshotOn(long seed) {
+    runRounds(seed, 0);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void aReconciledStoreEqualsTheModelAtNamedSnapshots(long seed) {
+    runRounds(seed, 3);
+  }
+
+  private void runRounds(long seed, int namesPerRound) {
     Random random = new Random(seed);
     int keyCount = 4 << random.nextInt(10);
     List<StatementStore> stores = List.of(openStore("first", random), openStore("second", random));
@@ -55,14 +68,19 @@ final class ReconciliationTest {
           compactStore(stores.get(random.nextInt(2)));
         }
       }
+      for (int count = 0; count < namesPerRound; count++) {
+        namedSnapshots.add(random.nextLong(watermark, timestamp + 1));
+      }
+      namedSnapshots.removeIf(_ -> random.nextInt(6) == 0);
       watermark = random.nextLong(watermark, timestamp + 1);
-      source.setWatermark(watermark);
+      Retention retention = new Retention(watermark, namedSnapshots);
+      source.limitRetention(retention);
       compactStore(source);
 
       reconcileStore(receiver, source, 200 << random.nextInt(8));
 
       assertEqualsModel(receiver, watermark);
-      receiver.setWatermark(watermark);
+      receiver.limitRetention(retention);
       compactStore(receiver);
       assertEqualsModel(receiver, watermark);
     }
@@ -100,7 +118,10 @@ final class ReconciliationTest {
 
   private void assertEqualsModel(StatementStore store, long watermark) {
     try (StoreView view = store.openView()) {
-      for (long snapshot = watermark; snapshot <= timestamp; snapshot++) {
+      for (long snapshot :
+          Stream.concat(
+                  namedSnapshots.stream(), LongStream.rangeClosed(watermark, timestamp).boxed())
+              .toList()) {
         assertThat(StoreReads.readKeys(view.openCursor(ORDER, snapshot), KeyInterval.ALL, 64))
             .as("snapshot %d", snapshot)
             .isEqualTo(model.getVisibleKeys(KeyInterval.ALL, snapshot));

@@ -1,5 +1,7 @@
 package org.nunatak.storage;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -13,7 +15,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
@@ -26,11 +30,13 @@ import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
 import org.nunatak.storage.read.StatementCursor;
 import org.nunatak.storage.read.StoreView;
+import org.nunatak.storage.row.Retention;
 import org.nunatak.storage.segment.SegmentEncoder;
 
 /**
  * Measures the CPU time of loads, reads and commits on one store. Arguments: the triple count and
- * the commit count. See docs/storage.md for the command.
+ * the commit count. A third argument is a number of named snapshots, whose cost it then measures.
+ * See docs/storage.md for the command.
  */
 public final class StoreBenchmark {
   private static final List<IndexOrder> ORDERS =
@@ -39,12 +45,15 @@ public final class StoreBenchmark {
   private static final int COMMIT_TRIPLE_COUNT = 25;
   private static final int BATCH_SIZE = 1024;
   private static final long MEASUREMENT_NANOS = 500_000_000;
+  private static final int ROUND_COUNT = 41;
+  private static final Duration IDLE_COMPACTION_DURATION = Duration.ofSeconds(30);
 
   private final StatementStore store;
   private final SyntheticGraph graph;
   private final RandomGenerator random = new SplittableRandom(2);
   private final long[][] columns = new long[3][BATCH_SIZE];
   private final int[] prefixIndexes = new int[BATCH_SIZE];
+  private final List<long[]> retractable = new ArrayList<>();
   private long timestamp = 1;
 
   private StoreBenchmark(StatementStore store, SyntheticGraph graph) {
@@ -53,6 +62,10 @@ public final class StoreBenchmark {
   }
 
   public static void main(String[] arguments) throws IOException {
+    if (arguments.length > 2) {
+      compareNamedSnapshots(arguments);
+      return;
+    }
     Path directory = Files.createTempDirectory("nunatak-store-benchmark");
     try (SystemEnvironment environment = new SystemEnvironment(directory);
         StatementStore store = LsmStore.open(environment, environment.getDisk(), 256 << 20)) {
@@ -65,6 +78,54 @@ public final class StoreBenchmark {
       recordSlowRequests(
           environment.getOverloadController(), environment.createEventLoop("requests"));
       benchmark.measureReads("after commits");
+    } finally {
+      MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+  }
+
+  /** Alternates between two stores with the same commits, of which the second has the names. */
+  private static void compareNamedSnapshots(String[] arguments) throws IOException {
+    Path directory = Files.createTempDirectory("nunatak-store-benchmark");
+    try (SystemEnvironment environment = new SystemEnvironment(directory);
+        StatementStore plainStore =
+            LsmStore.open(environment, environment.getDisk().openDirectory("plain"), 256 << 20);
+        StatementStore namedStore =
+            LsmStore.open(environment, environment.getDisk().openDirectory("named"), 256 << 20)) {
+      SyntheticGraph graph =
+          new SyntheticGraph(Integer.parseInt(arguments[0]) / SyntheticGraph.PROPERTY_COUNT);
+      StoreBenchmark plain = new StoreBenchmark(plainStore, graph);
+      StoreBenchmark named = new StoreBenchmark(namedStore, graph);
+      plain.loadGraph();
+      named.loadGraph();
+      int nameCount = Integer.parseInt(arguments[2]);
+      List<Long> snapshots = new ArrayList<>();
+      for (int index = 0; index < nameCount; index++) {
+        snapshots.add(named.timestamp);
+        plain.applyCommits(Integer.parseInt(arguments[1]) / nameCount);
+        named.applyCommits(Integer.parseInt(arguments[1]) / nameCount);
+        plainStore.setWatermark(plain.timestamp);
+        namedStore.limitRetention(new Retention(named.timestamp, snapshots));
+      }
+      Uninterruptibles.sleepUninterruptibly(IDLE_COMPACTION_DURATION);
+      System.out.printf(
+          "without names: %s%nwith names: %s%n",
+          plainStore.getStatistics(), namedStore.getStatistics());
+      try (StoreView plainView = plainStore.openView();
+          StoreView namedView = namedStore.openView()) {
+        System.out.println("median ns without names, with names, and at the oldest name:");
+        List<Map<String, LongSupplier>> variants =
+            List.of(
+                plain.prepareReads(plainView, plain.timestamp),
+                named.prepareReads(namedView, named.timestamp),
+                named.prepareReads(namedView, snapshots.getFirst()));
+        variants
+            .getFirst()
+            .keySet()
+            .forEach(label ->
+                measureOperations(
+                    label,
+                    variants.stream().map(reads -> requireNonNull(reads.get(label))).toList()));
+      }
     } finally {
       MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
     }
@@ -105,9 +166,9 @@ public final class StoreBenchmark {
     store.publishLoad(1, timestamp);
   }
 
-  /** A third of the commits retract an earlier commit. The watermark stays at 0. */
+  /** A third of the commits retract an earlier commit. */
   private void applyCommits(int commitCount) {
-    List<long[]> retractable = new ArrayList<>();
+
     CompletableFuture<Void> done = CompletableFuture.completedFuture(null);
     CompletableFuture<Void> checkpoint = done;
     long applyNanos = 0;
@@ -173,19 +234,27 @@ public final class StoreBenchmark {
   private void measureReads(String label) {
     System.out.println(label + ":");
     try (StoreView view = store.openView()) {
-      measureOperation("open a cursor and seek", prepareProbes(view, 1, 1));
-      measureOperation("seek, 16 sorted", prepareProbes(view, 16, graph.getSubjectCount()));
-      measureOperation(
-          "seek, 1024 sorted", prepareProbes(view, BATCH_SIZE, graph.getSubjectCount()));
-      measureOperation("seek, 1024 sorted, dense", prepareProbes(view, BATCH_SIZE, 2 * BATCH_SIZE));
-      for (IndexOrder order : ORDERS) {
-        measureOperation("scan " + order, () -> scanOrder(view, order));
-      }
+      prepareReads(view, timestamp)
+          .forEach((name, operation) -> measureOperations(name, List.of(operation)));
     }
   }
 
+  private Map<String, LongSupplier> prepareReads(StoreView view, long snapshot) {
+    Map<String, LongSupplier> reads = new LinkedHashMap<>();
+    reads.put("open a cursor and seek", prepareProbes(view, snapshot, 1, 1));
+    reads.put("seek, 16 sorted", prepareProbes(view, snapshot, 16, graph.getSubjectCount()));
+    reads.put(
+        "seek, 1024 sorted", prepareProbes(view, snapshot, BATCH_SIZE, graph.getSubjectCount()));
+    reads.put(
+        "seek, 1024 sorted, dense", prepareProbes(view, snapshot, BATCH_SIZE, 2 * BATCH_SIZE));
+    for (IndexOrder order : ORDERS) {
+      reads.put("scan " + order, () -> scanOrder(view, snapshot, order));
+    }
+    return reads;
+  }
+
   /** Returns an operation that looks up (subject, predicate) for subjects within {@code window}. */
-  private LongSupplier prepareProbes(StoreView view, int probeCount, int window) {
+  private LongSupplier prepareProbes(StoreView view, long snapshot, int probeCount, int window) {
     long[][] prefixes = new long[2][1 << 20];
     for (int from = 0; from < prefixes[0].length; from += probeCount) {
       int firstSubject = random.nextInt(graph.getSubjectCount() - window + 1);
@@ -202,7 +271,7 @@ public final class StoreBenchmark {
       int probeTotal = 1 << 15;
       int first = random.nextInt(prefixes[0].length / probeTotal) * probeTotal;
       for (int from = first; from < first + probeTotal; from += probeCount) {
-        StatementCursor cursor = view.openCursor(IndexOrder.SPO, timestamp);
+        StatementCursor cursor = view.openCursor(IndexOrder.SPO, snapshot);
         cursor.seekPrefixes(prefixes, 2, from, from + probeCount);
         int rowCount;
         do {
@@ -213,8 +282,8 @@ public final class StoreBenchmark {
     };
   }
 
-  private long scanOrder(StoreView view, IndexOrder order) {
-    StatementCursor cursor = view.openCursor(order, timestamp);
+  private long scanOrder(StoreView view, long snapshot, IndexOrder order) {
+    StatementCursor cursor = view.openCursor(order, snapshot);
     cursor.seek(Key.MIN.toArray(), Key.MAX.toArray());
     long total = 0;
     for (int rowCount; (rowCount = cursor.read(columns, 0, BATCH_SIZE)) > 0; ) {
@@ -223,18 +292,26 @@ public final class StoreBenchmark {
     return total;
   }
 
-  /** Prints the median of three measurements after a warm-up. The operation returns its size. */
-  private static void measureOperation(String label, LongSupplier operation) {
-    double[] results = new double[4];
-    for (int round = 0; round < results.length; round++) {
-      long startNanos = THREADS.getCurrentThreadCpuTime();
-      long unitCount = 0;
-      while (THREADS.getCurrentThreadCpuTime() - startNanos < MEASUREMENT_NANOS) {
-        unitCount += operation.getAsLong();
+  /** Prints the median of alternating measurements. An operation returns its size. */
+  private static void measureOperations(String label, List<LongSupplier> operations) {
+    double[][] results = new double[operations.size()][ROUND_COUNT];
+    for (int round = 0; round < ROUND_COUNT; round++) {
+      for (int index = 0; index < results.length; index++) {
+        long startNanos = THREADS.getCurrentThreadCpuTime();
+        long unitCount = 0;
+        while (THREADS.getCurrentThreadCpuTime() - startNanos
+            < 2 * MEASUREMENT_NANOS / ROUND_COUNT) {
+          unitCount += operations.get(index).getAsLong();
+        }
+        results[index][round] =
+            (double) (THREADS.getCurrentThreadCpuTime() - startNanos) / unitCount;
       }
-      results[round] = (double) (THREADS.getCurrentThreadCpuTime() - startNanos) / unitCount;
     }
-    Arrays.sort(results, 1, results.length);
-    System.out.printf("  %-26s %7.1f ns%n", label, results[2]);
+    System.out.printf("  %-26s", label);
+    for (double[] rounds : results) {
+      Arrays.sort(rounds);
+      System.out.printf(" %7.1f ns", rounds[ROUND_COUNT / 2]);
+    }
+    System.out.println();
   }
 }

@@ -9,8 +9,11 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
@@ -23,6 +26,7 @@ import org.nunatak.storage.key.KeyInterval;
 import org.nunatak.storage.read.StatementCursor;
 import org.nunatak.storage.read.StoreView;
 import org.nunatak.storage.read.TransferChunk;
+import org.nunatak.storage.row.Retention;
 import org.nunatak.storage.row.Rows;
 
 /**
@@ -33,7 +37,12 @@ final class StoreScenario {
   private static final IndexOrder ORDER = IndexOrder.SPO;
   private static final Duration TIMEOUT = Duration.ofMinutes(10);
 
-  private record OpenView(StoreView view, ModelStore model, long watermark, long timestamp) {}
+  private record OpenView(
+      StoreView view,
+      ModelStore model,
+      long watermark,
+      long timestamp,
+      List<Long> namedSnapshots) {}
 
   private final Random random;
   private final Simulation simulation;
@@ -43,13 +52,16 @@ final class StoreScenario {
   private final ModelStore model = new ModelStore();
   private final List<Consumer<StatementStore>> log = new ArrayList<>();
   private final List<OpenView> openViews = new ArrayList<>();
+  private final NavigableSet<Long> namedSnapshots = new TreeSet<>();
+  private final boolean usesNames;
   private LsmStore store;
   private CompletableFuture<Void> checkpoint = CompletableFuture.completedFuture(null);
   private long timestamp = 1;
   private long watermark;
   private long lastLoadId;
 
-  StoreScenario(long seed) {
+  StoreScenario(long seed, boolean usesNames) {
+    this.usesNames = usesNames;
     random = new Random(seed);
     simulation = new Simulation(seed);
     node = simulation.addNode("node");
@@ -60,6 +72,9 @@ final class StoreScenario {
 
   void run(int stepCount) {
     for (int step = 0; step < stepCount; step++) {
+      if (usesNames && random.nextInt(8) == 0) {
+        changeNames();
+      }
       int choice = random.nextInt(100);
       if (choice < 40) {
         commitVersions();
@@ -83,7 +98,9 @@ final class StoreScenario {
       } else if (choice < 86) {
         crashInBackgroundTask();
       } else if (choice < 90) {
-        openViews.add(new OpenView(store.openView(), model.copy(), watermark, timestamp));
+        openViews.add(
+            new OpenView(
+                store.openView(), model.copy(), watermark, timestamp, List.copyOf(namedSnapshots)));
       } else {
         verifyCurrentView();
       }
@@ -124,7 +141,45 @@ final class StoreScenario {
 
   private void advanceWatermark(long newWatermark) {
     watermark = newWatermark;
-    applyOperation(target -> target.setWatermark(newWatermark));
+    Retention retention = new Retention(watermark, List.copyOf(namedSnapshots));
+    applyOperation(target -> target.limitRetention(retention));
+  }
+
+  private void changeNames() {
+    if (random.nextInt(12) < namedSnapshots.size()) {
+      namedSnapshots.remove(List.copyOf(namedSnapshots).get(random.nextInt(namedSnapshots.size())));
+    } else {
+      namedSnapshots.add(random.nextLong(Math.max(1, watermark), timestamp + 1));
+    }
+    advanceWatermark(random.nextLong(watermark, timestamp + 1));
+  }
+
+  private static void verifyNamedSnapshots(OpenView openView) {
+    long previous = 0;
+    Set<Key> patchedKeys = new TreeSet<>();
+    for (long snapshot :
+        Stream.concat(openView.namedSnapshots().stream(), Stream.of(openView.timestamp()))
+            .toList()) {
+      List<Key> expectedKeys = openView.model().getVisibleKeys(KeyInterval.ALL, snapshot);
+      assertThat(
+              StoreReads.readKeys(
+                  openView.view().openCursor(ORDER, snapshot), KeyInterval.ALL, 256))
+          .as("snapshot %d", snapshot)
+          .isEqualTo(expectedKeys);
+      openView
+          .view()
+          .streamDifferences(ORDER, KeyInterval.ALL, previous, snapshot, _ -> true)
+          .forEach(difference ->
+              assertThat(
+                      difference.isAdded()
+                          ? patchedKeys.add(difference.quad())
+                          : patchedKeys.remove(difference.quad()))
+                  .isTrue());
+      assertThat(List.copyOf(patchedKeys))
+          .as("differences through %d", snapshot)
+          .isEqualTo(expectedKeys);
+      previous = snapshot;
+    }
   }
 
   private void startCheckpoint() {
@@ -219,14 +274,14 @@ final class StoreScenario {
     byte[] metadata = store.getRecoveredMetadata();
     int position = metadata == null ? 0 : ByteBuffer.wrap(metadata).getInt();
     log.subList(position, log.size()).forEach(operation -> operation.accept(store));
-    store.setWatermark(watermark);
+    store.limitRetention(new Retention(watermark, List.copyOf(namedSnapshots)));
     store.discardLoads(loadId -> loadId == lastLoadId);
     verifyCurrentView();
   }
 
   private void verifyCurrentView() {
     try (StoreView view = store.openView()) {
-      verifyView(new OpenView(view, model, watermark, timestamp));
+      verifyView(new OpenView(view, model, watermark, timestamp, List.copyOf(namedSnapshots)));
     }
   }
 
@@ -239,6 +294,9 @@ final class StoreScenario {
   }
 
   private void verifyView(OpenView openView) {
+    if (usesNames) {
+      verifyNamedSnapshots(openView);
+    }
     StoreView view = openView.view();
     ModelStore expected = openView.model();
     long snapshot =
@@ -306,6 +364,7 @@ final class StoreScenario {
 
   /** Once the watermark passes, an idle store keeps one version per statement and no other file. */
   private void verifyCollection() {
+    namedSnapshots.clear();
     advanceWatermark(timestamp);
     store.discardLoads(_ -> false);
     for (int second = 0; second < 30; second++) {

@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.storage.file.SegmentFile;
 import org.nunatak.storage.key.Key;
+import org.nunatak.storage.row.Retention;
 import org.nunatak.storage.segment.Segment;
 import org.nunatak.storage.state.Partition;
 import org.nunatak.storage.state.SegmentIndex;
@@ -41,16 +42,16 @@ final class CompactionPlanner {
   private final SegmentIndex index;
   private final List<Partition> partitions;
   private final int segmentRowCount;
-  private final long watermark;
+  private final Retention retention;
   private final long flushedTimestamp;
   private final Map<SegmentFile, Integer> liveRowCounts = new HashMap<>();
 
-  /** The timestamps are those of {@link VersionRewriter}. */
+  /** The last two arguments are those of {@link VersionRewriter}. */
   CompactionPlanner(
-      SegmentIndex index, int segmentRowCount, long watermark, long flushedTimestamp) {
+      SegmentIndex index, int segmentRowCount, Retention retention, long flushedTimestamp) {
     this.index = index;
     this.segmentRowCount = segmentRowCount;
-    this.watermark = watermark;
+    this.retention = retention;
     this.flushedTimestamp = flushedTimestamp;
     partitions = index.getPartitions();
     for (Partition partition : partitions) {
@@ -137,12 +138,14 @@ final class CompactionPlanner {
         + unreferencedOverhead;
   }
 
-  /** Distinct timestamps count as overhead, since a major compaction would make them equal. */
+  /** Distinct timestamps count as overhead if a major compaction would make them equal. */
   private boolean hasIdleOverhead(List<Slice> slices, double overhead) {
     Slice largest = slices.getLast();
-    return slices.stream().allMatch(slice -> slice.getMaxTimestamp() <= watermark)
+    return slices.stream().allMatch(slice -> slice.getMaxTimestamp() <= retention.watermark())
         && (overhead >= OPTIONAL_IDLE_OVERHEAD
-            || largest.getMinTimestamp() < largest.getMaxTimestamp()
+            || (largest.getMinTimestamp() < largest.getMaxTimestamp()
+                && retention.raiseTimestamp(largest.getMinTimestamp())
+                    == retention.raiseTimestamp(largest.getMaxTimestamp()))
             || slices.stream().anyMatch(this::hasGarbage));
   }
 

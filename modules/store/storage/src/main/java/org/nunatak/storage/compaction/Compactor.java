@@ -11,6 +11,7 @@ import org.nunatak.runtime.BackgroundScheduler;
 import org.nunatak.runtime.Cancellable;
 import org.nunatak.runtime.EventLoop;
 import org.nunatak.runtime.WorkAccount;
+import org.nunatak.runtime.WorkClass;
 import org.nunatak.storage.file.SegmentDirectory;
 import org.nunatak.storage.file.SegmentFile;
 import org.nunatak.storage.key.IndexOrder;
@@ -122,7 +123,7 @@ public final class Compactor {
       for (StateManager.Task task : intactTasks) {
         CompactionJob job =
             new CompactionPlanner(
-                    task.getIndex(), segmentRowCount, task.watermark, task.flushedTimestamp)
+                    task.getIndex(), segmentRowCount, task.retention, task.flushedTimestamp)
                 .planJob();
         if (job != null && (bestJob == null || job.priority() > bestJob.priority())) {
           bestTask = task;
@@ -133,6 +134,7 @@ public final class Compactor {
         runJob(bestTask, bestJob);
       }
       intactTasks.forEach(this::mergeHistory);
+      intactTasks.forEach(task -> filterHistory(task.order));
     } finally {
       tasks.forEach(states::endTask);
     }
@@ -152,7 +154,7 @@ public final class Compactor {
       return;
     }
     Rewrite rewrite =
-        new VersionRewriter(directory, segmentRowCount, task.watermark, task.flushedTimestamp)
+        new VersionRewriter(directory, segmentRowCount, task.retention, task.flushedTimestamp)
             .compactSlices(job, task.getIndex());
     try {
       states.installCompaction(task, rewrite);
@@ -164,6 +166,37 @@ public final class Compactor {
     lastDurationNanos = lastEndNanos - startNanos;
     account.chargeNanos(lastDurationNanos);
     requestCompaction();
+  }
+
+  /** Runs one step of the {@link HistoryFilter}, if named snapshots need one. */
+  private void filterHistory(IndexOrder order) {
+    StateManager.Task task = states.beginTask(order);
+    List<HistorySlice> outputs = List.of();
+    try {
+      HistoryFilter filter =
+          new HistoryFilter(directory, segmentRowCount, task.getIndex(), task.retention);
+      List<HistorySlice> inputs = filter.selectSlices();
+      if (inputs.isEmpty()) {
+        return;
+      }
+      WorkAccount account = scheduler.getAccount(WorkClass.COMPACTION);
+      long delayNanos = account.getDelayNanos();
+      if (delayNanos > 0
+          || !admission.test(
+              inputs.stream().mapToLong(entry -> entry.slice().getByteCount()).sum())) {
+        requestCompactionAfter(
+            delayNanos > 0 ? Duration.ofNanos(delayNanos) : ADMISSION_RETRY_DELAY);
+        return;
+      }
+      long startNanos = eventLoop.getNanoTime();
+      outputs = filter.filterSlices(inputs);
+      states.installRetainedHistory(task, inputs, outputs);
+      account.chargeNanos(eventLoop.getNanoTime() - startNanos);
+      requestCompaction();
+    } finally {
+      outputs.forEach(entry -> entry.slice().file().release());
+      states.endTask(task);
+    }
   }
 
   private void mergeHistory(StateManager.Task task) {

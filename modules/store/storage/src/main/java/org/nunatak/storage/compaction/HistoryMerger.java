@@ -19,7 +19,8 @@ record HistoryMerger(SegmentDirectory directory, int segmentRowCount) {
   private static final int MERGED_SLICE_COUNT = 16;
 
   /** Returns the consecutive slices to merge next, or none. */
-  List<HistorySlice> selectSlices(List<HistorySlice> history) {
+  List<HistorySlice> selectSlices(List<HistorySlice> allSlices) {
+    List<HistorySlice> history = allSlices.stream().filter(entry -> !entry.isRetained()).toList();
     List<HistorySlice> best = List.of();
     // A merge must at least halve the number of files.
     long bestRowCount = (long) segmentRowCount * MERGED_SLICE_COUNT / 2;

@@ -2,22 +2,24 @@ package org.nunatak.storage.compaction;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.nunatak.storage.file.SegmentFile;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.KeyInterval;
 import org.nunatak.storage.read.LsmView;
 import org.nunatak.storage.read.SourceSelector;
 import org.nunatak.storage.read.VersionCursor;
+import org.nunatak.storage.row.Retention;
 import org.nunatak.storage.row.Rows;
 import org.nunatak.storage.row.VersionFilter;
 import org.nunatak.storage.state.SegmentIndex;
 import org.nunatak.storage.state.Slice;
 
 /**
- * Makes the local versions of an interval agree with those of another store, from the oldest
- * snapshot that the other store can read. That store may have collected changes that this one has
- * missed, so each key whose presence differs at that snapshot gets a version there. Every added
- * version is true at its timestamp, and no local version is removed.
+ * Makes the local versions of an interval agree with those of another store, at each snapshot that
+ * the other store can read. That store may have collected changes that this one has missed, so each
+ * key whose presence differs at its watermark or at a named snapshot gets a version there. Every
+ * added version is true at its timestamp, and no local version is removed.
  */
 public final class VersionReconciler {
   private final LsmView view;
@@ -25,32 +27,41 @@ public final class VersionReconciler {
   private final KeyInterval interval;
   private final List<Slice> sourceSlices;
   private final SegmentIndex sourceIndex;
-  private final long snapshot;
+  private final long watermark;
+
+  /** The watermark and the named snapshots, in descending order. */
+  private final long[] snapshots;
+
   private final VersionFilter baseFilter;
 
   /**
    * Creates a reconciler for the local versions in {@code view}.
    *
    * @param sourceSlices all versions of {@code interval} in the other store
-   * @param snapshot the oldest snapshot for which {@code sourceSlices} are exact
+   * @param retention the snapshots for which {@code sourceSlices} are exact
    */
   public VersionReconciler(
       LsmView view,
       IndexOrder order,
       KeyInterval interval,
       List<Slice> sourceSlices,
-      long snapshot) {
+      Retention retention) {
     this.view = view;
     this.order = order;
     this.interval = interval;
     this.sourceSlices = sourceSlices;
-    this.snapshot = snapshot;
+    watermark = retention.watermark();
+    snapshots =
+        Stream.concat(Stream.of(watermark), retention.namedSnapshots().reversed().stream())
+            .distinct()
+            .mapToLong(Long::longValue)
+            .toArray();
     SegmentIndex index = SegmentIndex.EMPTY;
     for (Slice slice : sourceSlices) {
       index = index.addRun(List.of(slice));
     }
     sourceIndex = index;
-    baseFilter = new VersionFilter(-1, snapshot, false);
+    baseFilter = new VersionFilter(-1, watermark, false);
   }
 
   /**
@@ -73,35 +84,44 @@ public final class VersionReconciler {
     return slices;
   }
 
-  /** Writes a version for each local key whose presence at the snapshot is wrong. */
+  /** Writes a version for each local key and each snapshot at which its presence is wrong. */
   private void writeCorrections(RunWriter writer) {
     SourceSelector source = new SourceSelector(sourceIndex, List.of(), baseFilter);
     VersionCursor local = view.createSelector(order, baseFilter).openVersionCursor(interval);
+    KeyVersions localVersions = new KeyVersions();
+    KeyVersions sourceVersions = new KeyVersions();
     while (local.advance()) {
-      if (local.isNewKey()) {
-        long sourceVersion = source.findNewestVersion(local.row);
-        boolean isAbsent = sourceVersion < 0 || Rows.isRetraction(sourceVersion);
-        if (isAbsent != Rows.isRetraction(local.getVersion())) {
-          writer.addVersion(local.row, Rows.encodeVersion(snapshot, isAbsent));
+      localVersions.readKey(local);
+      sourceVersions.findKey(source, local.row);
+      for (long snapshot : snapshots) {
+        boolean isPresent = sourceVersions.isPresentAt(snapshot);
+        if (localVersions.findVersionAt(snapshot) >= 0
+            && localVersions.isPresentAt(snapshot) != isPresent) {
+          writer.addVersion(local.row, Rows.encodeVersion(snapshot, !isPresent));
         }
       }
     }
   }
 
-  /** Writes the versions after the snapshot, and the adds of keys that have no local version. */
+  /**
+   * Writes the versions after the watermark, and all versions of the keys whose presence differs.
+   */
   private void writeMissingVersions(RunWriter writer) {
     SourceSelector local = view.createSelector(order, baseFilter);
     VersionCursor source =
         new SourceSelector(sourceIndex, List.of(), VersionFilter.ALL).openVersionCursor(interval);
-    boolean isShadowed = false;
+    KeyVersions localVersions = new KeyVersions();
+    KeyVersions sourceVersions = new KeyVersions();
     while (source.advance()) {
-      long version = source.getVersion();
-      isShadowed &= !source.isNewKey();
-      if (Rows.getTimestamp(version) > snapshot) {
-        writer.addVersion(source.row, version);
-      } else if (!isShadowed) {
-        isShadowed = true;
-        if (!Rows.isRetraction(version) && local.findNewestVersion(source.row) < 0) {
+      sourceVersions.readKey(source);
+      localVersions.findKey(local, source.row);
+      boolean isDifferent = false;
+      for (long snapshot : snapshots) {
+        isDifferent |= localVersions.isPresentAt(snapshot) != sourceVersions.isPresentAt(snapshot);
+      }
+      for (int index = 0; index < sourceVersions.getCount(); index++) {
+        long version = sourceVersions.getVersion(index);
+        if (isDifferent || Rows.getTimestamp(version) > watermark) {
           writer.addVersion(source.row, version);
         }
       }

@@ -8,6 +8,7 @@ import org.nunatak.storage.memtable.MemtableView;
 import org.nunatak.storage.read.KeyProbe;
 import org.nunatak.storage.read.SourceSelector;
 import org.nunatak.storage.read.VersionCursor;
+import org.nunatak.storage.row.Retention;
 import org.nunatak.storage.row.Rows;
 import org.nunatak.storage.row.VersionFilter;
 import org.nunatak.storage.state.Rewrite;
@@ -17,13 +18,13 @@ import org.nunatak.storage.state.Slice;
 /**
  * Merges versions for a flush or compaction. The newest version of each key goes to the current
  * run, unless it retracts a key that no other current slice holds. All other versions go to the
- * history, or are dropped if no snapshot from the watermark on can see them.
+ * history, or are dropped if no retained snapshot can see them.
  *
- * @param watermark the oldest snapshot to preserve, at most {@code flushedTimestamp}
+ * @param retention the snapshots to preserve, with a watermark of at most {@code flushedTimestamp}
  * @param flushedTimestamp up to this timestamp, no version is in a memtable that is not an input
  */
 public record VersionRewriter(
-    SegmentDirectory directory, int segmentRowCount, long watermark, long flushedTimestamp) {
+    SegmentDirectory directory, int segmentRowCount, Retention retention, long flushedTimestamp) {
 
   public Rewrite flushMemtable(MemtableView memtable, SegmentIndex index) {
     VersionCursor input =
@@ -60,30 +61,31 @@ public record VersionRewriter(
     RunWriter history = new RunWriter(directory, "history", segmentRowCount, true);
     KeyProbe otherSlices = new KeyProbe(remainder);
     boolean hasHistory = !remainder.getHistory().isEmpty();
-    // One timestamp for all rows below the watermark makes the version column constant.
-    long minAddVersion = isMajor ? Rows.encodeVersion(watermark, false) : 0;
+
     long obsoleteTimestamp = 0;
     long newerTimestamp = 0;
     while (input.advance()) {
       long version = input.getVersion();
       long timestamp = Rows.getTimestamp(version);
       if (!input.isNewKey()) {
-        if (newerTimestamp > watermark) {
+        if (retention.overlapsInterval(timestamp, newerTimestamp)) {
           history.addVersion(input.row, version);
           obsoleteTimestamp = Math.max(obsoleteTimestamp, newerTimestamp);
         }
       } else if (!Rows.isRetraction(version)) {
-        current.addVersion(input.row, Math.max(version, minAddVersion));
+        current.addVersion(
+            input.row,
+            isMajor ? Rows.encodeVersion(retention.raiseTimestamp(timestamp), false) : version);
       } else if (timestamp > flushedTimestamp
           || (!isMajor && (!input.hasOlderVersion() || otherSlices.mayContainKey(input.row)))) {
         // If the retracted add is not in the input, a search would nearly always find it.
         current.addVersion(input.row, version);
-      } else if (timestamp > watermark || hasHistory) {
+      } else if (hasHistory || retention.overlapsInterval(0, timestamp)) {
         history.addVersion(input.row, version);
         obsoleteTimestamp = Math.max(obsoleteTimestamp, timestamp);
       }
       newerTimestamp = timestamp;
     }
-    return new Rewrite(inputs, current.finish(), history.finish(), obsoleteTimestamp, watermark);
+    return new Rewrite(inputs, current.finish(), history.finish(), obsoleteTimestamp, retention);
   }
 }

@@ -11,6 +11,7 @@ import org.nunatak.storage.key.Key;
 import org.nunatak.storage.key.KeyInterval;
 import org.nunatak.storage.memtable.MemtableReference;
 import org.nunatak.storage.row.KeyRange;
+import org.nunatak.storage.row.Retention;
 import org.nunatak.storage.row.VersionFilter;
 import org.nunatak.storage.segment.Segment;
 import org.nunatak.storage.segment.SegmentEncoder;
@@ -25,7 +26,7 @@ public record ChunkExporter(
     SegmentIndex index,
     List<MemtableReference> memtables,
     VersionFilter filter,
-    long collectedTimestamp) {
+    Retention retention) {
 
   /** Exports a prefix of {@code interval} that has up to about twice {@code byteLimit} bytes. */
   public TransferChunk exportChunk(KeyInterval interval, int byteLimit) {
@@ -36,7 +37,7 @@ public record ChunkExporter(
         new SourceSelector(index.replaceSlices(copiedSlices, List.of()), memtables, filter)
             .openVersionCursor(prefix)
             .encodeChunk(
-                new SegmentEncoder(!copiedSlices.isEmpty()), end, byteLimit, collectedTimestamp);
+                new SegmentEncoder(!copiedSlices.isEmpty()), end, byteLimit, retention.watermark());
 
     List<TransferChunk.Part> parts = new ArrayList<>();
     KeyRange covered = KeyRange.of(new KeyInterval(interval.start(), remainder.end()));
@@ -51,7 +52,7 @@ public record ChunkExporter(
     if (rowCount > 0) {
       parts.add(new TransferChunk.Part(remainder.data(), 0, rowCount, 0));
     }
-    return new TransferChunk(parts, remainder.end(), collectedTimestamp);
+    return new TransferChunk(parts, remainder.end(), retention);
   }
 
   /** Returns the key at which the slices to copy reach {@code byteLimit}. */
@@ -104,7 +105,7 @@ public record ChunkExporter(
                 slice.getSegment(),
                 firstBlock,
                 SegmentFormat.getBlockCount(slice.rowLimit()),
-                collectedTimestamp),
+                retention.watermark()),
         slice.firstRow() - skippedRowCount,
         slice.rowLimit() - skippedRowCount,
         slice.loadTimestamp());

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -19,6 +20,7 @@ import org.nunatak.storage.memtable.MemtableReference;
 import org.nunatak.storage.row.Rows;
 import org.nunatak.storage.row.VersionFilter;
 import org.nunatak.storage.segment.SegmentEncoder;
+import org.nunatak.storage.state.HistorySlice;
 import org.nunatak.storage.state.IndexSet;
 import org.nunatak.storage.state.OrderState;
 import org.nunatak.storage.state.SegmentIndex;
@@ -47,7 +49,7 @@ public final class LsmView implements StoreView {
 
   @Override
   public StatementCursor openCursor(IndexOrder order, long snapshot) {
-    checkNotCollected(snapshot);
+    checkExact(snapshot);
     return new SnapshotCursor(createSelector(order, VersionFilter.forSnapshot(snapshot)));
   }
 
@@ -91,7 +93,7 @@ public final class LsmView implements StoreView {
         return false;
       }
       // Compaction may have raised the timestamp from either side of the base snapshot.
-      if (timestamp > baseSnapshot && timestamp <= indexes.getCollectedTimestamp()) {
+      if (timestamp > baseSnapshot && timestamp <= getCollectedTimestamp()) {
         throw new StoreException(
             StoreException.Code.SNAPSHOT_COLLECTED,
             "snapshot %d is too old to validate: a later replacement of a graph read snapshot %d, which has been garbage collected"
@@ -109,32 +111,56 @@ public final class LsmView implements StoreView {
       long afterTimestamp,
       long throughTimestamp,
       Predicate<long[]> quadFilter) {
-    VersionCursor changes =
-        selectChanges(order, afterTimestamp, throughTimestamp).openVersionCursor(interval);
-    SourceSelector oldVersions =
-        createSelector(order, new VersionFilter(-1, afterTimestamp, false));
-    Supplier<Optional<Difference>> next =
-        () -> findNextDifference(order, changes, oldVersions, quadFilter);
+    DifferenceCursor cursor =
+        openDifferenceCursor(order, interval, afterTimestamp, throughTimestamp);
+    Supplier<Optional<Difference>> next = () -> findNextDifference(order, cursor, quadFilter);
     return Stream.iterate(next.get(), Optional::isPresent, _ -> next.get())
         .map(Optional::orElseThrow);
   }
 
-  private static Optional<Difference> findNextDifference(
+  @Override
+  public VersionChunk exportDifferences(
       IndexOrder order,
-      VersionCursor changes,
-      SourceSelector oldVersions,
-      Predicate<long[]> quadFilter) {
-    long[] quad = new long[Rows.KEY_WIDTH];
-    while (changes.advance()) {
-      for (int column = 0; column < quad.length; column++) {
-        quad[order.getQuadColumn(column)] = changes.row[column];
+      KeyInterval interval,
+      long afterTimestamp,
+      long throughTimestamp,
+      int keyLimit) {
+    DifferenceCursor cursor =
+        openDifferenceCursor(order, interval, afterTimestamp, throughTimestamp);
+    SegmentEncoder encoder = new SegmentEncoder();
+    for (int keyCount = 0; cursor.advanceKey(); keyCount++) {
+      long[] key = cursor.changes().row;
+      if (keyCount == keyLimit) {
+        return new VersionChunk(encoder.finish(), Key.of(key, 0));
       }
-      if (changes.isNewKey() && quadFilter.test(quad)) {
-        long oldVersion = oldVersions.findNewestVersion(changes.row);
-        boolean wasAbsent = oldVersion < 0 || Rows.isRetraction(oldVersion);
-        if (wasAbsent != Rows.isRetraction(changes.getVersion())) {
-          return Optional.of(new Difference(Key.of(quad, 0), wasAbsent));
-        }
+      if (cursor.isDifferent()) {
+        encoder.addVersion(key, Rows.encodeVersion(0, !cursor.isPresent()));
+      }
+    }
+    return new VersionChunk(encoder.finish(), interval.end());
+  }
+
+  private DifferenceCursor openDifferenceCursor(
+      IndexOrder order, KeyInterval interval, long afterTimestamp, long throughTimestamp) {
+    if (afterTimestamp > 0) {
+      checkExact(afterTimestamp);
+    }
+    checkExact(throughTimestamp);
+    return new DifferenceCursor(
+        createSelector(order, new VersionFilter(afterTimestamp, throughTimestamp, false))
+            .openVersionCursor(interval),
+        createSelector(order, VersionFilter.forSnapshot(afterTimestamp)));
+  }
+
+  private static Optional<Difference> findNextDifference(
+      IndexOrder order, DifferenceCursor cursor, Predicate<long[]> quadFilter) {
+    long[] quad = new long[Rows.KEY_WIDTH];
+    while (cursor.advanceKey()) {
+      for (int column = 0; column < quad.length; column++) {
+        quad[order.getQuadColumn(column)] = cursor.changes().row[column];
+      }
+      if (quadFilter.test(quad) && cursor.isDifferent()) {
+        return Optional.of(new Difference(Key.of(quad, 0), cursor.isPresent()));
       }
     }
     return Optional.empty();
@@ -149,8 +175,7 @@ public final class LsmView implements StoreView {
       int byteLimit) {
     return selectChanges(order, afterTimestamp, throughTimestamp)
         .openVersionCursor(interval)
-        .encodeChunk(
-            new SegmentEncoder(), interval.end(), byteLimit, indexes.getCollectedTimestamp());
+        .encodeChunk(new SegmentEncoder(), interval.end(), byteLimit, getCollectedTimestamp());
   }
 
   @Override
@@ -177,13 +202,13 @@ public final class LsmView implements StoreView {
 
   @Override
   public long getCollectedTimestamp() {
-    return indexes.getCollectedTimestamp();
+    return indexes.getRetention().watermark();
   }
 
   private TransferChunk exportChunk(
       IndexOrder order, KeyInterval interval, VersionFilter filter, int byteLimit) {
     return new ChunkExporter(
-            getIndex(order), memtablesByOrder.get(order.ordinal()), filter, getCollectedTimestamp())
+            getIndex(order), memtablesByOrder.get(order.ordinal()), filter, indexes.getRetention())
         .exportChunk(interval, byteLimit);
   }
 
@@ -214,6 +239,19 @@ public final class LsmView implements StoreView {
   }
 
   @Override
+  public Map<Long, Long> getRetainedBytesBySnapshot() {
+    Map<Long, Long> bytesBySnapshot = new TreeMap<>();
+    for (SegmentIndex index : indexes.getIndexes()) {
+      index.getHistory().stream()
+          .takeWhile(HistorySlice::isRetained)
+          .forEach(entry ->
+              bytesBySnapshot.merge(
+                  entry.getLastSnapshot(), entry.slice().getByteCount(), Long::sum));
+    }
+    return bytesBySnapshot;
+  }
+
+  @Override
   public List<Key> sampleKeys(IndexOrder order, KeyInterval interval, int count) {
     return createStatistics(order, interval).sampleKeys(count);
   }
@@ -240,12 +278,21 @@ public final class LsmView implements StoreView {
     return indexes.getIndex(order);
   }
 
+  /**
+   * Accepts a named snapshot, whose statements remain although the times of their changes do not.
+   */
+  private void checkExact(long snapshot) {
+    if (!indexes.getRetention().containsSnapshot(snapshot)) {
+      checkNotCollected(snapshot);
+    }
+  }
+
   private void checkNotCollected(long snapshot) {
-    if (snapshot < indexes.getCollectedTimestamp()) {
+    if (snapshot < getCollectedTimestamp()) {
       throw new StoreException(
           StoreException.Code.SNAPSHOT_COLLECTED,
           "snapshot %d has been garbage collected; the oldest readable snapshot is %d"
-              .formatted(snapshot, indexes.getCollectedTimestamp()));
+              .formatted(snapshot, getCollectedTimestamp()));
     }
   }
 }

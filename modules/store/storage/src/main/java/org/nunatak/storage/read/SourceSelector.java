@@ -2,6 +2,7 @@ package org.nunatak.storage.read;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.storage.key.Key;
 import org.nunatak.storage.key.KeyInterval;
@@ -98,6 +99,15 @@ public final class SourceSelector {
     seek(key, end);
     heap.buildHeap();
     return heap.getSize() == 0 ? -1 : heap.getFirst().getVersion();
+  }
+
+  /**
+   * Passes the selected versions of {@code key} to {@code action}, newest first, with duplicates.
+   */
+  public void forEachVersion(long[] key, LongConsumer action) {
+    for (findNewestVersion(key); heap.getSize() > 0; heap.skipRow()) {
+      action.accept(heap.getFirst().getVersion());
+    }
   }
 
   /** Returns a prefetcher if the page cache is missing data, or else null. */

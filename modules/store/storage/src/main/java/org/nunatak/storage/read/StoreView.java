@@ -1,6 +1,7 @@
 package org.nunatak.storage.read;
 
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.nunatak.storage.key.IndexOrder;
@@ -35,6 +36,17 @@ public interface StoreView extends AutoCloseable {
    */
   Predicate<long[]> createChangeTest(
       long afterTimestamp, long throughTimestamp, List<GraphReplacement> replacements);
+
+  /**
+   * Encodes the net change between two readable snapshots, for a prefix of {@code interval} with at
+   * most {@code keyLimit} written keys. Each row is an add or a retraction without a timestamp.
+   */
+  VersionChunk exportDifferences(
+      IndexOrder order,
+      KeyInterval interval,
+      long afterTimestamp,
+      long throughTimestamp,
+      int keyLimit);
 
   /** A statement, as its SPO key, that has appeared or disappeared. */
   record Difference(Key quad, boolean isAdded) {}
@@ -79,6 +91,9 @@ public interface StoreView extends AutoCloseable {
 
   /** Returns the oldest snapshot that can be read for all keys. */
   long getCollectedTimestamp();
+
+  /** Returns the size of the versions that only named snapshots need, by the last one that does. */
+  Map<Long, Long> getRetainedBytesBySnapshot();
 
   /**
    * Estimates the number of statements in {@code interval} without scanning it. The result is exact

@@ -3,6 +3,7 @@ package org.nunatak.storage.read;
 import java.util.List;
 import org.nunatak.storage.file.SegmentDirectory;
 import org.nunatak.storage.key.Key;
+import org.nunatak.storage.row.Retention;
 import org.nunatak.storage.segment.Segment;
 import org.nunatak.storage.state.Slice;
 
@@ -12,9 +13,9 @@ import org.nunatak.storage.state.Slice;
  *
  * @param parts non-empty, and possibly overlapping
  * @param end the exclusive end of the keys covered, never between the versions of one key
- * @param collectedTimestamp the oldest snapshot that the source could still read
+ * @param retention the snapshots that the source could still read
  */
-public record TransferChunk(List<Part> parts, Key end, long collectedTimestamp) {
+public record TransferChunk(List<Part> parts, Key end, Retention retention) {
   /** The rows [firstRow, rowLimit) of an encoded segment, as in a {@link Slice}. */
   public record Part(byte[] segment, int firstRow, int rowLimit, long loadTimestamp) {}
 
@@ -22,9 +23,9 @@ public record TransferChunk(List<Part> parts, Key end, long collectedTimestamp) 
     return parts.stream().mapToInt(part -> part.segment().length).sum();
   }
 
-  /** Returns this chunk for use at the snapshots from {@code timestamp} on. */
-  public TransferChunk raiseCollectedTimestamp(long timestamp) {
-    return new TransferChunk(parts, end, Math.max(collectedTimestamp, timestamp));
+  /** Returns this chunk for use at those of its snapshots that are in {@code limit}. */
+  public TransferChunk limitRetention(Retention limit) {
+    return new TransferChunk(parts, end, retention.intersect(limit));
   }
 
   /** Verifies and writes the parts. The caller owns one reference to the file of each slice. */

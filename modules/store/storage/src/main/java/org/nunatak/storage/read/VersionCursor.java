@@ -2,6 +2,7 @@ package org.nunatak.storage.read;
 
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 import org.nunatak.storage.key.Key;
 import org.nunatak.storage.key.KeyInterval;
 import org.nunatak.storage.row.KeyRange;
@@ -78,6 +79,21 @@ public final class VersionCursor {
       encoder.addVersion(row, getVersion());
     }
     return new StoreView.VersionChunk(encoder.finish(collectedTimestamp), end);
+  }
+
+  /**
+   * Passes the current version and the older ones of its key to {@code action}, and moves to the
+   * last.
+   */
+  public void readKeyVersions(LongConsumer action) {
+    action.accept(getVersion());
+    for (; hasOlderVersion(); heap.skipRow()) {
+      long version = heap.getFirst().getVersion();
+      if (version != getVersion()) {
+        row[Rows.VERSION_COLUMN] = version;
+        action.accept(version);
+      }
+    }
   }
 
   /** Returns whether the current row is the newest version of its key. */

@@ -5,22 +5,23 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.nunatak.storage.file.SegmentFile;
 import org.nunatak.storage.key.IndexOrder;
+import org.nunatak.storage.row.Retention;
 
 /** The segment indexes of all orders at one time. It keeps their files until its last release. */
 public final class IndexSet {
   private final List<SegmentIndex> indexes;
-  private final long collectedTimestamp;
+  private final Retention retention;
   private final AtomicInteger referenceCount = new AtomicInteger(1);
 
   /**
    * Creates a set to which the caller owns one reference.
    *
    * @param indexes the index of each {@link IndexOrder}, by ordinal
-   * @param collectedTimestamp the oldest snapshot that can still be read
+   * @param retention the snapshots that can still be read
    */
-  public IndexSet(List<SegmentIndex> indexes, long collectedTimestamp) {
+  public IndexSet(List<SegmentIndex> indexes, Retention retention) {
     this.indexes = List.copyOf(indexes);
-    this.collectedTimestamp = collectedTimestamp;
+    this.retention = retention;
     forEachFile(SegmentFile::retain);
   }
 
@@ -32,8 +33,8 @@ public final class IndexSet {
     return indexes.get(order.ordinal());
   }
 
-  public long getCollectedTimestamp() {
-    return collectedTimestamp;
+  public Retention getRetention() {
+    return retention;
   }
 
   public void forEachFile(Consumer<SegmentFile> action) {

@@ -3,6 +3,7 @@ package org.nunatak.storage.state;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -219,6 +220,34 @@ public final class SegmentIndex {
     return new SegmentIndex(partitions, result);
   }
 
+  /**
+   * Replaces consecutive history slices by retained ones, unless one of {@code inputs} has changed.
+   */
+  SegmentIndex retainHistory(List<HistorySlice> inputs, List<HistorySlice> outputs) {
+    int start = Collections.indexOfSubList(history, inputs);
+    if (start < 0) {
+      return this;
+    }
+    List<HistorySlice> entries = new ArrayList<>(history);
+    entries.subList(start, start + inputs.size()).clear();
+    entries.addAll(start, outputs);
+    // The sort is stable, so an add stays before a retraction with the same last snapshot.
+    List<HistorySlice> result =
+        new ArrayList<>(
+            entries.stream()
+                .filter(HistorySlice::isRetained)
+                .sorted(Comparator.comparingLong(HistorySlice::obsoleteTimestamp))
+                .toList());
+    long minTimestamp = result.isEmpty() ? 0 : result.getLast().obsoleteTimestamp();
+    for (HistorySlice entry : entries) {
+      if (!entry.isRetained()) {
+        long timestamp = Math.max(entry.obsoleteTimestamp(), minTimestamp);
+        result.add(new HistorySlice(entry.slice(), entry.bounds(), timestamp, false));
+      }
+    }
+    return new SegmentIndex(partitions, result);
+  }
+
   boolean hasExpiredHistory(long watermark) {
     return !history.isEmpty() && history.getFirst().obsoleteTimestamp() <= watermark;
   }
@@ -264,7 +293,7 @@ public final class SegmentIndex {
     for (HistorySlice entry : history) {
       if (entry.bounds().overlaps(interval)) {
         for (Slice part : entry.slice().subtract(range)) {
-          result.add(new HistorySlice(part, entry.obsoleteTimestamp()));
+          result.add(entry.withSlice(part));
         }
       } else {
         result.add(entry);

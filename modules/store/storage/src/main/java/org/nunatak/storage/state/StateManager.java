@@ -17,6 +17,7 @@ import org.nunatak.storage.key.Key;
 import org.nunatak.storage.key.KeyInterval;
 import org.nunatak.storage.memtable.Memtable;
 import org.nunatak.storage.memtable.MemtableView;
+import org.nunatak.storage.row.Retention;
 import org.nunatak.storage.row.Rows;
 
 /**
@@ -33,16 +34,16 @@ public final class StateManager {
     public final IndexOrder order;
     public final StoreState base;
     public final long flushedTimestamp;
-    public final long watermark;
+    public final Retention retention;
     private final List<KeyInterval> droppedIntervals = new ArrayList<>();
     private @Nullable KeyInterval lateInterval;
     private long minLateTimestamp = Long.MAX_VALUE;
 
-    private Task(IndexOrder order, StoreState base, long flushedTimestamp, long watermark) {
+    private Task(IndexOrder order, StoreState base, long flushedTimestamp, Retention retention) {
       this.order = order;
       this.base = base;
       this.flushedTimestamp = flushedTimestamp;
-      this.watermark = Math.min(watermark, flushedTimestamp);
+      this.retention = retention.limitWatermark(flushedTimestamp);
     }
 
     public SegmentIndex getIndex() {
@@ -54,7 +55,7 @@ public final class StateManager {
   private final List<Task> tasks = new CopyOnWriteArrayList<>();
   private volatile StoreState state;
   private volatile boolean isClosed;
-  private volatile long watermark;
+  private volatile Retention retention = Retention.ALL;
 
   /** Guards {@link #maxTimestamp}, and makes an insertion atomic with its comparison to that. */
   private final Object timestampLock = new Object();
@@ -66,7 +67,7 @@ public final class StateManager {
 
   public StateManager(
       List<SegmentIndex> indexes,
-      long collectedTimestamp,
+      Retention exactSnapshots,
       Function<MemtableView, Memtable> memtableFactory) {
     this.memtableFactory = memtableFactory;
     state =
@@ -74,7 +75,7 @@ public final class StateManager {
             indexes.stream()
                 .map(index -> new OrderState(index, createMemtable(), MemtableView.EMPTY))
                 .toList(),
-            collectedTimestamp);
+            exactSnapshots);
     for (SegmentIndex index : indexes) {
       maxTimestamp = Math.max(maxTimestamp, index.getMaxObsoleteTimestamp());
       for (Slice slice : index.listSlices()) {
@@ -100,7 +101,7 @@ public final class StateManager {
   }
 
   public long getWatermark() {
-    return watermark;
+    return retention.watermark();
   }
 
   /** Returns the timestamp of the newest version. */
@@ -114,13 +115,11 @@ public final class StateManager {
     return changeCount.get();
   }
 
-  /** Returns whether the watermark advanced. */
-  public boolean advanceWatermark(long timestamp) {
-    if (timestamp <= watermark) {
-      return false;
-    }
-    watermark = timestamp;
-    return true;
+  /** Stops preserving the snapshots outside {@code limit}, and returns whether there were any. */
+  public boolean limitRetention(Retention limit) {
+    Retention previous = retention;
+    retention = previous.intersect(limit);
+    return !retention.equals(previous);
   }
 
   /** Adds sorted rows with timestamps from {@code firstTimestamp} to {@code lastTimestamp}. */
@@ -148,7 +147,7 @@ public final class StateManager {
   public synchronized void addRun(IndexOrder order, List<Slice> run) {
     run.forEach(slice -> prepareSlice(order, slice));
     OrderState current = state.getOrder(order);
-    replaceOrder(order, current.withIndex(current.index().addRun(run)), 0);
+    replaceOrder(order, current.withIndex(current.index().addRun(run)), Retention.ALL);
   }
 
   public synchronized void dropInterval(IndexOrder order, KeyInterval interval) {
@@ -164,13 +163,18 @@ public final class StateManager {
                 order, state.getOrder(order).index().removeFiles(damage.fileNames()), intervals));
   }
 
+  /** Does nothing if a named snapshot may need some versions of the expired history. */
   public synchronized void removeExpiredHistory() {
-    long timestamp = watermark;
+    Retention retained = retention;
+    if (!retained.namedSnapshots().isEmpty()) {
+      return;
+    }
+    long timestamp = retained.watermark();
     for (IndexOrder order : IndexOrder.values()) {
       OrderState current = state.getOrder(order);
       if (current.index().hasExpiredHistory(timestamp)) {
         replaceOrder(
-            order, current.withIndex(current.index().removeExpiredHistory(timestamp)), timestamp);
+            order, current.withIndex(current.index().removeExpiredHistory(timestamp)), retained);
       }
     }
   }
@@ -183,23 +187,23 @@ public final class StateManager {
 
       orders.add(new OrderState(current.index(), createMemtable(), current.active().getView()));
     }
-    replaceState(orders, 0);
+    replaceState(orders, Retention.ALL);
     return Stream.of(IndexOrder.values())
-        .map(order -> beginTask(order, Long.MAX_VALUE, watermark))
+        .map(order -> beginTask(order, Long.MAX_VALUE, retention))
         .toList();
   }
 
   public synchronized Task beginTask(IndexOrder order) {
     // Read first: all versions up to the watermark are then in the memtables or in the segments.
-    long taskWatermark = watermark;
-    return beginTask(order, state.getOrder(order).getFlushedTimestamp(), taskWatermark);
+    Retention taskRetention = retention;
+    return beginTask(order, state.getOrder(order).getFlushedTimestamp(), taskRetention);
   }
 
   /**
    * Takes no lock, so that the writer does not wait for a background thread that installs a chunk.
    */
   public Task beginImport(IndexOrder order) {
-    Task task = new Task(order, retainState(), 0, 0);
+    Task task = new Task(order, retainState(), 0, Retention.ALL);
     tasks.add(task);
     return task;
   }
@@ -221,20 +225,31 @@ public final class StateManager {
       IndexOrder order, List<HistorySlice> inputs, List<Slice> run) {
     checkOpen();
     OrderState current = state.getOrder(order);
-    replaceOrder(order, current.withIndex(current.index().replaceHistory(inputs, run)), 0);
+    replaceOrder(
+        order, current.withIndex(current.index().replaceHistory(inputs, run)), Retention.ALL);
   }
 
-  public synchronized void installImport(Task task, List<Slice> slices, long collectedTimestamp) {
+  /** See {@link SegmentIndex#retainHistory}. */
+  public synchronized void installRetainedHistory(
+      Task task, List<HistorySlice> inputs, List<HistorySlice> outputs) {
+    checkOpen();
+    OrderState current = state.getOrder(task.order);
+    replaceOrder(
+        task.order,
+        current.withIndex(current.index().retainHistory(inputs, outputs)),
+        task.retention);
+  }
+
+  public synchronized void installImport(Task task, List<Slice> slices, Retention exactSnapshots) {
     importSlices(
-        task.order, Slice.subtractIntervals(slices, task.droppedIntervals), collectedTimestamp);
+        task.order, Slice.subtractIntervals(slices, task.droppedIntervals), exactSnapshots);
   }
 
   public synchronized void importSlices(
-      IndexOrder order, List<Slice> slices, long collectedTimestamp) {
+      IndexOrder order, List<Slice> slices, Retention exactSnapshots) {
     slices.forEach(slice -> prepareSlice(order, slice));
     OrderState current = state.getOrder(order);
-    replaceOrder(
-        order, current.withIndex(current.index().importSlices(slices)), collectedTimestamp);
+    replaceOrder(order, current.withIndex(current.index().importSlices(slices)), exactSnapshots);
   }
 
   public synchronized void endTask(Task task) {
@@ -259,14 +274,15 @@ public final class StateManager {
       active = active.dropInterval(interval);
       frozen = frozen.dropInterval(interval);
     }
-    replaceOrder(order, new OrderState(remaining, memtableFactory.apply(active), frozen), 0);
+    replaceOrder(
+        order, new OrderState(remaining, memtableFactory.apply(active), frozen), Retention.ALL);
     tasks.stream()
         .filter(task -> task.order == order)
         .forEach(task -> task.droppedIntervals.addAll(intervals));
   }
 
-  private Task beginTask(IndexOrder order, long flushedTimestamp, long taskWatermark) {
-    Task task = new Task(order, retainState(), flushedTimestamp, taskWatermark);
+  private Task beginTask(IndexOrder order, long flushedTimestamp, Retention taskRetention) {
+    Task task = new Task(order, retainState(), flushedTimestamp, taskRetention);
     tasks.add(task);
     return task;
   }
@@ -277,7 +293,7 @@ public final class StateManager {
     if (task.lateInterval != null) {
       index = restoreHistory(task.order, index, task.lateInterval, task.minLateTimestamp);
     }
-    replaceOrder(task.order, current.withIndex(index), rewrite.collectedTimestamp());
+    replaceOrder(task.order, current.withIndex(index), rewrite.retention());
   }
 
   private void prepareSlice(IndexOrder order, Slice slice) {
@@ -300,7 +316,7 @@ public final class StateManager {
       replaceOrder(
           order,
           current.withIndex(restoreHistory(order, current.index(), interval, minTimestamp)),
-          0);
+          Retention.ALL);
     }
   }
 
@@ -326,19 +342,17 @@ public final class StateManager {
     }
   }
 
-  private void replaceOrder(IndexOrder order, OrderState orderState, long collectedTimestamp) {
+  private void replaceOrder(IndexOrder order, OrderState orderState, Retention exactSnapshots) {
     List<OrderState> orders = new ArrayList<>(state.orders());
     orders.set(order.ordinal(), orderState);
-    replaceState(orders, collectedTimestamp);
+    replaceState(orders, exactSnapshots);
     changeCount.incrementAndGet();
   }
 
-  private void replaceState(List<OrderState> orders, long collectedTimestamp) {
+  private void replaceState(List<OrderState> orders, Retention exactSnapshots) {
     checkOpen();
     StoreState previous = state;
-    state =
-        StoreState.create(
-            orders, Math.max(collectedTimestamp, previous.indexSet().getCollectedTimestamp()));
+    state = StoreState.create(orders, previous.indexSet().getRetention().intersect(exactSnapshots));
     previous.indexSet().release();
   }
 

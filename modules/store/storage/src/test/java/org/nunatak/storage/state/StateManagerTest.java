@@ -14,6 +14,7 @@ import org.nunatak.storage.file.SegmentDirectory;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.memtable.Memtable;
 import org.nunatak.storage.read.SourceSelector;
+import org.nunatak.storage.row.Retention;
 import org.nunatak.storage.row.Rows;
 import org.nunatak.storage.row.VersionFilter;
 
@@ -28,7 +29,7 @@ class StateManagerTest {
   private final StateManager states =
       new StateManager(
           Collections.nCopies(IndexOrder.values().length, SegmentIndex.EMPTY),
-          0,
+          Retention.ALL,
           view -> new Memtable(view, SEGMENT_ROW_COUNT, Runnable::run));
 
   @Test
@@ -84,6 +85,6 @@ class StateManagerTest {
   }
 
   private VersionRewriter createRewriter(StateManager.Task task) {
-    return new VersionRewriter(directory, SEGMENT_ROW_COUNT, task.watermark, task.flushedTimestamp);
+    return new VersionRewriter(directory, SEGMENT_ROW_COUNT, task.retention, task.flushedTimestamp);
   }
 }
