@@ -51,13 +51,14 @@ public final class Main {
     return CommandLine.ExitCode.SOFTWARE;
   }
 
-  /** Creates the parser. Only the command that {@code arguments} names is loaded, if it exists. */
+  /** Creates the parser. Only the commands that {@code arguments} needs are loaded. */
   static CommandLine createCommandLine(String... arguments) {
     CommandLine commandLine = new CommandLine(new Main());
     Map<String, Class<?>> commands = Commands.listCommands();
-    boolean commandKnown = arguments.length > 0 && commands.containsKey(arguments[0]);
+    boolean needsAllCommands =
+        arguments.length == 0 || arguments[0].equals("help") || !commands.containsKey(arguments[0]);
     commands.forEach((name, type) -> {
-      if (!commandKnown || name.equals(arguments[0])) {
+      if (needsAllCommands || name.equals(arguments[0])) {
         commandLine.addSubcommand(name, type);
       }
     });

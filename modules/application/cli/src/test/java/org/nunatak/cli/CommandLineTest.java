@@ -37,6 +37,12 @@ class CommandLineTest {
   }
 
   @Test
+  void helpDescribesTheOtherCommands() throws Exception {
+    assertThat(program.runSuccessfully("bin/nunatak help")).contains("server", "query");
+    assertThat(program.runSuccessfully("bin/nunatak help load")).contains("Usage: nunatak load");
+  }
+
+  @Test
   void restartsWipedNodesGrowsAndShrinks() throws Exception {
     program.runSuccessfully(
         """
