@@ -113,6 +113,7 @@ An entry describes the code as it was at the time; [docs/](../README.md#document
 
 - [Baseline](baseline.md)
 - [Scaling to 201 machines](scale.md)
+- [Runs of the stand-in on separate machines](stand-in-runs.md)
 - [Measurements up to release 0.1.0](earlier-measurements.md)
 - [Measurements during the work on 0.2.0](version-comparisons.md)
 - [What the fixes of 0.3.0 cost](cost-of-fixes.md)

@@ -38,6 +38,7 @@ class Options:
     server_options: list[str]
     generate_options: list[str]
     bench_options: list[str]
+    profiler: str | None
     triples: int
     warmup: int
     duration: int
@@ -94,6 +95,7 @@ def parse_options(description: str, step_names: list[str], default_steps: list[s
     add("--server-options", type=shlex.split, default="", help="passed to 'nunatak server'")
     add("--generate-options", type=shlex.split, default="", help="passed to 'nunatak generate'")
     add("--bench-options", type=shlex.split, default="", help="passed to 'nunatak bench'")
+    add("--profiler", help="a command that gets each measured step and a node's process ID")
     add("--triples", type=int, default=2_000_000_000, help="size of the graph")
     add("--warmup", type=int, default=20, help="unmeasured seconds of each workload")
     add("--duration", type=int, default=60, help="measured seconds of each workload")

@@ -56,7 +56,7 @@ class Host:
         else:
             tasks = self._create_driver_tasks(step, victims, result, deadline)
             if self._nodes:
-                tasks += self._create_node_tasks(step, victims, result)
+                tasks += self._create_node_tasks(step, victims, result, deadline)
         with ThreadPoolExecutor(len(tasks) + 1) as executor:
             for future in [executor.submit(task) for task in tasks]:
                 if error := future.exception():
@@ -133,7 +133,7 @@ class Host:
         return tasks
 
     def _create_node_tasks(
-        self, step: str, victims: list[str], result: Result
+        self, step: str, victims: list[str], result: Result, deadline: float
     ) -> list[Callable[[], None]]:
         options = self._options
         delay = options.warmup + DRIVER_START_SECONDS if WORKLOADS[step].streams else 0
@@ -156,4 +156,10 @@ class Host:
                 if str(node.address) in victims:
                     node.send_signal(signal.SIGKILL)
 
-        return [measure_counters, measure_network, kill_victims]
+        def run_profiler() -> None:
+            if options.profiler and (process_id := self._nodes[0].find_process_id()):
+                time.sleep(delay)
+                command = f"{options.profiler} {step} {process_id}"
+                self._client.run_command(command, "profiler", deadline)
+
+        return [measure_counters, measure_network, kill_victims, run_profiler]

@@ -1,0 +1,27 @@
+# Runs of the stand-in on separate machines
+
+## 24 machines, before the first run on 200
+
+**Question.** 24 nodes saturate 32 cores, so their times there say little. With four cores each: where does a commit's time go, now that three voters are dedicated;
+do column copies settle at the stand-in's density of 10 million triples per node; what limits the peak; and which large queries stay slow? The script has also never run on separate machines.
+
+One run of 878b7098: 24 machines and two drivers of 4 cores, 250 million triples, TLS, `--memory 8g --max-local-copy-size 900m`. It cost 21 core-hours. No checked answer was wrong; most analytic answers were not checked.
+
+| p50; p99 in ms | Queries | Commits | Two bare rounds | MB/s sent by all |
+|---|---|---|---|---|
+| 4,000 queries/s alone | 10.2; 41 | | 6.8; 27 | 114 |
+| 2,000 commits/s alone | | 23.8; 49 | 5.9; 18 | 162 |
+| Both, 30 to 50 s after the load | 42.5; 150 | 74.8; 1,253 | 10.2; 34 | 1,187 |
+| Both, after the copies had settled, twice | 16.4; 177 and 18.0; 73 | 31.1; 578 and 45.3; 119 | 7.2; 29 | 344 and 254 |
+| The working day | 22.1; 98 | 50.4; 1,028 | 9.3; 39 | 1,112 |
+| The same while a zone was killed | 32.6; 144 | 1,827/s, with a growing backlog; longest gap 572 | 10.6; 62 | 1,079 |
+
+The peaks of 800 clients were 28,800 queries/s, at 1.09 ms of CPU each, and 10,700 commits/s. Analytic queries had a geometric mean of 235 ms alone and 875 in the working day.
+The machines are joined by tunnels on their own cores, whose traffic the bytes include.
+
+- **An idle core is no spare capacity.** The machines were at most 65% busy, yet background bytes nearly doubled the bare round trip, and a commit has five of those.
+- Column copies settled in about 130 s, and 89% of the queries were forwarded, also beside the load. A query made 1.2 read calls.
+- Row terms took 7 cores for three minutes and over one core afterwards, although few queries still needed them.
+- Snapshot probes were 60% of all messages with queries alone. Beside them, a commit's replication took 6 to 11 ms in place of 3.9.
+- The leader handed over once in the working day, as a slow leader.
+- The text index took as much disk as the replicas.
