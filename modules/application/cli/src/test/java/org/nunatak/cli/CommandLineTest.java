@@ -152,6 +152,32 @@ class CommandLineTest {
   }
 
   @Test
+  void restrictsAUserToTheGraphsOfARole() throws Exception {
+    String environment =
+        "export NUNATAK_ENDPOINT=https://localhost:$PORT NUNATAK_CA_FILE=secrets/ca.pem NUNATAK_TOKEN_FILE=secrets/ada.token\n";
+    String output =
+        program.runSuccessfully(
+            environment
+                + """
+                bin/nunatak credentials create secrets
+                bin/nunatak credentials add-user secrets ada --role restricted
+                bin/nunatak cluster start --nodes 1 --data-dir my-cluster --base-port $PORT --memory 512m \\
+                  --credentials secrets/node
+                bin/nunatak roles set team --user ada --write 'urn:own:*' --token-file secrets/admin.token
+                bin/nunatak roles list --token-file secrets/admin.token
+                echo '<urn:s> <urn:p> 1 .' | bin/nunatak load --format turtle --graph urn:own:1 -
+                bin/nunatak export
+                """);
+
+    assertThat(output).containsPattern("team +ada +- +urn:own:").contains("<urn:own:1> .");
+    assertThat(
+            program.runFailing(
+                environment
+                    + "bin/nunatak roles remove team --token-file secrets/admin.token; bin/nunatak export"))
+        .contains("no role gives user ada read access");
+  }
+
+  @Test
   void reportsMistakesWithoutStackTraces() throws Exception {
     assertThat(program.runFailing("bin/nunatak query 'ASK {}'"))
         .contains("cannot connect to http://127.0.0.1:" + program.getBasePort());

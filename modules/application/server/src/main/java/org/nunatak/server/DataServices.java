@@ -10,6 +10,7 @@ import org.nunatak.admin.AdminService;
 import org.nunatak.admin.GraphExporter;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.load.service.LoadService;
+import org.nunatak.load.service.LoadSigner;
 import org.nunatak.load.write.BulkWriters;
 import org.nunatak.load.write.GraphScanner;
 import org.nunatak.node.Node;
@@ -46,6 +47,7 @@ final class DataServices implements AutoCloseable {
       Node node,
       SharedSettings settings,
       DataDirectory dataDirectory,
+      LoadSigner loadSigner,
       RunningRequests runningRequests,
       MeterRegistry registry,
       Routes routes)
@@ -64,7 +66,8 @@ final class DataServices implements AutoCloseable {
     node.getStoreMaintenance().setLoadThreadLimit(bulkWriters::getMergeThreadLimit);
     GraphScanner graphScanner = new GraphScanner(gateway);
     closer.register(graphScanner::close);
-    loadService = new LoadService(bulkWriters, graphScanner, settings.loadTimeout, node::isReady);
+    loadService =
+        new LoadService(bulkWriters, graphScanner, settings.loadTimeout, node::isReady, loadSigner);
     closer.register(loadService::close);
     new LoadRoutes(loadService).addTo(routes);
 

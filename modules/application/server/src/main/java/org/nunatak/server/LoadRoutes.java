@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.PushbackInputStream;
 import org.nunatak.load.protocol.RequestFrames;
 import org.nunatak.load.service.LoadService;
+import org.nunatak.load.service.LoadUser;
 import org.nunatak.server.http.HttpExchange;
 import org.nunatak.server.http.Role;
 import org.nunatak.server.http.Routes;
@@ -37,7 +38,9 @@ public final class LoadRoutes {
         new PushbackInputStream(exchange.openRequestBody(), Integer.BYTES)) {
       // A document follows its request, and is parsed in the memory of loads.
       exchange.reserveMemory(HELD_BYTES_PER_REQUEST_BYTE * RequestFrames.peekRequestLength(body));
-      response = service.handleRequest(methodName, body, exchange.getPrincipal().name());
+      response =
+          service.handleRequest(
+              methodName, body, new LoadUser(exchange.getPrincipal().name(), exchange.getAccess()));
     }
     exchange.openResponseBody(MEDIA_TYPE).write(response);
   }

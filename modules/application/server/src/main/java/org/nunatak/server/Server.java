@@ -7,6 +7,7 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Objects;
@@ -23,6 +24,7 @@ import java.util.stream.Stream;
 import javax.net.ssl.KeyManagerFactory;
 import org.apache.jena.sys.JenaSystem;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.load.service.LoadSigner;
 import org.nunatak.node.Node;
 import org.nunatak.node.NodeFactory;
 import org.nunatak.node.NodeSettings;
@@ -222,7 +224,13 @@ public final class Server implements AutoCloseable {
     RunningRequests runningRequests = new RunningRequests(settings.shared.maximumRequestTimeout);
     DataServices services =
         new DataServices(
-            startedNode, settings.shared, dataDirectory, runningRequests, registry, routes);
+            startedNode,
+            settings.shared,
+            dataDirectory,
+            createLoadSigner(),
+            runningRequests,
+            registry,
+            routes);
     closer.register(services::close);
     StatusService statusService =
         new StatusService(
@@ -321,6 +329,15 @@ public final class Server implements AutoCloseable {
         },
         UserFile.RELOAD_INTERVAL);
     return new AccessPolicy(directory, settings.shared.anonymousRole, allowedOrigins, allowedHosts);
+  }
+
+  /** A node without credentials has no restricted users, and so needs no secret. */
+  private LoadSigner createLoadSigner() throws IOException {
+    Path directory = settings.shared.credentialsDirectory;
+    return new LoadSigner(
+        directory == null
+            ? new byte[0]
+            : NodeCredentials.findCredentials(directory).readSharedSecret());
   }
 
   private void monitorCertificates(NodeCredentials credentials) throws IOException {

@@ -1,16 +1,28 @@
 package org.nunatak.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.HttpServer;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.SubmissionPublisher;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -19,7 +31,13 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.gateway.commit.Transaction;
+import org.nunatak.load.client.BulkLoad;
+import org.nunatak.load.client.LoadConnection;
+import org.nunatak.load.client.LoadOptions;
 import org.nunatak.load.parse.PatchParser;
+import org.nunatak.load.parse.RdfFormat;
+import org.nunatak.load.protocol.LoadMethods;
+import org.nunatak.runtime.StoreException;
 import org.nunatak.server.http.HttpExchange;
 import org.nunatak.server.http.Json;
 import org.nunatak.server.http.Role;
@@ -47,15 +65,22 @@ class GraphPermissionsTest {
   private static final String ALL_QUADS =
       "SELECT * { { ?s ?p ?o } UNION { GRAPH ?g { ?s ?p ?o } } }";
 
+  private static final String OWN_QUAD = "<urn:s> <urn:p> <urn:o> <urn:own:2> .\n";
+  private static final String HIDDEN_QUAD = "<urn:x:b> <urn:x:next> <urn:x:c> <urn:hidden:1> .\n";
+  private static final RemoteServer REMOTE = new RemoteServer();
+
   @RegisterExtension
   static final ClusterExtension CLUSTER =
       ClusterExtension.createSecuredCluster(3)
+          .withSetting("allowed-remote-hosts", REMOTE.getAddress())
           .withSetting("replication-factor", "1")
           .withSetting("max-local-copy-size", "0")
           .withSetting("distributed-queries", "always");
 
   @RegisterExtension
-  static final ClusterExtension REFERENCE = ClusterExtension.createSecuredCluster(1);
+  static final ClusterExtension REFERENCE =
+      ClusterExtension.createSecuredCluster(1)
+          .withSetting("allowed-remote-hosts", REMOTE.getAddress());
 
   private static TestClient admin;
   private static TestClient ada;
@@ -67,6 +92,11 @@ class GraphPermissionsTest {
     REFERENCE.addUser("ada", Role.WRITE);
     admin = CLUSTER.createClient(0, "admin");
     ada = CLUSTER.createClient(1, "ada");
+  }
+
+  @AfterAll
+  static void stopRemoteServer() {
+    REMOTE.server.stop(0);
   }
 
   @BeforeEach
@@ -204,24 +234,98 @@ class GraphPermissionsTest {
 
   @Test
   void checksTheGraphsThatDocumentsName() throws Exception {
-    String ownQuad = "<urn:s> <urn:p> <urn:o> <urn:own:2> .\n";
-    String hiddenQuad = "<urn:x:b> <urn:x:next> <urn:x:c> <urn:hidden:1> .\n";
-    String bulkQuads = ownQuad.repeat(Transaction.QUAD_LIMIT + 1);
+    String bulkQuads = OWN_QUAD.repeat(Transaction.QUAD_LIMIT + 1);
     for (String quads :
-        List.of(hiddenQuad, "<urn:s> <urn:p> <urn:o> _:graph .", bulkQuads + hiddenQuad)) {
+        List.of(HIDDEN_QUAD, "<urn:s> <urn:p> <urn:o> _:graph .", bulkQuads + HIDDEN_QUAD)) {
       assertRefused((client, _) -> sendQuads(client, "POST", "/data", quads));
       assertRefused(
-          (client, _) -> sendQuads(client, "PUT", "/data?graph=urn:own:2", ownQuad + quads));
+          (client, _) -> sendQuads(client, "PUT", "/data?graph=urn:own:2", OWN_QUAD + quads));
     }
     assertRefused((client, _) -> client.sendRequest("DELETE", "/data?graph=urn:hidden:1"));
     assertRefused((client, _) -> client.sendRequest("DELETE", "/data?default"));
-    assertRefused((client, _) -> sendPatch(client, "A " + ownQuad + "D " + hiddenQuad));
+    assertRefused((client, _) -> sendPatch(client, "A " + OWN_QUAD + "D " + HIDDEN_QUAD));
 
     compareResponses((client, _) -> sendQuads(client, "POST", "/data", bulkQuads));
-    compareResponses((client, _) -> sendPatch(client, "D " + ownQuad));
-    compareResponses((client, _) -> sendQuads(client, "PUT", "/data?graph=urn:own:2", ownQuad));
+    compareResponses((client, _) -> sendPatch(client, "D " + OWN_QUAD));
+    compareResponses((client, _) -> sendQuads(client, "PUT", "/data?graph=urn:own:2", OWN_QUAD));
     compareResponses((client, _) -> client.sendRequest("DELETE", "/data?graph=urn:own:1"));
     compareContents();
+  }
+
+  @Test
+  void sendsNoHiddenTermToAService() throws Exception {
+    String query =
+        "SELECT * { GRAPH ?g { ?s :label ?label } SERVICE <http://%s/sparql> { ?x :names ?label } }"
+            .formatted(REMOTE.getAddress());
+
+    assertThat(compareResponses((client, _) -> client.sendQuery(PREFIXES + query)))
+        .startsWith("200")
+        .contains("aspirin");
+    assertThat(REMOTE.requests).isNotEmpty().noneMatch(request -> request.contains("secret"));
+    assertRefused((client, _) ->
+        client.sendUpdate(
+            "LOAD SILENT <http://%s/hidden.nq> INTO GRAPH <urn:own:1>"
+                .formatted(REMOTE.getAddress())));
+  }
+
+  @Test
+  void loadsOnlyIntoWritableGraphs() throws Exception {
+    List<String> hiddenRows = selectHiddenRows();
+    assertThatThrownBy(() -> replaceGraph(ada, "urn:own:2", OWN_QUAD + HIDDEN_QUAD))
+        .hasMessageContaining("may write graph <urn:hidden:1>");
+    assertThatThrownBy(() -> replaceGraph(ada, "urn:hidden:1", HIDDEN_QUAD))
+        .hasMessageContaining("may write graph <urn:hidden:1>");
+    compareContents();
+
+    for (TestClient client : List.of(ada, REFERENCE.createClient(0, "ada"))) {
+      assertThat(
+              replaceGraph(client, "urn:own:1", "<urn:s> <urn:p> <urn:o> .\n" + OWN_QUAD)
+                  .retractedCount())
+          .hasValue(2);
+    }
+    compareContents();
+    assertThat(selectHiddenRows()).isEqualTo(hiddenRows);
+  }
+
+  @Test
+  void refusesLoadMessagesAboutOtherUsersGraphsCommitsAndLoads() throws Exception {
+    LoadConnection own = new Connection(ada);
+    LoadConnection other = new Connection(CLUSTER.createClient(1, "admin"));
+    long hiddenGraphId =
+        other.call(
+            LoadMethods.INTERN_GRAPH, new LoadMethods.GraphName("urn:hidden:1"), Duration.ZERO);
+    long hiddenCommit = commitUpdate(admin, "CLEAR DEFAULT");
+    long ownSession = own.call(LoadMethods.OPEN_SESSION, 1L, Duration.ZERO).sessionId();
+    long otherSession = other.call(LoadMethods.OPEN_SESSION, 2L, Duration.ZERO).sessionId();
+    LoadMethods.MemberState state =
+        new LoadMethods.MemberState(
+            new LoadMethods.Membership("nightly", 0, 1),
+            1,
+            1,
+            false,
+            null,
+            null,
+            new LoadMethods.GroupLoad(1, List.of(1L), ""),
+            null,
+            "abort");
+
+    for (long graphId : new long[] {hiddenGraphId, 0}) {
+      assertThatThrownBy(() ->
+              own.call(
+                  LoadMethods.RETRACT_GRAPHS,
+                  new LoadMethods.GraphRetraction(ownSession, new long[] {graphId}, 0),
+                  Duration.ZERO))
+          .hasMessageStartingWith("403")
+          .hasMessageNotContaining("hidden");
+    }
+    assertThatThrownBy(() -> own.call(LoadMethods.COUNT_RETRACTIONS, hiddenCommit, Duration.ZERO))
+        .hasMessageStartingWith("403");
+    assertThatThrownBy(() -> own.call(LoadMethods.SYNCHRONIZE, state, Duration.ZERO))
+        .hasMessageStartingWith("403");
+    assertThatThrownBy(() -> own.call(LoadMethods.SORT_SESSION, otherSession, Duration.ZERO))
+        .hasMessageContaining("has expired");
+    own.call(LoadMethods.CLOSE_SESSION, ownSession, Duration.ZERO);
+    other.call(LoadMethods.CLOSE_SESSION, otherSession, Duration.ZERO);
   }
 
   @Test
@@ -392,6 +496,113 @@ class GraphPermissionsTest {
       body.submit(StandardCharsets.UTF_8.encode("<urn:s> <urn:p> 1 ."));
       body.close();
       response.join();
+    }
+  }
+
+  /** A SPARQL endpoint that records its requests, and a document that names a hidden graph. */
+  private static final class RemoteServer {
+    final Queue<String> requests = new ConcurrentLinkedQueue<>();
+    final HttpServer server;
+
+    RemoteServer() {
+      try {
+        server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+      } catch (IOException failure) {
+        throw new UncheckedIOException(failure);
+      }
+      serveText("/hidden.nq", "application/n-quads", HIDDEN_QUAD);
+      serveText(
+          "/sparql",
+          "application/sparql-results+json",
+          """
+          {"head": {"vars": ["label"]}, "results": {"bindings": [
+            {"label": {"type": "literal", "value": "aspirin"}},
+            {"label": {"type": "literal", "value": "secret aspirin"}}]}}\
+          """);
+      server.start();
+    }
+
+    String getAddress() {
+      return "127.0.0.1:" + server.getAddress().getPort();
+    }
+
+    private void serveText(String path, String mediaType, String text) {
+      server.createContext(
+          path,
+          exchange -> {
+            try (exchange) {
+              requests.add(
+                  exchange.getRequestURI()
+                      + new String(
+                          exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8));
+              exchange.getResponseHeaders().set("Content-Type", mediaType);
+              exchange.sendResponseHeaders(200, 0);
+              exchange.getResponseBody().write(text.getBytes(StandardCharsets.UTF_8));
+            }
+          });
+    }
+  }
+
+  /** Sends the requests of a loader over HTTP. */
+  private record Connection(TestClient client) implements LoadConnection {
+    @Override
+    public byte[] sendRequest(String methodName, BodyWriter writer, Duration timeout) {
+      ByteArrayOutputStream body = new ByteArrayOutputStream();
+      try {
+        writer.writeBody(body);
+        HttpResponse<byte[]> response =
+            client
+                .client()
+                .send(
+                    client
+                        .createRequest(LoadRoutes.PATH_PREFIX + methodName)
+                        .POST(HttpRequest.BodyPublishers.ofByteArray(body.toByteArray()))
+                        .build(),
+                    HttpResponse.BodyHandlers.ofByteArray());
+        if (response.statusCode() != 200) {
+          throw new StoreException(
+              StoreException.Code.INVALID_INPUT,
+              response.statusCode() + " " + new String(response.body(), StandardCharsets.UTF_8));
+        }
+        return response.body();
+      } catch (IOException | InterruptedException failure) {
+        throw new StoreException(StoreException.Code.UNAVAILABLE, failure.toString());
+      }
+    }
+
+    @Override
+    public LoadConnection connectTo(String url) {
+      return new Connection(new TestClient(client.client(), url, client.commonHeaders()));
+    }
+
+    @Override
+    public String getUrl() {
+      return client.url();
+    }
+  }
+
+  private static BulkLoad.Result replaceGraph(TestClient client, String graphIri, String quads)
+      throws Exception {
+    LoadOptions options =
+        new LoadOptions(
+            RdfFormat.NQUADS,
+            graphIri,
+            null,
+            List.of(),
+            true,
+            false,
+            null,
+            null,
+            null,
+            LoadOptions.DEFAULT_PART_BYTE_COUNT);
+    try (BulkLoad load =
+        new BulkLoad(
+            new Connection(client),
+            List.of("-"),
+            new ByteArrayInputStream(quads.getBytes(StandardCharsets.UTF_8)),
+            options,
+            _ -> {})) {
+      return load.run();
     }
   }
 

@@ -28,10 +28,13 @@ import org.apache.jena.graph.NodeFactory;
 import org.apache.jena.riot.out.NodeFmtLib;
 import org.apache.jena.sparql.core.Quad;
 import org.nunatak.gateway.Gateway;
+import org.nunatak.gateway.access.GraphAccess;
 import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.load.client.LoadConnection;
 import org.nunatak.load.protocol.LoadMethods;
 import org.nunatak.load.service.LoadService;
+import org.nunatak.load.service.LoadSigner;
+import org.nunatak.load.service.LoadUser;
 import org.nunatak.load.write.BulkWriters;
 import org.nunatak.load.write.GraphScanner;
 import org.nunatak.node.LocalCluster;
@@ -102,7 +105,8 @@ public final class TestCluster implements AutoCloseable {
               writers.getLast(),
               scanners.getLast(),
               loadTimeout,
-              () -> !partitionedNodes.contains(nodeIndex)));
+              () -> !partitionedNodes.contains(nodeIndex),
+              new LoadSigner(new byte[0])));
     }
   }
 
@@ -319,7 +323,9 @@ public final class TestCluster implements AutoCloseable {
             body.writeBody(request);
             InputStream input =
                 new ByteArrayInputStream(requestFilter.apply(methodName, request.toByteArray()));
-            return services.get(index).handleRequest(methodName, input, "loader");
+            return services
+                .get(index)
+                .handleRequest(methodName, input, new LoadUser("loader", GraphAccess.UNRESTRICTED));
           });
       Thread.startVirtualThread(task);
       try {

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.node.ForcedRecovery;
+import org.nunatak.protocol.AccessRules;
 import org.nunatak.protocol.ClusterStatus;
 import org.nunatak.protocol.NodeInfo;
 import org.nunatak.simulatedruntime.Simulation;
@@ -51,6 +52,21 @@ final class ForcedRecoveryTest {
     simulation.runFor(Duration.ofSeconds(10));
 
     assertThat(replacement.getSession().getNode().isReady()).isTrue();
+  }
+
+  @Test
+  void keepsTheRoles() {
+    startFilledCluster(3);
+    Member survivor = cluster.listMembers().get(1);
+    AccessRules rules = AccessRulesTest.createRules(1);
+    simulation.await(
+        AccessRulesTest.getService(survivor).commitRules(rules, AccessRulesTest.TIMEOUT));
+    simulation.runFor(Duration.ofSeconds(1));
+
+    recoverCluster(List.of(survivor));
+    recovery.awaitSettled();
+
+    assertThat(simulation.await(AccessRulesTest.requestRules(survivor))).isEqualTo(rules);
   }
 
   @Test

@@ -18,21 +18,17 @@ public final class GrantAuthorizer {
    * The routes whose handlers keep to {@link HttpExchange#getAccess}. Any other needs its role on
    * all graphs. An addition needs a case in {@code GraphPermissionsTest}.
    */
-  private static final ImmutableSetMultimap<String, String> SCOPED_METHODS_BY_PATH =
+  private static final ImmutableSetMultimap<String, String> SCOPED_PATHS_BY_METHOD =
       ImmutableSetMultimap.<String, String>builder()
-          .putAll("/sparql", "GET", "POST")
-          .putAll("/update", "POST")
-          .putAll("/data", "GET", "PUT", "POST", "DELETE")
-          .putAll("/data/*", "GET", "PUT", "POST", "DELETE")
-          .putAll("/patch", "POST")
-          .putAll("/export", "GET")
-          .putAll("/changes", "GET")
-          .putAll("/revert", "POST")
-          .putAll("/undo", "POST")
-          .putAll("/status", "GET")
-          .putAll("/session", "GET")
-          .putAll("/running", "GET")
-          .putAll("/cancel", "POST")
+          .putAll("GET", "/sparql", "/data", "/data/*", "/export", "/changes")
+          .putAll("GET", "/status", "/session", "/running")
+          .putAll("PUT", "/data", "/data/*")
+          .putAll("DELETE", "/data", "/data/*")
+          .putAll("POST", "/sparql", "/update", "/data", "/data/*", "/patch")
+          .putAll("POST", "/revert", "/undo", "/cancel")
+          .putAll("POST", "/load/nodes", "/load/open", "/load/poll", "/load/part", "/load/intern")
+          .putAll("POST", "/load/retract", "/load/snapshot", "/load/count", "/load/sort")
+          .putAll("POST", "/load/stage", "/load/close", "/load/synchronize")
           .build();
 
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
@@ -58,7 +54,7 @@ public final class GrantAuthorizer {
             permissions.readable(),
             permissions.writable(),
             () -> checkNotRevoked(principal, permissions)));
-    if (SCOPED_METHODS_BY_PATH.containsEntry(route.path(), route.method())) {
+    if (SCOPED_PATHS_BY_METHOD.containsEntry(route.method(), route.path())) {
       exchange.requireRoleOnSomeGraph(route.role());
     } else {
       exchange.requireRole(route.role());

@@ -26,6 +26,11 @@ public record NodeCredentials(Path directory) {
     return MutualTls.load(readKeyManagers(), getCaFile());
   }
 
+  /** Returns bytes that every node has and no client does. */
+  public byte[] readSharedSecret() throws IOException {
+    return Files.readAllBytes(getKeyFile());
+  }
+
   public Path getCaFile() {
     return directory.resolve("ca.pem");
   }

@@ -85,6 +85,13 @@ function formatLoadRate(load) {
 
 /** Sizes and the snapshot come from the leader. */
 function showSummary(status) {
+  // Only the report for a restricted user has no nodes.
+  const isRestricted = status.nodes.length === 0;
+  for (const panel of document.querySelectorAll("#cluster-panels .panel")) panel.hidden = isRestricted;
+  if (isRestricted) {
+    showFigures({ "Cluster figures": "Need read access to all graphs", Snapshot: status.leader ? formatCount(status.snapshot) : UNKNOWN });
+    return;
+  }
   showFigures({
     State: status.leader ? (status.settled ? "Settled" : createAlert("Not settled")) : createAlert("No leader"),
     "Reachable nodes": `${status.nodes.filter((node) => node.reachable).length} of ${status.nodes.length}`,

@@ -71,14 +71,15 @@ public record AccessService(GatewayContext context, SnapshotService snapshots) {
       change.accept(rolesByName);
       AccessRules changed =
           new AccessRules(current.revision() + 1, List.copyOf(rolesByName.values()));
-      if (changed.roles().equals(current.roles()) || commitRules(changed, deadline)) {
+      if (changed.roles().equals(current.roles())
+          || Futures.await(commitRules(changed, deadline.getRemaining()))) {
         return;
       }
     }
   }
 
   /** Returns false if a concurrent change has taken the revision of {@code rules}. */
-  private boolean commitRules(AccessRules rules, Deadline deadline) {
+  public CompletableFuture<Boolean> commitRules(AccessRules rules, Duration timeout) {
     int byteCount = AccessRules.CODEC.encode(rules).length;
     if (byteCount > RULE_BYTE_LIMIT) {
       throw new StoreException(
@@ -86,7 +87,6 @@ public record AccessService(GatewayContext context, SnapshotService snapshots) {
           "the roles would take %d bytes, and the limit is %d; grant prefixes in place of single graphs"
               .formatted(byteCount, RULE_BYTE_LIMIT));
     }
-    return Futures.await(
-        context.leader().call(LeaderMethods.SET_ACCESS_RULES, rules, deadline.getRemaining()));
+    return context.leader().call(LeaderMethods.SET_ACCESS_RULES, rules, timeout);
   }
 }

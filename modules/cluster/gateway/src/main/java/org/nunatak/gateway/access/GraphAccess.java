@@ -64,8 +64,7 @@ public record GraphAccess(GraphScope readable, GraphScope writable, Runnable rev
               .mapToLong(row -> quads[row * WIDTH + WIDTH - 1])
               .filter(id -> id >= 0 && !TermIds.isLocal(id))
               .toArray();
-      if (filter.selectRows(graphIds, graphIds.length, new int[graphIds.length])
-          < graphIds.length) {
+      if (!filter.includesGraphs(graphIds)) {
         long graphId =
             Arrays.stream(graphIds)
                 .filter(id -> !filter.includesGraph(id))
@@ -74,6 +73,13 @@ public record GraphAccess(GraphScope readable, GraphScope writable, Runnable rev
         throw createRefusal(describeGraph(dictionary.getTerms(new long[] {graphId}, 1), 0));
       }
     };
+  }
+
+  /** Checks IDs that a client has sent. Naming their terms would let it read the lexicon. */
+  public void checkWritableIds(long[] graphIds, TermDictionary dictionary) {
+    if (!new GraphFilter(writable, dictionary).includesGraphs(graphIds)) {
+      throw createRefusal("a graph that this load replaces");
+    }
   }
 
   private static String describeGraph(TermBatch names, int index) {

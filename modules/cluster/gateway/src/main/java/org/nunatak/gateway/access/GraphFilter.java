@@ -61,7 +61,11 @@ public final class GraphFilter {
   }
 
   public boolean includesGraph(long graphId) {
-    return scope.includesAll() || selectRows(new long[] {graphId}, 1, new int[1]) == 1;
+    return scope.includesAll() || includesGraphs(new long[] {graphId});
+  }
+
+  public boolean includesGraphs(long[] graphIds) {
+    return selectRows(graphIds, graphIds.length, new int[graphIds.length]) == graphIds.length;
   }
 
   /** Returns those of {@code quads} whose graphs are included. */

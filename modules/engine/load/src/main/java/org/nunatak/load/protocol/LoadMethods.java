@@ -150,8 +150,9 @@ public final class LoadMethods {
    * one that a member has reported, so all stage into the same.
    *
    * @param processIds by the index of their shard
+   * @param signature proves that a node began the load for this restricted user; else empty
    */
-  public record GroupLoad(long loadId, List<Long> processIds) {}
+  public record GroupLoad(long loadId, List<Long> processIds, String signature) {}
 
   /**
    * The progress of a loader.

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.bulk.BulkCommit;
@@ -47,6 +48,7 @@ final class LoadGroup {
   private final Duration memberTimeout;
   private final int memberCount;
   private final String user;
+  private final LongFunction<String> loadSigner;
   private final long startNanos = System.nanoTime();
   private final Map<Integer, MemberState> statesByShard = new TreeMap<>();
 
@@ -73,7 +75,13 @@ final class LoadGroup {
   private @Nullable Failure failure;
 
   /** The load is attributed to {@code user}, who runs the first loader to arrive. */
-  LoadGroup(Gateway gateway, int memberCount, Duration memberTimeout, String user) {
+  LoadGroup(
+      Gateway gateway,
+      int memberCount,
+      Duration memberTimeout,
+      String user,
+      LongFunction<String> loadSigner) {
+    this.loadSigner = loadSigner;
     this.user = user;
     timelines = gateway.getTimelines();
     commits = gateway.getBulkCommits();
@@ -268,7 +276,8 @@ final class LoadGroup {
     observeCommit(newCommit);
     newCommit
         .getLoadId()
-        .thenAccept(loadId -> offerLoad(newCommit, new GroupLoad(loadId, processIds)));
+        .thenAccept(loadId ->
+            offerLoad(newCommit, new GroupLoad(loadId, processIds, loadSigner.apply(loadId))));
   }
 
   private void observeCommit(BulkCommit newCommit) {

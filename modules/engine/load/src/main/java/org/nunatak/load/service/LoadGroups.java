@@ -6,10 +6,12 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.load.protocol.LoadMethods.GroupState;
 import org.nunatak.load.protocol.LoadMethods.MemberState;
 import org.nunatak.protocol.Futures;
+import org.nunatak.protocol.GraphScope;
 import org.nunatak.protocol.RetryPolicy;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.RpcMethod;
@@ -25,18 +27,29 @@ final class LoadGroups implements AutoCloseable {
   /** Shorter than the time for which a loader waits for the forwarding node. */
   private static final Duration FORWARDING_TIMEOUT = Duration.ofSeconds(5);
 
-  record Report(MemberState state, String user) {}
+  record Report(MemberState state, String user, GraphScope writableGraphs) {
+    /** A restricted user shares a group with nobody else. */
+    GroupName getGroupName() {
+      return new GroupName(
+          writableGraphs.includesAll() ? null : user, state.membership().groupName());
+    }
+  }
+
+  record GroupName(@Nullable String owner, String name) {}
 
   private static final RpcMethod<Report, GroupState> FORWARD_REPORT =
       RpcMethod.of("load.forwardReport", Report.class, GroupState.class);
 
   private final Gateway gateway;
+  private final LoadSigner signer;
   private final Duration memberTimeout;
   private final Duration idleTimeout;
   private final BooleanSupplier isPartitioned;
-  private final Map<String, LoadGroup> groupsByName = new ConcurrentHashMap<>();
+  private final Map<GroupName, LoadGroup> groupsByName = new ConcurrentHashMap<>();
 
-  LoadGroups(Gateway gateway, Duration memberTimeout, BooleanSupplier isPartitioned) {
+  LoadGroups(
+      Gateway gateway, Duration memberTimeout, BooleanSupplier isPartitioned, LoadSigner signer) {
+    this.signer = signer;
     this.gateway = gateway;
     this.memberTimeout = memberTimeout;
     this.isPartitioned = isPartitioned;
@@ -54,8 +67,11 @@ final class LoadGroups implements AutoCloseable {
   }
 
   /** Passes {@code state} to its group, and returns the group's state. Blocks. */
-  GroupState synchronize(MemberState state, String user) {
-    Report report = new Report(state, user);
+  GroupState synchronize(MemberState state, LoadUser user) {
+    if (state.load() != null) {
+      signer.checkLoad(state.load(), user);
+    }
+    Report report = new Report(state, user.name(), user.access().writable());
     if (state.membership().count() == 1) {
       return handleReport(report);
     }
@@ -79,10 +95,15 @@ final class LoadGroups implements AutoCloseable {
     dropGroups();
     return groupsByName
         .computeIfAbsent(
-            report.state().membership().groupName(),
+            report.getGroupName(),
             _ -> {
               LoadService.checkCount("loads", groupsByName.size(), MAX_GROUP_COUNT);
-              return new LoadGroup(gateway, memberCount, memberTimeout, report.user());
+              return new LoadGroup(
+                  gateway,
+                  memberCount,
+                  memberTimeout,
+                  report.user(),
+                  loadId -> signer.signLoad(loadId, report.user(), report.writableGraphs()));
             })
         .synchronize(report.state());
   }

@@ -46,16 +46,18 @@ public final class LoadService implements AutoCloseable {
 
   @FunctionalInterface
   private interface Handler<Q, R> {
-    R handle(Q request, InputStream body, String user) throws IOException, InterruptedException;
+    R handle(Q request, InputStream body, LoadUser user) throws IOException, InterruptedException;
   }
 
   private record Binding<Q, R>(RpcMethod<Q, R> method, Handler<Q, R> handler) {
-    byte[] handle(InputStream body, String user) throws IOException, InterruptedException {
-      return method
-          .responseCodec()
-          .encode(handler.handle(RequestFrames.readRequest(body, method), body, user));
+    byte[] handle(InputStream body, LoadUser user) throws IOException, InterruptedException {
+      Q request = RequestFrames.readRequest(body, method);
+      user.access().confirmGrants();
+      return method.responseCodec().encode(handler.handle(request, body, user));
     }
   }
+
+  private record SessionKey(String user, long sessionId) {}
 
   private final BulkWriters writers;
   private final Gateway gateway;
@@ -68,7 +70,7 @@ public final class LoadService implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("load-timer").daemon().factory());
   private final Map<String, Binding<?, ?>> bindings = new TreeMap<>();
-  private final Map<Long, LoadSession> sessions = new ConcurrentHashMap<>();
+  private final Map<SessionKey, LoadSession> sessions = new ConcurrentHashMap<>();
   private final LoadGroups groups;
   private volatile long lastReadyNanos = System.nanoTime();
 
@@ -82,14 +84,15 @@ public final class LoadService implements AutoCloseable {
       BulkWriters writers,
       GraphScanner graphScanner,
       Duration timeout,
-      BooleanSupplier isNodeReady) {
+      BooleanSupplier isNodeReady,
+      LoadSigner signer) {
     this.isNodeReady = isNodeReady;
     this.writers = writers;
     this.graphScanner = graphScanner;
     this.timeout = timeout;
     gateway = writers.getGateway();
     retractionCounter = new RetractionCounter(gateway);
-    groups = new LoadGroups(gateway, timeout, this::isPartitioned);
+    groups = new LoadGroups(gateway, timeout, this::isPartitioned, signer);
     bindMethods();
     timer.scheduleWithFixedDelay(
         this::maintainState, 0, MAINTENANCE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
@@ -97,28 +100,57 @@ public final class LoadService implements AutoCloseable {
 
   private void bindMethods() {
     bind(LoadMethods.LIST_NODES, (_, _, _) -> listNodes());
-    bind(LoadMethods.OPEN_SESSION, (loaderId, _, _) -> openSession(loaderId));
-    bind(LoadMethods.POLL_SESSION, (poll, _, _) -> pollSession(poll));
+    bind(LoadMethods.OPEN_SESSION, (loaderId, _, user) -> openSession(loaderId, user));
+    bind(LoadMethods.POLL_SESSION, (poll, _, user) -> pollSession(poll, user));
     bind(
-        LoadMethods.SEND_PART, (part, body, _) -> getSession(part.sessionId()).addPart(part, body));
-    bind(LoadMethods.INTERN_GRAPH, (graph, _, _) -> internGraphName(graph.iri()));
+        LoadMethods.SEND_PART,
+        (part, body, user) ->
+            getSession(part.sessionId(), user).addPart(part, body, user.access()));
+    bind(LoadMethods.INTERN_GRAPH, (graph, _, user) -> internGraphName(graph.iri(), user));
     bind(
         LoadMethods.RETRACT_GRAPHS,
-        (request, _, _) ->
-            getSession(request.sessionId())
-                .retractGraphs(request.graphIds(), request.snapshot(), graphScanner));
+        (request, _, user) ->
+            getSession(request.sessionId(), user)
+                .retractGraphs(
+                    request.graphIds(), request.snapshot(), graphScanner, user.access()));
     bind(LoadMethods.GET_SNAPSHOT, (_, _, _) -> requestTimestamp());
-    bind(
-        LoadMethods.COUNT_RETRACTIONS,
-        (timestamp, _, _) ->
-            retractionCounter.countRetractions(
-                gateway.getTimelines().getTimeline().toPosition(timestamp)));
-    bind(LoadMethods.SORT_SESSION, (sessionId, _, _) -> getSession(sessionId).sort());
+    bind(LoadMethods.COUNT_RETRACTIONS, (timestamp, _, user) -> countRetractions(timestamp, user));
+    bind(LoadMethods.SORT_SESSION, (sessionId, _, user) -> getSession(sessionId, user).sort());
     bind(
         LoadMethods.STAGE_SESSION,
-        (request, _, _) -> getSession(request.sessionId()).stage(request.loadId()));
-    bind(LoadMethods.CLOSE_SESSION, (sessionId, _, _) -> closeSession(sessionId));
-    bind(LoadMethods.SYNCHRONIZE, (state, _, user) -> groups.synchronize(state, user));
+        (request, _, user) ->
+            getSession(request.sessionId(), user).stage(request.loadId(), user.access()));
+    bind(
+        LoadMethods.CLOSE_SESSION,
+        (sessionId, _, user) -> closeSession(new SessionKey(user.name(), sessionId)));
+    bind(LoadMethods.SYNCHRONIZE, (state, _, user) -> synchronizeGroup(state, user));
+  }
+
+  private LoadMethods.GroupState synchronizeGroup(LoadMethods.MemberState state, LoadUser user) {
+    if (state.stagedData() != null && state.stagedData().check() != null) {
+      user.access()
+          .checkWritableIds(state.stagedData().check().replacedGraphIds(), gateway.getDictionary());
+    }
+    return groups.synchronize(state, user);
+  }
+
+  private long countRetractions(long timestamp, LoadUser user) {
+    long position = gateway.getTimelines().getTimeline().toPosition(timestamp);
+    if (!user.access().readable().includesAll() && !isCommittedBy(position, user)) {
+      throw new StoreException(
+          StoreException.Code.FORBIDDEN,
+          "user %s has no commit at timestamp %d".formatted(user.name(), timestamp));
+    }
+    return retractionCounter.countRetractions(position);
+  }
+
+  private boolean isCommittedBy(long position, LoadUser user) {
+    return position > 0
+        && position <= requestTimestamp()
+        && Futures.await(gateway.getCommitHistory().readPage(position - 1, position))
+            .entries()
+            .stream()
+            .anyMatch(entry -> entry.attribution().user().equals(user.name()));
   }
 
   private <Q, R> void bind(RpcMethod<Q, R> method, Handler<Q, R> handler) {
@@ -130,7 +162,8 @@ public final class LoadService implements AutoCloseable {
   }
 
   /** Returns the encoded response to a request in the form of {@link RequestFrames}. Blocks. */
-  public byte[] handleRequest(String methodName, InputStream body, String user) throws IOException {
+  public byte[] handleRequest(String methodName, InputStream body, LoadUser user)
+      throws IOException {
     try {
       return requireNonNull(bindings.get(methodName), methodName).handle(body, user);
     } catch (InterruptedException _) {
@@ -162,8 +195,8 @@ public final class LoadService implements AutoCloseable {
         isNodeReady.getAsBoolean());
   }
 
-  private LoadMethods.SessionProgress pollSession(LoadMethods.Poll poll) {
-    LoadSession session = getSession(poll.sessionId());
+  private LoadMethods.SessionProgress pollSession(LoadMethods.Poll poll, LoadUser user) {
+    LoadSession session = getSession(poll.sessionId(), user);
     session.setLoadSessionCount(poll.loadSessionCount());
     return session.getProgress(isPartitioned(), sessions.size());
   }
@@ -180,11 +213,11 @@ public final class LoadService implements AutoCloseable {
     }
   }
 
-  private OpenedSession openSession(long loaderId) {
+  private OpenedSession openSession(long loaderId, LoadUser user) {
     checkNotPartitioned();
     checkCount("load sessions", sessions.size(), MAX_SESSION_COUNT);
     long sessionId = ThreadLocalRandom.current().nextLong(1L << 53);
-    sessions.put(sessionId, new LoadSession(loaderId, writers));
+    sessions.put(new SessionKey(user.name(), sessionId), new LoadSession(loaderId, writers));
     return new OpenedSession(sessionId, writers.getDocumentEncoder().getWorkerCount());
   }
 
@@ -196,8 +229,8 @@ public final class LoadService implements AutoCloseable {
     }
   }
 
-  private LoadSession getSession(long sessionId) {
-    LoadSession session = sessions.get(sessionId);
+  private LoadSession getSession(long sessionId, LoadUser user) {
+    LoadSession session = sessions.get(new SessionKey(user.name(), sessionId));
     if (session == null) {
       throw new StoreException(
           StoreException.Code.UNAVAILABLE,
@@ -207,8 +240,9 @@ public final class LoadService implements AutoCloseable {
     return session;
   }
 
-  private long internGraphName(String iri) {
+  private long internGraphName(String iri, LoadUser user) {
     RdfSource.checkAbsolute("graph", iri);
+    user.access().checkWritable(iri);
     TermBatch terms = TermBatch.fromNodes(List.of(NodeFactory.createURI(iri)));
     return gateway.getRetrier()
         .retryBlocking(RetryPolicy.BULK, () -> gateway.getDictionary().internTerms(terms))[0];
@@ -224,8 +258,8 @@ public final class LoadService implements AutoCloseable {
                 () -> gateway.requestTimestamp(ticket, LoadSession.SNAPSHOT_TIMEOUT)));
   }
 
-  private Empty closeSession(long sessionId) {
-    LoadSession session = sessions.remove(sessionId);
+  private Empty closeSession(SessionKey key) {
+    LoadSession session = sessions.remove(key);
     if (session != null) {
       session.close();
     }
@@ -237,9 +271,9 @@ public final class LoadService implements AutoCloseable {
       lastReadyNanos = System.nanoTime();
     }
     groups.maintainGroups();
-    sessions.forEach((sessionId, session) -> {
+    sessions.forEach((key, session) -> {
       if (session.isIdleFor(timeout)) {
-        Thread.startVirtualThread(() -> closeSession(sessionId));
+        Thread.startVirtualThread(() -> closeSession(key));
       }
     });
   }

@@ -8,8 +8,10 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.Gateway;
+import org.nunatak.gateway.access.GraphAccess;
 import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.load.parse.InvalidLineHandler;
 import org.nunatak.load.protocol.LoadMethods.Part;
@@ -24,6 +26,7 @@ import org.nunatak.load.write.DocumentEncoder;
 import org.nunatak.load.write.GraphScanner;
 import org.nunatak.load.write.ReplicaDiskSpace;
 import org.nunatak.protocol.Futures;
+import org.nunatak.protocol.GraphScope;
 import org.nunatak.protocol.RetryPolicy;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.storage.key.IndexOrder;
@@ -50,6 +53,9 @@ final class LoadSession implements AutoCloseable {
 
   private boolean isClosed;
 
+  /** The union of the write grants under which this session has received changes. */
+  private GraphScope usedGrants = GraphScope.NONE;
+
   LoadSession(long loaderId, BulkWriters writers) {
     this.loaderId = loaderId;
     gateway = writers.getGateway();
@@ -57,7 +63,9 @@ final class LoadSession implements AutoCloseable {
     writer = writers.createWriter();
   }
 
-  PartResult addPart(Part part, InputStream input) {
+  PartResult addPart(Part part, InputStream input, GraphAccess access) {
+    recordGrants(access);
+    ObjIntConsumer<long[]> writeCheck = access.createWriteCheck(gateway.getDictionary());
     // The part's terms reach the replicas before its quads reach the writer.
     ReplicaDiskSpace.checkReserve(gateway);
     LongAdder partQuadCount = new LongAdder();
@@ -85,6 +93,7 @@ final class LoadSession implements AutoCloseable {
             part.skipsInvalidLines() ? skipLine : null,
             quads -> {
               int count = quads.length / WIDTH;
+              writeCheck.accept(quads, count);
               writer.addQuads(quads, count);
               addGraphIds(quads, graphIds);
               partQuadCount.add(count);
@@ -108,7 +117,9 @@ final class LoadSession implements AutoCloseable {
   }
 
   /** Returns the number of statements. All calls read the same snapshot. */
-  long retractGraphs(long[] graphIds, long timestamp, GraphScanner scanner) {
+  long retractGraphs(long[] graphIds, long timestamp, GraphScanner scanner, GraphAccess access) {
+    recordGrants(access);
+    access.checkWritableIds(graphIds, gateway.getDictionary());
     if (getBaseSnapshot() == 0) {
       keepSnapshot(
           Futures.await(
@@ -157,7 +168,8 @@ final class LoadSession implements AutoCloseable {
     return samples;
   }
 
-  StagedData stage(long stagedLoadId) {
+  StagedData stage(long stagedLoadId, GraphAccess access) {
+    recordGrants(access);
     loadId = stagedLoadId;
     phase = "staging";
     Futures.await(gateway.getBulkCommits().awaitRanges(stagedLoadId));
@@ -166,6 +178,15 @@ final class LoadSession implements AutoCloseable {
     phase = "staged";
     writer.close();
     return stagedData;
+  }
+
+  /** Fails if {@code access} lacks a write grant that an earlier request had. */
+  private synchronized void recordGrants(GraphAccess access) {
+    if (!access.writable().includesScope(usedGrants)) {
+      throw new StoreException(
+          StoreException.Code.FORBIDDEN, "a write grant was revoked during this load");
+    }
+    usedGrants = access.writable();
   }
 
   private synchronized long getBaseSnapshot() {

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.nunatak.gateway.access.GraphAccess;
 import org.nunatak.load.TestCluster;
 import org.nunatak.load.protocol.LoadMethods;
 import org.nunatak.load.protocol.RequestFrames;
@@ -30,6 +31,10 @@ class LoadServiceTest {
     var body = new ByteArrayOutputStream();
     RequestFrames.writeRequest(body, method, Empty.INSTANCE);
     var request = new ByteArrayInputStream(body.toByteArray());
-    return method.responseCodec().decode(service.handleRequest(method.name(), request, "loader"));
+    return method
+        .responseCodec()
+        .decode(
+            service.handleRequest(
+                method.name(), request, new LoadUser("loader", GraphAccess.UNRESTRICTED)));
   }
 }

@@ -125,9 +125,7 @@ final class RestrictedReader implements RowReader {
   @Override
   public boolean setRunFilter(RunFilter runFilter) {
     long[] graphIds = runFilter.graphs().graphIds();
-    return graphIds != null
-        && filter.selectRows(graphIds, graphIds.length, new int[graphIds.length]) == graphIds.length
-        && base.setRunFilter(runFilter);
+    return graphIds != null && filter.includesGraphs(graphIds) && base.setRunFilter(runFilter);
   }
 
   @Override
