@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.nunatak.lexicon.ExtractChunk;
 import org.nunatak.lexicon.Lexicon;
 import org.nunatak.lexicon.ShardDigest;
 import org.nunatak.protocol.Gap;
@@ -111,9 +112,14 @@ final class CopyServer {
     long[] nextIndexes = copy.firstIndexes().clone();
     List<TermBatch> batches = new ArrayList<>();
     int byteLimit = copy.limit().byteCount();
-    int byteCount = 0;
-    boolean isComplete = true;
-    for (int index = 0; index < shards.length; index++) {
+    ReplicaMethods.ExtractRequest request = copy.extractRequest();
+    ExtractChunk extractChunk =
+        request == null
+            ? null
+            : lexicon.readExtract(shards, nextIndexes, request.position(), request.byteLimit());
+    int byteCount = extractChunk == null ? 0 : extractChunk.bytes().length;
+    boolean isComplete = extractChunk == null;
+    for (int index = 0; extractChunk == null && index < shards.length; index++) {
       while (nextIndexes[index] < termCounts[index] && byteCount < byteLimit) {
         TermBatch batch =
             lexicon.readTerms(
@@ -140,6 +146,7 @@ final class CopyServer {
     }
     return new ReplicaMethods.CopiedTerms(
         batches,
+        extractChunk,
         digests,
         nextIndexes,
         Arrays.stream(termCounts).sum(),

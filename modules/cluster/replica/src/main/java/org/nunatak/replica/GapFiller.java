@@ -75,6 +75,7 @@ final class GapFiller {
   private void removeEndedCopies() {
     for (RangeCopy copy : copies.stream().filter(RangeCopy::hasEnded).toList()) {
       copies.remove(copy);
+      copy.releaseFiles();
       if (copy.applier.getState().coverage().isOpen(copy.part)) {
         failedSourceIds.add(copy.source.nodeId());
       } else {

@@ -1,5 +1,7 @@
 package org.nunatak.replica;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -7,7 +9,10 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.lexicon.ExtractChunk;
 import org.nunatak.lexicon.Lexicon;
+import org.nunatak.lexicon.SegmentImport;
 import org.nunatak.lexicon.ShardDigest;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.Gap;
@@ -19,10 +24,13 @@ import org.nunatak.term.TermBatch;
 
 /**
  * Copies lexicon shards. A shard is a sequence, so it is copied to a position and then continued
- * from the log. The applier records the log's terms for one such copy at a time.
+ * from the log. The applier records the log's terms for one such copy at a time. Stored terms
+ * arrive as extracts of the source's files, and the remainder decoded.
  */
 final class LexiconCopy extends RangeCopy {
   private static final Duration APPLY_TIMEOUT = Duration.ofSeconds(10);
+
+  private static final int MAX_WRITE_COUNT = 2;
 
   private final Lexicon lexicon;
 
@@ -42,6 +50,13 @@ final class LexiconCopy extends RangeCopy {
   private boolean isPrefixChecked;
 
   private boolean isCheckingPrefix;
+
+  /** Null once the copy has gone over to decoded terms. */
+  private ExtractChunk.@Nullable Position extractPosition = ExtractChunk.Position.START;
+
+  private @Nullable SegmentImport segmentImport;
+  private int writeCount;
+  private boolean isVerifyingImport;
 
   LexiconCopy(Shared shared, Gap part, Peer source) {
     super(shared, part, source);
@@ -63,7 +78,11 @@ final class LexiconCopy extends RangeCopy {
             nextIndexes,
             !isPrefixChecked,
             applier.getState().position(),
-            limit),
+            limit,
+            extractPosition == null
+                ? null
+                : new ReplicaMethods.ExtractRequest(
+                    extractPosition, shared.limits().fileChunkBytes())),
         limit,
         isPrefixChecked ? this::addTerms : this::checkPrefix);
   }
@@ -74,7 +93,13 @@ final class LexiconCopy extends RangeCopy {
    */
   @Override
   CompletableFuture<Void> confirmChunk(ReplicaMethods.CopiedChunk chunk) {
-    Lineage.Point point = ((ReplicaMethods.CopiedTerms) chunk).appliedPoint();
+    ReplicaMethods.CopiedTerms copied = (ReplicaMethods.CopiedTerms) chunk;
+    if (copied.extractChunk() != null
+        && !copied.extractChunk().isLast()
+        && copied.digests().isEmpty()) {
+      return super.confirmChunk(chunk);
+    }
+    Lineage.Point point = copied.appliedPoint();
     return Futures.waitAtMost(
             context.loop(), context.writer().waitForApplied(point.position()), APPLY_TIMEOUT)
         .thenRun(() -> {
@@ -96,17 +121,29 @@ final class LexiconCopy extends RangeCopy {
 
   @Override
   boolean hasCapacityForChunk() {
-    return !isCheckingPrefix && !isFetchedCompletely && fetchedBatches.size() <= lastBatchCount;
+    return !isCheckingPrefix
+        && !isVerifyingImport
+        && writeCount < MAX_WRITE_COUNT
+        && !isFetchedCompletely
+        && fetchedBatches.size() <= lastBatchCount;
   }
 
   @Override
   boolean isStoring() {
-    return isCheckingPrefix || !fetchedBatches.isEmpty();
+    return isCheckingPrefix || writeCount > 0 || !fetchedBatches.isEmpty();
   }
 
   @Override
   void handleFailure(StoreException failure) {
     applier.stopTermRecording();
+  }
+
+  @Override
+  void releaseFiles() {
+    if (segmentImport != null) {
+      segmentImport.discardFile();
+      segmentImport = null;
+    }
   }
 
   /** Adds the terms if the shards agree so far. Otherwise one ID would name two terms. */
@@ -157,11 +194,51 @@ final class LexiconCopy extends RangeCopy {
     if (!isFetchedCompletely) {
       applier.stopTermRecording();
     }
+    if (copied.extractChunk() != null) {
+      writeExtractChunk(copied.extractChunk());
+      return;
+    }
+    extractPosition = null;
     boolean isIdle = fetchedBatches.isEmpty();
     lastBatchCount = copied.batches().size();
     fetchedBatches.addAll(copied.batches());
     if (isIdle) {
       internNextBatch();
+    }
+  }
+
+  private void writeExtractChunk(ExtractChunk chunk) {
+    if (chunk.position().offset() == 0) {
+      releaseFiles();
+      segmentImport = lexicon.startImport();
+    }
+    extractPosition = chunk.getNextPosition();
+    isVerifyingImport = chunk.isLast();
+    writeCount++;
+    Futures.onCompletion(
+        requireNonNull(segmentImport).writeChunk(chunk),
+        context.loop(),
+        _ -> {
+          writeCount--;
+          if (chunk.isLast() && isOpen()) {
+            finishImport();
+          }
+          shared.progressListener().run();
+        },
+        failure -> {
+          writeCount--;
+          handleLocalFailure(failure);
+        });
+  }
+
+  private void finishImport() {
+    isVerifyingImport = false;
+    if (lexicon.addImport(requireNonNull(segmentImport))) {
+      segmentImport = null;
+      nextIndexes = part.span().getShards().mapToLong(lexicon::getTermCount).toArray();
+    } else {
+      // Decoding verifies the terms on the source, which thus learns of its damage.
+      extractPosition = null;
     }
   }
 

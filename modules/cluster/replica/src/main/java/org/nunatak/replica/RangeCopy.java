@@ -72,6 +72,9 @@ abstract sealed class RangeCopy permits StatementCopy, LexiconCopy {
     return CompletableFuture.completedFuture(null);
   }
 
+  /** Called once, after the copy has ended. */
+  void releaseFiles() {}
+
   final boolean isOpen() {
     return !isCancelled && applier.getState().coverage().isOpen(part);
   }

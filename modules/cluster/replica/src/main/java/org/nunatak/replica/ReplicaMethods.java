@@ -2,6 +2,7 @@ package org.nunatak.replica;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.lexicon.ExtractChunk;
 import org.nunatak.lexicon.SearchStarts;
 import org.nunatak.lexicon.ShardDigest;
 import org.nunatak.protocol.Gap;
@@ -47,7 +48,7 @@ public final class ReplicaMethods {
   interface CopiedChunk {
     long getByteCount();
 
-    /** Returns how long the source's throttle makes the next request wait. */
+    /** Returns how long the source's scheduler makes the next request wait. */
     long delayNanos();
   }
 
@@ -76,6 +77,7 @@ public final class ReplicaMethods {
    * Asks for the terms of each shard of {@code span} from its element of {@code firstIndexes}.
    *
    * @param needsDigests whether the receiver has yet to check the terms before those indexes
+   * @param extractRequest null if the receiver accepts only decoded terms
    */
   record TermCopy(
       Lineage.Point senderPoint,
@@ -83,11 +85,15 @@ public final class ReplicaMethods {
       long[] firstIndexes,
       boolean needsDigests,
       long minimumPosition,
-      ChunkLimit limit) {}
+      ChunkLimit limit,
+      @Nullable ExtractRequest extractRequest) {}
+
+  record ExtractRequest(ExtractChunk.Position position, int byteLimit) {}
 
   /**
    * Terms in mint order.
    *
+   * @param extractChunk stored terms, in which case {@code batches} is empty
    * @param digests for each shard, that of the source's terms before the first index; or none
    * @param nextIndexes for each shard, the index that follows {@code batches}
    * @param termCount the number of terms in all requested shards of the source
@@ -96,6 +102,7 @@ public final class ReplicaMethods {
    */
   record CopiedTerms(
       List<TermBatch> batches,
+      @Nullable ExtractChunk extractChunk,
       List<ShardDigest> digests,
       long[] nextIndexes,
       long termCount,
@@ -105,7 +112,9 @@ public final class ReplicaMethods {
       implements CopiedChunk {
     @Override
     public long getByteCount() {
-      return batches.stream().mapToLong(batch -> batch.data().length).sum();
+      return extractChunk != null
+          ? extractChunk.bytes().length
+          : batches.stream().mapToLong(batch -> batch.data().length).sum();
     }
   }
 

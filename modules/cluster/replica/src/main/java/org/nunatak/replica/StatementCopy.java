@@ -46,7 +46,7 @@ final class StatementCopy extends RangeCopy {
   void fetchChunk(CopyPriority priority) {
     Span remainder = Span.of(part.span().keyspace(), nextKey, part.span().getEnd());
     ReplicaMethods.ChunkLimit limit =
-        new ReplicaMethods.ChunkLimit(shared.limits().versionChunkBytes(), priority);
+        new ReplicaMethods.ChunkLimit(shared.limits().fileChunkBytes(), priority);
     // A retraction that is collected here must not be missing from the chunk that has its add.
     long pin = applier.pinWatermark();
     // Only with a gap from timestamp 0 may this node have collected versions that the gap changes.

@@ -144,6 +144,24 @@ public interface Lexicon extends VerifiableFiles, AutoCloseable {
    */
   byte[] readFile(long number, long offset, int byteCount);
 
+  /**
+   * Returns a chunk of a file with stored terms that continue some of {@code shards} from their
+   * {@code firstIndexes}. If the extract of {@code position} no longer exists, it starts another
+   * one. Returns null if less than {@code byteLimit} remains in runs from those indexes on; {@link
+   * #readTerms} then has the remainder. Blocking and thread-safe.
+   */
+  @Nullable ExtractChunk readExtract(
+      int[] shards, long[] firstIndexes, ExtractChunk.Position position, int byteLimit);
+
+  /** Returns a new file for the chunks of one extract. */
+  SegmentImport startImport();
+
+  /**
+   * Appends the terms of a completely written import, or returns false if it is damaged, does not
+   * continue its shards, or follows an {@link #intern} into them without a checkpoint in between.
+   */
+  boolean addImport(SegmentImport segmentImport);
+
   /** Returns the stored size of a shard, with its indexes. Thread-safe. */
   long getByteCount(int shard);
 

@@ -1,6 +1,7 @@
 package org.nunatak.lexicon;
 
 import com.google.common.primitives.Longs;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
@@ -45,6 +46,7 @@ final class LexiconSegment implements AutoCloseable {
   private final String name;
   private final MappedFile file;
   private final SymbolTables symbolTables;
+  private final boolean hasHashSums;
   private final List<SegmentRun> runs = new ArrayList<>();
 
   private final Set<SegmentRun> damagedRuns = ConcurrentHashMap.newKeySet();
@@ -55,7 +57,7 @@ final class LexiconSegment implements AutoCloseable {
     name = getFileName(number);
     this.file = file;
     byte[] header = copyBytes(0, FileFormat.HEADER_BYTES);
-    boolean hasHashSums = !Arrays.equals(header, SECOND_FORMAT.createHeader());
+    hasHashSums = !Arrays.equals(header, SECOND_FORMAT.createHeader());
     if (hasHashSums) {
       FORMAT.checkHeader(header, name);
     }
@@ -91,6 +93,26 @@ final class LexiconSegment implements AutoCloseable {
     }
   }
 
+  /** Returns the metadata and the trailer. */
+  static byte[] encodeFooter(
+      SymbolTables tables, List<SegmentRun.Layout> layouts, LongList prefixHashSums) {
+    int metadataLength =
+        tables.getSerializedSize()
+            + Integer.BYTES
+            + layouts.size() * SegmentRun.Layout.SERIALIZED_SIZE
+            + prefixHashSums.size() * Long.BYTES;
+    ByteBuffer footer = ByteBuffer.allocate(metadataLength + LexiconSegment.TRAILER_SIZE);
+
+    tables.write(footer);
+    footer.putInt(layouts.size());
+    layouts.forEach(layout -> layout.write(footer));
+    prefixHashSums.forEach(footer::putLong);
+    footer
+        .putInt(metadataLength)
+        .putInt(Checksums.computeChecksum(footer.array(), 0, metadataLength));
+    return footer.array();
+  }
+
   static String getFileName(long number) {
     return number + SUFFIX;
   }
@@ -121,6 +143,11 @@ final class LexiconSegment implements AutoCloseable {
 
   SymbolTables getSymbolTables() {
     return symbolTables;
+  }
+
+  /** Returns whether a {@link SegmentExtract} may be made of the runs. */
+  boolean isExtractable() {
+    return hasHashSums && damagedRuns.isEmpty();
   }
 
   /** Returns the runs in shard and index order, including those of dropped shards. */

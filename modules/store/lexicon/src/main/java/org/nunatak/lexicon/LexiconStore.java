@@ -3,12 +3,10 @@ package org.nunatak.lexicon;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.util.concurrent.MoreExecutors;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
@@ -33,6 +31,7 @@ import org.nunatak.term.TermIds;
  */
 public final class LexiconStore implements Lexicon {
   private final Environment environment;
+  private final Disk directory;
   private final long termByteLimit;
   private final ShardTable shards = new ShardTable();
   private final MemoryRunPool runPool;
@@ -50,12 +49,12 @@ public final class LexiconStore implements Lexicon {
   private final AtomicLong dropCount = new AtomicLong();
 
   private final @Nullable MemoryRun[] activeRuns = new MemoryRun[TermIds.SHARD_COUNT];
-  private Map<Integer, List<TermRun>> unflushedRuns = new TreeMap<>();
-  private BitSet unflushedDrops = new BitSet();
+  private UnflushedChanges unflushedChanges = new UnflushedChanges();
   private long unflushedByteCount;
 
   private LexiconStore(Environment environment, Disk directory, long memoryByteLimit) {
     this.environment = environment;
+    this.directory = directory;
     termByteLimit = memoryByteLimit * 5 / 8;
     runPool = new MemoryRunPool(memoryByteLimit / 8);
     Executor executor = environment.getBackgroundExecutor();
@@ -121,7 +120,7 @@ public final class LexiconStore implements Lexicon {
       run = runPool.createRun(shard, shards.getTermCount(shard));
       unflushedByteCount += run.getCapacityBytes();
       activeRuns[shard] = run;
-      unflushedRuns.computeIfAbsent(shard, _ -> new ArrayList<>()).add(run);
+      unflushedChanges.addMemoryRun(shard, run);
       shards.appendRun(shard, run);
     }
     long id = TermIds.createMintedId(bytes[start], run.getEndIndex(), shard);
@@ -132,8 +131,7 @@ public final class LexiconStore implements Lexicon {
   @Override
   public void dropShard(int shard) {
     activeRuns[shard] = null;
-    unflushedRuns.remove(shard);
-    unflushedDrops.set(shard);
+    unflushedChanges.dropShard(shard);
     dropCount.incrementAndGet();
     shards.clearShard(shard);
     dropCount.incrementAndGet();
@@ -171,19 +169,17 @@ public final class LexiconStore implements Lexicon {
 
   @Override
   public CompletableFuture<Void> checkpoint() {
-    Map<Integer, List<TermRun>> frozenRuns = unflushedRuns;
-    BitSet drops = unflushedDrops;
+    UnflushedChanges changes = unflushedChanges;
     long byteCount = unflushedByteCount;
-    unflushedDrops = new BitSet();
-    unflushedRuns = new TreeMap<>();
+    unflushedChanges = new UnflushedChanges();
     unflushedByteCount = 0;
     Arrays.fill(activeRuns, null);
     frozenByteCount.addAndGet(byteCount);
     CompletableFuture<Void> result = new CompletableFuture<>();
     flushExecutor.execute(() -> {
-      if (runTask(() -> segments.flushRuns(drops, frozenRuns))) {
+      if (runTask(() -> segments.flushChanges(changes))) {
         frozenByteCount.addAndGet(-byteCount);
-        shards.releaseAfterReaders(() -> runPool.retireRuns(frozenRuns));
+        shards.releaseAfterReaders(() -> runPool.retireRuns(changes.memoryRunsByShard));
         mergeExecutor.execute(() -> runTask(this::mergeSegments));
         result.complete(null);
       } else {
@@ -278,6 +274,42 @@ public final class LexiconStore implements Lexicon {
       throw new StoreException(
           StoreException.Code.WRONG_NODE, "lexicon segment %d has been replaced".formatted(number));
     });
+  }
+
+  @Override
+  public @Nullable ExtractChunk readExtract(
+      int[] extractedShards, long[] firstIndexes, ExtractChunk.Position position, int byteLimit) {
+    return read(_ ->
+            Optional.ofNullable(
+                SegmentExtract.readChunk(
+                    shards, extractedShards, firstIndexes, position, byteLimit)))
+        .orElse(null);
+  }
+
+  @Override
+  public SegmentImport startImport() {
+    Executor executor = MoreExecutors.newSequentialExecutor(environment.getBackgroundExecutor());
+    return new SegmentImport(directory, segments, task -> executor.execute(() -> runTask(task)));
+  }
+
+  @Override
+  public boolean addImport(SegmentImport segmentImport) {
+    LexiconSegment segment = segmentImport.getVerifiedSegment();
+    if (segment == null) {
+      return false;
+    }
+    long[] endIndexes = new long[TermIds.SHARD_COUNT];
+    Arrays.setAll(endIndexes, shards::getTermCount);
+    for (SegmentRun run : segment.getRuns()) {
+      if (run.getFirstIndex() != endIndexes[run.getShard()]
+          || unflushedChanges.memoryRunsByShard.containsKey(run.getShard())) {
+        return false;
+      }
+      endIndexes[run.getShard()] = run.getEndIndex();
+    }
+    segments.importSegment(segment);
+    unflushedChanges.addImport(segment);
+    return true;
   }
 
   private <T> T read(Function<TermLookup, T> operation) {

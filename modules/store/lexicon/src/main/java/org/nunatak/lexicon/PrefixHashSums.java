@@ -25,6 +25,11 @@ final class PrefixHashSums {
     return result;
   }
 
+  /** Appends the sums in the form that {@link #read} has read. */
+  synchronized void copySums(LongArrayList target) {
+    target.addElements(target.size(), sums.elements(), 1, sums.size() - 1);
+  }
+
   /** Returns the sum for the first {@code termCount} terms of {@code run}. */
   long sumHashes(TermRun run, int termCount, ReadBuffers buffers) {
     if (termCount == run.getTermCount()) {

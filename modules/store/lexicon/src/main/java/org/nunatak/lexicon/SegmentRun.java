@@ -1,5 +1,6 @@
 package org.nunatak.lexicon;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
@@ -199,6 +200,16 @@ final class SegmentRun implements TermRun {
 
   long getFileOffset() {
     return termsOffset;
+  }
+
+  /** Returns the layout of a copy of this run at {@code fileOffset} of another file. */
+  Layout createLayout(long fileOffset) {
+    return new Layout(
+        shard, firstIndex, termCount, fileOffset, (int) (addressesOffset - termsOffset));
+  }
+
+  void copyHashSums(LongArrayList target) {
+    hashSums.copySums(target);
   }
 
   private int findOffset(int hash, ReadBuffers buffers, IntPredicate isAccepted) {

@@ -2,6 +2,7 @@ package org.nunatak.lexicon;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableSet;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -56,6 +57,9 @@ final class SegmentSet {
 
   /** Changed under the lock, which is held during I/O. Searches for damage read it without. */
   private final List<LexiconSegment> segments = new CopyOnWriteArrayList<>();
+
+  /** Segments that readers use, and that a later flush adds to {@link #segments}. */
+  private final List<LexiconSegment> importedSegments = new CopyOnWriteArrayList<>();
 
   private final List<String> unusedNames = new ArrayList<>();
   private final AtomicLong nextNumber = new AtomicLong();
@@ -134,11 +138,26 @@ final class SegmentSet {
   }
 
   List<LexiconSegment> listSegments() {
-    return List.copyOf(segments);
+    // A flush adds an imported segment to the second list before it removes it from the first.
+    return ImmutableSet.<LexiconSegment>builder()
+        .addAll(importedSegments)
+        .addAll(segments)
+        .build()
+        .asList();
+  }
+
+  long allocateNumber() {
+    return nextNumber.getAndIncrement();
+  }
+
+  /** Appends the runs of {@code segment} to their shards. Only a flush makes that durable. */
+  void importSegment(LexiconSegment segment) {
+    importedSegments.add(segment);
+    segment.getRuns().forEach(run -> shards.appendRun(run.getShard(), run));
   }
 
   boolean isInUse(LexiconSegment segment) {
-    return segments.contains(segment);
+    return listSegments().contains(segment);
   }
 
   BitSet findDamagedShards() {
@@ -147,7 +166,7 @@ final class SegmentSet {
 
   private BitSet findDamagedShards(ShardTable table) {
     BitSet damagedShards = new BitSet(0);
-    for (LexiconSegment segment : segments) {
+    for (LexiconSegment segment : listSegments()) {
       for (SegmentRun run : segment.getDamagedRuns()) {
         if (table.containsRun(run)) {
           damagedShards.set(run.getShard());
@@ -157,11 +176,18 @@ final class SegmentSet {
     return damagedShards;
   }
 
-  /** Makes the drops durable, and then the frozen memory runs, which a new segment replaces. */
-  void flushRuns(BitSet droppedShards, Map<Integer, List<TermRun>> runsByShard) {
+  /**
+   * Makes the drops durable, then the imports, and then the memory runs, which a new segment
+   * replaces.
+   */
+  void flushChanges(UnflushedChanges changes) {
+    Map<Integer, List<TermRun>> runsByShard = changes.memoryRunsByShard;
     LexiconSegment output = writeSegment(runsByShard, getNewestSymbolTables(), List.of());
     synchronized (this) {
-      droppedShards.stream().forEach(durableShards::clearShard);
+      changes.droppedShards.stream().forEach(durableShards::clearShard);
+      segments.addAll(changes.importedSegments);
+      importedSegments.removeAll(changes.importedSegments);
+      changes.importedRuns.forEach(run -> durableShards.appendRun(run.getShard(), run));
       runsByShard.forEach(
           (shard, runs) -> runs.forEach(run -> durableShards.appendRun(shard, run)));
       installSegment(output, runsByShard, List.of());
@@ -240,7 +266,7 @@ final class SegmentSet {
 
   private Optional<LexiconSegment> createSegment(
       Map<Integer, List<TermRun>> runsByShard, SymbolTables preferredTables) {
-    long number = nextNumber.getAndIncrement();
+    long number = allocateNumber();
     try (DiskFile file = directory.openFile(LexiconSegment.getFileName(number))) {
       if (!SegmentWriter.writeSegment(file, runsByShard, preferredTables, () -> isClosed)) {
         return Optional.empty();
@@ -256,11 +282,11 @@ final class SegmentSet {
   /**
    * A segment gets at most half of the unused heap, so that later and smaller ones also get some.
    */
-  private void cacheFilters(LexiconSegment segment, List<LexiconSegment> replacedSegments) {
+  void cacheFilters(LexiconSegment segment, List<LexiconSegment> replacedSegments) {
     long usedBytes;
     synchronized (this) {
       usedBytes =
-          segments.stream()
+          listSegments().stream()
               .filter(other -> !replacedSegments.contains(other))
               .mapToLong(LexiconSegment::getCachedByteCount)
               .sum();
@@ -326,7 +352,8 @@ final class SegmentSet {
 
   /** Unmaps all segments after the current readers. No flush or merge may be running. */
   synchronized void close() {
-    List<LexiconSegment> openSegments = List.copyOf(segments);
+    List<LexiconSegment> openSegments = listSegments();
+    importedSegments.clear();
     segments.clear();
     shards.releaseAfterReaders(() -> openSegments.forEach(LexiconSegment::close));
   }

@@ -2,7 +2,6 @@ package org.nunatak.lexicon;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -13,7 +12,6 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.BloomFilter;
 import org.nunatak.runtime.CheckedLines;
-import org.nunatak.runtime.Checksums;
 import org.nunatak.runtime.DiskFile;
 import org.nunatak.runtime.FileFormat;
 import org.nunatak.runtime.memory.SizeLimit;
@@ -193,21 +191,8 @@ final class SegmentWriter {
   }
 
   private void writeFooter() {
-    int metadataLength =
-        tables.getSerializedSize()
-            + Integer.BYTES
-            + layouts.size() * SegmentRun.Layout.SERIALIZED_SIZE
-            + prefixHashSums.size() * Long.BYTES;
-    ByteBuffer footer = ByteBuffer.allocate(metadataLength + LexiconSegment.TRAILER_SIZE);
-
-    tables.write(footer);
-    footer.putInt(layouts.size());
-    layouts.forEach(layout -> layout.write(footer));
-    prefixHashSums.forEach(footer::putLong);
-    footer
-        .putInt(metadataLength)
-        .putInt(Checksums.computeChecksum(footer.array(), 0, metadataLength));
-    output.writeBytes(footer.array(), footer.capacity());
+    byte[] footer = LexiconSegment.encodeFooter(tables, layouts, prefixHashSums);
+    output.writeBytes(footer, footer.length);
     output.finish();
   }
 }
