@@ -124,7 +124,8 @@ Most suspected crashes and hangs of the first tests are untried. The testers of 
 
 The independent tests of 0.4.0's mechanisms, and their authors, left these:
 
-- The check of term IDs from a peer with lost commits covers neither the results of stages nor a batch that the peer is still applying.
+- The check of term IDs from a peer with lost commits does not cover the results of stages.
+- By the code, a crash can leave a lexicon checkpoint durable before the write-ahead log that it follows. If the cluster then loses those commits, nothing detects their terms.
 - With only two voters' clocks, a wrong one can set commit times.
 - Timestamps are reused after a start from old copies of all directories, and after a cluster is emptied and loaded again.
 - A large update can be serialized at its snapshot instead of its timestamp. Whether a query between the two can see an anomaly was not examined.

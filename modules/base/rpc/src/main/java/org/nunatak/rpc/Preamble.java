@@ -34,10 +34,8 @@ final class Preamble {
     try {
       preamble = readPreamble(socket);
     } catch (EOFException failure) {
-      throw new ProtocolException(
-          ("it closed the connection at once, as a node with protocol version 1 does; this node has"
-                  + " version %d, and %s")
-              .formatted(getNewestVersion(), FULL_STOP_REMEDY));
+      throw new EOFException(
+          "it closed the connection at once, as a stopping node, a proxy for an absent node, or a node with protocol version 1 does");
     }
     checkVersions(socket, preamble);
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.ProtocolException;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
@@ -68,6 +69,7 @@ final class PreambleTest {
     remoteSocket.shutdownOutput();
 
     assertThatThrownBy(() -> preamble.send(localSocket, TrafficClass.CONTROL))
+        .isNotInstanceOf(ProtocolException.class)
         .hasMessageContaining("protocol version 1");
   }
 

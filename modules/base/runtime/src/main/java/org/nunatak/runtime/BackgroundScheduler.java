@@ -12,14 +12,15 @@ import java.util.stream.Stream;
  * See journal/background-scheduler.md. Thread-safe and lock-free.
  *
  * <p>A node that serves no clients sets no limit. Otherwise all classes share one budget of at most
- * half the cores, which halves in each interval under pressure and grows by a quarter in each other
- * one. Every class gets its guaranteed rate, even beyond the budget, and the active ones divide the
- * remainder by weight.
+ * half the cores, which halves in each interval while the p99 of requests misses its target, and
+ * grows by a quarter in each other one. Every class gets its guaranteed rate, even beyond the
+ * budget, and the active ones divide the remainder by weight.
  */
 public final class BackgroundScheduler {
   private static final long INTERVAL_NANOS = OverloadController.INTERVAL.toNanos();
   private static final double MAX_CORE_FRACTION = 0.5;
   private static final double MIN_CORE_FRACTION = 1.0 / 64;
+  private static final double MAX_SLOW_FRACTION = 0.01;
   private static final double DECREASE_FACTOR = 0.5;
   private static final double INCREASE_FACTOR = 1.25;
 
@@ -49,8 +50,7 @@ public final class BackgroundScheduler {
 
   /** Returns the cores for all background work, which are infinite on an idle node. */
   public double getBudgetCores() {
-    boolean isUnderPressure = overloadController.isUnderPressure();
-    if (!isUnderPressure && !overloadController.isServingClients()) {
+    if (!overloadController.isServingClients()) {
       return Double.POSITIVE_INFINITY;
     }
     Budget previous = requireNonNull(budget.get());
@@ -59,6 +59,7 @@ public final class BackgroundScheduler {
     if (intervalCount <= 0) {
       return coreCount * previous.coreFraction;
     }
+    boolean isUnderPressure = overloadController.getSlowFraction() > MAX_SLOW_FRACTION;
     // The last interval is taken as a sample of those in which no worker has asked.
     double factor =
         Math.pow(isUnderPressure ? DECREASE_FACTOR : INCREASE_FACTOR, (double) intervalCount);

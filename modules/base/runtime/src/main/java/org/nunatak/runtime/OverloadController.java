@@ -23,9 +23,16 @@ public final class OverloadController {
   private static final double MIN_SERVING_REQUESTS_PER_SECOND = 10;
   private static final double BUSY_REQUESTS_PER_CORE_SECOND = 10;
 
+  /** One slow request among this many is less than 1%. */
+  private static final int AVERAGED_REQUEST_COUNT = 128;
+
   /** The outcome of the interval that ended at {@code endNanos}. */
   private record Signals(
-      long endNanos, double requestLoad, boolean isUnderPressure, long servingEndNanos) {}
+      long endNanos,
+      double requestLoad,
+      boolean isUnderPressure,
+      double slowFraction,
+      long servingEndNanos) {}
 
   private final LongSupplier nanoClock;
   private final int coreCount;
@@ -41,7 +48,7 @@ public final class OverloadController {
     this.nanoClock = nanoClock;
     this.coreCount = coreCount;
     long nowNanos = nanoClock.getAsLong();
-    signals = new AtomicReference<>(new Signals(nowNanos, 0, false, nowNanos));
+    signals = new AtomicReference<>(new Signals(nowNanos, 0, false, 0, nowNanos));
   }
 
   /** Sets the p99 of short requests above which the node is under pressure. */
@@ -82,6 +89,14 @@ public final class OverloadController {
     return updateSignals().isUnderPressure;
   }
 
+  /**
+   * Returns a moving average of the fraction of requests that missed the latency target. It spans
+   * several intervals if each has too few requests for {@link #isUnderPressure}.
+   */
+  double getSlowFraction() {
+    return updateSignals().slowFraction;
+  }
+
   private Signals updateSignals() {
     Signals previous = Objects.requireNonNull(signals.get());
     long nowNanos = nanoClock.getAsLong();
@@ -94,11 +109,17 @@ public final class OverloadController {
     double requestsPerSecond = totalCount * 1e9 / elapsedNanos;
     // A request ends an interval that is due, so all counted ones are from its first INTERVAL.
     boolean areCountsRecent = elapsedNanos < 2 * INTERVAL_NANOS;
+    long windowCount = Math.max(AVERAGED_REQUEST_COUNT, totalCount);
+    double earlierSlowCount =
+        previous.servingEndNanos - nowNanos > 0
+            ? previous.slowFraction * (windowCount - totalCount)
+            : 0;
     Signals next =
         new Signals(
             nowNanos,
             Math.min(1, requestsPerSecond / (BUSY_REQUESTS_PER_CORE_SECOND * coreCount)),
             areCountsRecent && slowCount > Math.max(1, totalCount / 100),
+            (earlierSlowCount + slowCount) / windowCount,
             requestsPerSecond >= MIN_SERVING_REQUESTS_PER_SECOND
                 ? nowNanos + SERVING_HOLD_NANOS
                 : previous.servingEndNanos);

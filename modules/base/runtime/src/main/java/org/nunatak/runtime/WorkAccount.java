@@ -18,9 +18,6 @@ public final class WorkAccount {
   /** The cost of sending or receiving a byte, so that one core transfers 125 MB/s. */
   public static final int NANOS_PER_BYTE = 8;
 
-  /** The idle time that later work may make up for. It exceeds the workers' poll intervals. */
-  private static final long BURST_NANOS = Duration.ofMillis(50).toNanos();
-
   private static final long ACTIVITY_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** The total costs that were charged, and that the rate has granted, at {@code updateNanos}. */
@@ -121,7 +118,7 @@ public final class WorkAccount {
                   : previous.chargedCost
                       + (long)
                           Math.min(
-                              cores * BURST_NANOS,
+                              cores * workClass.burstNanos,
                               cores * elapsedNanos + (previous.grantedCost - previous.chargedCost));
           return new Balance(previous.updateNanos + elapsedNanos, chargedCost, grantedCost);
         });

@@ -1,11 +1,13 @@
 package org.nunatak.runtime;
 
+import java.time.Duration;
+
 /** The kinds of background work of a {@link BackgroundScheduler}. */
 public enum WorkClass {
   /** Copies for which commits may be waiting. */
   URGENT_REPAIR(Double.POSITIVE_INFINITY, 1),
 
-  /** Copies of ranges that lack a replica. */
+  /** Copies of ranges that lack a replica. The guarantee shrinks if several nodes are down. */
   REPAIR(0.75, 8),
 
   /** Copies of ranges that have all their replicas. */
@@ -18,8 +20,8 @@ public enum WorkClass {
 
   OPTIONAL_COMPACTION(0.05, 1),
 
-  /** Bulk loads and restores, which set their guaranteed rate. */
-  LOAD(0.75, 4),
+  /** Bulk loads and restores, which set their guaranteed rate, and catch up after a stall. */
+  LOAD(0.75, 4, Duration.ofSeconds(1)),
 
   /** Large batches of terms that the leader sends through the log. */
   LOGGED_TERMS(0.5, 1),
@@ -31,10 +33,10 @@ public enum WorkClass {
   TERM_REFRESH(1.0 / 16, 1),
 
   /** Building the terms of SPO rows. Its time includes waiting for the lexicon's replicas. */
-  ROW_TERMS(0.5, 2),
+  ROW_TERMS(0.25, 2),
 
-  /** Rows that the stages of long queries send to each other. */
-  EXCHANGE(0.5, 4),
+  /** Rows that the stages of long queries send to each other. A stage's first 16 MB do not wait. */
+  EXCHANGE(0.5, 8, Duration.ofMillis(250)),
 
   /** Backups, exports and the archive. */
   BACKUP(0.25, 2),
@@ -44,12 +46,20 @@ public enum WorkClass {
   SCRUB(1.0 / 32, 1);
 
   /** The cores that the class gets however slow requests are. */
-  final double guaranteedCores;
+  public final double guaranteedCores;
 
   /** The relative share of the budget that the guarantees leave. */
   final int weight;
 
+  /** The idle time that later work may make up for. It exceeds the workers' poll intervals. */
+  final long burstNanos;
+
   WorkClass(double guaranteedCores, int weight) {
+    this(guaranteedCores, weight, Duration.ofMillis(50));
+  }
+
+  WorkClass(double guaranteedCores, int weight, Duration burstDuration) {
+    burstNanos = burstDuration.toNanos();
     this.guaranteedCores = guaranteedCores;
     this.weight = weight;
   }

@@ -63,6 +63,16 @@ final class BackgroundSchedulerTest {
   }
 
   @Test
+  void detectsSlowRequestsOfWhichNoIntervalHasTwo() {
+    for (int index = 0; index < 200; index++) {
+      nowNanos += 50 * STEP_NANOS;
+      controller.recordRequest(index % 10 == 0 ? Long.MAX_VALUE : 0);
+      assertThat(controller.isUnderPressure()).isFalse();
+    }
+    assertThat(scheduler.getBudgetCores()).isLessThan(0.2);
+  }
+
+  @Test
   void urgentWorkNeverWaitsAndTakesTheSpareBudget() {
     assertThat(
             measureCores(Requests.FAST, WorkClass.URGENT_REPAIR, WorkClass.BACKUP)

@@ -12,11 +12,13 @@ import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.Gap;
+import org.nunatak.protocol.Heartbeat;
 import org.nunatak.protocol.NodeInfo;
 import org.nunatak.protocol.Range;
 import org.nunatak.protocol.Span;
 import org.nunatak.protocol.TransferTimeouts;
 import org.nunatak.rpc.Peer;
+import org.nunatak.runtime.WorkClass;
 
 /**
  * Decides which gaps are copied from which peers, and when each copy fetches its next chunk. Copies
@@ -25,6 +27,11 @@ import org.nunatak.rpc.Peer;
 final class GapFiller {
   private static final int MAX_COPY_COUNT = 4;
   private static final Duration MIN_CALL_TIMEOUT = Duration.ofSeconds(5);
+
+  /**
+   * After a zone has failed, every node sends and receives copies beside its additional requests.
+   */
+  private static final int MAX_REPAIR_SLOWDOWN = 3;
 
   private final ReplicaContext context;
   private final RangeCopy.Shared shared;
@@ -42,6 +49,7 @@ final class GapFiller {
     this.context = context;
     context.getCopyAccount(CopyPriority.REPAIR).setMaxByteRate(limits.bytesPerSecond());
     context.getCopyAccount(CopyPriority.MOVE).setMaxByteRate(limits.bytesPerSecond());
+    context.leaderTracker().addListener(this::updateRepairGuarantee);
     shared =
         new RangeCopy.Shared(
             context,
@@ -70,6 +78,15 @@ final class GapFiller {
         .flatMap(range -> listSources(cluster, range).stream())
         .distinct()
         .toList();
+  }
+
+  /** The failed nodes share the guaranteed rate. See journal/repair-speed.md. Thread-safe. */
+  private void updateRepairGuarantee(Heartbeat heartbeat) {
+    context
+        .getCopyAccount(CopyPriority.REPAIR)
+        .setGuaranteedCores(
+            WorkClass.REPAIR.guaranteedCores
+                / Math.clamp(heartbeat.suspects().size(), 1, MAX_REPAIR_SLOWDOWN));
   }
 
   private void removeEndedCopies() {

@@ -43,6 +43,9 @@ final class ControlPlaneTest {
     assertThat(getState(leader).getDedicatedVoters())
         .hasSizeGreaterThanOrEqualTo(3)
         .contains(leader.getNodeId());
+    // Only the traffic of the voters is independent of the node count.
+    assertThat(rates.values().stream().mapToLong(Long::longValue).sum())
+        .isLessThan(1000 + 60L * context.cluster().listMembers().size());
     assertThat(setup.findLeader()).isSameAs(leader);
     assertThat(getStatistics(leader)).isEqualTo(initialStatistics);
   }

@@ -320,7 +320,7 @@ public final class SharedSettings {
       paramLabel = "COUNT",
       defaultValue = "" + BulkWriters.DEFAULT_GUARANTEED_RATE,
       description =
-          "Statements per second that a load gets, on all nodes together, however slow queries are.")
+          "Statements per second that a load may parse and stage, on all nodes together, however slow queries are.")
   public long guaranteedLoadRate;
 
   @Option(

@@ -26,7 +26,7 @@ public final class BulkWriters implements AutoCloseable {
   }
 
   /** The quads per second that a load may always process, on all of its nodes together. */
-  public static final long DEFAULT_GUARANTEED_RATE = 600_000;
+  public static final long DEFAULT_GUARANTEED_RATE = 750_000;
 
   /** The approximate CPU time for parsing, encoding and sorting a quad. */
   private static final int NANOS_PER_ADDED_QUAD = 1000;
