@@ -25,8 +25,7 @@ Only the last was built.
 
 ## Design
 
-`Timeline` is a list of (base position, offset) in the cluster metadata. It is empty in a cluster that was never restored or recovered, so
-nothing changes there. A jump is 2^40 plus a random number below 2^46. The fixed part separates a history from its ancestor with certainty.
+`Timeline` is a list of (base position, offset) in the cluster metadata. A jump is 2^40 plus a random number below 2^46. The fixed part separates a history from its ancestor with certainty.
 Siblings can be separated only by chance or by a clock. With an unaligned offset, a foreign timestamp is accepted only while it is inside
 the retained window: 2^21 / 2^46 for ten minutes of the working day. 2^53 holds about 240 successive jumps, and then the offset wraps around;
 refusing a restore or losing exactness in JSON would both be worse.
@@ -50,7 +49,28 @@ used the old ones.
 `TimelineService.beginTimeline(timestamp)` is independent of how the data arrives. A restore per range calls it once before it stages
 anything, and a point-in-time restore with the last timestamp of its archive. Manifests hold the timestamps that clients see; an archive must too.
 
-## Remaining cases
+## Starts and foundings
 
 A start from older copies of all directories is a plain restart to every node, and a cluster that is emptied and loaded again has no known
-predecessor. Both reuse timestamps. So does a new cluster until its restore begins, while it is empty, and one that an earlier release restored.
+predecessor. Both reused timestamps. Neither needs to be *recognized*, though: a jump is harmless after a plain restart, since all earlier timestamps stay valid.
+
+| Option | Assessment |
+|---|---|
+| Fork when the files show that they were copied | Misses a rollback of the device |
+| Fork in every term | Every failover changes the timeline under running nodes, and uses up 2^53 |
+| Jump to the wall clock in microseconds | Certain with correct clocks, but machines that boot without one repeat the same times |
+| **Fork if the new leader's process has not heard from a serving leader** | Chosen. It holds after every full stop, and at the founding, until a fork is committed, because such a leader serves only then |
+
+The jump is 1/256 of a restore's, which trades 60,000 starts before the wrap against one in 130,000 for accepting a foreign timestamp on the working day.
+The base is the last record of the earlier leaderships, not the fork's own record: the abandoned history has commits at the positions of the new leader's first entries.
+Each fork adds 16 bytes to the metadata and to every heartbeat. None is dropped, since backups and archives name old positions.
+
+A node can outlive the restart of all voters, and would convert a new position with the old timeline until its next heartbeat. Waiting for all members, as a restore does,
+would keep a cluster with one dead node from starting. So heartbeats carry the timeline of the *appended* log, a node takes no snapshot of a term later than its last heartbeat's,
+and the leader and the relays refuse its submissions and snapshot requests until then. The lookups of an earlier outcome and of a time are not checked in this way.
+
+## Remaining cases
+
+If the memory of the running processes is rolled back with their disks, each node is in a state that it had before, and receives no input that differs from
+a pause. A node that jumped then would have to jump after every pause that its clocks do not show, that is, always. Such a cluster reuses timestamps; the README lists it with the rolled-back voters.
+A cluster of an earlier release forks only once its upgrade is finalized.

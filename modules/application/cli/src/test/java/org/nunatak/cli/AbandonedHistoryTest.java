@@ -72,6 +72,15 @@ class AbandonedHistoryTest {
     assertAllRoutesAgreeOnTimestamps();
   }
 
+  @Test
+  void anEmptiedClusterRefusesItsEarlierTimestamps() throws Exception {
+    program.runSuccessfully(START_COMMAND + 1);
+    List<Long> abandonedTimestamps = insertStatements(0, 5);
+    program.runSuccessfully(STOP_COMMAND + "rm -r my-cluster; " + START_COMMAND + 1);
+    insertStatements(1000, 1030);
+    assertRefused(abandonedTimestamps);
+  }
+
   private void assertRefused(List<Long> timestamps) throws IOException {
     for (long timestamp : timestamps) {
       assertRefused(timestamp);

@@ -3,6 +3,7 @@ package org.nunatak.protocol;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.rpc.Peer;
+import org.nunatak.runtime.StoreException;
 
 /**
  * The leader's periodic message to each node, which answers with a {@link ProgressReport} along the
@@ -11,7 +12,7 @@ import org.nunatak.rpc.Peer;
  * @param term distinguishes successive leaderships of one node
  * @param lineage the last leaderships of the log, which end with this one
  * @param snapshot a timestamp that the leader could issue as a snapshot
- * @param timeline the one at {@code committedPosition}
+ * @param timeline the one after the last appended record
  * @param expiredKeyPosition a position through which all idempotency keys have expired
  * @param suspects the nodes that have missed several heartbeats
  * @param slowDiskNodeIds the nodes with a slow disk that no range needs for its majority
@@ -46,6 +47,15 @@ public record Heartbeat(
 
   /** A node from which no leader has heard for {@code silenceMillis}. */
   public record Suspect(long nodeId, long silenceMillis) {}
+
+  /** Refuses a position of {@code term} to a node that may lack its {@link #timeline}. */
+  public static void checkSenderTerm(long senderTerm, long term) {
+    if (senderTerm < term) {
+      throw new StoreException(
+          StoreException.Code.WRONG_NODE,
+          "the sender follows term %d, expected %d".formatted(senderTerm, term));
+    }
+  }
 
   public List<Long> getSuspectedNodeIds() {
     return suspects.stream().map(Suspect::nodeId).toList();

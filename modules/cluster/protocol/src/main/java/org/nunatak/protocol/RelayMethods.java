@@ -24,9 +24,12 @@ public final class RelayMethods {
   public static final RpcMethod<Submission, Submission.Result> FORWARD_SUBMISSION =
       RpcMethod.ofControl("relay.submit", Submission.class, Submission.Result.class);
 
-  /** Returns a snapshot that the relay requested from the voters after this call arrived. */
-  public static final RpcMethod<Empty, Long> GET_SNAPSHOT =
-      RpcMethod.ofControl("relay.snapshot", Empty.class, Long.class);
+  /**
+   * Returns a snapshot that the relay requested from the voters after this call arrived. Takes the
+   * term of the caller's last heartbeat, and fails if the relay knows a later one.
+   */
+  public static final RpcMethod<Long, Long> GET_SNAPSHOT =
+      RpcMethod.ofControl("relay.snapshot", Long.class, Long.class);
 
   private RelayMethods() {}
 }

@@ -20,6 +20,7 @@ import org.nunatak.term.TermBatch;
  * @param reads present if the record was computed from statements that it need not change
  * @param reservationId that of the sender's {@link LeaderMethods#RESERVE_PATTERNS}, or {@link
  *     #NO_RESERVATION}
+ * @param senderTerm the term of the sender's last heartbeat, or {@link #ANY_TERM}
  */
 public record Submission(
     LogRecord.Outcome record,
@@ -29,8 +30,10 @@ public record Submission(
     long validatedPosition,
     @Nullable Condition condition,
     @Nullable Reads reads,
-    long reservationId) {
+    long reservationId,
+    long senderTerm) {
   public static final long NO_RESERVATION = 0;
+  public static final long ANY_TERM = Long.MAX_VALUE;
 
   /** Creates a submission that has read no statement. */
   public Submission(
@@ -48,12 +51,13 @@ public record Submission(
         validatedPosition,
         condition,
         null,
-        NO_RESERVATION);
+        NO_RESERVATION,
+        ANY_TERM);
   }
 
-  public Submission withFirstAttemptPosition(long position) {
+  public Submission withAttempt(long position, long term) {
     return new Submission(
-        record, binding, user, position, validatedPosition, condition, reads, reservationId);
+        record, binding, user, position, validatedPosition, condition, reads, reservationId, term);
   }
 
   /** Returns this submission of a commit with {@code ids} in place of its {@link NewTerms}. */
@@ -69,7 +73,8 @@ public record Submission(
             ? null
             : new Reads(
                 Placeholders.resolve(reads.patterns, ids), reads.position, reads.mayReorder),
-        reservationId);
+        reservationId,
+        senderTerm);
   }
 
   /**

@@ -5,9 +5,10 @@ import java.util.stream.Stream;
 import org.nunatak.runtime.StoreException;
 
 /**
- * Maps log positions to the timestamps that clients see. The two are equal until a restore or a
- * recovery abandons a history. Later positions then get a large random offset, so that a timestamp
- * of the abandoned history names none of them. See journal/timelines.md.
+ * Maps log positions to the timestamps that clients see. A restore, a recovery, a founding and a
+ * start after a full stop may each abandon a history. Later positions then get a large random
+ * offset, so that a timestamp of the abandoned history names none of them. See
+ * journal/timelines.md.
  *
  * @param forks in ascending order of both position and offset
  */
@@ -17,6 +18,9 @@ public record Timeline(List<Fork> forks) {
 
   /** Separates the histories that continue one backup, or copies of one survivor. */
   static final long RANDOM_GAP_LIMIT = 1L << 46;
+
+  /** A start jumps by 1/256 of the gap of a restore, so that 60,000 starts fit below 2^53. */
+  private static final int START_GAP_SHIFT = 8;
 
   /** Leaves 2^47 timestamps below 2^53, up to which JSON clients read integers exactly. */
   static final long PREDECESSOR_LIMIT = (1L << 53) - (1L << 47) - RANDOM_GAP_LIMIT - MINIMUM_GAP;
@@ -28,13 +32,12 @@ public record Timeline(List<Fork> forks) {
   public record Fork(long basePosition, long offset) {}
 
   public long toTimestamp(long position) {
-    long offset = 0;
-    for (Fork fork : forks) {
-      if (fork.basePosition() < Math.max(1, position)) {
-        offset = fork.offset();
+    for (int index = forks.size() - 1; index >= 0; index--) {
+      if (forks.get(index).basePosition() < Math.max(1, position)) {
+        return position + forks.get(index).offset();
       }
     }
-    return position + offset;
+    return position;
   }
 
   /**
@@ -52,7 +55,7 @@ public record Timeline(List<Fork> forks) {
       if (position < fork.basePosition()) {
         throw new StoreException(
             StoreException.Code.SNAPSHOT_COLLECTED,
-            "snapshot %d is of a history that a restore or a recovery has abandoned; this history continues at %d"
+            "snapshot %d is of a history that a restore, a recovery or a start from other data directories has abandoned; this history continues at %d"
                 .formatted(timestamp, fork.basePosition() + fork.offset()));
       }
     }
@@ -61,11 +64,29 @@ public record Timeline(List<Fork> forks) {
 
   /** Returns the timeline of a recovery that keeps the old history through {@code position}. */
   public Timeline forkAt(long position, long randomBits) {
+    return appendFork(position, computeGap(randomBits));
+  }
+
+  /**
+   * Returns the timeline of a start from directories that end at {@code position}, and may be older
+   * copies.
+   */
+  public Timeline restartAt(long position, long randomBits) {
+    return appendFork(position, computeGap(randomBits) >> START_GAP_SHIFT);
+  }
+
+  /** Returns whether this timeline has all forks of {@code other}, and at least one more. */
+  public boolean extendsTimeline(Timeline other) {
+    return forks.size() > other.forks.size()
+        && forks.subList(0, other.forks.size()).equals(other.forks);
+  }
+
+  private Timeline appendFork(long position, long gap) {
     long timestamp = toTimestamp(position);
     if (timestamp > PREDECESSOR_LIMIT) {
-      return startAfter(0, randomBits);
+      return new Timeline(List.of(new Fork(0, gap)));
     }
-    Fork newFork = new Fork(position, timestamp - position + computeGap(randomBits));
+    Fork newFork = new Fork(position, timestamp - position + gap);
     return new Timeline(
         Stream.concat(
                 forks.stream().filter(fork -> fork.basePosition() < position), Stream.of(newFork))

@@ -63,6 +63,7 @@ final class Leadership {
    * Starts the poll.
    *
    * @param isLogRestored whether the log was unverified, and no leader has served since
+   * @param mayFollowFullStop whether this process has not heard from a serving leader
    */
   Leadership(
       Peer self,
@@ -72,11 +73,13 @@ final class Leadership {
       SnapshotHistory history,
       PeerHealth peerHealth,
       Executor planningExecutor,
-      boolean isLogRestored) {
-    service = new ServiceState(context, isLogRestored);
+      boolean isLogRestored,
+      boolean mayFollowFullStop) {
     handover = new Handover(context);
     slowNodes = new SlowNodeDetector(peerHealth);
     lineage = new LineageCoordinator(context, leadershipId);
+    service =
+        new ServiceState(context, isLogRestored, mayFollowFullStop ? lineage.forkTimeline() : 0);
     heartbeats = new HeartbeatSender(self, transport, context, slowNodes, lineage);
     this.context = context;
     snapshots = new SnapshotCoordinator(transport, context, this::scheduleAcknowledgements);

@@ -100,6 +100,7 @@ public final class Sequencer implements AutoCloseable {
   /** Used on the event loop; other threads only test it for null. */
   private volatile @Nullable Leadership leadership;
 
+  private boolean hasSeenServingLeader;
   private Runnable syncListener = () -> {};
   private List<Heartbeat.Suspect> lastSuspects = List.of();
 
@@ -163,6 +164,7 @@ public final class Sequencer implements AutoCloseable {
 
     lastSuspects = heartbeat.suspects();
     if (heartbeat.snapshot() > 0) {
+      hasSeenServingLeader = true;
       log.clearUnverifiedHistory();
     }
     history.addSample(loop.getNanoTime(), heartbeat.snapshot());
@@ -239,7 +241,7 @@ public final class Sequencer implements AutoCloseable {
                 snapshotDelegate.handleUpdate(update, log.getTerm())));
     register(LeaderMethods.GET_STATUS, (leader, _) -> leader.getStatusCollector().getStatus());
     register(LeaderMethods.GET_SUMMARY, (leader, id) -> leader.getStatusCollector().getSummary(id));
-    register(LeaderMethods.SUBMIT, (leader, request) -> leader.getAdmission().submit(request));
+    register(LeaderMethods.SUBMIT, this::submit);
     register(LeaderMethods.SUBMIT_BULK, this::submitBulk);
     register(
         LeaderMethods.RESERVE_PATTERNS,
@@ -292,9 +294,14 @@ public final class Sequencer implements AutoCloseable {
     registerReport(LeaderMethods.REPORT_STATISTICS, Leadership::addStatistics);
   }
 
+  private CompletableFuture<Submission.Result> submit(Leadership leader, Submission request) {
+    Heartbeat.checkSenderTerm(request.senderTerm(), log.getTerm());
+    return leader.getAdmission().submit(request);
+  }
+
   private CompletableFuture<Submission.Result> submitBulk(Leadership leader, Submission request) {
     if (!(request.condition() instanceof Submission.StagedOn staged)) {
-      return leader.getAdmission().submit(request);
+      return submit(leader, request);
     }
     return leader
         .getAdmission()
@@ -423,7 +430,8 @@ public final class Sequencer implements AutoCloseable {
               history,
               peerHealth,
               planningExecutor,
-              log.hasBeenUnverified());
+              log.hasBeenUnverified(),
+              !hasSeenServingLeader);
       leadership.tick();
     }
 

@@ -33,7 +33,9 @@ final class RestoredTimelineTest {
     cluster.listMembers().forEach(cluster::startMember);
     cluster.addMember();
     settled.recovery().awaitSettled();
-    assertThat(cluster.listSessions()).hasSize(7).map(this::getTimeline).containsOnly(timeline);
+    Timeline restarted = getTimeline(cluster.listSessions().getFirst());
+    assertThat(restarted.extendsTimeline(timeline)).isTrue();
+    assertThat(cluster.listSessions()).hasSize(7).map(this::getTimeline).containsOnly(restarted);
   }
 
   private void beginTimeline() {

@@ -145,7 +145,8 @@ public final class CommitAttempt {
                 reads == null
                     ? null
                     : new Submission.Reads(reads.patterns(), readPosition, reads.mayReorder()),
-                getReservation(reads).getId()),
+                getReservation(reads).getId(),
+                Submission.ANY_TERM),
             submissions);
   }
 

@@ -98,7 +98,7 @@ public final class LeaderClient {
         new Call<>(
             isBulk ? LeaderMethods.SUBMIT_BULK : LeaderMethods.SUBMIT,
             isBulk || !leaderTracker.relaysCommits() ? null : RelayMethods.FORWARD_SUBMISSION,
-            submission::withFirstAttemptPosition,
+            position -> submission.withAttempt(position, leaderTracker.getTerm()),
             true,
             attempts,
             ATTEMPT_TIMEOUT));

@@ -111,6 +111,10 @@ final class SnapshotRequest {
       selectLaggingFollowers().forEach(this::sendProbe);
       return;
     }
+    // Only a heartbeat of that term has the snapshot's timeline. The timer probes again.
+    if (offer.term() > context.leaderTracker().getTerm()) {
+      return;
+    }
     Cancellable currentTimer = timer;
     if (currentTimer != null) {
       currentTimer.cancel();

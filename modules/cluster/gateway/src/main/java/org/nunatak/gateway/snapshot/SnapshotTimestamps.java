@@ -6,10 +6,10 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.context.GatewayContext;
 import org.nunatak.protocol.Futures;
+import org.nunatak.protocol.Heartbeat;
 import org.nunatak.protocol.Pacing;
 import org.nunatak.protocol.RelayMethods;
 import org.nunatak.rpc.Peer;
-import org.nunatak.runtime.Empty;
 
 /**
  * Obtains the timestamps of current snapshots, one request for all waiting readers. A request that
@@ -70,7 +70,9 @@ final class SnapshotTimestamps {
     lastStartNanos = context.loop().getNanoTime();
     relayRetryNanos = lastStartNanos;
     nextPermitNanos = lastStartNanos;
-    context.transport().register(RelayMethods.GET_SNAPSHOT, Runnable::run, _ -> addReader(true));
+    context
+        .transport()
+        .register(RelayMethods.GET_SNAPSHOT, Runnable::run, this::addForwardedReader);
   }
 
   /** Returns the number of requests that have started. */
@@ -91,6 +93,14 @@ final class SnapshotTimestamps {
     return request.number() > ticket && !request.timestamp().isCompletedExceptionally()
         ? request.timestamp()
         : addReader(false);
+  }
+
+  private CompletableFuture<Long> addForwardedReader(long senderTerm) {
+    return addReader(true)
+        .thenApply(timestamp -> {
+          Heartbeat.checkSenderTerm(senderTerm, context.leaderTracker().getTerm());
+          return timestamp;
+        });
   }
 
   private CompletableFuture<Long> addReader(boolean isForwarded) {
@@ -185,7 +195,7 @@ final class SnapshotTimestamps {
     long startNanos = context.loop().getNanoTime();
     return context
         .transport()
-        .call(relay, RelayMethods.GET_SNAPSHOT, Empty.INSTANCE, relayTimeout)
+        .call(relay, RelayMethods.GET_SNAPSHOT, context.leaderTracker().getTerm(), relayTimeout)
         .handle((timestamp, failure) -> {
           long latencyNanos = context.loop().getNanoTime() - startNanos;
           relayTimeout =

@@ -18,8 +18,8 @@ import org.nunatak.runtime.StoreException;
  * take as timestamps. Thread-safe.
  *
  * <p>A node may serve positions that it has not applied, and still has their {@link Timeline}: it
- * serves nothing before its first heartbeat, which covers a recovery, and a restore waits until
- * every member has applied the new one.
+ * takes no snapshot or commit from a leader before its first heartbeat, which covers a recovery and
+ * a start, and a restore waits until every member has applied the new one.
  */
 public final class TimelineService {
   private static final Duration TIMEOUT = Duration.ofSeconds(20);
@@ -35,10 +35,13 @@ public final class TimelineService {
   /** Returns the timeline of the local replica or of the last heartbeat, whichever is later. */
   public Timeline getTimeline() {
     Heartbeat heartbeat = context.leaderTracker().getLastHeartbeat();
+    long appliedPosition = context.replica().getAppliedPosition();
+    Timeline applied = context.getState().getMetadata().getTimeline();
     return heartbeat != null
-            && heartbeat.committedPosition() > context.replica().getAppliedPosition()
+            && (heartbeat.committedPosition() > appliedPosition
+                || heartbeat.timeline().extendsTimeline(applied))
         ? heartbeat.timeline()
-        : context.getState().getMetadata().getTimeline();
+        : applied;
   }
 
   public long toTimestamp(long position) {

@@ -95,7 +95,7 @@ public final class HeartbeatSender {
             lineage.getRecentLineage(),
             position,
             snapshot,
-            context.committedLog().getHead().state().getMetadata().getTimeline(),
+            context.getState().getMetadata().getTimeline(),
             context.keyExpiry().getExpiredPosition(),
             suspectedIds.stream()
                 .map(nodeId ->

@@ -2,6 +2,7 @@ package org.nunatak.sequencer.coordination;
 
 import java.util.List;
 import org.nunatak.log.LogEntry;
+import org.nunatak.protocol.ClusterMetadata;
 import org.nunatak.protocol.HistoryCheck;
 import org.nunatak.protocol.Lineage;
 import org.nunatak.protocol.LogRecord;
@@ -27,6 +28,24 @@ public final class LineageCoordinator {
     } else {
       appendLineage();
     }
+  }
+
+  /**
+   * Gives new timestamps to all positions of this leadership, which another continuation of the
+   * same directories may have used. Returns the position that must be committed before the leader
+   * serves.
+   */
+  public long forkTimeline() {
+    ClusterMetadata metadata = context.getState().getMetadata();
+    if (metadata.getClusterVersion() < 4) {
+      return 0;
+    }
+    long basePosition = predictedLineage.marks().getLast().firstPosition() - 1;
+    return context
+        .appender()
+        .append(
+            new LogRecord.SetTimeline(
+                metadata.getTimeline().restartAt(basePosition, leadershipId)));
   }
 
   /** Returns whether the first record of this leadership is committed. */

@@ -95,8 +95,12 @@ public final class LoadCoordinator {
 
   /** See {@link LeaderMethods#BEGIN_TIMELINE}. A repeated restore keeps its first timeline. */
   public CompletableFuture<Long> beginTimeline(LeaderMethods.TimelineRequest request) {
-    if (!context.getState().getMetadata().getTimeline().isAfter(request.backupTimestamp())) {
-      Timeline timeline = Timeline.startAfter(request.backupTimestamp(), request.randomBits());
+    Timeline current = context.getState().getMetadata().getTimeline();
+    if (!current.isAfter(request.backupTimestamp())) {
+      long lastTimestamp = current.toTimestamp(context.appender().getLastPosition());
+      Timeline timeline =
+          Timeline.startAfter(
+              Math.max(request.backupTimestamp(), lastTimestamp), request.randomBits());
       context.appender().append(new LogRecord.SetTimeline(timeline));
     }
     return context.appender().waitForCommit(context.appender().getLastPosition());

@@ -37,6 +37,7 @@ public final class ServiceState {
   }
 
   private final LeaderContext context;
+  private final long timelinePosition;
   private volatile Phase phase;
   private long phaseStartNanos;
 
@@ -44,8 +45,11 @@ public final class ServiceState {
    * Starts the poll.
    *
    * @param isLogRestored whether the log was unverified, and no leader has served since
+   * @param timelinePosition the record of a new timeline, before whose commit the poll does not
+   *     end, or 0
    */
-  public ServiceState(LeaderContext context, boolean isLogRestored) {
+  public ServiceState(LeaderContext context, boolean isLogRestored, long timelinePosition) {
+    this.timelinePosition = timelinePosition;
     this.context = context;
     phase = isLogRestored ? Phase.POLLING_AFTER_RESTORE : Phase.POLLING;
     phaseStartNanos = context.loop().getNanoTime();
@@ -90,7 +94,7 @@ public final class ServiceState {
 
   /** Ends the poll if more than half of all nodes have reported, and returns whether it did. */
   public boolean tryActivate() {
-    if (!isPolling() || !context.nodes().isMajority(this::hasReported)) {
+    if (!isPolling() || !isTimelineCommitted() || !context.nodes().isMajority(this::hasReported)) {
       return false;
     }
     enterPhase(Phase.ACTIVE);
@@ -115,7 +119,7 @@ public final class ServiceState {
 
   public void handleTick() {
     long elapsedNanos = context.loop().getNanoTime() - phaseStartNanos;
-    if (phase == Phase.POLLING && elapsedNanos > POLL_TIMEOUT.toNanos()) {
+    if (phase == Phase.POLLING && isTimelineCommitted() && elapsedNanos > POLL_TIMEOUT.toNanos()) {
       LOGGER.warn("serving only queries: {}", describePoll());
       enterPhase(Phase.ACTIVE);
     } else if (phase == Phase.POLLING_AFTER_RESTORE && elapsedNanos > POLL_TIMEOUT.toNanos()) {
@@ -136,6 +140,10 @@ public final class ServiceState {
       case POLLING, POLLING_AFTER_RESTORE, AWAITING_MAJORITY -> true;
       case ACTIVE, INCOMPLETE, ENDED -> false;
     };
+  }
+
+  private boolean isTimelineCommitted() {
+    return context.committedLog().getHead().position() >= timelinePosition;
   }
 
   private boolean hasReported(long nodeId) {
