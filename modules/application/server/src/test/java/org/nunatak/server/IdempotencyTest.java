@@ -28,7 +28,8 @@ class IdempotencyTest {
             client.sendUpdate("INSERT DATA { <urn:reused> <urn:p> 'new term' }"),
             client.sendUpdate("DELETE WHERE { <urn:reused> ?p ?o }"),
             client.sendUpdate("INSERT malformed"),
-            client.sendUpdate(update, "snapshot=1"),
+            client.sendUpdate(
+                update, "snapshot=" + first.headers().firstValue("Nunatak-Snapshot").orElseThrow()),
             client.sendUpdate(update, "using-graph-uri=urn:g"),
             client.sendRequest("DELETE", "/data?default"))) {
       assertThat(response.statusCode()).as(response.body()).isEqualTo(422);

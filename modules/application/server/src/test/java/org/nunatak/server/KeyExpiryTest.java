@@ -80,11 +80,16 @@ class KeyExpiryTest {
   void anInsertNeedsTheSnapshotThatItNames(String target, String mediaType, String body)
       throws Exception {
     TestClient client = CLUSTER.createClient(0);
-    waitUntilCollected(1);
+    long timestamp = getSnapshot(client.sendQuery("ASK { ?s ?p ?o }"));
+    waitUntilCollected(timestamp);
 
-    assertThat(client.sendText("POST", target + "snapshot=1", mediaType, body).statusCode())
+    assertThat(
+            client.sendText("POST", target + "snapshot=" + timestamp, mediaType, body).statusCode())
         .isEqualTo(410);
-    assertThat(client.sendText("POST", target + "snapshot=999999999", mediaType, body).statusCode())
+    assertThat(
+            client
+                .sendText("POST", target + "snapshot=" + (timestamp + 999_999_999), mediaType, body)
+                .statusCode())
         .isEqualTo(400);
     assertThat(client.selectRows("SELECT ?o { ?s <urn:based> ?o }")).isEmpty();
   }

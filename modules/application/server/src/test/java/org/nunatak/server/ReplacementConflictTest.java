@@ -64,8 +64,16 @@ class ReplacementConflictTest {
     long base = putGraph("urn:released", LARGE_COUNT);
     long replaced = putGraph("urn:released", LARGE_COUNT);
     CommitHistory commits = CLUSTER.getCluster().getNode(0).getGateway().getCommitHistory();
+    long position =
+        CLUSTER
+            .getCluster()
+            .getNode(0)
+            .getGateway()
+            .getTimelines()
+            .getTimeline()
+            .toPosition(replaced);
     for (int index = 0;
-        !commits.readPage(replaced - 1, replaced).join().entries().isEmpty();
+        !commits.readPage(position - 1, position).join().entries().isEmpty();
         index++) {
       // A much longer term would bypass the log.
       CLUSTER

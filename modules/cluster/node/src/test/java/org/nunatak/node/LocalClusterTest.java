@@ -88,7 +88,9 @@ class LocalClusterTest {
             failure -> assertThat(failure.getCode()).isEqualTo(StoreException.Code.CONFLICT))
         .hasMessageContaining("<http://example.org/subject> <http://example.org/label> \"a\"");
     assertThatThrownBy(() -> commit(3, new Transaction(KEY, second, NONE, quad)))
-        .hasMessageContaining("was changed after snapshot " + first);
+        .hasMessageContaining(
+            "was changed after snapshot "
+                + cluster.getGateway(0).getTimelines().toTimestamp(first));
     assertThat(commit(4, new Transaction(null, second, NONE, quad))).isGreaterThan(second);
   }
 

@@ -257,7 +257,9 @@ class BackupTest {
       source.commitText(AdminCluster.generateQuads(0, 10), "");
       BackupManifest base = source.addBackup(backups).manifest();
       long timestamp = source.commitText(AdminCluster.generateQuads(10, 20), "");
-      byte[] stream = writeUncheckedBackup(source, base, timestamp);
+      byte[] stream =
+          writeUncheckedBackup(
+              source, base, source.getGateway().getTimelines().toTimestamp(timestamp));
       backups.addBackup(
           _ ->
               new BackupDirectory.OpenedBackup(

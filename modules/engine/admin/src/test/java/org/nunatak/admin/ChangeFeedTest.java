@@ -54,7 +54,10 @@ class ChangeFeedTest {
             .containsExactlyElementsOf(
                 Lists.transform(
                     timestamps.subList(first + 1, last + 1),
-                    timestamp -> "H timestamp " + timestamp + " ."));
+                    timestamp ->
+                        "H timestamp "
+                            + cluster.getGateway().getTimelines().toTimestamp(timestamp)
+                            + " ."));
 
         assertThat(patch.lines().filter(line -> line.startsWith("H user ")))
             .containsExactlyElementsOf(
@@ -111,7 +114,10 @@ class ChangeFeedTest {
         Set<String> newLines = exportLines(cluster);
         for (String line : Sets.symmetricDifference(oldLines, newLines)) {
           expectedRows.add(
-              "H timestamp " + timestamp + (newLines.contains(line) ? " .A " : " .D ") + line);
+              "H timestamp "
+                  + cluster.getGateway().getTimelines().toTimestamp(timestamp)
+                  + (newLines.contains(line) ? " .A " : " .D ")
+                  + line);
         }
         oldLines = newLines;
       }

@@ -23,6 +23,7 @@ import org.nunatak.protocol.Gap;
 import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.Range;
 import org.nunatak.protocol.Span;
+import org.nunatak.protocol.Timeline;
 import org.nunatak.replica.ReplicaSummary;
 import org.nunatak.runtime.Empty;
 import org.nunatak.simulatedruntime.PowerLossError;
@@ -273,18 +274,18 @@ final class RandomRecoveryTest {
     }
     status = recovery.awaitSettled();
     checkKeptSnapshot(status, position);
-    checkTimestamps(position);
+    checkTimestamps(plan.metadata().getTimeline(), position);
     checkOrdersAgree(status);
     simulation.runFor(Duration.ofSeconds(2));
     checkLexiconsAgree(recovery.awaitSettled());
   }
 
-  /** The timestamps of the old cluster were its positions. */
-  private void checkTimestamps(long keptPosition) {
+  private void checkTimestamps(Timeline oldTimeline, long keptPosition) {
     for (Session session : cluster.listSessions()) {
-      assertThat(findPosition(session, keptPosition)).isEqualTo(keptPosition);
-      for (long lostTimestamp : List.of(keptPosition + 1, context.history().getPosition() + 1)) {
-        assertThatThrownBy(() -> findPosition(session, lostTimestamp))
+      assertThat(findPosition(session, oldTimeline.toTimestamp(keptPosition)))
+          .isEqualTo(keptPosition);
+      for (long lostPosition : List.of(keptPosition + 1, context.history().getPosition() + 1)) {
+        assertThatThrownBy(() -> findPosition(session, oldTimeline.toTimestamp(lostPosition)))
             .hasMessageContaining("abandoned");
       }
       long newTimestamp =
