@@ -30,6 +30,8 @@ final class ProbeTargets {
     /** The time of the first probe since the last answer. */
     long sendNanos;
 
+    long lastSendNanos;
+
     long estimateNanos(long nowNanos) {
       return isAwaited ? Math.max(averageNanos, nowNanos - sendNanos) : averageNanos;
     }
@@ -72,15 +74,19 @@ final class ProbeTargets {
 
   synchronized void recordProbe(Peer voter, long nowNanos) {
     VoterLatency latency = getLatency(voter);
+    latency.lastSendNanos = nowNanos;
     if (!latency.isAwaited) {
       latency.isAwaited = true;
       latency.sendNanos = nowNanos;
     }
   }
 
-  synchronized void recordAnswer(Peer voter, long latencyNanos) {
+  synchronized void recordAnswer(Peer voter, long sendNanos, long nowNanos) {
+    long latencyNanos = nowNanos - sendNanos;
     VoterLatency latency = getLatency(voter);
-    latency.isAwaited = false;
+    // A later probe may never be answered.
+    latency.isAwaited &= sendNanos != latency.lastSendNanos;
+    latency.sendNanos = latency.lastSendNanos;
     latency.averageNanos +=
         (latencyNanos - latency.averageNanos) / (latency.averageNanos == 0 ? 1 : AVERAGE_LENGTH);
   }

@@ -96,7 +96,7 @@ final class SnapshotRequest {
         .call(peer, TermProbe.METHOD, Empty.INSTANCE, PROBE_TIMEOUT)
         .whenComplete((answer, _) -> {
           if (answer != null) {
-            probeTargets.recordAnswer(peer, context.loop().getNanoTime() - sendNanos);
+            probeTargets.recordAnswer(peer, sendNanos, context.loop().getNanoTime());
           }
           handleAnswer(peer, answer);
         });

@@ -24,7 +24,7 @@ final class ProbeTargetsTest {
   @BeforeEach
   void recordLatencies() {
     for (int index = 0; index < VOTERS.size(); index++) {
-      targets.recordAnswer(VOTERS.get(index), LATENCY_MILLIS[index] * NANOS_PER_MILLI);
+      targets.recordAnswer(VOTERS.get(index), 0, LATENCY_MILLIS[index] * NANOS_PER_MILLI);
     }
     targets.recordConfirmation(new Offer(1, 1, VOTERS, 1, Role.DELEGATING_LEADER));
   }
