@@ -12,6 +12,7 @@ import org.nunatak.gateway.dictionary.TermResolver;
 import org.nunatak.gateway.read.ForwardedReads;
 import org.nunatak.gateway.read.RangeReader;
 import org.nunatak.gateway.snapshot.CommitHistory;
+import org.nunatak.gateway.snapshot.NamedSnapshotService;
 import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.gateway.snapshot.TimelineService;
 import org.nunatak.lexicon.Lexicon;
@@ -110,6 +111,8 @@ public interface Gateway {
   BulkCommits getBulkCommits();
 
   CommitHistory getCommitHistory();
+
+  NamedSnapshotService getNamedSnapshots();
 
   AccessService getAccess();
 

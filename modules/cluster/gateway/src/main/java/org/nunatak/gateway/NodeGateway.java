@@ -20,6 +20,7 @@ import org.nunatak.gateway.read.ForwardedReads;
 import org.nunatak.gateway.read.RangeReader;
 import org.nunatak.gateway.read.RoutingRangeReader;
 import org.nunatak.gateway.snapshot.CommitHistory;
+import org.nunatak.gateway.snapshot.NamedSnapshotService;
 import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.gateway.snapshot.SnapshotService;
 import org.nunatak.gateway.snapshot.TimelineService;
@@ -227,6 +228,11 @@ public final class NodeGateway implements Gateway {
   @Override
   public CommitHistory getCommitHistory() {
     return new CommitHistory(context.leader());
+  }
+
+  @Override
+  public NamedSnapshotService getNamedSnapshots() {
+    return new NamedSnapshotService(context, snapshots);
   }
 
   @Override

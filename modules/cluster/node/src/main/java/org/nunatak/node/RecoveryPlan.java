@@ -84,8 +84,9 @@ public record RecoveryPlan(
     // The old cluster may have acknowledged other commits in place of the unconfirmed entries.
     records.add(
         new LogRecord.SetTimeline(metadata.getTimeline().forkAt(commitPosition, randomBits)));
-    // A survivor may have applied other rules, and replicas skip the checkpoint.
+    // A survivor may have applied other rules or names, and replicas skip the checkpoint.
     records.add(new LogRecord.SetAccessRules(metadata.getAccessRules()));
+    records.add(new LogRecord.SetNamedSnapshots(metadata.namedSnapshots()));
     // Only this record makes a replica change the keys that it stores.
     records.add(new LogRecord.ReplaceRanges(metadata.ranges()));
     for (NodeInfo node : listRemovedNodes()) {

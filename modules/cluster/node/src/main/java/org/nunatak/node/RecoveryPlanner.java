@@ -19,12 +19,15 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.nunatak.lexicon.ShardDigest;
 import org.nunatak.protocol.ClusterMetadata;
+import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.Keyspace;
+import org.nunatak.protocol.NamedSnapshot;
 import org.nunatak.protocol.Range;
 import org.nunatak.protocol.Span;
 import org.nunatak.protocol.SpanSet;
 import org.nunatak.protocol.TermShards;
 import org.nunatak.replica.ReplicaSummary;
+import org.nunatak.storage.row.Retention;
 import org.nunatak.term.TermIds;
 
 /** Finds the longest prefix of a {@link RecoveryHistory} for which every range has a replica. */
@@ -225,7 +228,8 @@ final class RecoveryPlanner {
             metadata.forks(),
             metadata.jobs(),
             metadata.accessRevision(),
-            metadata.roles()),
+            metadata.roles(),
+            listKeptSnapshots()),
         reports.stream()
             .map(report ->
                 new RecoveryPlan.Survivor(
@@ -240,6 +244,18 @@ final class RecoveryPlanner {
         listReplayedLoadIds(),
         history.createKeyRecords(lastPosition),
         history.listReplacements(watermark, lastPosition));
+  }
+
+  /** Omits the names of lost positions, and those that a member may have collected after a drop. */
+  private List<NamedSnapshot> listKeptSnapshots() {
+    Retention retention =
+        members.stream()
+            .map(report -> ClusterState.of(report.replica().metadata()).getRetention())
+            .reduce(Retention.ALL, Retention::intersect);
+    return history.metadata().namedSnapshots().stream()
+        .filter(named ->
+            named.position() <= lastPosition && retention.containsSnapshot(named.position()))
+        .toList();
   }
 
   private Map<Integer, Long> findTermCountLimits() {

@@ -86,6 +86,7 @@ final class ModelCluster implements ClusterObservation {
                 List.of(),
                 List.of(),
                 0,
+                List.of(),
                 List.of()));
     for (int index = 1; index < nodeCount; index++) {
       addNode("zone" + index % zoneCount);
@@ -290,7 +291,8 @@ final class ModelCluster implements ClusterObservation {
               node.getNodeId(),
               usableDiskBytesByNode.getOrDefault(node.getNodeId(), 1L << 42),
               0,
-              reportsByNode.getOrDefault(node.getNodeId(), List.of())));
+              reportsByNode.getOrDefault(node.getNodeId(), List.of()),
+              Map.of()));
     }
   }
 

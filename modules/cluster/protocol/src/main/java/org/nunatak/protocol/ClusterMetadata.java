@@ -10,10 +10,11 @@ import org.nunatak.runtime.Since;
  *
  * @param nodes the members and the decommissioned nodes
  * @param logVoters the IDs of the nodes that hold the log
- * @param watermark the oldest snapshot that can be read
+ * @param watermark the oldest snapshot that can be read without a name
  * @param finalizedVersion the cluster version, or 0 if a release before 0.4.0 created the cluster
  *     and no later upgrade was finalized
  * @param forks those of the {@link Timeline}
+ * @param namedSnapshots in ascending order of their positions
  * @param accessRevision with {@code roles}, the {@link AccessRules}
  */
 public record ClusterMetadata(
@@ -27,7 +28,8 @@ public record ClusterMetadata(
     @Since(4) List<Timeline.Fork> forks,
     @Since(4) List<ClusterJob> jobs,
     @Since(4) long accessRevision,
-    @Since(4) List<AccessRules.GraphRole> roles) {
+    @Since(4) List<AccessRules.GraphRole> roles,
+    @Since(4) List<NamedSnapshot> namedSnapshots) {
   public @Nullable ClusterJob findJob(long jobId) {
     return jobs.stream().filter(job -> job.id() == jobId).findAny().orElse(null);
   }

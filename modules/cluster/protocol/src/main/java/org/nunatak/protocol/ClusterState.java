@@ -12,6 +12,7 @@ import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.storage.row.Retention;
 
 /** The cluster metadata at one log position: a deterministic function of the log. Immutable. */
 public final class ClusterState {
@@ -20,13 +21,14 @@ public final class ClusterState {
       of(
           new ClusterMetadata(
               0, List.of(), List.of(), List.of(), List.of(), 0, 0, List.of(), List.of(), 0,
-              List.of()));
+              List.of(), List.of()));
 
   /** A smaller cluster has no dedicated voters. */
   public static final int MIN_LARGE_NODE_COUNT = 19;
 
   private final ClusterMetadata metadata;
   private final RangeMap rangeMap;
+  private final Retention retention;
   private final List<NodeInfo> members;
   private final Map<Long, NodeInfo> nodesById = new HashMap<>();
   private final Supplier<Set<Long>> dedicatedVoters = Suppliers.memoize(this::findDedicatedVoters);
@@ -34,6 +36,10 @@ public final class ClusterState {
   private ClusterState(ClusterMetadata metadata, RangeMap rangeMap) {
     this.metadata = metadata;
     this.rangeMap = rangeMap;
+    retention =
+        new Retention(
+            metadata.watermark(),
+            Lists.transform(metadata.namedSnapshots(), NamedSnapshot::position));
     members = metadata.listMembers();
     members.forEach(node -> nodesById.put(node.getNodeId(), node));
   }
@@ -51,6 +57,7 @@ public final class ClusterState {
     List<Timeline.Fork> forks = metadata.forks();
     List<ClusterJob> jobs = metadata.jobs();
     AccessRules accessRules = metadata.getAccessRules();
+    List<NamedSnapshot> namedSnapshots = metadata.namedSnapshots();
     long watermark = metadata.watermark();
     int finalizedVersion = metadata.finalizedVersion();
     switch (record) {
@@ -83,6 +90,7 @@ public final class ClusterState {
       case LogRecord.RemoveJob(long jobId) -> jobs = remove(jobs, jobId, ClusterJob::id);
       case LogRecord.SetTimeline(Timeline timeline) -> forks = timeline.forks();
       case LogRecord.SetAccessRules(AccessRules rules) -> accessRules = rules;
+      case LogRecord.SetNamedSnapshots(List<NamedSnapshot> all) -> namedSnapshots = all;
       case LogRecord.SetWatermark(long timestamp) -> watermark = timestamp;
       case LogRecord.SetClusterVersion(int version) -> finalizedVersion = version;
     }
@@ -98,7 +106,8 @@ public final class ClusterState {
             forks,
             jobs,
             accessRules.revision(),
-            accessRules.roles()),
+            accessRules.roles(),
+            namedSnapshots),
         ranges);
   }
 
@@ -167,6 +176,20 @@ public final class ClusterState {
 
   public long getWatermark() {
     return metadata.watermark();
+  }
+
+  /** Returns the snapshots that can be read. */
+  public Retention getRetention() {
+    return retention;
+  }
+
+  /**
+   * Like {@link #checkReadable}, for a read that needs no later commit, and so can be at a name.
+   */
+  public void checkRetained(long snapshot) {
+    if (!retention.containsSnapshot(snapshot)) {
+      checkReadable(snapshot);
+    }
   }
 
   /** Throws {@code SNAPSHOT_COLLECTED} if {@code snapshot} is below the watermark. */

@@ -188,6 +188,11 @@ public sealed interface LogRecord extends LogPayload {
   @Since(4)
   record SetAccessRules(AccessRules rules) implements LogRecord {}
 
+  /** Replaces all names. Each is of a position that was readable before this record. */
+  @Tag(0x5A4E)
+  @Since(4)
+  record SetNamedSnapshots(List<NamedSnapshot> snapshots) implements LogRecord {}
+
   /** Advances the oldest readable snapshot. */
   @Tag(0x7B7E)
   record SetWatermark(long timestamp) implements LogRecord {}

@@ -1,12 +1,22 @@
 package org.nunatak.protocol;
 
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.Since;
 import org.nunatak.storage.key.Key;
 
-/** The size and load of one node's filled replicas, reported about once a second. */
+/**
+ * The size and load of one node's filled replicas, reported about once a second.
+ *
+ * @param retainedBytesBySnapshot see {@code StoreView#getRetainedBytesBySnapshot}
+ */
 public record NodeStatistics(
-    long nodeId, long usableDiskBytes, double stolenCpuFraction, List<RangeStatistics> ranges) {
+    long nodeId,
+    long usableDiskBytes,
+    double stolenCpuFraction,
+    List<RangeStatistics> ranges,
+    @Since(value = 4, ignorable = true) Map<Long, Long> retainedBytesBySnapshot) {
   /**
    * One replica. Read work counts a seek as 1 and a scanned row as a fraction of that.
    *

@@ -262,7 +262,7 @@ final class RecordApplier {
       case LogRecord.Publish publish -> publishLoad(publish, position);
       case LogRecord.AbortLoad _ -> discardEndedLoads(position);
       case LogRecord.ReplaceRanges _ -> changeStoredSpans(getAssignedSpans(), position);
-      case LogRecord.SetWatermark _ -> updateWatermark();
+      case LogRecord.SetWatermark _, LogRecord.SetNamedSnapshots _ -> updateWatermark();
       // A new cluster has no data, so its founder has nothing to copy.
       case LogRecord.Checkpoint _ when isFirstRecord ->
           publish(cluster, Coverage.of(getAssignedSpans(), List.of()));
@@ -461,7 +461,8 @@ final class RecordApplier {
       long pin = watermarkPins.stream().reduce(watermark, Math::min);
       // Compaction moves an add up to the store's watermark, even if the gap retracts it. The full
       // copy then retracts it at its pin, which must be later, because an add wins a tie.
-      store.setWatermark(gaps.isEmpty() ? pin : pin - 1);
+      store.limitRetention(
+          state.cluster().getRetention().limitWatermark(gaps.isEmpty() ? pin : pin - 1));
     }
     stagedBatches.removeExpiredBatches(watermark);
   }

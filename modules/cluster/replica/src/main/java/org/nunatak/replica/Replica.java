@@ -167,12 +167,12 @@ public final class Replica {
   /**
    * Opens a read at {@code timestamp}, which serves no span unless that position is applied.
    *
-   * @throws StoreException if the timestamp is below the watermark
+   * @throws StoreException if the timestamp is below the watermark and has no name
    */
   public LocalRead openRead(long timestamp) {
     ReplicaContext.ConsistentView opened = context.openView();
     try {
-      getClusterState().checkReadable(timestamp);
+      getClusterState().checkRetained(timestamp);
     } catch (StoreException failure) {
       opened.view().close();
       throw failure;

@@ -106,7 +106,10 @@ final class ReplicaRewinder {
             metadata.forks(),
             metadata.jobs(),
             metadata.accessRevision(),
-            metadata.roles()),
+            metadata.roles(),
+            metadata.namedSnapshots().stream()
+                .filter(named -> named.position() <= position)
+                .toList()),
         state.coverage().stored().subtract(keptSpans).getSpans().stream()
             .map(span -> new Gap(span, 0, position))
             .toList(),

@@ -50,11 +50,11 @@ final class StatementCopy extends RangeCopy {
     // A retraction that is collected here must not be missing from the chunk that has its add.
     long pin = applier.pinWatermark();
     // Only with a gap from timestamp 0 may this node have collected versions that the gap changes.
-    long minimumSnapshot =
+    Retention localRetention =
         applier.getState().coverage().findGaps(remainder).stream()
                 .anyMatch(gap -> gap.afterTimestamp() == 0)
-            ? pin
-            : 0;
+            ? applier.getState().cluster().getRetention()
+            : Retention.ALL;
     List<CompletableFuture<Void>> imports = new ArrayList<>();
     callSource(
             ReplicaMethods.COPY_VERSIONS,
@@ -64,7 +64,7 @@ final class StatementCopy extends RangeCopy {
                 Math.max(lastMissingPosition, pin),
                 limit),
             limit,
-            copied -> imports.add(importVersions(copied, minimumSnapshot)))
+            copied -> imports.add(importVersions(copied, localRetention)))
         .thenCompose(_ -> Futures.collect(imports))
         .whenCompleteAsync((_, _) -> applier.unpinWatermark(pin), context.loop());
   }
@@ -96,7 +96,7 @@ final class StatementCopy extends RangeCopy {
 
   /** If the span is dropped while an import runs, the store discards that import's versions. */
   private CompletableFuture<Void> importVersions(
-      ReplicaMethods.CopiedVersions copied, long minimumSnapshot) {
+      ReplicaMethods.CopiedVersions copied, Retention localRetention) {
     Span span = Span.of(part.span().keyspace(), nextKey, copied.chunk().end());
     addFetchedPart(
         copied.isFullCopy() ? new Gap(span, 0, lastMissingPosition) : part.withSpan(span));
@@ -108,9 +108,7 @@ final class StatementCopy extends RangeCopy {
     CompletableFuture<Void> imported =
         copied.isFullCopy()
             ? store.reconcileVersions(
-                order,
-                span.getStart(),
-                copied.chunk().limitRetention(Retention.startAt(minimumSnapshot)))
+                order, span.getStart(), copied.chunk().limitRetention(localRetention))
             : store.importVersions(order, copied.chunk());
     Futures.onCompletion(
         imported,

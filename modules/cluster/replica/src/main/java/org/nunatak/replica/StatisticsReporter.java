@@ -76,13 +76,16 @@ final class StatisticsReporter {
                   view, span, samplesByRange.getOrDefault(index, List.of()), elapsedSeconds));
         }
       }
-      send(leader, ranges);
+      send(leader, ranges, view.getRetainedBytesBySnapshot());
     } catch (DamagedReplicaException _) {
       // The damage is recorded, and the reports resume when its repair has begun.
     }
   }
 
-  private void send(Peer leader, List<NodeStatistics.RangeStatistics> ranges) {
+  private void send(
+      Peer leader,
+      List<NodeStatistics.RangeStatistics> ranges,
+      Map<Long, Long> retainedBytesBySnapshot) {
     long usableBytes =
         context.environment().getDisk().getUsableBytes() + reclaimableBytes.getAsLong();
     context
@@ -94,7 +97,8 @@ final class StatisticsReporter {
                 context.self().nodeId(),
                 usableBytes,
                 context.environment().readStolenCpuFraction(),
-                ranges));
+                ranges,
+                retainedBytesBySnapshot));
   }
 
   private NodeStatistics.RangeStatistics measureRange(

@@ -46,6 +46,7 @@ final class InitialMetadata {
         List.of(),
         List.of(),
         0,
+        List.of(),
         List.of());
   }
 

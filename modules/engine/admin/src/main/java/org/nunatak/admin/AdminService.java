@@ -38,6 +38,7 @@ public final class AdminService implements AutoCloseable {
   private final ConsistencyChecker checker;
   private final BackupWriter backupWriter;
   private final ChangeFeed changeFeed;
+  private final DifferenceReader differenceReader;
 
   public AdminService(Gateway gateway, BulkWriters bulkWriters) {
     this(gateway, bulkWriters, CHANGE_BUFFER_LIMIT);
@@ -50,12 +51,13 @@ public final class AdminService implements AutoCloseable {
     termReader = new TermReader(reads);
     checker = new ConsistencyChecker(reads, termReader);
     backupWriter = new BackupWriter(reads, statementReader, termReader);
+    differenceReader = new DifferenceReader(reads);
     changeFeed = new ChangeFeed(reads, changeBufferLimit);
   }
 
   /** Registers a read, so every node must call it exactly once. */
   public UndoService createUndoService(GraphScanner scanner) {
-    return new UndoService(reads, termReader, bulkWriters, scanner);
+    return new UndoService(reads, termReader, differenceReader, bulkWriters, scanner);
   }
 
   /** Opens the snapshot at {@code timestamp}, or the current one if it is empty. */
@@ -160,6 +162,35 @@ public final class AdminService implements AutoCloseable {
           }
         },
         memoryReserver);
+    writer.finish();
+  }
+
+  /**
+   * Writes one RDF Patch transaction that turns {@code from} into {@code to}, or nothing if they
+   * are equal in the statements that pass {@code filter}.
+   */
+  public void writeDifference(
+      Snapshot from,
+      Snapshot to,
+      ChangeFilter filter,
+      GraphScope readableGraphs,
+      Deadline deadline,
+      OutputStream output) {
+    Gateway gateway = reads.getGateway();
+    PatchWriter writer = new PatchWriter(gateway, output);
+    GraphFilter graphFilter = new GraphFilter(readableGraphs, gateway.getDictionary());
+    ChangeSelector selector =
+        ChangeSelector.resolveFilter(
+            filter, gateway.getDictionary(), Math.max(from.getTimestamp(), to.getTimestamp()));
+    differenceReader.readDifferences(
+        from.getTimestamp(),
+        to.getTimestamp(),
+        selector,
+        deadline,
+        changes ->
+            changes.stream()
+                .filter(change -> graphFilter.includesGraph(change.quad().fourth()))
+                .forEach(change -> writer.addChange(change, null)));
     writer.finish();
   }
 

@@ -69,7 +69,7 @@ final class ChangeChunks {
     return cursor.read(new long[IndexOrder.COLUMN_COUNT][], 0, 1) > 0;
   }
 
-  private static Key toQuad(IndexOrder order, Key key) {
+  static Key toQuad(IndexOrder order, Key key) {
     long[] columns = key.toArray();
     long[] quad = new long[columns.length];
     for (int column = 0; column < columns.length; column++) {

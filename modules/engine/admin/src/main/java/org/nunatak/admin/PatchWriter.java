@@ -24,7 +24,7 @@ final class PatchWriter {
   /** The attribution of each change in {@link #batch}. */
   private final List<@Nullable Attribution> attributions = new ArrayList<>();
 
-  private long openPosition;
+  private long openPosition = -1;
 
   PatchWriter(Gateway gateway, OutputStream output) {
     timeline = gateway.getTimelines().getTimeline();
@@ -79,7 +79,7 @@ final class PatchWriter {
   }
 
   private void endTransaction() {
-    if (openPosition != 0) {
+    if (openPosition >= 0) {
       writer.writeAscii("TC .\n");
     }
   }

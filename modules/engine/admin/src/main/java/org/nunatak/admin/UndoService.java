@@ -26,12 +26,16 @@ public final class UndoService {
   private final CommitUndoer undoer;
 
   UndoService(
-      AdminReads reads, TermReader termReader, BulkWriters bulkWriters, GraphScanner scanner) {
+      AdminReads reads,
+      TermReader termReader,
+      DifferenceReader differenceReader,
+      BulkWriters bulkWriters,
+      GraphScanner scanner) {
     this.reads = reads;
     this.termReader = termReader;
     this.bulkWriters = bulkWriters;
     this.scanner = scanner;
-    reverter = new SnapshotReverter(reads);
+    reverter = new SnapshotReverter(reads, differenceReader);
     undoer = new CommitUndoer(reads, bulkWriters);
   }
 

@@ -62,6 +62,8 @@ public final class SnapshotService {
     return pins.stream()
         .filter(pin -> nowNanos - pin.startNanos < maximumQueryAge.toNanos())
         .mapToLong(PinnedSnapshot::getTimestamp)
+        // A read of a named snapshot before the watermark must not stop collection.
+        .filter(timestamp -> timestamp >= context.getState().getWatermark())
         .min()
         .orElse(Long.MAX_VALUE);
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.nunatak.placement.ClusterObservation;
 import org.nunatak.protocol.ClusterState;
@@ -104,6 +105,7 @@ final class WarmUpTrackerTest implements ClusterObservation {
         nodeId,
         0,
         0,
-        List.of(new NodeStatistics.RangeStatistics(SPAN, 0, 0, null, readWork, List.of())));
+        List.of(new NodeStatistics.RangeStatistics(SPAN, 0, 0, null, readWork, List.of())),
+        Map.of());
   }
 }

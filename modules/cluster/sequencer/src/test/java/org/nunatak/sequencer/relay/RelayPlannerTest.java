@@ -122,6 +122,17 @@ final class RelayPlannerTest {
     }
     return ClusterState.of(
         new ClusterMetadata(
-            3, nodes, LOG_VOTERS, ranges, List.of(), 0, 0, List.of(), List.of(), 0, List.of()));
+            3,
+            nodes,
+            LOG_VOTERS,
+            ranges,
+            List.of(),
+            0,
+            0,
+            List.of(),
+            List.of(),
+            0,
+            List.of(),
+            List.of()));
   }
 }
