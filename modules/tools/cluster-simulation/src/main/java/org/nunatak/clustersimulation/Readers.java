@@ -137,6 +137,10 @@ final class Readers {
                     .getReadCopies()
                     .recordLookup(span.keyspace().getOrder(), span.getStart());
               }
+              session
+                  .getForwardedLookups()
+                  .startChain(
+                      context, checkers, timestamp, List.of(span, Span.ofAll(Keyspace.POS), span));
               return session.getScan().read(timestamp, List.of(span), _ -> Empty.INSTANCE, TIMEOUT);
             })
         .thenCompose(parts -> {

@@ -32,6 +32,7 @@ final class Session {
   private final TappedTransport transport;
   private final EventLoop loop;
   private final RangeReader.Operation<Empty, long[]> scan;
+  private final ForwardedLookups forwardedLookups;
   private final Map<Long, Request> pendingRequests = new LinkedHashMap<>();
   private long requestCount;
   private boolean isEnded;
@@ -47,6 +48,7 @@ final class Session {
             .getRangeReader()
             .register(
                 SCAN, environment.getIoExecutor(), (read, spans, _) -> scanSpans(read, spans));
+    forwardedLookups = new ForwardedLookups(node.getGateway());
   }
 
   /** Returns the keys in {@code spans}, as consecutive columns. */
@@ -87,6 +89,10 @@ final class Session {
 
   RangeReader.Operation<Empty, long[]> getScan() {
     return scan;
+  }
+
+  ForwardedLookups getForwardedLookups() {
+    return forwardedLookups;
   }
 
   boolean isAlive() {

@@ -93,7 +93,7 @@ public final class ForwardedReads<Q, R> {
             address.readerPoint(),
             address.snapshot(),
             ReadEnvelope.packSpans(List.of(span)),
-            method.requestCodec().encode(request));
+            server.encodePayload(method.requestCodec(), request));
     context
         .transport()
         .send(
@@ -116,12 +116,14 @@ public final class ForwardedReads<Q, R> {
             message.mailboxId(),
             request.snapshot(),
             requireNonNull(request.senderPoint()));
-    server.checkReader(request);
     return server
         .serveRead(
             request.snapshot(),
             request.unpackSpans(),
             read -> {
+              // After the wait for the snapshot, and so that a refusal is a reply too.
+              server.checkReader(request);
+
               R response =
                   handler.handleRead(
                       read, address, method.requestCodec().decode(request.payload()));
@@ -130,7 +132,7 @@ public final class ForwardedReads<Q, R> {
                       server.checkReader(request),
                       request.snapshot(),
                       new long[0],
-                      method.responseCodec().encode(response));
+                      server.encodePayload(method.responseCodec(), response));
               return new ReadEndpoint.Reply(envelope, context.leaderTracker().getAppliedPoint());
             })
         .handle((answer, _) -> {

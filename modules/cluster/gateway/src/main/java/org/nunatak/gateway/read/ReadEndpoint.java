@@ -10,7 +10,6 @@ import org.nunatak.protocol.Lineage;
 import org.nunatak.protocol.Span;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.RpcMethod;
-import org.nunatak.runtime.Codec;
 import org.nunatak.runtime.Codecs;
 
 /** Both ends of one kind of read between two nodes, including the coverage check. */
@@ -65,7 +64,7 @@ final class ReadEndpoint<Q, R> {
             context.leaderTracker().getKnownPoint(snapshot),
             snapshot,
             ReadEnvelope.packSpans(spans),
-            encodePayload(method.requestCodec(), request));
+            server.encodePayload(method.requestCodec(), request));
     return context
         .transport()
         .call(peer, wireMethod, envelope, timeout)
@@ -96,13 +95,8 @@ final class ReadEndpoint<Q, R> {
                   server.checkReader(request),
                   request.snapshot(),
                   request.packedSpans(),
-                  encodePayload(method.responseCodec(), response));
+                  server.encodePayload(method.responseCodec(), response));
           return new Reply(reply, context.leaderTracker().getAppliedPoint());
         });
-  }
-
-  private <T> byte[] encodePayload(Codec<T> codec, T value) {
-    int version = context.transport().getClusterVersion().getActiveVersion();
-    return codec.encodeChunks(value, version).toByteArray();
   }
 }

@@ -18,6 +18,7 @@ import org.nunatak.protocol.Span;
 import org.nunatak.protocol.SpanSet;
 import org.nunatak.replica.LocalRead;
 import org.nunatak.replica.Replica;
+import org.nunatak.runtime.Codec;
 import org.nunatak.runtime.StoreException;
 
 /** The checks of history and coverage around a read between two nodes. */
@@ -51,6 +52,12 @@ final class ReadServer {
       context.leaderTracker().checkSharedHistory(replicaPoint);
     }
     context.leaderTracker().observeSourcePoint(reply.appliedPoint());
+  }
+
+  /** Encodes {@code value} in the protocol version that all nodes can decode. */
+  <T> byte[] encodePayload(Codec<T> codec, T value) {
+    int version = context.transport().getClusterVersion().getActiveVersion();
+    return codec.encodeChunks(value, version).toByteArray();
   }
 
   /** Waits briefly for {@code snapshot}, and fails unless all {@code spans} are served there. */
