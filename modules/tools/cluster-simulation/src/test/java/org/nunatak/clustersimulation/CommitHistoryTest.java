@@ -53,18 +53,37 @@ final class CommitHistoryTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
   void theFirstThreeClocksCorrectTheClockOfTheFounder(long seed) {
+    startWithFounderAhead(seed);
+
+    commitChange();
+
+    assertThat(getTime(readEntries().getLast())).isLessThan(Duration.ofDays(14).toMillis());
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
+  void theCorrectionSurvivesACrashOfTheFounderOnceTheClusterIsSettled(long seed) {
+    Member founder = startWithFounderAhead(seed);
+    sessions = sessions.stream().filter(session -> session.getMember() != founder).toList();
+    founder.getMachine().crash();
+    simulation.runFor(Duration.ofSeconds(5));
+
+    commitChange();
+
+    assertThat(getTime(readEntries().getLast())).isLessThan(Duration.ofDays(14).toMillis());
+  }
+
+  private Member startWithFounderAhead(long seed) {
     RunContext context =
         RunContext.create(Scenario.createLarge(seed, 3, ClusterSettings.DEFAULTS), _ -> {});
     Checkers checkers = Checkers.start(context);
     Workload workload = new Workload(context, checkers);
     Recovery recovery = new Recovery(context, checkers, workload);
     context.cluster().start();
-    context.cluster().listMembers().getFirst().getMachine().shiftWallClock(Duration.ofDays(365));
+    Member founder = context.cluster().listMembers().getFirst();
+    founder.getMachine().shiftWallClock(Duration.ofDays(365));
     useCluster(new SettledCluster(context, checkers, workload, recovery, recovery.awaitSettled()));
-
-    commitChange();
-
-    assertThat(getTime(readEntries().getLast())).isLessThan(Duration.ofDays(14).toMillis());
+    return founder;
   }
 
   @ParameterizedTest
