@@ -127,5 +127,4 @@ The independent tests of 0.4.0's mechanisms, and their authors, left these:
 - The check of term IDs from a peer with lost commits does not cover the results of stages.
 - By the code, a crash can leave a lexicon checkpoint durable before the write-ahead log that it follows. If the cluster then loses those commits, nothing detects their terms.
 - With only two voters' clocks, a wrong one can set commit times.
-- A large update can be serialized at its snapshot instead of its timestamp. Whether a query between the two can see an anomaly was not examined.
-- Nobody but their author has checked 190c8ebd, 5a02db46, f44a533c and 9339f103, or aimed faults at undo, patches and forwarded lookups.
+- Nobody but their author has aimed faults at undo, patches and forwarded lookups.

@@ -53,6 +53,26 @@ Simulation of three nodes, an evaluation of 1 s, and 2,000 commits/s of which ha
 
 Held commits would fill the gateway's `CommitWindow` and so block the others. A commit therefore leaves the window once one that started 100 ms later has succeeded.
 
+## What a query sees of a reordered update
+
+Let U read at s and commit at u, and let C change those reads at c, in between. A query at a timestamp from c to u sees C without U, although U precedes C.
+That is the read-only anomaly of snapshot isolation: no serial order has all three. For example, C locks a trial, a report reads it, and then U, which had checked the lock, changes it.
+
+A third update cannot see this. If it reads what U writes and commits before u, U is not reordered; if it commits later, it is stale and may not precede U. No invariant breaks either,
+since each snapshot is a serial run. A validator at commit can rely on that, if every commit declares the reads of its validation, and a new rule declares a read of all that it governs.
+
+The anomaly cannot be removed for reads that keep changing. Queries do not wait and may name any timestamp, so the reads of U would have to hold at u. Unless U is evaluated incrementally,
+they must then rest for a whole evaluation, which stalls the commits or starves U. But the first version also reordered after one change, where a second evaluation delays nobody.
+
+| Reorder only | Verdict |
+|---|---|
+| Scans, and no pattern with a subject | Misses `?batch :status :open`, and starves an update that reads one hot counter |
+| From the second evaluation on | Doubles each `DROP` of a live graph, and hot data excuses a lock that changes meanwhile |
+| Predicates whose matches changed in two disjoint intervals | Chosen. The intervals are the halves of each validation, so hot data needs no second evaluation |
+
+The leader checks the other, stable patterns like the reads of a small update. A large update beside hot commits now takes one validation more. In `ContendedUpdateTest`, one change of a guard beside
+2,000 commits/s costs a second evaluation, and no commit takes 100 ms; before, the update preceded the change. A large `PUT` cannot be repeated, and has no stable patterns.
+
 ## Measurements
 
 Four processes with `--memory 768m` on a shared, busy machine; one run each, so the times are rough.

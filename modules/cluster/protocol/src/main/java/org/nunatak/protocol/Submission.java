@@ -69,10 +69,7 @@ public record Submission(
         firstAttemptPosition,
         validatedPosition,
         null,
-        reads == null
-            ? null
-            : new Reads(
-                Placeholders.resolve(reads.patterns, ids), reads.position, reads.mayReorder),
+        reads == null ? null : reads.resolvePlaceholders(ids),
         reservationId,
         senderTerm);
   }
@@ -81,10 +78,23 @@ public record Submission(
    * The patterns, as in a {@link PatternSet}, whose matches determined a record.
    *
    * @param position a committed position at which they have the matches that the sender read
-   * @param mayReorder whether the record may be serialized at {@code position}, before later
-   *     commits that have changed the matches
+   * @param stableReads present if the record may be serialized at {@code position}, before later
+   *     commits that have changed the matches of its other patterns
    */
-  public record Reads(long[] patterns, long position, boolean mayReorder) {}
+  public record Reads(long[] patterns, long position, @Nullable StableReads stableReads) {
+    Reads resolvePlaceholders(long[] ids) {
+      return new Reads(
+          Placeholders.resolve(patterns, ids),
+          position,
+          stableReads == null
+              ? null
+              : new StableReads(
+                  Placeholders.resolve(stableReads.patterns, ids), stableReads.position));
+    }
+  }
+
+  /** The patterns of {@link Reads} whose matches at {@code position} must hold at the commit. */
+  public record StableReads(long[] patterns, long position) {}
 
   /** What the sequencer needs, beyond the record, to decide whether it is still valid. */
   public sealed interface Condition {}

@@ -14,6 +14,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.gateway.commit.Transaction;
 import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.IdempotencyKey;
@@ -30,6 +32,7 @@ final class ContendedUpdateTest {
   private static final long READ_PREDICATE = createId(1);
   private static final long OTHER_PREDICATE = createId(2);
   private static final long WRITTEN_PREDICATE = createId(3);
+  private static final long GUARD_PREDICATE = createId(4);
 
   private final SettledCluster settled =
       SettledCluster.startCluster(Scenario.createLarge(1, 3, ClusterSettings.DEFAULTS));
@@ -43,6 +46,7 @@ final class ContendedUpdateTest {
   private final Map<Long, Duration> longestLatencyByPredicate = new HashMap<>();
   private long lastSubjectNumber = 100;
   private int evaluationCount;
+  private long lastEvaluatedSnapshot;
 
   /** Until then, the snapshot may precede the leadership. */
   @BeforeEach
@@ -68,15 +72,51 @@ final class ContendedUpdateTest {
     assertThat(Collections.max(longestLatencyByPredicate.values())).isLessThan(USUAL_LATENCY);
   }
 
+  /** A query could see the single commit without the update, so the update must follow it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLargeUpdateDoesNotPrecedeASingleChangeOfItsReads(boolean hasContendedReads) {
+    CompletableFuture<Long> update =
+        startUpdate(List.of(createScan(READ_PREDICATE), createScan(GUARD_PREDICATE)), true);
+    CompletableFuture<Long> guardCommit =
+        context
+            .delay(EVALUATION_TIME.dividedBy(2))
+            .thenCompose(_ -> startCommit(updater, GUARD_PREDICATE));
+
+    if (hasContendedReads) {
+      runCommitsDuring(update, updater);
+    }
+    simulation.await(update);
+
+    assertThat(lastEvaluatedSnapshot).isGreaterThanOrEqualTo(simulation.await(guardCommit));
+    assertThat(evaluationCount).isEqualTo(2);
+    assertThat(Collections.max(longestLatencyByPredicate.values())).isLessThan(USUAL_LATENCY);
+  }
+
   @Test
-  void hashCollisionsOfManyPatternsCauseNoEvaluation() {
+  void oneChangeDuringEachEvaluationDoesNotStarveALargeUpdate() {
+    CompletableFuture<Long> update = startUpdate(List.of(createScan(READ_PREDICATE)), true);
+    simulation.runFor(EVALUATION_TIME.dividedBy(2));
+    while (!update.isDone()) {
+      simulation.await(startCommit(updater, READ_PREDICATE));
+      simulation.runFor(EVALUATION_TIME);
+    }
+    simulation.await(update);
+
+    assertThat(evaluationCount).isEqualTo(2);
+    assertThat(longestLatencyByPredicate.get(READ_PREDICATE)).isLessThan(USUAL_LATENCY);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void hashCollisionsOfManyPatternsCauseNoEvaluation(boolean mayReorder) {
     List<Key> reads =
         LongStream.range(0, 4_000)
             .mapToObj(number ->
                 new Key(createId(1_000_000 + number), READ_PREDICATE, PatternSet.WILDCARD, 0))
             .toList();
 
-    runCommitsDuring(startUpdate(reads, false), updater);
+    runCommitsDuring(startUpdate(reads, mayReorder), updater);
 
     assertThat(evaluationCount).isOne();
     assertThat(Collections.max(longestLatencyByPredicate.values())).isLessThan(USUAL_LATENCY);
@@ -113,6 +153,7 @@ final class ContendedUpdateTest {
                   .workload()
                   .getReaders()
                   .requestTimestamp(updater)
+                  .thenApply(snapshot -> lastEvaluatedSnapshot = snapshot)
                   .thenCompose(snapshot ->
                       context
                           .delay(EVALUATION_TIME)
@@ -133,14 +174,14 @@ final class ContendedUpdateTest {
     commits.forEach(simulation::await);
   }
 
-  private CompletableFuture<?> startCommit(Session session, long predicate) {
+  private CompletableFuture<Long> startCommit(Session session, long predicate) {
     Change change = createChange(0, predicate);
     context.history().registerCommit(change);
     Transaction transaction = new Transaction(null, 0, Quads.flatten(change.adds()), new long[0]);
     long startNanos = context.getNanoTime();
     return session
         .call("commit", gateway -> gateway.commit(transaction, Readers.TIMEOUT))
-        .thenRun(() ->
+        .whenComplete((_, _) ->
             longestLatencyByPredicate.merge(
                 predicate, Duration.ofNanos(context.getNanoTime() - startNanos), Comparators::max));
   }

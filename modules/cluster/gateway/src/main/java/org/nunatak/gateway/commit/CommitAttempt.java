@@ -53,26 +53,50 @@ public final class CommitAttempt {
       @Nullable ReadSet reads,
       Validator validator) {
     /** Returns the patterns whose changes invalidate the record. */
-    long[] listDependencies() {
+    long[] listDependencies(boolean isReordered) {
       long[] retractions =
           scope != null ? scope.retractions() : ((LogRecord.Commit) record).retractions();
-      return reads == null ? retractions : Longs.concat(reads.patterns(), retractions);
+      return reads == null
+          ? retractions
+          : Longs.concat(
+              isReordered ? reads.selectStablePatterns() : reads.patterns(), retractions);
     }
   }
 
-  /** The positions up to which the retractions and the reads of a request are validated. */
-  private record Progress(long retractionPosition, long readPosition, int validationCount) {
+  /** The positions up to which the retractions, all reads and the stable reads are validated. */
+  private record Progress(
+      long retractionPosition, long readPosition, long stablePosition, int validationCount) {
     static Progress createInitial(Request request) {
-      ReadSet reads = request.reads();
-      return new Progress(request.baseSnapshot(), reads == null ? 0 : reads.snapshot(), 0);
+      return createInitial(request.baseSnapshot(), request.reads());
+    }
+
+    static Progress createInitial(long retractionPosition, @Nullable ReadSet reads) {
+      long snapshot = reads == null ? 0 : reads.snapshot();
+      return new Progress(retractionPosition, snapshot, snapshot, 0);
+    }
+
+    Submission.Reads describeReads(ReadSet reads) {
+      return new Submission.Reads(
+          reads.patterns(),
+          readPosition,
+          reads.mayReorder()
+              ? new Submission.StableReads(reads.selectStablePatterns(), stablePosition)
+              : null);
     }
 
     Progress addValidation(Submission.ValidationRequired validation) {
       return new Progress(
           Math.max(retractionPosition, validation.position()),
           validation.includesReads() ? Math.max(readPosition, validation.position()) : readPosition,
+          Math.max(stablePosition, validation.position()),
           validationCount + 1);
     }
+  }
+
+  private enum Conflict {
+    RETRACTION,
+    READ,
+    STABLE_READ
   }
 
   private final GatewayContext context;
@@ -130,8 +154,16 @@ public final class CommitAttempt {
       LogRecord.Outcome record,
       long validatedPosition,
       Submission.@Nullable Condition condition,
+      @Nullable ReadSet reads) {
+    return submitValidatedRecord(
+        record, condition, reads, Progress.createInitial(validatedPosition, reads));
+  }
+
+  private CompletableFuture<Submission.Result> submitValidatedRecord(
+      LogRecord.Outcome record,
+      Submission.@Nullable Condition condition,
       @Nullable ReadSet reads,
-      long readPosition) {
+      Progress progress) {
     return context
         .leader()
         .submit(
@@ -140,11 +172,9 @@ public final class CommitAttempt {
                 binding,
                 user,
                 0,
-                validatedPosition,
+                progress.retractionPosition(),
                 condition,
-                reads == null
-                    ? null
-                    : new Submission.Reads(reads.patterns(), readPosition, reads.mayReorder()),
+                reads == null ? null : progress.describeReads(reads),
                 getReservation(reads).getId(),
                 Submission.ANY_TERM),
             submissions);
@@ -184,12 +214,7 @@ public final class CommitAttempt {
   /** {@code startNanos} is when the last validation began, or else the submission. */
   private CompletableFuture<Long> submitUntilFinal(
       Request request, Progress progress, long startNanos) {
-    return submitRecord(
-            request.record(),
-            progress.retractionPosition(),
-            request.scope(),
-            request.reads(),
-            progress.readPosition())
+    return submitValidatedRecord(request.record(), request.scope(), request.reads(), progress)
         .thenCompose(result -> {
           if (!(result instanceof Submission.ValidationRequired validation)) {
             return CompletableFuture.completedFuture(getCommit(result).timestamp());
@@ -201,7 +226,10 @@ public final class CommitAttempt {
           Duration elapsed = Duration.ofNanos(context.loop().getNanoTime() - startNanos);
           return getReservation(request.reads())
               .reservePatterns(
-                  request.listDependencies(), progress.retractionPosition(), elapsed, getDeadline())
+                  request.listDependencies(!validation.includesReads()),
+                  progress.retractionPosition(),
+                  elapsed,
+                  getDeadline())
               .thenCompose(reserved ->
                   validateRecord(
                       request,
@@ -216,12 +244,9 @@ public final class CommitAttempt {
   private CompletableFuture<Long> validateRecord(
       Request request, Progress progress, Submission.ValidationRequired validation) {
     long startNanos = context.loop().getNanoTime();
-    ReadSet reads = request.reads();
-    CompletableFuture<List<Key>> staleReads =
-        reads != null && validation.includesReads()
-            ? staleReadFinder.findDifferences(
-                reads, progress.readPosition(), validation.position(), getDeadline())
-            : CompletableFuture.completedFuture(List.of());
+
+    CompletableFuture<List<Key>> staleReads = findStaleReads(request.reads(), progress, validation);
+
     return request
         .validator()
         .findCollisions(
@@ -231,24 +256,52 @@ public final class CommitAttempt {
                 ? staleReads.thenCompose(differences ->
                     differences.isEmpty()
                         ? submitUntilFinal(request, progress.addValidation(validation), startNanos)
-                        : handleConflict(request, differences.getFirst(), false))
-                : handleConflict(request, collisions.getFirst(), true));
+                        : handleConflict(
+                            request,
+                            differences.getFirst(),
+                            validation.includesReads() ? Conflict.READ : Conflict.STABLE_READ))
+                : handleConflict(request, collisions.getFirst(), Conflict.RETRACTION));
   }
 
-  private CompletableFuture<Long> handleConflict(
-      Request request, Key statement, boolean isRetracted) {
+  private CompletableFuture<List<Key>> findStaleReads(
+      @Nullable ReadSet reads, Progress progress, Submission.ValidationRequired validation) {
+    if (reads == null) {
+      return CompletableFuture.completedFuture(List.of());
+    }
+    ContendedReads.DifferenceFinder finder =
+        (patterns, after, through) ->
+            staleReadFinder.findDifferences(
+                reads.withPatterns(patterns), after, through, getDeadline());
+    if (validation.includesReads()) {
+      return finder.findDifferences(
+          reads.patterns(), progress.readPosition(), validation.position());
+    }
+    return reads.retry() == null
+        ? CompletableFuture.completedFuture(List.of())
+        : reads
+            .retry()
+            .getContendedReads()
+            .findStableDifferences(
+                finder, reads.patterns(), progress.stablePosition(), validation.position());
+  }
+
+  private CompletableFuture<Long> handleConflict(Request request, Key statement, Conflict cause) {
     ReadSet reads = request.reads();
     ConflictRetry retry = reads == null ? null : reads.retry();
     if (retry == null || !retry.requestRetry()) {
-      return abortRequest(request, statement, isRetracted);
+      return abortRequest(request, statement, cause == Conflict.RETRACTION);
     }
     CompletableFuture<Long> conflict =
         CompletableFuture.failedFuture(
             new StoreException(StoreException.Code.CONFLICT, "the update must be evaluated again"));
-    return retry.isReservationUseful()
+    // A stable read that changes again becomes contended, so it needs no reservation.
+    return cause != Conflict.STABLE_READ && retry.isReservationUseful()
         ? getReservation(reads)
             .reservePatterns(
-                request.listDependencies(), Long.MAX_VALUE, retry.getElapsedTime(), getDeadline())
+                request.listDependencies(false),
+                Long.MAX_VALUE,
+                retry.getElapsedTime(),
+                getDeadline())
             .thenCompose(_ -> conflict)
         : conflict;
   }
@@ -277,7 +330,7 @@ public final class CommitAttempt {
           if (!id.isClientKey()) {
             throw new StoreException(StoreException.Code.CONFLICT, message);
           }
-          return submitRecord(new LogRecord.Abort(id, message), 0, null, null, 0);
+          return submitRecord(new LogRecord.Abort(id, message), 0, null, null);
         })
         .thenApply(result -> getCommit(result).timestamp());
   }

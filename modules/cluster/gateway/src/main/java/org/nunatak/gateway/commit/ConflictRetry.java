@@ -22,6 +22,7 @@ public final class ConflictRetry {
   private static final Duration ABORT_MARGIN = Duration.ofMillis(100);
 
   private final Deadline deadline;
+  private final ContendedReads contendedReads = new ContendedReads();
   private @Nullable Reservation reservation;
   private Duration remainingAtStart = Duration.ZERO;
   private @Nullable Duration preparationTime;
@@ -100,6 +101,10 @@ public final class ConflictRetry {
     return requireNonNull(preparationTime)
             .compareTo(LeaderMethods.ReservationRequest.COMMIT_HOLD_LIMIT)
         < 0;
+  }
+
+  ContendedReads getContendedReads() {
+    return contendedReads;
   }
 
   /** Returns the time since the current evaluation began. */

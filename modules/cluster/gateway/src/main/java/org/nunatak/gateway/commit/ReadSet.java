@@ -9,7 +9,8 @@ import org.nunatak.protocol.Placeholders;
  *
  * @param patterns as in a {@link org.nunatak.protocol.PatternSet}; they cover every statement whose
  *     presence or absence at {@code snapshot} has affected the update
- * @param mayReorder whether it may be serialized at its snapshot, and not only at its commit
+ * @param mayReorder whether it may be serialized at its snapshot, before the changes of its {@link
+ *     ContendedReads}
  * @param retry present if a conflict leads to another evaluation
  * @param graphs those that the update could read. A change in another one is no conflict
  */
@@ -19,8 +20,18 @@ public record ReadSet(
     boolean mayReorder,
     @Nullable ConflictRetry retry,
     GraphScope graphs) {
+
+  /** Returns the patterns that must hold at the commit of a reordered update. */
+  long[] selectStablePatterns() {
+    return retry == null ? new long[0] : retry.getContendedReads().selectStablePatterns(patterns);
+  }
+
   /** Returns this set with {@code ids[i]} in place of the placeholder of term i. */
   public ReadSet resolvePlaceholders(long[] ids) {
-    return new ReadSet(snapshot, Placeholders.resolve(patterns, ids), mayReorder, retry, graphs);
+    return withPatterns(Placeholders.resolve(patterns, ids));
+  }
+
+  ReadSet withPatterns(long[] newPatterns) {
+    return new ReadSet(snapshot, newPatterns, mayReorder, retry, graphs);
   }
 }

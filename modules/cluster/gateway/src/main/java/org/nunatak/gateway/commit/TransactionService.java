@@ -189,8 +189,7 @@ public final class TransactionService {
               createRecord(lookup.ids()),
               validatedPosition,
               lookup.newTerms(),
-              resolveReads(reads, lookup.ids()),
-              reads == null ? 0 : reads.snapshot())
+              resolveReads(reads, lookup.ids()))
           .thenCompose(result ->
               switch (result) {
                 case Submission.LookupRequired(long position) -> repeatLookup(position);

@@ -44,7 +44,10 @@ final class CommitValidator {
     if (reads != null && mayHaveStaleReads(submission) && !reorders.canReorder(reads, writes)) {
       return requireValidation(submission, true);
     }
+    Submission.StableReads stableReads = reads == null ? null : reads.stableReads();
     return mayHaveChanged(submission, writes.retractions(), submission.validatedPosition())
+            || (stableReads != null
+                && mayHaveChanged(submission, stableReads.patterns(), stableReads.position()))
         // Reads that are not validated along with the retractions would be stale next.
         ? requireValidation(submission, reads != null && !reorders.canReorder(reads, writes))
         : null;

@@ -19,10 +19,10 @@ final class ReorderWindow {
     this.startPosition = startPosition;
   }
 
-  /** The caller must also rule out later changes of the statements that {@code writes} retracts. */
+  /** The caller must also rule out later changes of the stable reads and of the retractions. */
   boolean canReorder(Submission.Reads staleReads, WriteSet writes) {
     long position = staleReads.position();
-    return staleReads.mayReorder()
+    return staleReads.stableReads() != null
         && position >= startPosition
         // A later commit would have had to see the writes.
         && !reads.overlapsAfter(writes.adds(), position)

@@ -12,6 +12,8 @@ import org.nunatak.protocol.Submission;
 
 class ReorderWindowTest {
   private static final int QUAD_COUNT = 12;
+  private static final Submission.StableReads NO_STABLE_READS =
+      new Submission.StableReads(new long[0], 0);
 
   /** Reads, adds and retracts sets of quads, as bits. It saw {@code readState}. */
   private record Update(
@@ -35,8 +37,10 @@ class ReorderWindowTest {
     ReorderWindow window = new ReorderWindow(10);
     WriteSet writes = new WriteSet(createQuads(1), createQuads(0));
 
-    assertThat(window.canReorder(new Submission.Reads(createQuads(2), 9, true), writes)).isFalse();
-    assertThat(window.canReorder(new Submission.Reads(createQuads(2), 10, true), writes)).isTrue();
+    assertThat(window.canReorder(new Submission.Reads(createQuads(2), 9, NO_STABLE_READS), writes))
+        .isFalse();
+    assertThat(window.canReorder(new Submission.Reads(createQuads(2), 10, NO_STABLE_READS), writes))
+        .isTrue();
   }
 
   @Test
@@ -45,12 +49,12 @@ class ReorderWindowTest {
     WriteSet noWrites = new WriteSet(new long[0], new long[0]);
     for (long id = 1; id < 20_000; id++) {
       window.addCommit(
-          new Submission.Reads(new long[] {1, id, 1, id}, 0, false), noWrites, false, id);
+          new Submission.Reads(new long[] {1, id, 1, id}, 0, null), noWrites, false, id);
     }
 
     assertThat(
             window.canReorder(
-                new Submission.Reads(createQuads(1), 0, true),
+                new Submission.Reads(createQuads(1), 0, NO_STABLE_READS),
                 new WriteSet(new long[] {1, 1, 1, 1}, new long[0])))
         .isFalse();
   }
@@ -74,7 +78,7 @@ class ReorderWindowTest {
               .mapToInt(update -> update.adds | update.retractions)
               .reduce(0, (left, right) -> left | right);
       boolean isStale = (changed & reads) != 0;
-      Submission.Reads readSet = new Submission.Reads(createQuads(reads), base, true);
+      Submission.Reads readSet = new Submission.Reads(createQuads(reads), base, NO_STABLE_READS);
       WriteSet writes = new WriteSet(createQuads(adds), createQuads(retractions));
       if ((changed & retractions) != 0 || (isStale && !window.canReorder(readSet, writes))) {
         continue;
