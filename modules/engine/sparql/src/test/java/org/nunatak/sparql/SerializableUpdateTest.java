@@ -145,12 +145,6 @@ class SerializableUpdateTest {
           true  | INSERT { :x :y ?o } WHERE { :a :p ?o MINUS { ?o :q 1 } } | INSERT DATA { :b :q 1 }
           true  | INSERT { :x :y ?g } WHERE { GRAPH ?g {} } | INSERT DATA { GRAPH :h { :a :p :b } }
           true  | INSERT { ?g :y ?n } WHERE { GRAPH ?g { SELECT (COUNT(*) AS ?n) { :a :p ?o } } } | INSERT DATA { GRAPH :h { :c :q 1 } }
-          true  | INSERT { ?g :y ?n } WHERE { GRAPH ?g { SELECT (COUNT(*) AS ?n) { :NEW :p ?o } } } | DELETE DATA { GRAPH :g { :a :p :b } }
-          true  | INSERT { :x :y ?n } WHERE { GRAPH :NEW { SELECT (COUNT(*) AS ?n) { :a :p ?o } } } | INSERT DATA { GRAPH :NEW { :c :q 1 } }
-          true  | INSERT { ?g :y ?n } WHERE { VALUES ?g { :NEW } GRAPH ?g { SELECT (COUNT(*) AS ?n) { :a :p ?o } } } | INSERT DATA { GRAPH :NEW { :c :q 1 } }
-          true  | INSERT { :x :y :z } WHERE { FILTER NOT EXISTS { GRAPH ?g { SELECT (COUNT(*) AS ?n) { :a :p ?o } } FILTER(?n = 0) } } | INSERT DATA { GRAPH :h { :c :q 1 } }
-          true  | INSERT { ?g :y ?o } WHERE { GRAPH ?g { :a :p* ?o } } | INSERT DATA { GRAPH :h { :c :q 1 } }
-          true  | INSERT { ?g :y 1 } WHERE { GRAPH ?g { OPTIONAL { :a :p ?o } } } | INSERT DATA { GRAPH :h { :c :q 1 } }
           true  | INSERT { :x :y :z } WHERE { GRAPH :NEW {} } | INSERT DATA { GRAPH :NEW { :a :p :b } }
           true  | INSERT { :x :y ?o } USING :NEW WHERE { :a :p ?o } | INSERT DATA { GRAPH :NEW { :a :p :b } }
           true  | INSERT DATA { :x :p :c }; INSERT { :x :y ?o } WHERE { :x :p/:p ?o } | INSERT DATA { :c :p :d }
@@ -165,6 +159,12 @@ class SerializableUpdateTest {
           false | INSERT { :x :y ?o } WHERE { :n497 :next+ ?o } | INSERT DATA { :d :next :a }
           false | INSERT { :x :y ?v } WHERE { :n1 :next ?o . ?o :next ?v } | INSERT DATA { :d :next :a }
           false | INSERT DATA { :c :p :d } | INSERT DATA { :c :p :d }
+          true  | INSERT { ?g :y ?n } WHERE { GRAPH ?g { SELECT (COUNT(*) AS ?n) { :NEW :p ?o } } } | DELETE DATA { GRAPH :g { :a :p :b } }
+          true  | INSERT { :x :y ?n } WHERE { GRAPH :NEW { SELECT (COUNT(*) AS ?n) { :a :p ?o } } } | INSERT DATA { GRAPH :NEW { :c :q 1 } }
+          true  | INSERT { ?g :y ?n } WHERE { VALUES ?g { :NEW } GRAPH ?g { SELECT (COUNT(*) AS ?n) { :a :p ?o } } } | INSERT DATA { GRAPH :NEW { :c :q 1 } }
+          true  | INSERT { :x :y :z } WHERE { FILTER NOT EXISTS { GRAPH ?g { SELECT (COUNT(*) AS ?n) { :a :p ?o } } FILTER(?n = 0) } } | INSERT DATA { GRAPH :h { :c :q 1 } }
+          true  | INSERT { ?g :y ?o } WHERE { GRAPH ?g { :a :p* ?o } } | INSERT DATA { GRAPH :h { :c :q 1 } }
+          true  | INSERT { ?g :y 1 } WHERE { GRAPH ?g { OPTIONAL { :a :p ?o } } } | INSERT DATA { GRAPH :h { :c :q 1 } }
           """)
   void conflictsExactlyIfAReadHasChanged(boolean expectsConflict, String update, String change) {
     String newName = "new" + newTermCount++ + "x";
