@@ -46,8 +46,9 @@ rejoin as intact, and use them after the cluster had minted them for other terms
 | Replies name the replica's applied point, and `SourceGuard` checks the highest one of each leadership against each heartbeat | Chosen. It costs three numbers per reply |
 
 The node halts without the flag `diverged`, because a restart discards its caches and copies. If the point is in a leadership that the leader does not know and beyond its log, the leader may
-be the outdated one, so the node only ignores it until that log reaches the position. Range reads, forwarded lookups and listings of term files carry the point. Stage results do not:
-they hold only terms of the query's snapshot, so a node would have to be cut off between such a query and applying that snapshot.
+be the outdated one, so the node only ignores it until that log reaches the position. Range reads, forwarded lookups, listings of term files and the results of stages carry the point.
+A task also names the points of its own sources. A coordinator that learned of the loss while its stages ran used their rows all the same, and would have decoded them in the new history
+(`DivergedCoordinatorTest`). It now checks its own history again before it uses any row.
 
 Two holes in the first version each gave wrong IDs in `DivergedNodeTest`. A term is readable as soon as it is minted, so the point is now the end of the batch that the replica is applying.
 Making the read wait for that batch would have cost every lookup. And only the highest point was kept, so a reply from the new history, before the first heartbeat, hid one from the lost history.

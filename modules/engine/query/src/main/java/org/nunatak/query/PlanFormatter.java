@@ -112,16 +112,7 @@ final class PlanFormatter {
       }
       StageReport report = reports.get(step);
       if (report != null) {
-        text.append(
-            String.format(
-                Locale.ROOT,
-                "; from %d nodes in %.3f ms, mean %.3f ms, bytes %d, calls %d, rounds so far %d",
-                report.nodeCount(),
-                report.elapsedNanos() / 1e6,
-                report.meanTaskNanos() / 1e6,
-                report.byteCount(),
-                report.callCount(),
-                report.roundCount()));
+        text.append("; ").append(report.formatReport());
       }
       text.append(")\n");
       if (text.length() > MAX_TEXT_LENGTH) {

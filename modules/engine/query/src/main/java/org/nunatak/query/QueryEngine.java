@@ -31,7 +31,6 @@ import org.nunatak.query.access.SpanOperations;
 import org.nunatak.query.access.StatementSource;
 import org.nunatak.query.algebra.QueryAlgebra;
 import org.nunatak.query.column.ColumnSource;
-import org.nunatak.query.distributed.ExchangePacer;
 import org.nunatak.query.distributed.NodeServices;
 import org.nunatak.query.distributed.PlannedQuery;
 import org.nunatak.query.distributed.StageCoordinator;
@@ -111,16 +110,14 @@ public final class QueryEngine implements AutoCloseable {
     this.termsFactory =
         (snapshot, deadline) ->
             new QueryTerms(gateway.getDictionary(), snapshot.getTimestamp(), deadline);
-    ExchangePacer pacer =
-        new ExchangePacer(gateway.getOverloadController()::isBusy, System::nanoTime);
+
     this.textSearch = new TextSearch(gateway, memoryLimits.spillDirectory());
-    this.coordinator = new StageCoordinator(gateway, pacer);
+    this.coordinator = new StageCoordinator(gateway);
     this.stageServer =
         new StageServer(
             new NodeServices(
                 gateway,
                 scheduler,
-                pacer,
                 coordinator,
                 statistics,
                 this::createMemory,
@@ -198,12 +195,13 @@ public final class QueryEngine implements AutoCloseable {
       return steps
           + String.format(
               Locale.ROOT,
-              "Result rows %d, planning %.3f ms, execution %.3f ms, messages %d, spilled bytes %d\n",
+              "Result rows %d, planning %.3f ms, execution %.3f ms, messages %d, spilled bytes %d, rows processed by the coordinator %d\n",
               rowCount[0],
               planningNanos / 1e6,
               (running.getElapsedNanos() - planningNanos) / 1e6,
               messageCount,
-              memory.getPeakSpillByteCount());
+              memory.getPeakSpillByteCount(),
+              running.getProcessedRowCount());
     }
   }
 

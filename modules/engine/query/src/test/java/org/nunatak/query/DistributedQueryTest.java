@@ -7,15 +7,16 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.jena.graph.Node;
 import org.apache.jena.graph.NodeFactory;
 import org.apache.jena.sparql.core.Quad;
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 import org.nunatak.expression.QueryTerms;
 import org.nunatak.gateway.Gateway;
+import org.nunatak.protocol.Keyspace;
 import org.nunatak.query.distributed.DistributionMode;
 import org.nunatak.query.distributed.StageCoordinator;
 import org.nunatak.rpc.Peer;
@@ -39,24 +41,41 @@ import org.nunatak.runtime.StoreException;
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class DistributedQueryTest {
   private static final int CLUSTER_SIZE = 5;
-  private static final int COORDINATOR_INDEX = CLUSTER_SIZE - 1;
+
   private static final String JOIN = "SELECT ?a ?c { ?a :livesIn ?d ; :knows ?b . ?b :livesIn ?c }";
 
   private static EngineCluster cluster;
   private static StageCoordinator coordinator;
+  private static int coordinatorIndex;
 
   @BeforeAll
   static void startCluster(@TempDir Path directory) {
     cluster = new EngineCluster(directory, CLUSTER_SIZE, 64 << 20, 1L << 30);
     cluster.insertQuads(SocialGraph.generateQuads());
+    cluster.getNodes().waitUntilSettled();
+    // SPO and POS together are a fair share of one node, which then needs no stages.
+    coordinatorIndex =
+        IntStream.range(0, CLUSTER_SIZE)
+            .boxed()
+            .min(Comparator.comparingLong(DistributedQueryTest::countQueriedRanges))
+            .orElseThrow();
+    cluster.setCoordinator(coordinatorIndex);
     coordinator = cluster.getEngine().getCoordinator();
     coordinator.setMode(DistributionMode.ALWAYS);
+  }
+
+  private static long countQueriedRanges(int nodeIndex) {
+    Gateway gateway = cluster.getNodes().getGateway(nodeIndex);
+    return Stream.of(Keyspace.SPO, Keyspace.POS)
+        .flatMap(keyspace -> gateway.getClusterState().getRangeMap().getRanges(keyspace).stream())
+        .filter(range -> range.getFilledReplicas().contains(gateway.getNodeId()))
+        .count();
   }
 
   @AfterEach
   void resetNodes() {
     coordinator.setMode(DistributionMode.ALWAYS);
-    setTaskListener((_, _) -> {});
+    cluster.setTaskListener((_, _) -> {});
   }
 
   @AfterAll
@@ -198,7 +217,7 @@ class DistributedQueryTest {
   void cancellationReachesEveryTask() {
     Deadline deadline = new Deadline(EngineCluster.TIMEOUT);
     CountDownLatch cancelledTasks = new CountDownLatch(1);
-    setTaskListener((_, taskDeadline) -> {
+    cluster.setTaskListener((_, taskDeadline) -> {
       deadline.cancel();
       while (!taskDeadline.isCancelled()) {
         Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1));
@@ -228,7 +247,7 @@ class DistributedQueryTest {
             SocialGraph.createIri("label"),
             NodeFactory.createLiteralString("NAME"));
     AtomicInteger taskCount = new AtomicInteger();
-    setTaskListener((_, _) -> {
+    cluster.setTaskListener((_, _) -> {
       if (taskCount.incrementAndGet() == 2) {
         cluster.insertQuads(List.of(quad));
       }
@@ -245,7 +264,7 @@ class DistributedQueryTest {
   @Test
   void coordinatorRunsTheQueryIfEveryNodeRefusesIt() {
     List<List<Node>> expected = cluster.selectRows(JOIN, QueryDataset.STORED);
-    setTaskListener((_, _) -> {
+    cluster.setTaskListener((_, _) -> {
       throw new StoreException(StoreException.Code.UNAVAILABLE, "the node is overloaded");
     });
     checkRepeatedQuery(expected);
@@ -258,8 +277,8 @@ class DistributedQueryTest {
     List<List<Node>> expected = cluster.selectRows(JOIN, QueryDataset.STORED);
     Set<Integer> startedNodes = ConcurrentHashMap.newKeySet();
     AtomicBoolean isKilled = new AtomicBoolean();
-    setTaskListener((nodeIndex, _) -> {
-      if (nodeIndex != COORDINATOR_INDEX
+    cluster.setTaskListener((nodeIndex, _) -> {
+      if (nodeIndex != coordinatorIndex
           && !startedNodes.add(nodeIndex)
           && !isKilled.getAndSet(true)) {
         cluster.getNodes().stopNode(nodeIndex);
@@ -283,22 +302,5 @@ class DistributedQueryTest {
                 .equals(HashMultiset.create(expected)))
         .isTrue();
     cluster.waitUntilMemoryIsReleased();
-  }
-
-  /** Calls {@code listener} with the node index and the deadline at the start of each task. */
-  private static void setTaskListener(BiConsumer<Integer, Deadline> listener) {
-    for (int index = 0; index < CLUSTER_SIZE; index++) {
-      int nodeIndex = index;
-      cluster
-          .getEngines()
-          .get(index)
-          .setTermsFactory((snapshot, deadline) -> {
-            listener.accept(nodeIndex, deadline);
-            return new QueryTerms(
-                cluster.getNodes().getGateway(nodeIndex).getDictionary(),
-                snapshot.getTimestamp(),
-                deadline);
-          });
-    }
   }
 }

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
@@ -100,6 +101,20 @@ final class EngineCluster implements AutoCloseable {
 
   List<QueryEngine> getEngines() {
     return engines;
+  }
+
+  /** Calls {@code listener} with the node index and the deadline at the start of each task. */
+  void setTaskListener(BiConsumer<Integer, Deadline> listener) {
+    for (int index = 0; index < engines.size(); index++) {
+      int nodeIndex = index;
+      engines
+          .get(index)
+          .setTermsFactory((snapshot, deadline) -> {
+            listener.accept(nodeIndex, deadline);
+            return new QueryTerms(
+                cluster.getGateway(nodeIndex).getDictionary(), snapshot.getTimestamp(), deadline);
+          });
+    }
   }
 
   LocalCluster getNodes() {

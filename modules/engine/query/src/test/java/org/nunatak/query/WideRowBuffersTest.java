@@ -142,7 +142,8 @@ class WideRowBuffersTest {
   @Test
   void stageOutputMovesFewPendingRowsToItsAccountedBuffer() {
     RowFormat format =
-        new RowFormat(IntStream.range(0, 9000).toArray(), SlotSet.EMPTY, SlotSet.EMPTY);
+        new RowFormat(
+            IntStream.range(0, 9000).toArray(), SlotSet.EMPTY, SlotSet.EMPTY, SlotSet.EMPTY);
     Gateway gateway = cluster.getNodes().getGateway(0);
     long bufferedRowCount =
         cluster.runRequest(

@@ -1,33 +1,51 @@
 package org.nunatak.query.distributed;
 
-import com.google.common.base.Suppliers;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Streams;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.function.Function;
-import java.util.function.Supplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.Futures;
 import org.nunatak.query.distributed.StageMessages.SessionContext;
+import org.nunatak.query.distributed.StageMessages.TaskResult;
 import org.nunatak.query.exchange.BlockBuffer;
 import org.nunatak.query.execution.Execution;
+import org.nunatak.query.execution.Profile;
 import org.nunatak.query.execution.Step;
+import org.nunatak.query.stage.Fragment;
+import org.nunatak.query.stage.Stage;
 import org.nunatak.query.table.QueryMemory;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.Transport;
+import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.memory.MemoryAccount;
 
 /** Drives one {@link FragmentAttempt} on the calling thread, and then pulls its rows. */
 final class AttemptRun implements HedgedAttempts.Attempt<FragmentRunner.Result> {
+  /** Decides which stages an attempt runs. */
+  interface StageSupplier {
+    /** Sets or replaces the stages. It may read samples, and then fails like a task. */
+    void updateStages(FragmentAttempt attempt);
+
+    /** Returns the fragment whose rows the finished {@code attempt} has gathered. */
+    Fragment getFinishedFragment(FragmentAttempt attempt);
+  }
+
   private final Transport transport;
   private final Participants participants;
   private final Execution execution;
   private final int pageWordCount;
   private final BlockingQueue<Runnable> replies = new LinkedBlockingQueue<>();
-  private final Supplier<FragmentAttempt> attempt;
-  private final Function<FragmentAttempt, Map<Step, StageReport>> reporter;
-  private final BlockBuffer rows;
+  private final FragmentAttempt stages;
+  private final StageSupplier stageSupplier;
+  private final Consumer<List<StageRun>> completionHandler;
+  private final QueryMemory memory;
+  private BlockBuffer rows;
   private final MemoryAccount receivedMemory;
   private long reservedInlineBytes;
   private @Nullable PageFetcher pages;
@@ -36,33 +54,27 @@ final class AttemptRun implements HedgedAttempts.Attempt<FragmentRunner.Result> 
   /**
    * Creates a run that starts with the first call of {@link #advanceAttempt}.
    *
-   * @param placer may read samples, and then fails like a task
    * @param memory the account of the returned rows
-   * @param reporter is called with the finished attempt
+   * @param completionHandler is called with the finished stages, and may reject them by throwing
    */
   AttemptRun(
       Transport transport,
       Participants participants,
-      Supplier<List<StagePlacement>> placer,
+      StageSupplier stageSupplier,
       SessionContext session,
       Execution execution,
       QueryMemory memory,
       int pageWordCount,
-      Function<FragmentAttempt, Map<Step, StageReport>> reporter) {
+      Consumer<List<StageRun>> completionHandler) {
     this.transport = transport;
     this.participants = participants;
     this.execution = execution;
     this.pageWordCount = pageWordCount;
-    this.attempt =
-        Suppliers.memoize(() ->
-            new FragmentAttempt(
-                placer.get(),
-                participants,
-                session,
-                pageWordCount,
-                replies::add,
-                System::nanoTime));
-    this.reporter = reporter;
+    this.stages =
+        new FragmentAttempt(participants, session, pageWordCount, replies::add, System::nanoTime);
+    this.stageSupplier = stageSupplier;
+    this.completionHandler = completionHandler;
+    this.memory = memory;
     this.rows = new BlockBuffer(memory);
     this.receivedMemory =
         execution.getMemory().getResidentAccount().openChild("the rows that it receives");
@@ -70,14 +82,20 @@ final class AttemptRun implements HedgedAttempts.Attempt<FragmentRunner.Result> 
 
   @Override
   public FragmentRunner.@Nullable Result advanceAttempt(boolean mayWait) {
-    FragmentAttempt stages = attempt.get();
+
     runReplies(replies.poll());
     if (stages.getInlineBytes() > reservedInlineBytes) {
       // The requests of the next stage hold a copy.
       receivedMemory.reserveBytes(2 * (stages.getInlineBytes() - reservedInlineBytes));
       reservedInlineBytes = stages.getInlineBytes();
     }
+    stageSupplier.updateStages(stages);
     stages.advanceStages();
+    if (pages != null && !stages.isFinished()) {
+      pages = null;
+      rows.close();
+      rows = new BlockBuffer(memory);
+    }
     if (!mayWait) {
       return null;
     }
@@ -94,7 +112,7 @@ final class AttemptRun implements HedgedAttempts.Attempt<FragmentRunner.Result> 
               pageWordCount,
               execution.getTerms().getDeadline()::checkActive);
     }
-    long[] page = pages.pollPage();
+    long[] page = pollPage(pages);
     if (page == null) {
       return null;
     }
@@ -102,8 +120,42 @@ final class AttemptRun implements HedgedAttempts.Attempt<FragmentRunner.Result> 
       rows.appendBlocks(page, page.length);
       return null;
     }
+    completionHandler.accept(stages.getStages());
+    Fragment fragment = stageSupplier.getFinishedFragment(stages);
+    Map<Step, StageReport> reports = new HashMap<>();
+    // The one task of a delegate stands for the last stage.
+    Streams.forEachPair(
+        fragment.stages().reversed().stream(),
+        stages.getStages().reversed().stream(),
+        (stage, run) -> {
+          reports.put(stage.output(), run.createReport(participants::getPeer));
+          addStepTotals(stage, run);
+        });
     hasReturnedRows = true;
-    return new FragmentRunner.Result(rows, reporter.apply(stages));
+    return new FragmentRunner.Result(fragment, rows, reports);
+  }
+
+  private void addStepTotals(Stage stage, StageRun run) {
+    Profile profile = execution.getProfile();
+    if (profile != null) {
+      List<Step> steps = stage.listSteps();
+      run.streamResults()
+          .map(TaskResult::stepTotals)
+          .forEach(totals -> {
+            for (int i = 0; i < steps.size(); i++) {
+              profile.getCounters(steps.get(i)).addTotals(totals[2 * i], totals[2 * i + 1]);
+            }
+          });
+    }
+  }
+
+  private long @Nullable [] pollPage(PageFetcher fetcher) {
+    try {
+      return fetcher.pollPage();
+    } catch (StoreException _) {
+      stages.recordLostSource(requireNonNull(fetcher.findLostSource()));
+      return null;
+    }
   }
 
   private void runReplies(@Nullable Runnable firstReply) {

@@ -1,39 +1,33 @@
 package org.nunatak.query.distributed;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Lists;
-import com.google.common.primitives.Longs;
+import com.google.common.collect.Streams;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collections;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.SequencedSet;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.query.distributed.StageMessages.SessionContext;
-import org.nunatak.query.distributed.StageMessages.Source;
 import org.nunatak.query.distributed.StageMessages.TaskId;
 import org.nunatak.query.distributed.StageMessages.TaskInput;
 import org.nunatak.query.distributed.StageMessages.TaskRequest;
 import org.nunatak.query.distributed.StageMessages.TaskResult;
-import org.nunatak.query.distributed.StageTasks.Output;
 import org.nunatak.query.distributed.StageTasks.Task;
 import org.nunatak.query.exchange.BlockBuffer;
 import org.nunatak.query.exchange.Exchange;
+import org.nunatak.query.exchange.Routing;
+import org.nunatak.query.stage.StageKey;
+import org.nunatak.rpc.Peer;
 import org.nunatak.runtime.StoreException;
 
 /**
- * Starts each stage of a fragment once its inputs are complete. It either finishes all stages or
- * fails, so a repetition can neither lose nor repeat a row. Never blocks; confined to its executor.
+ * Starts each stage of a fragment once its inputs are complete, and computes the rows of a lost
+ * node again. It either finishes all stages or fails, so a repetition can neither lose nor repeat a
+ * row. Never blocks; confined to its executor.
  */
 final class FragmentAttempt {
   /** A result of this size, 64 KiB, is always part of the reply to the last task. */
@@ -45,38 +39,101 @@ final class FragmentAttempt {
   /** A check visits every task, so one after each reply would take quadratic time. */
   private static final long NODE_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
 
-  private final List<StagePlacement> stages;
+  /** Consumed outputs up to this size stay, as the input of tasks that may have to be repeated. */
+  private static final long MAX_RETAINED_TASK_BYTES = 16 << 20;
+
+  /** After further losses, a new attempt on the remaining nodes divides the work better. */
+  private static final int MAX_LOST_NODE_COUNT = 2;
+
   private final Participants participants;
   private final SessionContext context;
   private final int pageWordCount;
   private final Executor executor;
   private final LongSupplier nanoClock;
-  private final Map<Integer, StageTasks> tasksByStage = new TreeMap<>();
-  private final long[] pageCallCounts;
 
-  /** The stages whose rows have been consumed. */
-  private final Set<Integer> consumedStages = new TreeSet<>();
+  /** The stages of the current fragment and of earlier ones, by ID. */
+  private final List<StageRun> allRuns = new ArrayList<>();
 
+  /** The nodes whose rows cannot be pulled. */
+  private final BitSet lostNodes = new BitSet();
+
+  private List<StageRun> stages = List.of();
   private @Nullable StoreException failure;
+  private @Nullable StoreException lastTaskFailure;
   private long nodeCheckNanos;
   private long inlineBytes;
 
-  /** Creates an attempt that handles replies on the serial {@code executor}. */
+  /**
+   * Creates an attempt that handles replies on the serial {@code executor}, and has no stages yet.
+   */
   FragmentAttempt(
-      List<StagePlacement> stages,
       Participants participants,
       SessionContext context,
       int pageWordCount,
       Executor executor,
       LongSupplier nanoClock) {
-    this.stages = stages;
     this.participants = participants;
     this.context = context;
     this.pageWordCount = pageWordCount;
     this.executor = executor;
     this.nanoClock = nanoClock;
     this.nodeCheckNanos = nanoClock.getAsLong();
-    this.pageCallCounts = new long[stages.size()];
+  }
+
+  /** Sets the stages to finish. Started ones continue if they have a key and a routing of these. */
+  void setStages(FragmentId fragment, List<StagePlacement> placements) {
+    List<StageRun> reusableRuns = new ArrayList<>(stages);
+    reusableRuns.removeIf(run -> !run.isStarted() || run.isReleased());
+    StageRun[] runs = new StageRun[placements.size()];
+    listRuns(
+        createRun(fragment, placements, placements.size() - 1, reusableRuns),
+        placements,
+        placements.size() - 1,
+        runs);
+    stages = List.of(runs);
+    allRuns.stream().filter(run -> !stages.contains(run)).forEach(StageRun::releaseOutputs);
+  }
+
+  private StageRun createRun(
+      FragmentId fragment,
+      List<StagePlacement> placements,
+      int index,
+      List<StageRun> reusableRuns) {
+    StagePlacement placement = placements.get(index);
+    for (StageRun run : reusableRuns) {
+      if (run.placement.key().equals(placement.key())
+          && run.placement.outputRouting().equals(placement.outputRouting())) {
+        reusableRuns.remove(run);
+        return run;
+      }
+    }
+    List<StageRun> inputs =
+        placement.inputStages().stream()
+            .map(input -> createRun(fragment, placements, input, reusableRuns))
+            .toList();
+    allRuns.add(new StageRun(allRuns.size(), fragment, index, placement, inputs));
+    return allRuns.getLast();
+  }
+
+  /** Stages with equal keys have their inputs in the same order. */
+  private static void listRuns(
+      StageRun run, List<StagePlacement> placements, int index, StageRun[] target) {
+    target[index] = run;
+    Streams.forEachPair(
+        run.inputs.stream(),
+        placements.get(index).inputStages().stream(),
+        (input, inputIndex) -> listRuns(input, placements, inputIndex, target));
+  }
+
+  /** Returns whether a stage with {@code key} has started, and could supply a new consumer. */
+  boolean isStageStarted(StageKey key) {
+    return stages.stream()
+        .anyMatch(run -> run.isStarted() && !run.isReleased() && run.placement.key().equals(key));
+  }
+
+  /** Returns the stages in the order of the last {@link #setStages}. */
+  List<StageRun> getStages() {
+    return stages;
   }
 
   /**
@@ -87,29 +144,70 @@ final class FragmentAttempt {
     if (failure != null) {
       throw failure;
     }
-    for (int index = 0; index < stages.size(); index++) {
-      List<Integer> inputStages = stages.get(index).inputStages();
-      if (!tasksByStage.containsKey(index)
-          && inputStages.stream().allMatch(this::isStageFinished)) {
-        startStage(index);
-      }
-      if (isStageFinished(index)) {
-        consumedStages.addAll(inputStages);
-      } else if (tasksByStage.containsKey(index)) {
-        startBackups(index);
-      }
-    }
     if (nanoClock.getAsLong() - nodeCheckNanos >= NODE_CHECK_INTERVAL_NANOS) {
       nodeCheckNanos = nanoClock.getAsLong();
       checkNodes();
     }
+    advanceStage(stages.getLast());
+  }
+
+  /** Returns whether all rows of {@code run} can be pulled. */
+  private boolean advanceStage(StageRun run) {
+    if (!lostNodes.isEmpty() && run.isStarted()) {
+      if (!canRecompute(run, lostNodes)) {
+        throw createLossFailure();
+      }
+      run.getTasks().discardOutputs(lostNodes);
+    }
+    if (!run.isFinished()) {
+      boolean hasInputs = true;
+      for (StageRun input : run.inputs) {
+        hasInputs &= advanceStage(input);
+      }
+      if (hasInputs) {
+        startTasks(run);
+      } else if (run.isStarted()) {
+        run.getTasks().abandonRunningTasks();
+      }
+    }
+    return run.isFinished();
+  }
+
+  /**
+   * Other nodes may have consumed some rows of a lost task, so its repetition must return the same.
+   * Only the last stage has a single consumer.
+   */
+  private boolean canRecompute(StageRun run, BitSet nodes) {
+    boolean hasLostRows = findHolders(run).intersects(nodes);
+    if (run.isReleased()
+        || (hasLostRows && !run.placement.isRepeatable() && !run.equals(stages.getLast()))) {
+      return false;
+    }
+    return (run.isFinished() && !hasLostRows)
+        || run.inputs.stream().allMatch(input -> canRecompute(input, nodes));
+  }
+
+  private static BitSet findHolders(StageRun run) {
+    return StageTasks.findHolders(run.isStarted() ? run.getTasks().getOutputs() : List.of());
+  }
+
+  /** Returns {@code run} and the stages below it whose rows are still needed. */
+  private static Stream<StageRun> streamNeededStages(StageRun run) {
+    return Stream.concat(
+            Stream.of(run),
+            run.isFinished()
+                ? Stream.empty()
+                : run.inputs.stream().flatMap(FragmentAttempt::streamNeededStages))
+        .filter(StageRun::isStarted);
   }
 
   private void checkNodes() {
-    BitSet requiredNodes = findSourceNodes();
-    tasksByStage.values().stream()
-        .flatMap(StageTasks::streamAwaitedTasks)
-        .forEach(task -> requiredNodes.set(task.node()));
+    BitSet requiredNodes = new BitSet();
+    streamNeededStages(stages.getLast())
+        .forEach(run -> {
+          requiredNodes.or(findHolders(run));
+          run.getTasks().streamAwaitedTasks().forEach(task -> requiredNodes.set(task.node()));
+        });
     participants.checkNodes(requiredNodes, this::replaceNode);
   }
 
@@ -118,171 +216,157 @@ final class FragmentAttempt {
     return inlineBytes;
   }
 
+  /** Returns whether the result is complete. The loss of a node can make it incomplete again. */
   boolean isFinished() {
-    return isStageFinished(stages.size() - 1);
+    return stages.getLast().isFinished();
   }
 
   /** Returns the rows of the last stage of a finished attempt. */
   TaskInput getResult() {
-    return createInput(stages.size() - 1, 0);
+    return stages.getLast().describeOutput(context.sessionId(), participants::getPeer, 0, null);
   }
 
-  /** Returns the tasks of a stage that has started. */
-  StageTasks getTasks(int stageIndex) {
-    return requireNonNull(tasksByStage.get(stageIndex));
+  /** Records that rows could not be pulled from {@code source}. */
+  void recordLostSource(Peer source) {
+    if (!tryDiscardRows(participants.findNode(source))
+        || !replaceNode(participants.findNode(source))) {
+      failure = failure == null ? createLossFailure() : failure;
+    }
   }
 
-  StageReport reportStage(int stageIndex) {
-    StageTasks tasks = getTasks(stageIndex);
-    List<TaskResult> results = Lists.transform(tasks.getOutputs(), Output::result);
-    return new StageReport(
-        tasks.getPartitionCount(),
-        results.stream().flatMapToLong(result -> Arrays.stream(result.wordCounts())).sum()
-            * Long.BYTES,
-        tasks.getTaskCount() + pageCallCounts[stageIndex],
-        countRounds(stageIndex),
-        tasks.getElapsedNanos(),
-        (long) results.stream().mapToLong(TaskResult::elapsedNanos).average().orElse(0),
-        results.stream().mapToLong(TaskResult::processedRowCount).sum());
+  private static StoreException createLossFailure() {
+    return new StoreException(
+        StoreException.Code.UNAVAILABLE, "a node has lost rows that cannot be computed again");
   }
 
-  private int countRounds(int stageIndex) {
-    return stages.get(stageIndex).inputStages().stream().mapToInt(this::countRounds).max().orElse(0)
-        + (pageCallCounts[stageIndex] > 0 ? 2 : 1);
-  }
-
-  private boolean isStageFinished(int stageIndex) {
-    StageTasks tasks = tasksByStage.get(stageIndex);
-    return tasks != null && tasks.isFinished();
-  }
-
-  /** Fails the tasks of a silent node, and returns whether backups can make up for all its rows. */
+  /** Fails the tasks of a silent node, and returns whether others can make up for all its rows. */
   private boolean replaceNode(int node) {
     participants.recordRefusal(node);
-    return !findSourceNodes().get(node)
-        && tasksByStage.values().stream()
-            .allMatch(tasks ->
-                tasks
-                    .streamAwaitedTasks()
-                    .filter(task -> task.node() == node)
-                    .allMatch(tasks::recordFailure));
-  }
-
-  /** Returns the nodes that hold rows that have not been consumed. */
-  private BitSet findSourceNodes() {
-    BitSet nodes = new BitSet();
-    tasksByStage.forEach((stageIndex, tasks) -> {
-      if (!consumedStages.contains(stageIndex)) {
-        tasks.getOutputs().stream()
-            .filter(output -> !output.result().isInline())
-            .forEach(output -> nodes.set(output.task().node()));
-      }
-    });
-    return nodes;
-  }
-
-  private void startStage(int stageIndex) {
-    StagePlacement stage = stages.get(stageIndex);
-    Set<Integer> lateNodes = new TreeSet<>();
-    SequencedSet<Integer> substitutes = new LinkedHashSet<>();
-    tasksByStage.forEach((index, earlier) -> {
-      earlier.getReplacedTasks().forEach(task -> lateNodes.add(task.node()));
-      if (stages.get(index).onlyNode() == StagePlacement.DIVIDED) {
-        earlier.getOutputs().forEach(output -> substitutes.add(output.task().node()));
-      }
-    });
-    // A node that has answered since it was late is probably no slower than a second task
-    // elsewhere.
-    lateNodes.removeIf(participants::isResponsive);
-    substitutes.removeAll(lateNodes);
-
-    // A backup for one slice would still pull the exchanged rows of all slices.
-    boolean isDivisible = stage.inputStages().stream().allMatch(this::isBroadcast);
-    StageTasks tasks = new StageTasks(stage.replicasByNode(), nanoClock.getAsLong());
-    tasksByStage.put(stageIndex, tasks);
-    List<Task> originals = new ArrayList<>();
-    for (int partition = 0; partition < stage.slicesByNode().size(); partition++) {
-      if (hasTask(stage, partition)) {
-        List<ScanSlice> slices = stage.slicesByNode().get(partition);
-        int node = stage.onlyNode() == StagePlacement.DIVIDED ? partition : stage.onlyNode();
-        boolean isMoved = lateNodes.contains(node) && !substitutes.isEmpty();
-        originals.add(
-            tasks.addPartition(
-                partition,
-                isMoved ? substitutes.removeFirst() : node,
-                isDivisible ? slices : List.of(ScanSlice.mergeSlices(slices))));
-      }
+    List<StageRun> runs = streamNeededStages(stages.getLast()).toList();
+    if (runs.stream().anyMatch(run -> findHolders(run).get(node)) && !tryDiscardRows(node)) {
+      return false;
     }
-    originals.forEach(task -> startTask(stageIndex, task));
+    return runs.stream()
+        .map(StageRun::getTasks)
+        .allMatch(tasks ->
+            tasks.streamAwaitedTasks().filter(task -> task.node() == node).toList().stream()
+                .allMatch(tasks::recordFailure));
   }
 
-  private boolean hasTask(StagePlacement stage, int partition) {
-    if (stage.onlyNode() != StagePlacement.DIVIDED) {
-      return partition == 0;
+  private boolean tryDiscardRows(int node) {
+    BitSet nodes = (BitSet) lostNodes.clone();
+    nodes.set(node);
+    if (nodes.cardinality() > Math.min(MAX_LOST_NODE_COUNT, (participants.getNodeCount() - 1) / 2)
+        || !canRecompute(stages.getLast(), nodes)) {
+      return false;
     }
-    return stage.hasSource()
-        ? getTasks(stage.inputStages().getFirst()).getOutputs().stream()
-            .anyMatch(output -> output.result().getRowCount(partition) > 0)
-        : stage.slicesByNode().get(partition).stream().anyMatch(ScanSlice::hasKeys);
+    lostNodes.set(node);
+    return true;
   }
 
-  private void startBackups(int stageIndex) {
-    StageTasks tasks = getTasks(stageIndex);
-    if (tasks.isBlocked()) {
-      throw new StoreException(
-          StoreException.Code.UNAVAILABLE,
-          "no node is left to repeat a failed task of stage %d".formatted(stageIndex));
+  private void startTasks(StageRun run) {
+    if (!run.isStarted()) {
+      run.createTasks(findAvoidedNodes(), nanoClock.getAsLong())
+          .forEach(task -> startTask(run, task));
+      return;
     }
-
+    StageTasks tasks = run.getTasks();
     List<Task> backups = tasks.createBackups(nanoClock.getAsLong());
-    backups.forEach(task -> startTask(stageIndex, task));
+    if (tasks.isBlocked()) {
+      throw lastTaskFailure != null
+          ? lastTaskFailure
+          : new StoreException(
+              StoreException.Code.UNAVAILABLE,
+              "no node is left to repeat a failed task of stage %d".formatted(run.stageIndex));
+    }
+    backups.forEach(task -> startTask(run, task));
     if (!backups.isEmpty()) {
       // Later stages and queries omit a late node that does not answer.
+      Set<Integer> partitions = Set.copyOf(Lists.transform(backups, Task::partition));
       tasks
           .streamAwaitedTasks()
-          .filter(tasks::isOriginal)
+          .filter(task -> tasks.isOriginal(task) && partitions.contains(task.partition()))
           .forEach(task -> participants.probeNode(task.node()));
     }
   }
 
-  private void startTask(int stageIndex, Task task) {
-    StagePlacement stage = stages.get(stageIndex);
-    List<TaskInput> inputs =
-        stage.inputStages().stream().map(input -> createInput(input, task.partition())).toList();
-    pageCallCounts[stageIndex] += inputs.stream().mapToLong(TaskInput::countPages).sum();
+  /**
+   * A node that has answered since it was late is probably no slower than a second task elsewhere.
+   */
+  private BitSet findAvoidedNodes() {
+    BitSet nodes = (BitSet) lostNodes.clone();
+    allRuns.stream()
+        .filter(StageRun::isStarted)
+        .flatMap(run -> run.getTasks().getReplacedTasks().stream())
+        .filter(task -> !participants.isResponsive(task.node()))
+        .forEach(task -> nodes.set(task.node()));
+    return nodes;
+  }
+
+  private void startTask(StageRun run, Task task) {
+    StagePlacement stage = run.placement;
     TaskRequest request =
         new TaskRequest(
             context,
-            new TaskId(stageIndex, task.index()),
+            run.fragment,
+            run.stageIndex,
+            new TaskId(run.id, task.index()),
             task.keys().scans(),
-            inputs,
-            stage.inputRouting(),
+            run.createInputs(task, context.sessionId(), participants::getPeer),
+            stage.hasSource()
+                ? run.inputs.getFirst().placement.outputRouting().withoutDestinations()
+                : Routing.fromNodes(0),
             stage.outputRouting(),
-            getInlineWordLimit(stage.output(), getTasks(stageIndex).getPartitionCount()),
-            List.copyOf(consumedStages),
-            stages.size() == 1,
+            getInlineWordLimit(stage.output(), run.getTasks().getPartitionCount()),
+            allRuns.stream().filter(StageRun::isReleased).map(released -> released.id).toList(),
+            allRuns.size() == 1,
             participants.getRemainingTime());
     participants
         .startTask(task.node(), request)
         .whenCompleteAsync(
             (result, cause) -> {
               if (cause == null) {
-                result
-                    .inlineBlocks()
-                    .forEach(blocks -> inlineBytes += (long) Long.BYTES * blocks.length);
                 participants.recordReply(task.node(), request.isOnlyStage() && result.isInline());
-                getTasks(stageIndex).recordResult(task, result, nanoClock.getAsLong());
+                handleResult(run, task, result);
               } else {
-                handleFailure(getTasks(stageIndex), task, StoreException.from(cause));
+                handleFailure(run, task, StoreException.from(cause));
               }
             },
             executor);
   }
 
-  private void handleFailure(StageTasks tasks, Task task, StoreException cause) {
-    if (tasks.isAwaited(task)) {
+  private void handleResult(StageRun run, Task task, TaskResult result) {
+    StageTasks tasks = run.getTasks();
+    Peer lostSource = result.lostSource();
+    if (lostSource != null && isAwaited(run, task)) {
+      recordLostSource(lostSource);
+    }
+    if (lostSource != null || (lostNodes.get(task.node()) && !result.isInline())) {
+      tasks.abandonTask(task);
+      return;
+    }
+    inlineBytes += result.isInline() ? result.countBytes() : 0;
+    boolean wasFinished = tasks.isFinished();
+    tasks.recordResult(task, result, nanoClock.getAsLong());
+    if (!wasFinished && tasks.isFinished() && !run.isReleased()) {
+      run.inputs.stream()
+          .filter(input ->
+              input
+                  .streamResults()
+                  .anyMatch(output -> output.countBytes() > MAX_RETAINED_TASK_BYTES))
+          .forEach(StageRun::releaseOutputs);
+    }
+  }
+
+  private static boolean isAwaited(StageRun run, Task task) {
+    return !run.isReleased() && run.getTasks().isAwaited(task);
+  }
+
+  private void handleFailure(StageRun run, Task task, StoreException cause) {
+    if (isAwaited(run, task)) {
+      lastTaskFailure = cause;
       participants.recordRefusal(task.node());
-      if (!tasks.recordFailure(task) && failure == null) {
+      if (!run.getTasks().recordFailure(task) && failure == null) {
         failure = cause;
       }
     }
@@ -304,40 +388,5 @@ final class FragmentAttempt {
       case Exchange.Broadcast _ -> wordLimit / participants.getNodeCount();
       default -> wordLimit;
     };
-  }
-
-  private boolean isBroadcast(int stageIndex) {
-    return stages.get(stageIndex).output() instanceof Exchange.Broadcast;
-  }
-
-  private TaskInput createInput(int stageIndex, int partition) {
-    int destination = isBroadcast(stageIndex) ? 0 : partition;
-    List<Source> sources = new ArrayList<>();
-    List<long[]> inlineBlocks = new ArrayList<>();
-    long rowCount = 0;
-    for (Output output : getTasks(stageIndex).getOutputs()) {
-      TaskResult result = output.result();
-      if (result.getRowCount(destination) == 0) {
-        continue;
-      }
-      rowCount += result.getRowCount(destination);
-      if (result.isInline()) {
-        inlineBlocks.add(result.inlineBlocks().get(destination));
-      } else {
-        sources.add(
-            new Source(
-                participants.getPeer(output.task().node()),
-                new TaskId(stageIndex, output.task().index()),
-                result.wordCounts()[destination]));
-      }
-    }
-    // Each receiver starts with another source.
-    Collections.rotate(sources, partition);
-    return new TaskInput(
-        context.sessionId(),
-        destination,
-        rowCount,
-        Longs.concat(inlineBlocks.toArray(long[][]::new)),
-        sources);
   }
 }

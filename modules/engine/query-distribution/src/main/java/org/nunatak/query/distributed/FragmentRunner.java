@@ -1,8 +1,11 @@
 package org.nunatak.query.distributed;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -15,23 +18,19 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.Keyspace;
+import org.nunatak.protocol.LeaderTracker;
 import org.nunatak.protocol.NodeInfo;
 import org.nunatak.protocol.PeerHealth;
-import org.nunatak.protocol.RangeMap;
 import org.nunatak.query.distributed.StageMessages.SessionContext;
 import org.nunatak.query.exchange.BlockBuffer;
 import org.nunatak.query.execution.Execution;
-import org.nunatak.query.execution.Profile;
 import org.nunatak.query.execution.Step;
 import org.nunatak.query.stage.ClusterShape;
 import org.nunatak.query.stage.Fragment;
-import org.nunatak.query.stage.Stage;
 import org.nunatak.query.table.QueryMemory;
 import org.nunatak.rpc.Peer;
 import org.nunatak.runtime.ProgramVersion;
@@ -58,19 +57,19 @@ final class FragmentRunner {
   private static final int MIN_FIXED_NODE_COUNT = 12;
 
   /** The rows of a fragment, and a report for each exchange that this node coordinated. */
-  record Result(BlockBuffer rows, Map<Step, StageReport> reports) {}
+  record Result(Fragment fragment, BlockBuffer rows, Map<Step, StageReport> reports) {}
 
   private final Gateway gateway;
-  private final ExchangePacer pacer;
+
   private final ScanSamples samples;
 
   private final NodeDirectory directory;
-  private final StageHistory history = new StageHistory();
+  private final NodeWeights weights = new NodeWeights(System::nanoTime);
   private final LongAdder failedAttemptCount = new LongAdder();
 
-  FragmentRunner(Gateway gateway, ExchangePacer pacer, ScanSamples samples) {
+  FragmentRunner(Gateway gateway, ScanSamples samples) {
     this.gateway = gateway;
-    this.pacer = pacer;
+
     this.samples = samples;
 
     this.directory = new NodeDirectory(gateway.getTransport(), System::nanoTime);
@@ -138,7 +137,7 @@ final class FragmentRunner {
         isReserved(nodes.getFirst()) && !context.isDelegated() && !context.isProfiled();
     SessionContext session =
         context.startAttempt(ThreadLocalRandom.current().nextLong() | 1, delegates);
-    Fragment fragment = plan.fragments().get(context.fragmentIndex());
+    int pipelineIndex = context.pipelineIndex();
     return new AttemptRun(
         gateway.getTransport(),
         new Participants(
@@ -149,18 +148,23 @@ final class FragmentRunner {
             session.sessionId(),
             execution.getTerms().getDeadline().getRemaining(),
             startNanos),
-        () ->
-            delegates
-                ? List.of(StagePlacement.placeOnNode(nodes.indexOf(selectDelegate(plan, workers))))
-                : placeStages(plan.shape(), fragment, nodes, workers, execution),
+        delegates
+            ? new DelegatedPlan(
+                plan.getPlanner(), pipelineIndex, nodes.indexOf(selectDelegate(plan, workers)))
+            : new AdaptivePlan(
+                plan.getPlanner(),
+                pipelineIndex,
+                createPlacer(
+                    plan.shape(),
+                    plan.getPlanner().getFragment(pipelineIndex),
+                    nodes,
+                    workers,
+                    execution)),
         session,
         execution,
         memory,
-        pacer.getPageWordCount(),
-        attempt ->
-            delegates
-                ? Map.of(fragment.stages().getLast().output(), attempt.reportStage(0))
-                : recordStages(fragment, attempt, nodes, execution.getProfile()));
+        PageFetcher.choosePageWordCount(gateway),
+        runs -> acceptStages(runs, context, nodes));
   }
 
   /** Read copies keep few snapshots, so their refusal of an old one is no fault. */
@@ -200,9 +204,12 @@ final class FragmentRunner {
 
   /** Every commit and snapshot waits for the leader, and many wait for a voter or a relay. */
   private boolean isReserved(Peer node) {
+    return directory.isReserved(node) || isExcluded(node);
+  }
+
+  private boolean isExcluded(Peer node) {
     Peer leader = gateway.getLeaderTracker().getLeader();
-    return directory.isReserved(node)
-        || gateway.getClusterState().isDedicatedVoter(node.nodeId())
+    return gateway.getClusterState().isDedicatedVoter(node.nodeId())
         || (leader != null
             && leader.nodeId() == node.nodeId()
             && gateway.getClusterState().getNodes().size() > MAX_NODE_COUNT_WITH_LEADER);
@@ -235,65 +242,64 @@ final class FragmentRunner {
         .get(Math.floorMod(Arrays.hashCode(plan.description()), candidateCount));
   }
 
-  private List<StagePlacement> placeStages(
+  private StagePlacer createPlacer(
       ClusterShape shape,
       Fragment fragment,
       List<Peer> nodes,
       List<Peer> workers,
       Execution execution) {
+    Map<Long, Integer> indexesByNodeId = new HashMap<>();
+    nodes.forEach(node -> indexesByNodeId.put(node.nodeId(), indexesByNodeId.size()));
     // All stages start at one node, so that a small query opens few sessions.
-    List<Peer> rotated = new ArrayList<>(workers);
+    List<Integer> rotated =
+        new ArrayList<>(
+            Lists.transform(workers, node -> requireNonNull(indexesByNodeId.get(node.nodeId()))));
     Collections.rotate(rotated, chooseRotation(shape, fragment));
-    int firstNode = nodes.indexOf(rotated.getFirst());
-    Set<Peer> selected =
-        rotated.stream()
-            .limit(shape.isFullyReplicated() ? MAX_SLICE_NODE_COUNT : workers.size())
-            .collect(Collectors.toSet());
-    RangeMap rangeMap = gateway.getClusterState().getRangeMap();
-    List<TaskPlacer> placers = new ArrayList<>();
-    for (Stage stage : fragment.stages()) {
-      NodeSelector selector =
-          history.createSelector(stage, nodes, selected::contains, shape.isForced());
-      int[] buckets = selector.selectHashBuckets(fragment.hashNodeCount(), firstNode);
-      placers.add(
-          shape.isFullyReplicated()
-              ? new SlicePlacer(
-                  stage, nodes.size(), SlicePlacer.roundShares(buckets), execution, samples)
-              : new OwnerPlacer(
-                  stage, rangeMap, nodes, selector, buckets, execution, samples, shape.isForced()));
-    }
-    return StagePlacement.placeStages(fragment, placers, nodes.indexOf(workers.getFirst()));
+    BitSet selected = new BitSet();
+    rotated.stream()
+        .limit(shape.isFullyReplicated() ? MAX_SLICE_NODE_COUNT : workers.size())
+        .forEach(selected::set);
+    double[] nodeWeights = new double[nodes.size()];
+    Arrays.setAll(
+        nodeWeights,
+        index ->
+            selected.get(index)
+                ? weights.getWeight(nodes.get(index).nodeId())
+                : isExcluded(nodes.get(index)) || !isReserved(nodes.get(index))
+                    ? 0
+                    : NodeSelector.RESERVED_WEIGHT);
+    return new StagePlacer(
+        shape,
+        new KeyHolders(
+            gateway.getClusterState().getRangeMap(),
+            indexesByNodeId,
+            shape.isFullyReplicated() ? selected : null),
+        new NodeSelector(nodeWeights, selected, rotated.getFirst()),
+        execution,
+        samples);
   }
 
   /** A large fragment gets the same nodes in each run, whose page caches then hold its slices. */
   private static int chooseRotation(ClusterShape shape, Fragment fragment) {
-    if (!shape.isFullyReplicated() || fragment.hashNodeCount() < MIN_FIXED_NODE_COUNT) {
+    if (!shape.isFullyReplicated()
+        || fragment.stages().getFirst().estimate().hashNodeCount() < MIN_FIXED_NODE_COUNT) {
       return ThreadLocalRandom.current().nextInt();
     }
     List<Step> steps = fragment.stages().getLast().listSteps();
     return Lists.transform(steps, step -> step.describeStep(Integer::toString)).hashCode();
   }
 
-  private Map<Step, StageReport> recordStages(
-      Fragment fragment, FragmentAttempt attempt, List<Peer> nodes, @Nullable Profile profile) {
-    Map<Step, StageReport> reports = new HashMap<>();
-    for (int index = 0; index < fragment.stages().size(); index++) {
-      Stage stage = fragment.stages().get(index);
-      history.recordStage(stage, attempt.getTasks(index), nodes);
-      reports.put(stage.output(), attempt.reportStage(index));
-      if (profile != null) {
-        addStepTotals(stage.listSteps(), attempt.getTasks(index), profile);
-      }
-    }
-    return reports;
-  }
-
-  private static void addStepTotals(List<Step> steps, StageTasks tasks, Profile profile) {
-    for (StageTasks.Output output : tasks.getOutputs()) {
-      long[] totals = output.result().stepTotals();
-      for (int i = 0; i < steps.size(); i++) {
-        profile.getCounters(steps.get(i)).addTotals(totals[2 * i], totals[2 * i + 1]);
-      }
+  /**
+   * The rows hold term IDs of commits that this node may not have applied. If the cluster loses
+   * those commits, it mints the IDs again for other terms. See journal/lineage.md.
+   */
+  private void acceptStages(List<StageRun> runs, SessionContext context, List<Peer> nodes) {
+    LeaderTracker tracker = gateway.getLeaderTracker();
+    tracker.checkSharedHistory(context.senderPoint());
+    for (StageRun run : runs) {
+      run.streamResults()
+          .forEach(result -> result.sourcePoints().forEach(tracker::observeSourcePoint));
+      weights.recordStage(run.getTasks(), nodes);
     }
   }
 }

@@ -1,91 +1,116 @@
 package org.nunatak.query.distributed;
 
+import com.google.common.collect.TreeMultiset;
+import com.google.common.primitives.Ints;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
-import org.nunatak.query.stage.StagePlanner;
 
 /**
- * Chooses the nodes of one stage. Each node costs calls and may be the one that is late, so a stage
- * gets only as many as its last run had work for. See journal/stage-placement.md.
+ * Chooses the nodes of stages. Each node costs calls and may be the one that is late, so a stage
+ * gets only as many as it has work for. See journal/stage-placement.md.
  */
 final class NodeSelector {
-  /** The processed rows, about a millisecond on all cores, that justify one more replica. */
-  private static final double ROWS_PER_REPLICA = 100_000;
+  /** The processed rows, about a millisecond on all cores, that justify one more node. */
+  static final long ROWS_PER_NODE = 100_000;
+
+  /** The weight of a node that should get a task only if too few other replicas can. */
+  static final double RESERVED_WEIGHT = 0.5;
 
   /** A slow node's calls are slow too, so it helps only if the others have this many rows each. */
   private static final double MIN_ROW_COUNT_FOR_SLOW_NODE = 10_000_000;
 
   private static final double MAX_SLOW_WEIGHT = 0.55;
-  static final int BUCKETS_PER_NODE = 10;
+  private static final int BUCKETS_PER_NODE = 10;
+  private static final double MIN_FULL_SHARE_BUCKET_COUNT = 0.75 * BUCKETS_PER_NODE;
 
   private final double[] weights;
-  private final long @Nullable [] lastRowCounts;
+  private final BitSet workers;
+  private final int firstNode;
 
   /**
    * Creates a selector among nodes that are numbered from 0. A node of weight 0 is chosen only if
    * there is no other.
    *
-   * @param lastRowCounts the rows that each node processed in the stage's last run, if there was
-   *     one
+   * @param workers the nodes that may get any task; the others get only their own keys
+   * @param firstNode the worker from which they are taken in turn
    */
-  NodeSelector(double[] weights, long @Nullable [] lastRowCounts) {
+  NodeSelector(double[] weights, BitSet workers, int firstNode) {
     this.weights = weights;
-    this.lastRowCounts = lastRowCounts;
+    this.workers = workers;
+    this.firstNode = firstNode;
   }
 
-  double getWeight(int node) {
-    return weights[node];
+  int getNodeCount() {
+    return weights.length;
   }
 
-  /**
-   * Returns the node of each hash bucket, with buckets in proportion to the weights.
-   *
-   * @param plannedNodeCount the number of nodes if the stage has not run before
-   * @param firstNode the node from which they are taken in turn
-   */
-  int[] selectHashBuckets(int plannedNodeCount, int firstNode) {
-    int nodeCount =
-        lastRowCounts == null
-            ? plannedNodeCount
-            : StagePlanner.countHashNodes((double) Arrays.stream(lastRowCounts).sum());
-    int[] nodes =
-        IntStream.range(0, weights.length)
-            .map(offset -> (firstNode + offset) % weights.length)
-            .toArray();
-    return Arrays.stream(removeSlowNodes(nodes))
-        .limit(nodeCount)
+  BitSet getWorkers() {
+    return workers;
+  }
+
+  /** Returns the buckets of up to {@code nodeCount} workers. */
+  int[] selectHashBuckets(int nodeCount) {
+    return createBuckets(
+        Arrays.stream(removeSlowNodes(listInTurn(workers))).limit(nodeCount).toArray());
+  }
+
+  /** Returns the node of each hash bucket, with buckets in proportion to the weights. */
+  int[] createBuckets(int[] nodes) {
+    return Arrays.stream(nodes)
         .flatMap(node ->
             IntStream.generate(() -> node)
                 .limit(Math.max(1, Math.round(weights[node] * BUCKETS_PER_NODE))))
         .toArray();
   }
 
-  /** Returns those of {@code replicas} that share the keys of their range. */
-  int[] selectReplicas(int[] replicas) {
-    int[] fastReplicas = removeSlowNodes(replicas);
-    long[] rowCounts = lastRowCounts;
-    if (rowCounts == null) {
-      return fastReplicas;
-    }
-    long rowCount = Arrays.stream(replicas).mapToLong(node -> rowCounts[node]).sum();
+  /**
+   * Gives each node a full share or two thirds of one, so that noise in its weight moves no slice.
+   */
+  static int[] roundShares(int[] buckets) {
+    return TreeMultiset.create(Ints.asList(buckets)).entrySet().stream()
+        .flatMapToInt(node ->
+            IntStream.generate(node::getElement)
+                .limit(node.getCount() < MIN_FULL_SHARE_BUCKET_COUNT ? 2 : 3))
+        .toArray();
+  }
+
+  /** Returns those of {@code replicas} that share {@code rowCount} processed rows of their keys. */
+  int[] selectReplicas(BitSet replicas, double rowCount) {
+    int[] usableReplicas = retainIfAny(listInTurn(replicas), node -> weights[node] > 0);
+    int[] fastReplicas = removeSlowNodes(usableReplicas);
     if (rowCount >= MIN_ROW_COUNT_FOR_SLOW_NODE * fastReplicas.length) {
-      return removeNodes(replicas, 0);
+      // Among many replica groups, some would else have one node for the work of three.
+      return fastReplicas.length == 1 ? usableReplicas : retainIfAny(usableReplicas, workers::get);
     }
     IntArrays.stableSort(fastReplicas, (a, b) -> Double.compare(weights[b], weights[a]));
     return Arrays.copyOf(
         fastReplicas,
-        Math.clamp((long) Math.ceil(rowCount / ROWS_PER_REPLICA), 1, fastReplicas.length));
+        Math.clamp((long) Math.ceil(rowCount / ROWS_PER_NODE), 1, fastReplicas.length));
   }
 
-  /** Returns a copy of {@code nodes} without the slow ones, unless all are slow. */
+  /** Returns a copy of {@code nodes} without those of weight 0. */
+  BitSet removeExcludedNodes(BitSet nodes) {
+    BitSet keptNodes = new BitSet();
+    nodes.stream().filter(node -> weights[node] > 0).forEach(keptNodes::set);
+    return keptNodes;
+  }
+
+  private int[] listInTurn(BitSet nodes) {
+    return IntStream.concat(
+            nodes.stream().filter(node -> node >= firstNode),
+            nodes.stream().filter(node -> node < firstNode))
+        .toArray();
+  }
+
   private int[] removeSlowNodes(int[] nodes) {
-    return removeNodes(removeNodes(nodes, 0), MAX_SLOW_WEIGHT);
+    return retainIfAny(nodes, node -> weights[node] > MAX_SLOW_WEIGHT);
   }
 
-  private int[] removeNodes(int[] nodes, double maxWeight) {
-    int[] keptNodes = Arrays.stream(nodes).filter(node -> weights[node] > maxWeight).toArray();
+  private static int[] retainIfAny(int[] nodes, IntPredicate isKept) {
+    int[] keptNodes = Arrays.stream(nodes).filter(isKept).toArray();
     return keptNodes.length > 0 ? keptNodes : nodes.clone();
   }
 }

@@ -21,7 +21,6 @@ import org.nunatak.runtime.Deadline;
 public record NodeServices(
     Gateway gateway,
     QueryScheduler scheduler,
-    ExchangePacer pacer,
     StageCoordinator coordinator,
     Statistics statistics,
     Function<Deadline, QueryMemory> memoryFactory,

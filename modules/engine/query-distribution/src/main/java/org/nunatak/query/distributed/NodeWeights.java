@@ -1,11 +1,13 @@
 package org.nunatak.query.distributed;
 
 import com.google.common.math.Quantiles;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import java.util.function.ToDoubleFunction;
+import org.nunatak.rpc.Peer;
 
 /**
  * The speeds of the nodes, relative to their median. A stage waits for its slowest node, so one
@@ -48,6 +50,27 @@ final class NodeWeights {
         : Math.exp(
             estimate.logWeight
                 * Math.exp((estimate.updateNanos - nanoClock.getAsLong()) / DECAY_NANOS));
+  }
+
+  /** A task that its backups replaced counts as an average one that took twice the stage's time. */
+  void recordStage(StageTasks finished, List<Peer> nodes) {
+    List<Task> tasks = new ArrayList<>();
+    for (StageTasks.Output output : finished.getOutputs()) {
+      if (finished.isOriginal(output.task())) {
+        tasks.add(
+            new Task(
+                nodes.get(output.task().node()).nodeId(),
+                output.result().processedRowCount(),
+                output.result().elapsedNanos()));
+      }
+    }
+    long meanRowCount =
+        (long) tasks.stream().mapToLong(Task::processedRowCount).average().orElse(0);
+    for (StageTasks.Task task : finished.getReplacedTasks()) {
+      tasks.add(
+          new Task(nodes.get(task.node()).nodeId(), meanRowCount, 2 * finished.getElapsedNanos()));
+    }
+    recordTasks(tasks);
   }
 
   /** Compares the rows per second of those tasks of a stage that had a full share of its rows. */

@@ -8,11 +8,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.gateway.Gateway;
 import org.nunatak.protocol.Futures;
 import org.nunatak.query.distributed.StageMessages.PageRequest;
 import org.nunatak.query.distributed.StageMessages.Source;
 import org.nunatak.query.distributed.StageMessages.TaskInput;
+import org.nunatak.query.exchange.BlockBuffer;
 import org.nunatak.query.table.Buffers;
+import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.Transport;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.memory.MemoryAccount;
@@ -20,6 +23,12 @@ import org.nunatak.runtime.memory.MemoryAccount;
 /** Pulls one node's rows from the nodes of the previous stage, a bounded amount ahead. */
 final class PageFetcher implements Supplier<long[]> {
   private static final Duration PAGE_TIMEOUT = Duration.ofSeconds(20);
+
+  /** 128 KiB, which takes about a millisecond of a core at each end. */
+  private static final int BUSY_PAGE_WORD_COUNT = 1 << 14;
+
+  /** The pages that one receiver may have requested and not yet taken. */
+  private static final long WINDOW_PAGE_COUNT = 8;
 
   /** The page that overfills the window, and the one that is being read. */
   private static final long EXTRA_PAGE_COUNT = 2;
@@ -42,6 +51,7 @@ final class PageFetcher implements Supplier<long[]> {
   private long[] inlineBlocks;
   private long requestedWordCount;
   private @Nullable StoreException failure;
+  private volatile @Nullable Peer lostSource;
 
   /**
    * Reserves its pages in {@code memory}, but not the inline blocks. {@code activityCheck} runs
@@ -59,7 +69,7 @@ final class PageFetcher implements Supplier<long[]> {
     this.inlineBlocks = input.inlineBlocks();
     this.activityCheck = activityCheck;
     long totalBytes = Long.BYTES * input.sources().stream().mapToLong(Source::wordCount).sum();
-    long wordCount = ExchangePacer.getWindowWordCount(pageWordCount);
+    long wordCount = WINDOW_PAGE_COUNT * pageWordCount;
     if (memory.tryReserveBytes(
         Math.min(totalBytes, Long.BYTES * (wordCount + EXTRA_PAGE_COUNT * pageWordCount)))) {
       this.pageWordCount = pageWordCount;
@@ -71,6 +81,18 @@ final class PageFetcher implements Supplier<long[]> {
       this.windowWordCount = 1;
     }
     input.sources().forEach(source -> idleCursors.add(new Cursor(source, 0)));
+  }
+
+  /** Returns the size of this node's pages, which a short query's message may wait behind. */
+  static int choosePageWordCount(Gateway gateway) {
+    return gateway.getOverloadController().isBusy()
+        ? BUSY_PAGE_WORD_COUNT
+        : BlockBuffer.PAGE_WORD_COUNT;
+  }
+
+  /** After a failure, returns the node that did not deliver its rows. Thread-safe. */
+  @Nullable Peer findLostSource() {
+    return lostSource;
   }
 
   /** Returns the next page of any source, or an empty one after the last. Not thread-safe. */
@@ -95,9 +117,13 @@ final class PageFetcher implements Supplier<long[]> {
       return page;
     }
     Reply reply = Waits.pollElement(replies);
+    if (reply == null) {
+      return null;
+    }
     try {
-      return reply == null ? null : takePage(reply);
+      return takePage(reply);
     } catch (StoreException e) {
+      lostSource = reply.cursor().source().peer();
       failure = e;
       throw e;
     }

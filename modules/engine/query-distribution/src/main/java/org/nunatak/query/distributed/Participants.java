@@ -84,6 +84,10 @@ final class Participants implements AutoCloseable {
     return nodes.get(node);
   }
 
+  int findNode(Peer peer) {
+    return nodes.indexOf(peer);
+  }
+
   Duration getRemainingTime() {
     return Duration.ofNanos(Math.max(0, endNanos - nanoClock.getAsLong()));
   }

@@ -3,7 +3,6 @@ package org.nunatak.query.distributed;
 import com.google.common.collect.Lists;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
 import org.apache.jena.sparql.algebra.Op;
@@ -11,14 +10,11 @@ import org.apache.jena.sparql.core.Var;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.query.algebra.LogicalQuery;
 import org.nunatak.query.algebra.QueryAlgebra;
-import org.nunatak.query.execution.Step;
 import org.nunatak.query.planner.Plan;
 import org.nunatak.query.planner.PlanCache;
 import org.nunatak.query.planner.PlanInputs;
 import org.nunatak.query.planner.Statistics;
 import org.nunatak.query.stage.ClusterShape;
-import org.nunatak.query.stage.Fragment;
-import org.nunatak.query.stage.Stage;
 import org.nunatak.query.stage.StagePlanner;
 import org.nunatak.runtime.Codec;
 import org.nunatak.runtime.Codecs;
@@ -32,7 +28,7 @@ import org.nunatak.term.TermNodes;
  *
  * @param planner the program of the coordinator
  * @param algebra the query in Jena's SSE syntax
- * @param fingerprint a hash of the stages, which differs on a node with another planner
+ * @param fingerprint a hash of the constants of the query
  */
 record PlanDescription(
     ProgramVersion planner,
@@ -46,13 +42,9 @@ record PlanDescription(
 
   private static final int MAX_ALGEBRA_LENGTH = 1 << 20;
 
-  /** Describes {@code fragments}, or returns null if the query does not survive being written. */
+  /** Describes {@code plan}, or returns null if the query does not survive being written. */
   static @Nullable PlanDescription describePlan(
-      QueryAlgebra source,
-      LogicalQuery query,
-      Plan plan,
-      ClusterShape shape,
-      List<Fragment> fragments) {
+      QueryAlgebra source, LogicalQuery query, Plan plan, ClusterShape shape) {
     if (query.symbols().getFixedConstants().stream().anyMatch(TermNodes::isLongTypedLiteral)) {
       return null;
     }
@@ -66,7 +58,7 @@ record PlanDescription(
               Var.varNames(source.parameters()),
               plan.inputs(),
               shape,
-              computeFingerprint(query, fragments));
+              computeFingerprint(query));
 
       return description.algebra.length() <= MAX_ALGEBRA_LENGTH
               && description.parseAlgebra().equals(source)
@@ -89,18 +81,22 @@ record PlanDescription(
     Plan plan =
         new PlanCache(query, statistics, LongUnaryOperator.identity(), inputs.heapByteLimit())
             .replayPlan(inputs, deadline);
-    List<Fragment> fragments = StagePlanner.planFragments(query, plan, shape);
-    if (computeFingerprint(query, fragments) != fingerprint) {
-      throw new StoreException(
-          StoreException.Code.INVALID_INPUT, "the node derives another plan than the coordinator");
-    }
+    checkEqualPlans(computeFingerprint(query) == fingerprint);
     return new StagedPlan(
-        fragments,
+        new StagePlanner(query, plan, shape),
+        List.of(),
         query.symbols().getSlotCount(),
         plan.batchRowLimit(),
         shape,
         CODEC.encode(this),
         plan.size().planBytes());
+  }
+
+  static void checkEqualPlans(boolean areEqual) {
+    if (!areEqual) {
+      throw new StoreException(
+          StoreException.Code.INVALID_INPUT, "the node derives another plan than the coordinator");
+    }
   }
 
   private QueryAlgebra parseAlgebra() {
@@ -109,20 +105,12 @@ record PlanDescription(
         op, Lists.transform(resultVariables, Var::alloc), Lists.transform(parameters, Var::alloc));
   }
 
-  private static long computeFingerprint(LogicalQuery query, List<Fragment> fragments) {
+  private static long computeFingerprint(LogicalQuery query) {
     Hasher hasher = Hashing.farmHashFingerprint64().newHasher();
     query
         .symbols()
         .getFixedConstants()
         .forEach(constant -> hasher.putUnencodedChars(constant.toString()));
-    for (Fragment fragment : fragments) {
-      for (Stage stage : fragment.stages()) {
-        for (Step step : stage.listSteps()) {
-          hasher.putUnencodedChars(step.describeStep(Integer::toString));
-          Arrays.stream(step.getLiveSlots()).forEach(hasher::putInt);
-        }
-      }
-    }
     return hasher.hash().asLong();
   }
 }

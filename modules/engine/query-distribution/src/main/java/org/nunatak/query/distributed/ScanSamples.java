@@ -2,19 +2,19 @@ package org.nunatak.query.distributed;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Lists;
+import com.google.common.math.Quantiles;
 import com.google.common.primitives.Longs;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.ToLongBiFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.nunatak.protocol.Keyspace;
-import org.nunatak.protocol.RangeMap;
-import org.nunatak.protocol.Span;
-import org.nunatak.query.access.AccessPath;
 import org.nunatak.query.access.ClusterSource;
 import org.nunatak.query.access.Keys;
-import org.nunatak.query.access.Prefixes;
 import org.nunatak.query.access.RestrictedSource;
 import org.nunatak.query.access.StatementSource;
 import org.nunatak.query.column.ColumnSource;
@@ -30,31 +30,37 @@ import org.nunatak.storage.key.KeyInterval;
  * for later queries, which saves a round trip. Thread-safe.
  */
 final class ScanSamples {
-  private static final int KEYS_PER_RANGE = 32;
-  private static final int MAX_KEY_COUNT = 512;
+  /** Cuts between these give each replica of a group its share within about 10%. */
+  private static final int RANGE_KEYS_PER_NODE = 24;
+
+  private static final int GAPS_PER_MARGIN = 3;
+
+  private static final int MIN_KEYS_PER_RANGE = 4;
   private static final int CACHE_BYTES = 4 << 20;
   private static final long KEY_BYTES = 48;
-  private static final int MAX_SUBJECT_KEY_COUNT = 1024;
-  private static final int MIN_SUBJECT_KEYS_PER_RANGE = 3;
-  private static final int MAX_SUBJECT_KEYS_PER_RANGE = 9;
+  private static final int MAX_VALUE_COUNT = 1024;
+
   private static final Duration LIFETIME = Duration.ofMinutes(1);
-  private static final int TRIPLE_SAMPLE_SIZE = 512;
+  private static final int SCAN_SAMPLE_SIZE = 512;
+
+  /** Every range of a scan returns this many keys, which must suffice for a few replica groups. */
+  private static final int OWNER_SAMPLE_SIZE = 256;
 
   /** A sample that is not in index order gives each of 48 nodes its share within about 8%. */
   private static final int VALUE_SAMPLE_SIZE = 8192;
 
   private static final Duration VALUE_LIFETIME = Duration.ofMinutes(10);
 
-  private record Column(ScanKeys keys, int position) {}
+  /** Splits renew the samples once they change the first three bits of the count. */
+  private record RangeCount(IndexOrder order, int roundedCount) {}
+
+  private record Column(ScanKeys keys, int position, int count) {}
 
   private final AccountedCache<Column, List<Long>> valuesByColumn;
-  private final AccountedCache<ScanKeys, List<Key>> triplesByScan;
+  private final AccountedCache<ScanKeys, List<Key>> keysByScan;
   private final AccountedCache<IndexOrder, Long> statementCounts;
 
-  /** By the number of ranges, so that a split renews them. */
-  private final AccountedCache<Integer, List<Key>> subjectKeys;
-
-  private final AccountedCache<Span, List<Key>> keysByPrefix;
+  private final AccountedCache<RangeCount, List<Key>> keysByOrder;
 
   ScanSamples(NodeMemory memory) {
     valuesByColumn =
@@ -62,12 +68,11 @@ final class ScanSamples {
             memory,
             VALUE_LIFETIME,
             (column, values) -> estimateBytes(column.keys) + (long) Long.BYTES * values.size());
-    triplesByScan =
+    keysByScan =
         createCache(
             memory, LIFETIME, (scan, keys) -> estimateBytes(scan) + KEY_BYTES * keys.size());
     statementCounts = createCache(memory, LIFETIME, (_, _) -> 0);
-    subjectKeys = createCache(memory, LIFETIME, (_, keys) -> KEY_BYTES * keys.size());
-    keysByPrefix = createCache(memory, LIFETIME, (_, keys) -> KEY_BYTES * (2 + keys.size()));
+    keysByOrder = createCache(memory, LIFETIME, (_, keys) -> KEY_BYTES * keys.size());
   }
 
   private static <K, V> AccountedCache<K, V> createCache(
@@ -93,77 +98,103 @@ final class ScanSamples {
     return count & -Long.highestOneBit(count / 2 + 1);
   }
 
-  /** Returns sorted, evenly spaced keys of {@code scan}, none between the graphs of one triple. */
-  List<Key> getTriples(StatementSource source, ScanKeys scan) {
+  /** Returns sorted keys that are evenly spaced in {@code scan}. */
+  List<Key> getKeys(StatementSource source, KeyHolders holders, ScanKeys scan) {
     List<KeyInterval> intervals = scan.intervals();
-    if (intervals.size() >= TRIPLE_SAMPLE_SIZE / 4) {
-      return removeGraphs(Lists.transform(intervals, KeyInterval::start));
+    IndexOrder order = scan.path().order();
+    boolean isOnOwners = holders.completeHolders() == null;
+    if (intervals.size() >= OWNER_SAMPLE_SIZE / 2) {
+      return Lists.transform(intervals, KeyInterval::start);
     }
-    return triplesByScan.getValue(
+    if (isOnOwners && scan.path().prefixLength() == 0) {
+      return getRangeKeys(source, holders, order).stream()
+          .filter(key -> intervals.stream().anyMatch(interval -> interval.contains(key)))
+          .toList();
+    }
+    return keysByScan.getValue(
         scan,
-        () -> removeGraphs(source.sampleKeys(scan.path().order(), intervals, TRIPLE_SAMPLE_SIZE)));
-  }
-
-  private static List<Key> removeGraphs(List<Key> keys) {
-    return keys.stream().map(key -> new Key(key.first(), key.second(), key.third(), 0)).toList();
+        () ->
+            source.sampleKeys(order, intervals, isOnOwners ? OWNER_SAMPLE_SIZE : SCAN_SAMPLE_SIZE));
   }
 
   /**
    * Returns quantiles of the values that the statements in {@code keys} have at {@code position}.
+   * On the owners, a whole order has {@link #getRangeKeys} instead.
    */
-  List<Long> getValues(StatementSource source, ScanKeys keys, int position) {
+  List<Long> getValues(StatementSource source, KeyHolders holders, ScanKeys keys, int position) {
+    boolean isOnOwners = holders.completeHolders() == null;
+    if (isOnOwners && keys.path().prefixLength() == 0) {
+      return List.of();
+    }
+    int count =
+        isOnOwners
+            ? OWNER_SAMPLE_SIZE
+            : keys.path().getNextPosition() == position ? MAX_VALUE_COUNT : VALUE_SAMPLE_SIZE;
     return valuesByColumn.getValue(
-        new Column(keys, position), () -> sampleValues(source, keys, position));
+        new Column(keys, position, count), () -> sampleValues(source, keys, position, count));
   }
 
-  private static List<Long> sampleValues(StatementSource source, ScanKeys keys, int position) {
+  /**
+   * Returns {@code values} and those {@code candidates} within a few usual gaps of them, sorted, or
+   * all candidates if there is no gap. The samples of a pattern tell where its subjects are, but
+   * are too few to divide them among many nodes.
+   */
+  static List<Long> addNearbyValues(List<Long> values, List<Long> candidates) {
+    Set<Long> valueSet = Set.copyOf(values);
+    List<Long> merged = Stream.concat(values.stream(), candidates.stream()).sorted().toList();
+    int[] matches =
+        IntStream.range(0, merged.size())
+            .filter(index -> valueSet.contains(merged.get(index)))
+            .toArray();
+    if (matches.length < 2) {
+      return merged;
+    }
+    double medianGap =
+        Quantiles.median()
+            .compute(
+                IntStream.range(1, matches.length).map(i -> matches[i] - matches[i - 1]).toArray());
+    int margin = (int) (GAPS_PER_MARGIN * (medianGap - 1));
+    BitSet indexes = new BitSet();
+    Arrays.stream(matches)
+        .forEach(index ->
+            indexes.set(Math.max(0, index - margin), Math.min(merged.size(), index + margin + 1)));
+    return indexes.stream().mapToObj(merged::get).toList();
+  }
+
+  private static List<Long> sampleValues(
+      StatementSource source, ScanKeys keys, int position, int count) {
     IndexOrder order = keys.path().order();
     int column =
         IntStream.range(0, IndexOrder.COLUMN_COUNT)
             .filter(index -> order.getQuadColumn(index) == position)
             .findFirst()
             .orElseThrow();
-    int count =
-        keys.path().getNextPosition() == position ? MAX_SUBJECT_KEY_COUNT : VALUE_SAMPLE_SIZE;
+
     long[] values =
         source.sampleKeys(order, keys.intervals(), count).stream()
             .mapToLong(key -> Keys.getValue(key, column))
             .sorted()
             .toArray();
-    int stride = Math.max(1, values.length / MAX_SUBJECT_KEY_COUNT);
+    int stride = Math.max(1, values.length / MAX_VALUE_COUNT);
     return Longs.asList(
         IntStream.range(0, values.length / stride).mapToLong(i -> values[i * stride]).toArray());
   }
 
-  /** Returns a few keys of each SPO range, so that its replicas can share it. */
-  List<Key> getSubjectKeys(StatementSource source, RangeMap rangeMap) {
-    int rangeCount = rangeMap.getRanges(Keyspace.of(IndexOrder.SPO)).size();
+  /**
+   * Returns a few sorted keys of each range of {@code order}, so that its replicas can share it.
+   */
+  List<Key> getRangeKeys(StatementSource source, KeyHolders holders, IndexOrder order) {
+    int rangeCount = holders.rangeMap().getRanges(Keyspace.of(order)).size();
     int count =
-        Math.clamp(
-            MAX_SUBJECT_KEY_COUNT / rangeCount,
-            MIN_SUBJECT_KEYS_PER_RANGE,
-            MAX_SUBJECT_KEYS_PER_RANGE);
-    return subjectKeys.getValue(
-        rangeCount,
+        Math.max(
+            MIN_KEYS_PER_RANGE,
+            RANGE_KEYS_PER_NODE * holders.indexesByNodeId().size() / rangeCount);
+    return keysByOrder.getValue(
+        new RangeCount(order, rangeCount & -Integer.highestOneBit(rangeCount / 4 + 1)),
         () ->
             ColumnSource.unwrapSource(RestrictedSource.unwrapForSampling(source))
                     instanceof ClusterSource cluster
-                ? cluster.sampleRanges(IndexOrder.SPO, count)
-                : source.sampleKeys(IndexOrder.SPO, List.of(KeyInterval.ALL), count * rangeCount));
-  }
-
-  /** Returns evenly spaced keys that have the prefix of {@code scan}, which has an interval. */
-  List<Key> getKeys(StatementSource source, RangeMap rangeMap, ScanKeys scan) {
-    AccessPath path = scan.path();
-    long[] prefix =
-        Arrays.copyOf(scan.intervals().getFirst().start().toArray(), path.prefixLength());
-    Span span = new Span(Keyspace.of(path.order()), Prefixes.createInterval(prefix));
-    return keysByPrefix.getValue(
-        span,
-        () ->
-            source.sampleKeys(
-                path.order(),
-                List.of(span.interval()),
-                Math.min(MAX_KEY_COUNT, KEYS_PER_RANGE * rangeMap.findRanges(span).size())));
+                ? cluster.sampleRanges(order, count)
+                : source.sampleKeys(order, List.of(KeyInterval.ALL), count * rangeCount));
   }
 }

@@ -6,7 +6,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import org.nunatak.query.distributed.StageMessages.PageRequest;
 import org.nunatak.query.distributed.StageMessages.TaskRequest;
 import org.nunatak.query.distributed.StageMessages.TaskResult;
@@ -23,6 +25,9 @@ final class SessionTable {
   private static final Duration LEASE = Duration.ofSeconds(5);
 
   private static final int MAX_SESSION_COUNT = 256;
+
+  /** The bytes that cost as much as the call that carries a page. */
+  private static final int BYTES_PER_CALL = 16_000;
 
   /** Runs the tasks of one attempt on this node and holds their rows. Thread-safe. */
   interface Session {
@@ -48,18 +53,26 @@ final class SessionTable {
     }
   }
 
-  private final ExchangePacer pacer;
+  private final IntSupplier pageWordCount;
+  private final LongUnaryOperator byteCharger;
   private final LongSupplier nanoClock;
   private final Function<TaskRequest, Session> sessionFactory;
   private final Map<Long, Lease> leasesBySession = new ConcurrentHashMap<>();
 
-  /** {@code sessionFactory} is called with the first task of each session. */
+  /**
+   * Creates a table.
+   *
+   * @param byteCharger accounts for sent bytes, and returns the nanoseconds until they may leave
+   * @param sessionFactory is called with the first task of each session
+   */
   SessionTable(
       Transport transport,
-      ExchangePacer pacer,
+      IntSupplier pageWordCount,
+      LongUnaryOperator byteCharger,
       LongSupplier nanoClock,
       Function<TaskRequest, Session> sessionFactory) {
-    this.pacer = pacer;
+    this.pageWordCount = pageWordCount;
+    this.byteCharger = byteCharger;
     this.nanoClock = nanoClock;
     this.sessionFactory = sessionFactory;
     transport.register(StageMessages.RUN_TASK, Runnable::run, this::startTask);
@@ -118,8 +131,8 @@ final class SessionTable {
     }
     long[] page =
         lease.session.readPage(
-            request, Math.min(request.pageWordCount(), pacer.getPageWordCount()));
-    long delayNanos = pacer.reserveSendDelayNanos(page.length);
+            request, Math.min(request.pageWordCount(), pageWordCount.getAsInt()));
+    long delayNanos = byteCharger.applyAsLong((long) Long.BYTES * page.length + BYTES_PER_CALL);
     return delayNanos == 0
         ? CompletableFuture.completedFuture(page)
         : new CompletableFuture<long[]>().completeOnTimeout(page, delayNanos, TimeUnit.NANOSECONDS);

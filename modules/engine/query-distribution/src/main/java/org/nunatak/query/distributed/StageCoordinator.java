@@ -71,12 +71,12 @@ public final class StageCoordinator {
 
   private volatile DistributionMode mode = DistributionMode.AUTO;
 
-  public StageCoordinator(Gateway gateway, ExchangePacer pacer) {
+  public StageCoordinator(Gateway gateway) {
     this.gateway = gateway;
     this.samples = new ScanSamples(gateway.getMemory());
     this.ownerPlans = createPlanCache(gateway.getMemory());
     this.slicedPlans = createPlanCache(gateway.getMemory());
-    this.runner = new FragmentRunner(gateway, pacer, samples);
+    this.runner = new FragmentRunner(gateway, samples);
   }
 
   private static AccountedCache<Plan, StagedPlan> createPlanCache(NodeMemory memory) {
@@ -215,14 +215,16 @@ public final class StageCoordinator {
     AccountedCache<Plan, StagedPlan> stagedPlans = isFullyReplicated ? slicedPlans : ownerPlans;
     StagedPlan staged = stagedPlans.findValue(plan);
     if (staged == null || !staged.shape().equals(shape)) {
-      List<Fragment> fragments = StagePlanner.planFragments(query, plan, shape);
+      StagePlanner planner = new StagePlanner(query, plan, shape);
+      List<Integer> pipelineIndexes = planner.selectPipelines();
       PlanDescription description =
-          fragments.isEmpty()
+          pipelineIndexes.isEmpty()
               ? null
-              : PlanDescription.describePlan(planned.algebra(), query, plan, shape, fragments);
+              : PlanDescription.describePlan(planned.algebra(), query, plan, shape);
       staged =
           new StagedPlan(
-              description == null ? List.of() : fragments,
+              description == null ? null : planner,
+              description == null ? List.of() : pipelineIndexes,
               query.symbols().getSlotCount(),
               plan.batchRowLimit(),
               shape,
@@ -242,8 +244,14 @@ public final class StageCoordinator {
       PlannedQuery planned, StagedPlan plan, long snapshot, Execution execution) {
     List<Fragment> finished = new ArrayList<>();
     Map<Step, StageReport> reports = new HashMap<>();
-    for (int index = 0; index < plan.fragments().size(); index++) {
-      Fragment fragment = plan.fragments().get(index);
+    for (int index : plan.pipelineIndexes()) {
+      // After a wrong estimate, a fragment can include a join that was left to the coordinator.
+      Step firstStep = plan.getPlanner().getFragment(index).replacedStep();
+      if (finished.stream()
+          .flatMap(earlier -> earlier.stages().stream())
+          .anyMatch(stage -> stage.listSteps().contains(firstStep))) {
+        continue;
+      }
       SessionContext context = createContext(plan, index, snapshot, execution);
       FragmentRunner.Result result;
       try {
@@ -257,6 +265,7 @@ public final class StageCoordinator {
         failedFragmentCount.increment();
         continue;
       }
+      Fragment fragment = result.fragment();
       BlockBuffer rows = result.rows();
       StageInput input = new StageInput(rows.openPages(), rows.getRowCount(), Routing.fromNodes(0));
       fragment.stages().getLast().output().setInput(execution, input);
@@ -268,7 +277,7 @@ public final class StageCoordinator {
       reports.putAll(result.reports());
     }
     if (!reports.isEmpty()
-        && reports.values().stream().mapToLong(StageReport::processedRowCount).sum()
+        && reports.values().stream().mapToLong(StageReport::countProcessedRows).sum()
             < MIN_STAGED_ROW_COUNT
         && !runner.isFullyReplicated()) {
       sizesByPlan.put(planned.plan(), ObservedSize.SMALL);
@@ -281,14 +290,14 @@ public final class StageCoordinator {
 
   /** Each attempt sets its own session ID. */
   private SessionContext createContext(
-      StagedPlan plan, int fragmentIndex, long snapshot, Execution execution) {
+      StagedPlan plan, int pipelineIndex, long snapshot, Execution execution) {
     Bindings bindings = execution.getBindings();
     return new SessionContext(
         0,
         bindings.terms().getDeadline().getMemory().getUser().getName(),
         plan.description(),
-        fragmentIndex,
-        gateway.getLeaderTracker().getKnownPoint(),
+        pipelineIndex,
+        gateway.getLeaderTracker().getKnownPoint(snapshot),
         snapshot,
         bindings.terms().getTerms(bindings.constants(), bindings.constants().length),
         decodeGraphs(bindings.terms(), bindings.defaultGraphs()),

@@ -1,6 +1,7 @@
 package org.nunatak.query.distributed;
 
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +10,7 @@ import org.nunatak.protocol.Lineage;
 import org.nunatak.query.exchange.BlockBuffer;
 import org.nunatak.query.exchange.Routing;
 import org.nunatak.query.execution.ScanKeys;
+import org.nunatak.query.table.Buffers;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.runtime.Empty;
@@ -52,7 +54,7 @@ final class StageMessages {
       long sessionId,
       String userName,
       byte[] plan,
-      int fragmentIndex,
+      int pipelineIndex,
       Lineage.Point senderPoint,
       long snapshot,
       TermBatch constants,
@@ -67,7 +69,7 @@ final class StageMessages {
           newSessionId,
           userName,
           plan,
-          fragmentIndex,
+          pipelineIndex,
           senderPoint,
           snapshot,
           constants,
@@ -81,7 +83,7 @@ final class StageMessages {
   }
 
   /** Identifies a task within its session. */
-  record TaskId(int stageIndex, int taskIndex) {}
+  record TaskId(int stageId, int taskIndex) {}
 
   /** The rows that {@code peer} holds for one node. */
   record Source(Peer peer, TaskId taskId, long wordCount) {}
@@ -109,11 +111,13 @@ final class StageMessages {
    * @param inputs the rows of each input of the stage
    * @param inputRouting the routing of its source
    * @param inlineWordLimit the size up to which the output is part of the reply
-   * @param releasedStages the stages whose rows no node needs any more
+   * @param releasedStages the IDs of the stages whose rows no node needs any more
    * @param isOnlyStage whether the session ends with a reply that holds the whole output
    */
   record TaskRequest(
       SessionContext context,
+      FragmentId fragment,
+      int stageIndex,
       TaskId taskId,
       List<ScanKeys> scanKeys,
       List<TaskInput> inputs,
@@ -129,6 +133,10 @@ final class StageMessages {
    *
    * @param inlineBlocks the whole output if it is within the inline limit; otherwise empty
    * @param stepTotals the rows and nanoseconds of each step, if the query is profiled
+   * @param sourcePoints the ends of the commits whose term IDs the rows may hold
+   * @param delegatedFragment the fragment with which a delegate has finished
+   * @param lostSource if not null, the task has no output because it could not pull its input from
+   *     this node
    */
   record TaskResult(
       long[] rowCounts,
@@ -136,7 +144,30 @@ final class StageMessages {
       List<long[]> inlineBlocks,
       long[] stepTotals,
       long elapsedNanos,
-      long processedRowCount) {
+      long cpuNanos,
+      long processedRowCount,
+      List<Lineage.Point> sourcePoints,
+      @Nullable FragmentId delegatedFragment,
+      @Nullable Peer lostSource) {
+
+    static TaskResult fromLostSource(Peer source) {
+      return new TaskResult(
+          Buffers.NO_LONGS,
+          Buffers.NO_LONGS,
+          List.of(),
+          Buffers.NO_LONGS,
+          0,
+          0,
+          0,
+          List.of(),
+          null,
+          source);
+    }
+
+    long countBytes() {
+      return Long.BYTES * Arrays.stream(wordCounts).sum();
+    }
+
     boolean isInline() {
       return !inlineBlocks.isEmpty();
     }

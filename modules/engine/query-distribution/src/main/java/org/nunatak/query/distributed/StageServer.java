@@ -16,6 +16,7 @@ import org.nunatak.rpc.Transport;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.ThreadClass;
+import org.nunatak.runtime.WorkClass;
 import org.nunatak.runtime.memory.AccountedCache;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
@@ -52,7 +53,13 @@ public final class StageServer implements AutoCloseable {
             PLAN_CACHE_BYTES,
             (_, plan) -> Math.max(MIN_PLAN_BYTES, plan.estimateRetainedBytes()));
     Transport transport = services.gateway().getTransport();
-    sessions = new SessionTable(transport, services.pacer(), System::nanoTime, this::createSession);
+    sessions =
+        new SessionTable(
+            transport,
+            () -> PageFetcher.choosePageWordCount(services.gateway()),
+            services.gateway().getBackgroundScheduler().getAccount(WorkClass.EXCHANGE)::chargeBytes,
+            System::nanoTime,
+            this::createSession);
     transport.register(StageMessages.POLL_NODE, taskThreads, _ -> handlePoll());
     timer.scheduleWithFixedDelay(sessions::closeExpiredSessions, 1, 1, TimeUnit.SECONDS);
   }

@@ -2,6 +2,7 @@ package org.nunatak.query.distributed;
 
 import com.google.common.collect.Maps;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -13,9 +14,11 @@ import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.QueryTerms;
 import org.nunatak.gateway.snapshot.Snapshot;
+import org.nunatak.protocol.LeaderTracker;
 import org.nunatak.query.access.GraphSet;
 import org.nunatak.query.access.RestrictedSource;
 import org.nunatak.query.distributed.StageMessages.PageRequest;
@@ -109,7 +112,7 @@ final class StageSession implements SessionTable.Session {
     try (RunningQuery query = services.scheduler().admitQuery(deadline);
         QueryMemory memory = services.memoryFactory().apply(deadline)) {
       query.markLong();
-      releaseOutputs(taskId -> request.releasedStages().contains(taskId.stageIndex()));
+      releaseOutputs(taskId -> request.releasedStages().contains(taskId.stageId()));
       Execution execution =
           new Execution(
               openBindings(context, plan.shape().isFullyReplicated() && !context.isDelegated()),
@@ -141,21 +144,22 @@ final class StageSession implements SessionTable.Session {
         request,
         List.of(result.rows()),
         Buffers.NO_LONGS,
-        query.getElapsedNanos(),
-        result.reports().values().stream().mapToLong(StageReport::processedRowCount).sum());
+        query,
+        result.reports().values().stream().mapToLong(StageReport::countProcessedRows).sum(),
+        FragmentId.fromFragment(result.fragment()));
   }
 
   private TaskResult runStage(
       StagedPlan plan, TaskRequest request, Execution execution, RunningQuery query) {
-    List<Stage> stages = plan.fragments().get(request.context().fragmentIndex()).stages();
-    Stage stage = stages.get(request.taskId().stageIndex());
+    Stage stage =
+        request.fragment().deriveFragment(plan.getPlanner()).stages().get(request.stageIndex());
     if (stage.readsRemotely() && !execution.getBindings().source().isLocal()) {
       query.markRemote();
     }
     Pipeline producer = stage.output().getProducer();
     PlanSize.measurePipeline(producer, plan.slotCount(), plan.planBytes())
         .reserveOperators(query, producer, plan.batchRowLimit());
-    assignInput(execution, stage, request);
+    List<PageFetcher> inputs = assignInput(execution, stage, request);
     StageOutput output =
         new StageOutput(
             outputMemory,
@@ -163,19 +167,29 @@ final class StageSession implements SessionTable.Session {
             stage.output().getExchange(),
             request.outputRouting(),
             stage.rowLimit());
-    PipelineRun.runPipeline(
-        producer,
-        execution.createUnitBatch(),
-        new Worker(execution),
-        stage.rowLimit(),
-        output::createWriter);
+    try {
+      PipelineRun.runPipeline(
+          producer,
+          execution.createUnitBatch(),
+          new Worker(execution),
+          stage.rowLimit(),
+          output::createWriter);
+    } catch (StoreException failure) {
+      output.close();
+      return inputs.stream()
+          .flatMap(input -> Stream.ofNullable(input.findLostSource()))
+          .findFirst()
+          .map(TaskResult::fromLostSource)
+          .orElseThrow(() -> failure);
+    }
     output.flushWriters();
     return publishOutput(
         request,
         output.getBuffers(),
         listStepTotals(stage, execution.getProfile()),
-        query.getElapsedNanos(),
-        query.getProcessedRowCount());
+        query,
+        query.getProcessedRowCount(),
+        null);
   }
 
   @Override
@@ -235,7 +249,7 @@ final class StageSession implements SessionTable.Session {
     return GraphSet.of(names == null ? null : terms.resolveTerms(names), includesDefaultGraph);
   }
 
-  private void assignInput(Execution execution, Stage stage, TaskRequest request) {
+  private List<PageFetcher> assignInput(Execution execution, Stage stage, TaskRequest request) {
     IdentityHashMap<Step, ScanKeys> scanKeys = new IdentityHashMap<>();
     for (int i = 0; i < stage.scans().size(); i++) {
       scanKeys.put(stage.scans().get(i).step(), request.scanKeys().get(i));
@@ -244,6 +258,7 @@ final class StageSession implements SessionTable.Session {
         new PlanPart(Map.of(), stage.replacements(), scanKeys, stage.ownerLookups(), true));
     execution.enableParallelism();
     List<ExchangeStep> exchanges = stage.listInputs();
+    List<PageFetcher> fetchers = new ArrayList<>();
     for (int i = 0; i < exchanges.size(); i++) {
       TaskInput input = request.inputs().get(i);
       PageFetcher pages =
@@ -251,8 +266,9 @@ final class StageSession implements SessionTable.Session {
               services.gateway().getTransport(),
               execution.getMemory().getResidentAccount(),
               input,
-              services.pacer().getPageWordCount(),
+              PageFetcher.choosePageWordCount(services.gateway()),
               deadline::checkActive);
+      fetchers.add(pages);
       // A scan may have no row on this node, and then never reads a broadcast table.
       if (stage.source() != null
           || !(exchanges.get(i).getExchange() instanceof Exchange.Broadcast)) {
@@ -269,6 +285,7 @@ final class StageSession implements SessionTable.Session {
                       ? request.inputRouting()
                       : Routing.fromNodes(0)));
     }
+    return fetchers;
   }
 
   private synchronized void releaseOutputs(Predicate<TaskId> isReleased) {
@@ -291,10 +308,12 @@ final class StageSession implements SessionTable.Session {
       TaskRequest request,
       List<BlockBuffer> buffers,
       long[] stepTotals,
-      long elapsedNanos,
-      long processedRowCount) {
+      RunningQuery query,
+      long processedRowCount,
+      @Nullable FragmentId delegatedFragment) {
+    LeaderTracker tracker = services.gateway().getLeaderTracker();
     // The task may have read commits of a leadership that began while it ran.
-    services.gateway().getLeaderTracker().checkSharedHistory(request.context().senderPoint());
+    tracker.checkSharedHistory(request.context().senderPoint());
     int wordLimit = request.inlineWordLimit();
     long[] wordCounts = buffers.stream().mapToLong(BlockBuffer::getWordCount).toArray();
     TaskResult result =
@@ -305,8 +324,13 @@ final class StageSession implements SessionTable.Session {
                 ? buffers.stream().map(buffer -> buffer.readPage(0, wordLimit)).toList()
                 : List.of(),
             stepTotals,
-            elapsedNanos,
-            processedRowCount);
+            query.getElapsedNanos(),
+            query.getCpuNanos(),
+            processedRowCount,
+            Stream.concat(Stream.of(tracker.getAppliedPoint()), tracker.getSourcePoints().stream())
+                .toList(),
+            delegatedFragment,
+            null);
     synchronized (this) {
       outputsByTask.put(request.taskId(), buffers);
     }

@@ -1,18 +1,20 @@
 package org.nunatak.query.distributed;
 
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
-import java.util.ArrayDeque;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Deque;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.TreeMap;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.nunatak.query.distributed.StageMessages.TaskResult;
 
 /**
@@ -24,98 +26,128 @@ final class StageTasks {
   /** No partition is late until this share has finished, which bounds the repeated work. */
   private static final double MIN_FINISHED_FRACTION = 0.75;
 
-  /** A task is late after this multiple of the median time, and {@link #MIN_DELAY_NANOS}. */
+  /** A task is late after this multiple of the usual time, and {@link #MIN_DELAY_NANOS}. */
   private static final double LATE_FACTOR = 1.4;
 
   private static final long MIN_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
-  /**
-   * Only the replicas of the same keys have tasks of equal size. One repeats a whole task, which
-   * takes as long as its own did, so it first waits that long again.
-   */
-  private static final long REPLICA_LATE_FACTOR = 2;
+  /** A backup of a whole task takes the usual time again, so it first waits that long. */
+  private static final double UNDIVIDED_LATE_FACTOR = 2;
 
-  private static final long MIN_REPLICA_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long MIN_UNDIVIDED_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-  /**
-   * The input {@code keys} and the rows for the destination {@code partition}, run on {@code node}.
-   */
+  /** The {@code keys} and the exchanged rows of {@code partition}, run on {@code node}. */
   record Task(int index, int partition, int node, ScanSlice keys) {}
 
   /** A task whose rows count. */
   record Output(Task task, TaskResult result) {}
 
-  private static final class Partition {
-    final Task original;
-    final List<ScanSlice> slices;
-    final List<Task> backups = new ArrayList<>();
-    final List<Output> backupOutputs = new ArrayList<>();
-    @Nullable Task failedTask;
+  /** Tasks that together compute one partition. */
+  private static final class TaskGroup {
+    final long startNanos;
+    final List<Task> runningTasks = new ArrayList<>();
+    final List<Output> outputs = new ArrayList<>();
 
-    Partition(Task original, List<ScanSlice> slices) {
-      this.original = original;
-      this.slices = slices;
-    }
+    /** Whether the group may still finish, but is not waited for. */
+    boolean isAbandoned;
 
-    boolean isRunning(Task task) {
-      return !task.equals(failedTask)
-          && backupOutputs.stream().noneMatch(output -> output.task.index == task.index);
-    }
-
-    boolean hasFailed() {
-      return failedTask != null;
+    TaskGroup(long startNanos) {
+      this.startNanos = startNanos;
     }
   }
 
-  private final @Nullable List<BitSet> replicasByPartition;
+  private static final class Partition {
+    final int index;
+    final List<ScanSlice> slices;
+    final BitSet replicas;
+    final List<TaskGroup> groups = new ArrayList<>();
+
+    /** Empty until a group has finished. */
+    List<Output> outputs = List.of();
+
+    boolean hasFailed;
+
+    Partition(int index, List<ScanSlice> slices, BitSet replicas) {
+      this.index = index;
+      this.slices = slices;
+      this.replicas = replicas;
+    }
+
+    Stream<TaskGroup> streamAwaitedGroups() {
+      return groups.stream().filter(group -> !group.isAbandoned);
+    }
+
+    void abandonGroups() {
+      groups.forEach(group -> group.isAbandoned = true);
+    }
+  }
+
   private final long startNanos;
-  private final Map<Integer, Partition> openPartitions = new TreeMap<>();
-  private final List<Output> outputs = new ArrayList<>();
-  private final List<Task> replacedTasks = new ArrayList<>();
+  private final List<Partition> partitions = new ArrayList<>();
+  private final Set<Partition> openPartitions = new LinkedHashSet<>();
+  private final List<Task> tasks = new ArrayList<>();
+  private final List<TaskGroup> groupsByTask = new ArrayList<>();
 
-  /** The nodes that have finished their task, fastest first. */
-  private final Deque<Integer> idleNodes = new ArrayDeque<>();
+  /** The time of the first task of each node that has finished one, fastest first. */
+  private final Map<Integer, Long> elapsedNanosByNode = new LinkedHashMap<>();
 
-  /** The ascending time from the start until each finished partition had finished. */
-  private final List<Long> elapsedNanos = new ArrayList<>();
+  /** The nodes that have failed a task, lost rows, or been overtaken by backups. */
+  private final BitSet avoidedNodes = new BitSet();
 
-  private final Map<Integer, Long> elapsedNanosByNode = new HashMap<>();
-  private int taskCount;
+  private long elapsedNanos;
 
-  /** See {@link StagePlacement#replicasByNode}. */
-  StageTasks(@Nullable List<BitSet> replicasByPartition, long startNanos) {
-    this.replicasByPartition = replicasByPartition;
+  StageTasks(long startNanos) {
     this.startNanos = startNanos;
   }
 
-  /** Returns the original task of a partition. Backups may run each of {@code slices} by itself. */
-  Task addPartition(int partition, int node, List<ScanSlice> slices) {
-    Task task = new Task(taskCount++, partition, node, ScanSlice.mergeSlices(slices));
-    openPartitions.put(partition, new Partition(task, slices));
-    return task;
+  /**
+   * Returns the original task of the next partition.
+   *
+   * @param slices the parts that backups may each run by itself
+   * @param replicas the nodes for backups
+   */
+  Task addPartition(int node, List<ScanSlice> slices, BitSet replicas) {
+    Partition partition = new Partition(partitions.size(), slices, replicas);
+    partitions.add(partition);
+    openPartitions.add(partition);
+    return startGroup(partition, List.of(node), startNanos).getFirst();
+  }
+
+  private List<Task> startGroup(Partition partition, List<Integer> nodes, long nowNanos) {
+    TaskGroup group = new TaskGroup(nowNanos);
+    partition.groups.add(group);
+    for (List<ScanSlice> slices :
+        Lists.partition(partition.slices, Math.ceilDiv(partition.slices.size(), nodes.size()))) {
+      tasks.add(
+          new Task(
+              tasks.size(),
+              partition.index,
+              nodes.get(group.runningTasks.size()),
+              ScanSlice.mergeSlices(slices)));
+      group.runningTasks.add(tasks.getLast());
+      groupsByTask.add(group);
+    }
+    return List.copyOf(group.runningTasks);
   }
 
   void recordResult(Task task, TaskResult result, long nowNanos) {
-    Partition partition = openPartitions.get(task.partition);
-    if (!replacedTasks.contains(task)) {
-      idleNodes.add(task.node);
-      elapsedNanosByNode.put(task.node, nowNanos - startNanos);
+    Partition partition = partitions.get(task.partition);
+    TaskGroup group = groupsByTask.get(task.index);
+    elapsedNanosByNode.putIfAbsent(task.node, nowNanos - group.startNanos);
+    group.runningTasks.remove(task);
+    group.outputs.add(new Output(task, result));
+    if (group.runningTasks.isEmpty()
+        && partition.groups.contains(group)
+        && openPartitions.remove(partition)) {
+      partition
+          .streamAwaitedGroups()
+          .flatMap(late -> late.runningTasks.stream())
+          .filter(this::isOriginal)
+          .forEach(late -> avoidedNodes.set(late.node));
+      partition.outputs = group.outputs;
+      partition.abandonGroups();
+      elapsedNanos = nowNanos - startNanos;
     }
-    if (partition == null) {
-      return;
-    }
-    if (isOriginal(task)) {
-      outputs.add(new Output(task, result));
-    } else {
-      partition.backupOutputs.add(new Output(task, result));
-      if (partition.backupOutputs.size() < partition.backups.size()) {
-        return;
-      }
-      outputs.addAll(partition.backupOutputs);
-      replacedTasks.add(partition.original);
-    }
-    openPartitions.remove(task.partition);
-    elapsedNanos.add(nowNanos - startNanos);
   }
 
   /**
@@ -123,101 +155,152 @@ final class StageTasks {
    * partition survives one failed task.
    */
   boolean recordFailure(Task task) {
-    Partition partition = openPartitions.get(task.partition);
-    if (partition == null || task.equals(partition.failedTask)) {
+    if (!isAwaited(task)) {
       return true;
     }
-    long failedCount = 1 + openPartitions.values().stream().filter(Partition::hasFailed).count();
+    Partition partition = partitions.get(task.partition);
+    long failedCount = 1 + openPartitions.stream().filter(open -> open.hasFailed).count();
     // With more failures, a new attempt on the remaining nodes divides the work better.
-    if (partition.hasFailed() || 2 * failedCount >= getPartitionCount()) {
+    if (partition.hasFailed
+        || ((failedCount > 1 || partition.replicas.isEmpty())
+            && 2 * failedCount >= partitions.size())) {
       return false;
     }
-    partition.failedTask = task;
+    partition.hasFailed = true;
+    avoidedNodes.set(task.node);
+    abandonTask(task);
     return true;
   }
 
-  /** Returns the backups that should start now. */
-  List<Task> createBackups(long nowNanos) {
-    boolean isLate =
-        !isFinished()
-            && elapsedNanos.size() >= MIN_FINISHED_FRACTION * getPartitionCount()
-            && nowNanos - startNanos
-                > LATE_FACTOR * elapsedNanos.get(getPartitionCount() / 2) + MIN_DELAY_NANOS;
-    List<Partition> partitions =
-        openPartitions.values().stream()
-            .filter(partition -> partition.backups.isEmpty() && (isLate || partition.hasFailed()))
-            .toList();
-    if (replicasByPartition == null) {
-      return divideAmongIdleNodes(partitions.stream().limit(idleNodes.size()).toList());
-    }
-    List<Task> backups = new ArrayList<>();
-    for (Partition partition : partitions) {
-      Task original = partition.original;
-      findBackupNode(partition, replicasByPartition.get(original.partition), nowNanos)
-          .ifPresent(node -> {
-            idleNodes.remove(node);
-            partition.backups.add(new Task(taskCount++, original.partition, node, original.keys));
-            backups.addAll(partition.backups);
-          });
-    }
-    return backups;
+  /** Repeats {@code task} through no fault of its node. */
+  void abandonTask(Task task) {
+    groupsByTask.get(task.index).isAbandoned = true;
   }
 
-  /** A failed task goes to a node that must read remotely only if no replica can take it. */
-  private Optional<Integer> findBackupNode(Partition partition, BitSet replicas, long nowNanos) {
-    Optional<Integer> replica = idleNodes.stream().filter(replicas::get).findFirst();
-    if (!partition.hasFailed()) {
-      long medianNanos = elapsedNanos.get(getPartitionCount() / 2);
-      return replica.filter(node ->
-          nowNanos - startNanos
-              > MIN_REPLICA_DELAY_NANOS
-                  + REPLICA_LATE_FACTOR
-                      * Math.max(medianNanos, elapsedNanosByNode.getOrDefault(node, 0L)));
-    }
-    return replica.isPresent() || streamAwaitedTasks().anyMatch(task -> replicas.get(task.node))
-        ? replica
-        : Optional.ofNullable(idleNodes.peekFirst());
+  /** Repeats the running tasks, because they may be waiting for rows that are lost. */
+  void abandonRunningTasks() {
+    openPartitions.forEach(Partition::abandonGroups);
   }
 
-  private List<Task> divideAmongIdleNodes(List<Partition> partitions) {
-    int nodesPerPartition = idleNodes.size() / Math.max(1, partitions.size());
-    List<Task> backups = new ArrayList<>();
+  /** Computes the partitions again of which one of {@code lostNodes} holds rows. */
+  void discardOutputs(BitSet lostNodes) {
+    avoidedNodes.or(lostNodes);
     for (Partition partition : partitions) {
-      int slicesPerTask = Math.ceilDiv(partition.slices.size(), nodesPerPartition);
-      for (List<ScanSlice> slices : Lists.partition(partition.slices, slicesPerTask)) {
-        partition.backups.add(
-            new Task(
-                taskCount++,
-                partition.original.partition,
-                idleNodes.removeFirst(),
-                ScanSlice.mergeSlices(slices)));
+      partition
+          .streamAwaitedGroups()
+          .filter(group -> findHolders(group.outputs).intersects(lostNodes))
+          .forEach(group -> group.isAbandoned = true);
+      partition.groups.removeIf(group -> findHolders(group.outputs).intersects(lostNodes));
+      if (findHolders(partition.outputs).intersects(lostNodes)) {
+        partition.outputs = List.of();
+        openPartitions.add(partition);
       }
-      backups.addAll(partition.backups);
     }
-    return backups;
   }
 
-  /** Returns whether some partition is unfinished, but no task can finish it and none can start. */
+  /** Returns the nodes from which rows of {@code outputs} must be pulled. */
+  static BitSet findHolders(List<Output> outputs) {
+    BitSet nodes = new BitSet();
+    outputs.stream()
+        .filter(output -> !output.result.isInline())
+        .forEach(output -> nodes.set(output.task.node));
+    return nodes;
+  }
+
+  /** Returns the tasks that should start now, for partitions that are late or have no task. */
+  List<Task> createBackups(long nowNanos) {
+    boolean allowsLateBackups =
+        partitions.size() - openPartitions.size() >= MIN_FINISHED_FRACTION * partitions.size();
+    long medianNanos = allowsLateBackups ? computeMedianNanos(_ -> true) : 0;
+    List<Partition> duePartitions =
+        openPartitions.stream()
+            .filter(partition ->
+                !hasAwaitedTask(partition)
+                    || (allowsLateBackups && isLate(partition, medianNanos, nowNanos)))
+            .toList();
+    if (duePartitions.isEmpty()) {
+      return List.of();
+    }
+    BitSet busyNodes = new BitSet();
+    streamAwaitedTasks().forEach(task -> busyNodes.set(task.node));
+    Multiset<BitSet> competitorCounts =
+        HashMultiset.create(Lists.transform(duePartitions, due -> due.replicas));
+    List<Task> backups = new ArrayList<>();
+    for (Partition partition : duePartitions) {
+      List<Integer> nodes = listBackupNodes(partition, busyNodes);
+      int nodeCount = Math.ceilDiv(nodes.size(), competitorCounts.remove(partition.replicas, 1));
+      if (nodeCount > 0) {
+        List<Task> started = startGroup(partition, nodes.subList(0, nodeCount), nowNanos);
+        started.forEach(task -> busyNodes.set(task.node));
+        backups.addAll(started);
+      }
+    }
+    return List.copyOf(backups);
+  }
+
+  /** Only the replicas of the same keys have tasks of equal size, and most others may be empty. */
+  private boolean isLate(Partition partition, long medianNanos, long nowNanos) {
+    List<TaskGroup> groups = partition.streamAwaitedGroups().toList();
+    if (groups.size() > 1 || partition.hasFailed) {
+      return false;
+    }
+    long usualNanos = Math.max(medianNanos, computeMedianNanos(partition.replicas::get));
+    return nowNanos - groups.getFirst().startNanos
+        > (partition.slices.size() > 1
+            ? LATE_FACTOR * usualNanos + MIN_DELAY_NANOS
+            : UNDIVIDED_LATE_FACTOR * usualNanos + MIN_UNDIVIDED_DELAY_NANOS);
+  }
+
+  private long computeMedianNanos(IntPredicate isCounted) {
+    List<Long> nanos =
+        Maps.filterKeys(elapsedNanosByNode, isCounted::test).values().stream().toList();
+    return nanos.isEmpty() ? 0 : nanos.get(nanos.size() / 2);
+  }
+
+  /** A task goes to a node that must read remotely only if no replica can take it. */
+  private List<Integer> listBackupNodes(Partition partition, BitSet busyNodes) {
+    int originalNode = tasks.get(partition.index).node;
+    List<Integer> idleNodes =
+        Streams.concat(
+                Stream.of(originalNode),
+                elapsedNanosByNode.keySet().stream(),
+                partition.replicas.stream().boxed())
+            .distinct()
+            .filter(node -> !busyNodes.get(node) && !avoidedNodes.get(node))
+            .toList();
+    List<Integer> replicas =
+        idleNodes.stream()
+            .filter(node -> node == originalNode || partition.replicas.get(node))
+            .toList();
+    return !replicas.isEmpty()
+            || hasAwaitedTask(partition)
+            || partition.replicas.intersects(busyNodes)
+        ? replicas
+        : idleNodes.stream().limit(1).toList();
+  }
+
+  private static boolean hasAwaitedTask(Partition partition) {
+    return partition.streamAwaitedGroups().findAny().isPresent();
+  }
+
+  /** Returns whether some partition is unfinished, but no task is running. */
   boolean isBlocked() {
-    return !isFinished()
-        && idleNodes.isEmpty()
-        && openPartitions.values().stream()
-            .allMatch(partition -> partition.hasFailed() && partition.backups.isEmpty());
+    return !isFinished() && openPartitions.stream().noneMatch(StageTasks::hasAwaitedTask);
   }
 
-  /** Returns the tasks of unfinished partitions that have neither failed nor returned a result. */
+  /** Returns the running tasks that are expected to finish an open partition. */
   Stream<Task> streamAwaitedTasks() {
-    return openPartitions.values().stream()
-        .flatMap(open ->
-            Stream.concat(Stream.of(open.original), open.backups.stream()).filter(open::isRunning));
+    return openPartitions.stream()
+        .flatMap(Partition::streamAwaitedGroups)
+        .flatMap(group -> group.runningTasks.stream());
   }
 
   boolean isAwaited(Task task) {
-    return openPartitions.containsKey(task.partition);
+    return !groupsByTask.get(task.index).isAbandoned;
   }
 
   boolean isOriginal(Task task) {
-    return task.index < getPartitionCount();
+    return task.index < partitions.size();
   }
 
   boolean isFinished() {
@@ -225,23 +308,26 @@ final class StageTasks {
   }
 
   List<Output> getOutputs() {
-    return outputs;
+    return partitions.stream().flatMap(partition -> partition.outputs.stream()).toList();
   }
 
-  /** Returns the original tasks whose backups finished first. */
+  /** Returns the original tasks that failed, lost their rows, or whose backups finished first. */
   List<Task> getReplacedTasks() {
-    return replacedTasks;
+    return tasks.stream()
+        .limit(partitions.size())
+        .filter(task -> avoidedNodes.get(task.node))
+        .toList();
   }
 
   int getPartitionCount() {
-    return openPartitions.size() + elapsedNanos.size();
+    return partitions.size();
   }
 
   int getTaskCount() {
-    return taskCount;
+    return tasks.size();
   }
 
   long getElapsedNanos() {
-    return elapsedNanos.isEmpty() ? 0 : elapsedNanos.getLast();
+    return elapsedNanos;
   }
 }

@@ -2,11 +2,15 @@ package org.nunatak.query.exchange;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.base.Suppliers;
 import com.google.common.primitives.Ints;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.function.Supplier;
 import org.nunatak.expression.QueryTerms;
 import org.nunatak.query.table.Buffers;
 import org.nunatak.runtime.Codec;
@@ -38,9 +42,11 @@ final class BlockCodec {
 
   private final RowFormat format;
   private final QueryTerms terms;
+  private final Supplier<LongSet> constants;
   private long[] words = Buffers.NO_LONGS;
 
-  BlockCodec(RowFormat format, QueryTerms terms) {
+  BlockCodec(RowFormat format, QueryTerms terms, long[] constants) {
+    this.constants = Suppliers.memoize(() -> new LongOpenHashSet(constants));
     this.format = format;
     this.terms = terms;
   }
@@ -191,11 +197,16 @@ final class BlockCodec {
   /** Replaces the IDs that must travel as terms by indexes, and returns those terms. */
   private byte[] extractTerms(int column, long[] ids, int rowCount) {
     boolean isCompared = format.comparedSlots().contains(format.slots()[column]);
+    boolean hasOnlyConstants = format.constantSlots().contains(format.slots()[column]);
     Long2IntOpenHashMap indexesById = new Long2IntOpenHashMap();
     LongArrayList distinctIds = new LongArrayList();
     for (int row = 0; row < rowCount; row++) {
       long id = ids[row];
-      if (TermIds.isLocal(id) || (isCompared && id != TermIds.UNBOUND && !TermIds.isInline(id))) {
+      if (TermIds.isLocal(id)
+          || (isCompared
+              && id != TermIds.UNBOUND
+              && !TermIds.isInline(id)
+              && (!hasOnlyConstants || constants.get().contains(id)))) {
         int index = indexesById.getOrDefault(id, distinctIds.size());
         if (index == distinctIds.size()) {
           indexesById.put(id, index);

@@ -105,7 +105,8 @@ public final class ExchangeStep extends Step {
                   () -> {
                     throw new IllegalStateException("the input of an exchange was not set");
                   });
-      this.codec = new BlockCodec(format, execution.getTerms());
+      this.codec =
+          new BlockCodec(format, execution.getTerms(), execution.getBindings().constants());
       this.output = execution.createBatch();
       this.rows = new int[(int) Math.min(execution.getBatchRowLimit(), input.getRowCount())];
     }

@@ -1,11 +1,7 @@
 package org.nunatak.query.exchange;
 
 import java.util.Arrays;
-import java.util.List;
-import java.util.stream.IntStream;
 import org.nunatak.query.table.Buffers;
-import org.nunatak.storage.key.Key;
-import org.nunatak.storage.key.KeyInterval;
 
 /**
  * Maps a term ID to one of the nodes of the next stage. Equal IDs have equal destinations, which is
@@ -28,13 +24,9 @@ public record Routing(long[] starts, int[][] destinations, int chunkBits) {
     return Arrays.stream(destinations).flatMapToInt(Arrays::stream).max().orElse(0) + 1;
   }
 
-  /** Returns the keys whose first ID goes to {@code nodeIndex}, if each interval has one node. */
-  public List<KeyInterval> listIntervals(int nodeIndex) {
-    return IntStream.range(0, starts.length)
-        .filter(interval -> destinations[interval][0] == nodeIndex)
-        .mapToObj(interval ->
-            new KeyInterval(new Key(starts[interval], 0, 0, 0), new Key(getEnd(interval), 0, 0, 0)))
-        .toList();
+  /** Returns as much of the routing as a receiver needs to sort its rows. */
+  public Routing withoutDestinations() {
+    return chunkBits == 0 ? fromNodes(0) : new Routing(starts, new int[0][], chunkBits);
   }
 
   void findDestinations(long[] ids, int count, int[] target) {

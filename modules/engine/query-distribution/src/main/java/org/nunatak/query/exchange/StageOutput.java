@@ -88,7 +88,11 @@ public final class StageOutput implements AutoCloseable {
 
     Writer(Worker worker) {
       this.worker = worker;
-      this.codec = new BlockCodec(format, worker.getExecution().getTerms());
+      this.codec =
+          new BlockCodec(
+              format,
+              worker.getExecution().getTerms(),
+              worker.getExecution().getBindings().constants());
     }
 
     @Override

@@ -12,12 +12,11 @@ import org.nunatak.query.execution.Step;
  * The stages that compute the first part of a pipeline on the cluster.
  *
  * @param stages each stage follows those that it reads, and the last one gathers
- * @param hashNodeCount the number of nodes over which rows are spread by hash
  * @param replacedStep the first step of the pipeline
  * @param remainder the pipeline that the coordinator runs instead, from the gathered rows
  */
 public record Fragment(
-    List<Stage> stages, int hashNodeCount, Step replacedStep, Pipeline remainder) {
+    FragmentSpec spec, List<Stage> stages, Step replacedStep, Pipeline remainder) {
   /** Returns the index of the stage that sends its rows to {@code exchange}. */
   public int findProducer(ExchangeStep exchange) {
     int index = Lists.transform(stages, Stage::output).indexOf(exchange);

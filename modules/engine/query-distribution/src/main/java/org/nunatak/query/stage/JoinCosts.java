@@ -1,9 +1,11 @@
 package org.nunatak.query.stage;
 
+import java.util.List;
 import org.nunatak.query.algebra.Costs;
 import org.nunatak.query.algebra.Operands;
 import org.nunatak.query.algebra.Pattern;
 import org.nunatak.query.exchange.Exchange;
+import org.nunatak.query.execution.Step;
 import org.nunatak.query.operator.LookupStep;
 
 /**
@@ -18,6 +20,12 @@ record JoinCosts(ClusterShape shape, int hashNodeCount) {
 
   /** What one call costs each end, doubled because a round waits for the slowest of its calls. */
   private static final double CALL_COST = 650e3;
+
+  /** Unlike operators, the transfers of a node do not use all its cores, and are paced. */
+  private static final double TRANSFER_COST = 2 * Costs.TRANSFER_VALUE;
+
+  /** The cost of a processed row, on average. */
+  static final double ROW_COST = 16;
 
   private static final double MAX_INLINE_VALUE_COUNT = 300_000;
 
@@ -37,13 +45,15 @@ record JoinCosts(ClusterShape shape, int hashNodeCount) {
   private static final double OUTPUT_COST = Costs.OUTPUT_ROW + Costs.HASH_PROBE;
 
   /** The statements of a subject for each that has a given predicate. */
-  private static final double STATEMENTS_PER_SUBJECT = 8;
+  private static final double STATEMENTS_PER_SUBJECT = 6;
 
   /** The subjects of one kind are spread less evenly than hashed rows. */
   private static final double MAX_OWNER_SHARE = 0.7;
 
   /** The statements of one predicate are on at least this many nodes. */
   private static final double MIN_REPLICA_COUNT = 3;
+
+  private static final double REMOTE_BATCH_ROW_COUNT = 4096;
 
   /** The rows on the two sides of a join, and its matches. */
   record Sizes(double inputRowCount, double tableRowCount, double outputRowCount) {}
@@ -54,12 +64,12 @@ record JoinCosts(ClusterShape shape, int hashNodeCount) {
     if (builder.isUndivided()) {
       return 1;
     }
-    if (shape.isFullyReplicated()) {
-      return hashNodeCount;
+    if (partitioning == null) {
+      return shape.isFullyReplicated()
+          ? hashNodeCount
+          : countReplicas(builder.getScannedRowCount());
     }
-    return partitioning == null
-        ? countReplicas(builder.getScannedRowCount())
-        : countNodes(partitioning, builder.getRowCount());
+    return countNodes(partitioning, builder.getOwnedRowCount());
   }
 
   /**
@@ -89,14 +99,59 @@ record JoinCosts(ClusterShape shape, int hashNodeCount) {
   static double estimateExchange(
       StageBuilder builder, double rowCount, double senderCount, double receiverCount) {
     double valueCount = rowCount * builder.getOutputSlots().length;
-    return valueCount * Costs.TRANSFER_VALUE * (1 / senderCount + 1 / receiverCount)
+    return valueCount * TRANSFER_COST * (1 / senderCount + 1 / receiverCount)
         + estimateCalls(valueCount, senderCount, receiverCount);
   }
 
   static double estimateBroadcast(StageBuilder table, double senderCount, double receiverCount) {
     double valueCount = table.getRowCount() * table.getOutputSlots().length;
-    return valueCount * Costs.TRANSFER_VALUE * (receiverCount / senderCount + 1)
+    return valueCount * TRANSFER_COST * (receiverCount / senderCount + 1)
         + estimateCalls(valueCount * receiverCount, senderCount, receiverCount);
+  }
+
+  /** Returns the work of sending {@code valueCount} values to each of {@code copyCount} nodes. */
+  static Work estimateSending(double valueCount, double copyCount) {
+    return new Work(valueCount * copyCount * TRANSFER_COST, 0);
+  }
+
+  /** Returns the work of receiving {@code valueCount} values, without the calls. */
+  static Work estimateReceiving(Exchange exchange, double valueCount) {
+    double nanos = valueCount * TRANSFER_COST;
+    return exchange instanceof Exchange.Broadcast ? new Work(0, nanos) : new Work(nanos, 0);
+  }
+
+  /** Returns the time in which the coordinator receives and merges the rows of {@code gathered}. */
+  static double estimateRemainder(StageBuilder gathered) {
+    return gathered.getRowCount()
+        * (Costs.HASH_BUILD + gathered.getOutputSlots().length * TRANSFER_COST);
+  }
+
+  static boolean isInline(double valueCount) {
+    return valueCount <= MAX_INLINE_VALUE_COUNT;
+  }
+
+  /**
+   * Returns the time of the calls of a stage: the coordinator's end of one per task, and for each
+   * pulled input one per task on a sender and one per sender on a task.
+   */
+  static double estimateStageCalls(double taskCount, List<Double> senderCounts) {
+    return CALL_COST
+        * (taskCount / 2 + senderCounts.stream().mapToDouble(count -> count + taskCount).sum());
+  }
+
+  /** Returns the number of nodes at which one more costs as much in calls as it saves in work. */
+  double chooseNodeCount(Work work, int pulledInputCount) {
+    return Math.clamp(
+        Math.ceil(Math.sqrt(work.dividedNanos() / (CALL_COST * (0.5 + pulledInputCount)))),
+        1,
+        shape.nodeCount());
+  }
+
+  /** Any range may have a subject of a pattern, so a scan by subject asks every replica group. */
+  double countSubjectScanTasks(double ownerCount) {
+    return shape.isFullyReplicated()
+        ? ownerCount
+        : ownerCount + (shape.nodeCount() - ownerCount) / MIN_REPLICA_COUNT;
   }
 
   /**
@@ -104,7 +159,7 @@ record JoinCosts(ClusterShape shape, int hashNodeCount) {
    * them on.
    */
   private static double estimateCalls(double valueCount, double senderCount, double receiverCount) {
-    return valueCount <= MAX_INLINE_VALUE_COUNT ? 0 : CALL_COST * (senderCount + receiverCount);
+    return isInline(valueCount) ? 0 : CALL_COST * (senderCount + receiverCount);
   }
 
   /**
@@ -142,41 +197,68 @@ record JoinCosts(ClusterShape shape, int hashNodeCount) {
         * Math.min(nodeRowCount, rowCount * STATEMENTS_PER_SUBJECT / countSubjectOwners(rowCount));
   }
 
-  /** {@code tableShare} is the share of the table that each node builds. */
-  static double estimateHashJoin(Sizes sizes, double nodeCount, double tableShare) {
-    return sizes.tableRowCount * tableShare * Costs.HASH_BUILD
-        + (sizes.inputRowCount * Costs.HASH_PROBE + sizes.outputRowCount * OUTPUT_COST) / nodeCount;
+  /** Returns the work of {@code step} apart from its joins and paths. */
+  static Work estimateStep(Step step, double inputRowCount, double outputRowCount) {
+    double inputCost = Steps.findDecodedColumn(step) == null ? 0 : Costs.TEXT_FORMULA;
+
+    return new Work(inputRowCount * inputCost + outputRowCount * Costs.OUTPUT_ROW, 0);
+  }
+
+  /** Returns the work of the path searches in {@code step}, which is next in {@code builder}. */
+  static Work estimatePaths(StageBuilder builder, Step step) {
+
+    return new Work(
+        Costs.REMOTE_SEEK
+            * Steps.streamPaths(step)
+                .mapToDouble(path -> builder.assumeRowCount(builder.estimateRowCount(path)))
+                .sum(),
+        0);
+  }
+
+  /** {@code buildsWholeTable} is false if the table is divided as the input is. */
+  static Work estimateHashJoin(Sizes sizes, boolean buildsWholeTable) {
+    double buildNanos = sizes.tableRowCount * Costs.HASH_BUILD;
+    double probeNanos = sizes.inputRowCount * Costs.HASH_PROBE + sizes.outputRowCount * OUTPUT_COST;
+    return buildsWholeTable
+        ? new Work(probeNanos, buildNanos)
+        : new Work(probeNanos + buildNanos, 0);
   }
 
   /** Each node computes the whole table, whose steps have {@code tableWork} rows. */
-  static double estimatePrivateTable(Sizes sizes, double tableWork, double nodeCount) {
-    return tableWork * TABLE_WORK_COST + estimateHashJoin(sizes, nodeCount, 1);
+  static Work estimatePrivateTable(Sizes sizes, double tableWork) {
+    return estimateHashJoin(sizes, true).addWork(new Work(0, tableWork * TABLE_WORK_COST));
   }
 
-  static double estimateLocalLookup(Sizes sizes, double nodeCount) {
-    return (sizes.inputRowCount * Costs.SEEK + sizes.outputRowCount * OUTPUT_COST) / nodeCount;
+  /** {@code isScattered} is false if the input is divided by intervals of the lookup's key. */
+  static Work estimateLocalLookup(Sizes sizes, boolean isScattered) {
+    return new Work(
+        sizes.inputRowCount * (isScattered ? Costs.SUBJECT_SEEK : Costs.SEEK)
+            + sizes.outputRowCount * OUTPUT_COST,
+        0);
   }
 
-  /** A local lookup whose input is not divided by intervals of its key. */
-  static double estimateScatteredLookup(Sizes sizes, double nodeCount) {
-    return estimateLocalLookup(sizes, nodeCount)
-        + sizes.inputRowCount * (Costs.SUBJECT_SEEK - Costs.SEEK) / nodeCount;
-  }
-
-  /** Each node sends its keys to their replicas and receives the matches. */
-  static double estimateRemoteLookup(Sizes sizes, double nodeCount) {
-    return STAGE_COST / 2
-        + (sizes.inputRowCount * Costs.REMOTE_SEEK
-                + sizes.outputRowCount * (Costs.REMOTE_MATCH + OUTPUT_COST))
-            / nodeCount;
+  /** Each batch calls every replica group of the {@code ownerCount} nodes that store the keys. */
+  static Work estimateRemoteLookup(Sizes sizes, double nodeCount, double ownerCount) {
+    double batchCount = Math.max(nodeCount, sizes.inputRowCount / REMOTE_BATCH_ROW_COUNT);
+    double callCount = Math.min(sizes.inputRowCount, batchCount * ownerCount / MIN_REPLICA_COUNT);
+    double nanosPerEnd =
+        (callCount * CALL_COST
+                + sizes.inputRowCount * Costs.REMOTE_SEEK
+                + sizes.outputRowCount * Costs.REMOTE_MATCH)
+            / 2;
+    return new Work(
+        nanosPerEnd + sizes.outputRowCount * OUTPUT_COST,
+        STAGE_COST / 2 + nanosPerEnd / ownerCount);
   }
 
   /**
-   * Each replica group holds one run of adjacent keys, and a run of rows rarely starts with one.
+   * Each replica group holds a run of adjacent keys. The fullest group sets the time, so those at
+   * the ends of a run of rows do not count.
    */
   private double countReplicas(double rowCount) {
     return Math.min(
         shape.nodeCount(),
-        MIN_REPLICA_COUNT + shape.nodeCount() * rowCount / Math.max(1, shape.statementCount()));
+        Math.max(
+            MIN_REPLICA_COUNT, shape.nodeCount() * rowCount / Math.max(1, shape.statementCount())));
   }
 }

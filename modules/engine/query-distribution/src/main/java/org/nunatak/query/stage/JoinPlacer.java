@@ -42,9 +42,6 @@ final class JoinPlacer {
   /** Planning nested tables again would otherwise take exponential time. */
   private static final int MAX_REPLAN_COUNT = 64;
 
-  /** After an overrun, the input rows that each join is assumed to have at least. */
-  private static final double OVERRUN_ROW_COUNT = 300_000;
-
   /**
    * A join within a step.
    *
@@ -59,26 +56,26 @@ final class JoinPlacer {
   /**
    * A way to run a join.
    *
+   * @param cost the time of the join and of the exchanges before it
+   * @param work the join alone
    * @param inputExchange how the input must be divided, or null if it stays as it is
    * @param tableExchange how a hash table gets its rows, or null to run the step as planned
    * @param keepsLookups whether a lookup is local and must not switch to a hash table
    */
   private record Method(
       double cost,
+      Work work,
       @Nullable Exchange inputExchange,
       @Nullable Exchange tableExchange,
       boolean keepsLookups) {
-    Method(double cost, @Nullable Exchange inputExchange, @Nullable Exchange tableExchange) {
-      this(cost, inputExchange, tableExchange, false);
+    Method(
+        double cost,
+        Work work,
+        @Nullable Exchange inputExchange,
+        @Nullable Exchange tableExchange) {
+      this(cost, work, inputExchange, tableExchange, false);
     }
   }
-
-  /**
-   * A way to send rows to the next stage.
-   *
-   * @param scanPartitioning how their first scan is divided, or null if by its own keys
-   */
-  private record Sending(double cost, @Nullable Exchange scanPartitioning) {}
 
   /** A method, and the detached stages of its table. */
   private record Choice(StageBuilder table, Method method) {}
@@ -94,14 +91,15 @@ final class JoinPlacer {
   private final ClusterShape shape;
 
   private final JoinCosts costs;
+  private final Choices choices;
   private final TablePlanner tablePlanner;
   private int replanCount;
 
-  JoinPlacer(QueryTraits traits, ClusterShape shape, int hashNodeCount, TablePlanner tablePlanner) {
+  JoinPlacer(QueryTraits traits, JoinCosts costs, Choices choices, TablePlanner tablePlanner) {
     this.traits = traits;
-    this.shape = shape;
-
-    this.costs = new JoinCosts(shape, hashNodeCount);
+    this.shape = costs.shape();
+    this.costs = costs;
+    this.choices = choices;
     this.tablePlanner = tablePlanner;
   }
 
@@ -113,7 +111,7 @@ final class JoinPlacer {
    */
   boolean addStep(StageBuilder builder, Step step, @Nullable FilterStep nextFilter) {
     List<Site> sites = new ArrayList<>();
-    collectSites(step, null, builder.getRowCount(), sites);
+    collectSites(builder, step, null, builder.getRowCount(), sites);
     FilterStep tableFilter =
         nextFilter != null
                 && step instanceof LookupStep lookup
@@ -121,10 +119,14 @@ final class JoinPlacer {
             ? nextFilter
             : null;
     moveRowsToTerms(builder, step);
+    spreadPathSources(builder, step);
     SlotSet stateKeys = Steps.findStateKeys(step);
     if (stateKeys != null && !builder.isPartitionedBy(stateKeys.toArray())) {
       int slot = builder.findRoutingSlot(stateKeys.toArray());
       moveRows(builder, slot < 0 ? new Exchange.Gather() : new Exchange.ByHash(slot));
+    }
+    if (stateKeys != null) {
+      builder.requireWholeKeys();
     }
     boolean hasTable = false;
     for (int index = 0; index < sites.size(); index++) {
@@ -143,15 +145,35 @@ final class JoinPlacer {
     return true;
   }
 
+  /** A search can reach the whole graph from each of a few rows, which one node may have. */
+  private void spreadPathSources(StageBuilder builder, Step step) {
+    int slot = builder.findRoutingSlot(Steps.findPathEndSlots(step).toArray());
+    if (slot < 0 || builder.findPartitioning() instanceof Exchange.ByHash) {
+      return;
+    }
+    Work work = JoinCosts.estimatePaths(builder, step);
+    double nodeCount = costs.chooseNodeCount(work, 1);
+    double senderCount = costs.countNodes(builder);
+    if (choices.chooseByCost(
+        shape.isForced()
+            ? (long) builder.getRowCount() % 4 != 0
+            : priceExchange(builder, nodeCount).applyAsDouble(senderCount)
+                    + work.estimateTime(nodeCount)
+                < work.estimateTime(senderCount))) {
+      builder.addExchange(new Exchange.ByHash(slot), Long.MAX_VALUE);
+    }
+  }
+
   /** Sends the rows to the nodes that store the terms which {@code step} decodes, if that pays. */
   private void moveRowsToTerms(StageBuilder side, Step step) {
     DecodedColumn column = Steps.findDecodedColumn(step);
     if (column == null || shape.isFullyReplicated() || !side.canRouteBy(column.slot())) {
       return;
     }
-    if (shape.isForced()
-        || (column.termCount() >= MIN_TERMS_PER_SENDER * costs.countNodes(side)
-            && column.termCount() * MAX_ROWS_PER_TERM >= side.getRowCount())) {
+    if (choices.chooseByRule(
+        shape.isForced()
+            || (column.termCount() >= MIN_TERMS_PER_SENDER * costs.countNodes(side)
+                && column.termCount() * MAX_ROWS_PER_TERM >= side.getRowCount()))) {
       moveRows(side, new Exchange.ByTerm(column.slot(), false));
     }
   }
@@ -167,7 +189,11 @@ final class JoinPlacer {
   }
 
   private static void collectSites(
-      Step step, @Nullable SlotSet visibleSlots, double inputRowCount, List<Site> sites) {
+      StageBuilder builder,
+      Step step,
+      @Nullable SlotSet visibleSlots,
+      double inputRowCount,
+      List<Site> sites) {
     if (step instanceof HashJoinStep || (step instanceof LookupStep lookup && lookup.hasKeys())) {
       sites.add(new Site(step, visibleSlots, inputRowCount));
       return;
@@ -187,8 +213,8 @@ final class JoinPlacer {
     for (Pipeline child : step.getChildren()) {
       double rowCount = inputRowCount;
       for (Step inner : child.steps()) {
-        collectSites(inner, innerSlots, rowCount, sites);
-        rowCount = inner.getEstimatedRowCount();
+        collectSites(builder, inner, innerSlots, rowCount, sites);
+        rowCount = builder.estimateRowCount(inner);
       }
     }
   }
@@ -200,7 +226,7 @@ final class JoinPlacer {
       StageBuilder builder, Site site, boolean mayMove, @Nullable FilterStep filter) {
     HashJoinStep join =
         site.step() instanceof LookupStep lookup
-            ? lookup.createHashJoin(traits.getRowCount(lookup.getQuad()))
+            ? traits.getHashJoin(lookup)
             : (HashJoinStep) site.step();
     if (site.step() instanceof HashJoinStep && buildsPrivately(site)) {
       return false;
@@ -214,6 +240,7 @@ final class JoinPlacer {
     builder.addCost(method.cost());
     double receiverCount = costs.countNodes(builder);
     moveRows(builder, method.inputExchange());
+    builder.addWork(method.work());
     if (method.tableExchange() != null) {
       int[] outputSlots = (filter != null ? filter : join).getLiveSlots();
       if (filter != null) {
@@ -223,17 +250,15 @@ final class JoinPlacer {
                 SlotSet.of(table.getOutputSlots())
                     .intersect(join.getSharedSlots().add(outputSlots)));
         tableFilter.setEstimatedRowCount(table.getRowCount());
-        table.addStep(tableFilter);
+        table.addTableFilter(filter, tableFilter);
       }
       if (method.tableExchange() instanceof Exchange.Broadcast) {
-        sendRows(
-            table,
-            method.tableExchange(),
-            estimateSending(
-                table,
-                senderCount -> JoinCosts.estimateBroadcast(table, senderCount, receiverCount)));
+        broadcastRows(table, receiverCount);
       } else {
         moveRows(table, method.tableExchange());
+      }
+      if (site.visibleSlots() == null) {
+        builder.applyCorrection(table);
       }
       builder.addHashJoin(site.step(), source -> join.copyStep(source, outputSlots), table);
     } else if (method.keepsLookups()) {
@@ -259,7 +284,7 @@ final class JoinPlacer {
         Exchange byKey = new Exchange.ByInterval(slot);
         if (!first.table().needsNoExchange(byKey) && replanCount++ < MAX_REPLAN_COUNT) {
           Choice other = chooseMethod(builder, site, join, mayMove, byKey);
-          best = other.method().cost() < best.method().cost() ? other : best;
+          best = choices.chooseByCost(other.method().cost() < best.method().cost()) ? other : best;
         }
       }
     }
@@ -276,13 +301,14 @@ final class JoinPlacer {
     table.detachStages();
     List<Method> methods = listMethods(builder, site, join, table);
     methods.removeIf(method -> !mayMove && movesInput(builder, method.inputExchange()));
-    if (!shape.isForced()) {
-      return new Choice(table, Collections.min(methods, Comparator.comparingDouble(Method::cost)));
-    }
-    int hash =
-        join.describeStep(Integer::toString).hashCode()
-            + Arrays.hashCode(site.step().getLiveSlots());
-    return new Choice(table, methods.get(Math.floorMod(hash, methods.size())));
+    int preferredIndex =
+        shape.isForced()
+            ? Math.floorMod(
+                join.describeStep(Integer::toString).hashCode()
+                    + Arrays.hashCode(site.step().getLiveSlots()),
+                methods.size())
+            : methods.indexOf(Collections.min(methods, Comparator.comparingDouble(Method::cost)));
+    return new Choice(table, methods.get(choices.chooseOption(preferredIndex, methods.size())));
   }
 
   private boolean buildsPrivately(Site site) {
@@ -297,24 +323,26 @@ final class JoinPlacer {
 
   private List<Method> listMethods(
       StageBuilder builder, Site site, HashJoinStep join, StageBuilder table) {
-    double inputRowCount = getInputRowCount(site.inputRowCount());
+    double inputRowCount = builder.assumeRowCount(site.inputRowCount());
     JoinCosts.Sizes sizes =
         new JoinCosts.Sizes(
             inputRowCount,
             table.getRowCount(),
-            site.step().getEstimatedRowCount() * inputRowCount / Math.max(1, site.inputRowCount()));
+            builder.estimateRowCount(site.step())
+                * inputRowCount
+                / Math.max(1, site.inputRowCount()));
     double nodeCount = costs.countNodes(builder);
-    double wholeTableCost = JoinCosts.estimateHashJoin(sizes, nodeCount, 1);
+    Work wholeTable = JoinCosts.estimateHashJoin(sizes, true);
     List<Method> methods = new ArrayList<>();
     methods.add(
         new Method(
             table.getCost()
                 + JoinCosts.STAGE_COST / 2
-                + estimateSending(
-                        table,
-                        senderCount -> JoinCosts.estimateBroadcast(table, senderCount, nodeCount))
-                    .cost()
-                + wholeTableCost,
+                + Math.min(
+                    estimateSending(table, priceBroadcast(table, nodeCount)),
+                    estimateRelayedBroadcast(table, nodeCount))
+                + wholeTable.estimateTime(nodeCount),
+            wholeTable,
             null,
             new Exchange.Broadcast()));
     if (shape.isFullyReplicated()) {
@@ -322,13 +350,14 @@ final class JoinPlacer {
     } else if (site.step() instanceof LookupStep lookup) {
       Exchange.ByOwner owner = Steps.findOwnerExchange(lookup);
       double ownerCount = owner == null ? 1 : costs.countNodes(owner, sizes.tableRowCount());
-      methods.add(
-          new Method(
-              JoinCosts.estimateRemoteLookup(sizes, Math.min(nodeCount, ownerCount)), null, null));
+      Work remote = JoinCosts.estimateRemoteLookup(sizes, nodeCount, ownerCount);
+      methods.add(new Method(remote.estimateTime(nodeCount), remote, null, null));
       if (owner != null && site.isSlotVisible(owner.slot()) && builder.canProbeBy(owner.slot())) {
+        Work local = JoinCosts.estimateLocalLookup(sizes, false);
         methods.add(
             new Method(
-                estimateMove(builder, owner) + JoinCosts.estimateLocalLookup(sizes, ownerCount),
+                estimateMove(builder, owner, ownerCount) + local.estimateTime(ownerCount),
+                local,
                 owner,
                 null,
                 true));
@@ -346,20 +375,27 @@ final class JoinPlacer {
         for (Exchange exchange : listPartitionings(builder, table, slot)) {
           double newNodeCount =
               costs.countNodes(
-                  exchange, Math.max(sizes.tableRowCount(), table.getScannedRowCount()));
+                  exchange,
+                  Math.max(getOwnedRowCount(builder, exchange), getOwnedRowCount(table, exchange)));
+          Work divided = JoinCosts.estimateHashJoin(sizes, false).multiplyBy(skewFactor);
           methods.add(
               new Method(
                   table.getCost()
-                      + estimateMove(builder, exchange)
-                      + estimateMove(table, exchange)
-                      + skewFactor
-                          * JoinCosts.estimateHashJoin(sizes, newNodeCount, 1 / newNodeCount),
+                      + estimateMove(builder, exchange, newNodeCount)
+                      + estimateMove(table, exchange, newNodeCount)
+                      + divided.estimateTime(newNodeCount),
+                  divided,
                   exchange,
                   exchange));
         }
       }
     }
     return methods;
+  }
+
+  /** Only a side that stays on its owners tells how many nodes {@code exchange} reaches. */
+  private static double getOwnedRowCount(StageBuilder side, Exchange exchange) {
+    return side.canScanBy(exchange) || !movesInput(side, exchange) ? side.getOwnedRowCount() : 0;
   }
 
   /** Adds the methods by which a node that has all statements joins without receiving a table. */
@@ -377,25 +413,27 @@ final class JoinPlacer {
         .forEach(slot -> inputExchanges.add(new Exchange.ByHash(slot)));
     Arrays.stream(join.getSharedSlots().toArray())
         .mapToObj(Exchange.ByInterval::new)
-        .filter(byKey -> site.isSlotVisible(byKey.slot()) && prefersScan(builder, byKey))
+        .filter(byKey -> site.isSlotVisible(byKey.slot()) && builder.canScanBy(byKey))
         .forEach(inputExchanges::add);
     for (Exchange exchange : inputExchanges) {
-      double moveCost = exchange == null ? 0 : estimateMove(builder, exchange);
+      double moveCost =
+          exchange == null ? 0 : estimateMove(builder, exchange, costs.hashNodeCount());
       double nodeCount = exchange == null ? costs.countNodes(builder) : costs.hashNodeCount();
       if (Steps.isRepeatable(join)) {
-        double cost = JoinCosts.estimatePrivateTable(sizes, estimateTableWork(join), nodeCount);
-        methods.add(new Method(moveCost + cost, exchange, null));
+        Work work = JoinCosts.estimatePrivateTable(sizes, estimateTableWork(join));
+        methods.add(new Method(moveCost + work.estimateTime(nodeCount), work, exchange, null));
       }
       if (site.step() instanceof LookupStep lookup) {
         // A switch that is expected for the whole input comes too early for one node's part.
         boolean expectsSwitch = !lookup.getChildren().isEmpty();
         Exchange partitioning = exchange == null ? builder.findPartitioning() : exchange;
-        double cost =
-            (partitioning instanceof Exchange.ByInterval(int slot)
-                    && join.getSharedSlots().contains(slot))
-                ? JoinCosts.estimateLocalLookup(sizes, nodeCount)
-                : JoinCosts.estimateScatteredLookup(sizes, nodeCount);
-        methods.add(new Method(moveCost + cost, exchange, null, expectsSwitch));
+        boolean isDense =
+            partitioning instanceof Exchange.ByInterval(int slot)
+                && join.getSharedSlots().contains(slot);
+        Work work = JoinCosts.estimateLocalLookup(sizes, !isDense);
+        methods.add(
+            new Method(
+                moveCost + work.estimateTime(nodeCount), work, exchange, null, expectsSwitch));
       }
     }
   }
@@ -416,33 +454,29 @@ final class JoinPlacer {
         .toList();
   }
 
-  private double getInputRowCount(double estimate) {
-    return shape.basis() == ClusterShape.Basis.OVERRUN
-        ? Math.max(OVERRUN_ROW_COUNT, estimate)
-        : estimate;
-  }
-
-  private double estimateMove(StageBuilder side, Exchange exchange) {
+  private double estimateMove(StageBuilder side, Exchange exchange, double receiverCount) {
     if (!movesInput(side, exchange)) {
       return 0;
     }
-    return prefersScan(side, exchange)
-        ? costs.estimateScan(side.getFirstScan(), exchange)
-        : estimateExchange(side, exchange).cost();
+    double cost = estimateSending(side, priceExchange(side, receiverCount));
+    return side.canScanBy(exchange)
+        ? Math.min(cost, costs.estimateScan(side.getFirstScan(), exchange))
+        : cost;
   }
 
-  /** The scans of a query run at the same time, so they share their round trips. */
-  private Sending estimateExchange(StageBuilder side, Exchange exchange) {
-    double rowCount =
-        side.isUndivided() || side.findPartitioning() != null
-            ? getInputRowCount(side.getRowCount())
-            : side.getRowCount();
+  /**
+   * Returns the cost of an exchange by its number of senders. The scans of a query run at the same
+   * time, so they share their round trips.
+   */
+  private static DoubleUnaryOperator priceExchange(StageBuilder side, double receiverCount) {
     double stageCost = JoinCosts.STAGE_COST / (side.findPartitioning() == null ? 3 : 1);
-    double receiverCount = costs.countNodes(exchange, rowCount);
-    return estimateSending(
-        side,
-        senderCount ->
-            stageCost + JoinCosts.estimateExchange(side, rowCount, senderCount, receiverCount));
+    return senderCount ->
+        stageCost
+            + JoinCosts.estimateExchange(side, side.getSentRowCount(), senderCount, receiverCount);
+  }
+
+  private static DoubleUnaryOperator priceBroadcast(StageBuilder table, double receiverCount) {
+    return senderCount -> JoinCosts.estimateBroadcast(table, senderCount, receiverCount);
   }
 
   /**
@@ -451,43 +485,81 @@ final class JoinPlacer {
    *
    * @param estimateCost gives the cost of sending the rows of {@code side} from a number of nodes
    */
-  private Sending estimateSending(StageBuilder side, DoubleUnaryOperator estimateCost) {
-    double cost = estimateCost.applyAsDouble(costs.countNodes(side));
+  private double estimateSending(StageBuilder side, DoubleUnaryOperator estimateCost) {
+    return Math.min(
+        estimateCost.applyAsDouble(costs.countNodes(side)),
+        estimateSendingBySubject(side, estimateCost));
+  }
+
+  private double estimateSendingBySubject(StageBuilder side, DoubleUnaryOperator estimateCost) {
     Exchange bySubject = side.findSubjectScanPartitioning();
-    if (bySubject == null || shape.isFullyReplicated()) {
-      return new Sending(cost, null);
-    }
-    double subjectCost =
-        costs.estimateScan(side.getFirstScan(), bySubject)
+    return bySubject == null || shape.isFullyReplicated()
+        ? Double.POSITIVE_INFINITY
+        : costs.estimateScan(side.getFirstScan(), bySubject)
             + estimateCost.applyAsDouble(costs.countNodes(bySubject, side.getScannedRowCount()));
-    boolean isBySubject =
-        shape.isForced() ? (long) side.getRowCount() % 3 == 0 : subjectCost < cost;
-    return isBySubject ? new Sending(subjectCost, bySubject) : new Sending(cost, null);
   }
 
-  private static void sendRows(StageBuilder side, Exchange exchange, Sending sending) {
-    if (sending.scanPartitioning() != null) {
-      side.scanBy(sending.scanPartitioning());
+  private void chooseSenders(StageBuilder side, DoubleUnaryOperator estimateCost) {
+    Exchange bySubject = side.findSubjectScanPartitioning();
+    if (bySubject != null
+        && !shape.isFullyReplicated()
+        && choices.chooseByCost(
+            shape.isForced()
+                ? (long) side.getRowCount() % 3 == 0
+                : estimateSendingBySubject(side, estimateCost)
+                    < estimateCost.applyAsDouble(costs.countNodes(side)))) {
+      side.scanBy(bySubject);
     }
-    side.addExchange(exchange, Long.MAX_VALUE);
   }
 
-  private boolean prefersScan(StageBuilder side, Exchange exchange) {
-    return side.canScanBy(exchange)
-        && (shape.isForced()
-            ? (long) side.getRowCount() % 4 != 0
-            : costs.estimateScan(side.getFirstScan(), exchange)
-                < estimateExchange(side, exchange).cost());
+  /** A table on few nodes is first spread over more, which then share the sending of its copies. */
+  private double estimateRelayedBroadcast(StageBuilder table, double receiverCount) {
+    if (table.findRoutingSlot(table.getOutputSlots()) < 0) {
+      return Double.POSITIVE_INFINITY;
+    }
+    double relayCount =
+        costs.chooseNodeCount(
+            JoinCosts.estimateSending(
+                table.getRowCount() * table.getOutputSlots().length, receiverCount),
+            1);
+    return priceExchange(table, relayCount).applyAsDouble(costs.countNodes(table))
+        + JoinCosts.STAGE_COST
+        + JoinCosts.estimateBroadcast(table, relayCount, receiverCount);
+  }
+
+  private void broadcastRows(StageBuilder table, double receiverCount) {
+    DoubleUnaryOperator directCost = priceBroadcast(table, receiverCount);
+    int[] slots = Arrays.stream(table.getOutputSlots()).filter(table::canRouteBy).toArray();
+    if (slots.length > 0
+        && choices.chooseByCost(
+            shape.isForced()
+                ? (long) table.getRowCount() % 5 == 1
+                : estimateRelayedBroadcast(table, receiverCount)
+                    < estimateSending(table, directCost))) {
+      int slot = Arrays.stream(slots).filter(table::startsWithSubject).findFirst().orElse(slots[0]);
+      table.addExchange(new Exchange.ByHash(slot), Long.MAX_VALUE);
+    } else {
+      chooseSenders(table, directCost);
+    }
+    table.addBroadcast(receiverCount);
   }
 
   private void moveRows(StageBuilder side, @Nullable Exchange exchange) {
     if (exchange == null || !movesInput(side, exchange)) {
       return;
     }
-    if (prefersScan(side, exchange)) {
+    DoubleUnaryOperator exchangeCost =
+        priceExchange(side, costs.countNodes(exchange, side.getOwnedRowCount()));
+    if (side.canScanBy(exchange)
+        && choices.chooseByCost(
+            shape.isForced()
+                ? (long) side.getRowCount() % 4 != 0
+                : costs.estimateScan(side.getFirstScan(), exchange)
+                    < estimateSending(side, exchangeCost))) {
       side.scanBy(exchange);
     } else {
-      sendRows(side, exchange, estimateExchange(side, exchange));
+      chooseSenders(side, exchangeCost);
+      side.addExchange(exchange, Long.MAX_VALUE);
     }
   }
 

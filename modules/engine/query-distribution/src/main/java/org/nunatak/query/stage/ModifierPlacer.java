@@ -19,11 +19,18 @@ final class ModifierPlacer {
   private static final double MIN_HASHED_PARTIAL_ROW_COUNT = 200_000;
 
   private final ClusterShape shape;
+  private final JoinCosts costs;
+  private final Choices choices;
   private final StageBuilder builder;
   private boolean hasPartialGroups;
 
-  ModifierPlacer(ClusterShape shape, StageBuilder builder) {
-    this.shape = shape;
+  /** The estimated output rows of the current modifier. */
+  private double keyCount;
+
+  ModifierPlacer(JoinCosts costs, Choices choices, StageBuilder builder) {
+    this.shape = costs.shape();
+    this.costs = costs;
+    this.choices = choices;
     this.builder = builder;
   }
 
@@ -33,11 +40,20 @@ final class ModifierPlacer {
    */
   boolean startModifier(Step modifier) {
     hasPartialGroups = false;
+    keyCount = estimateKeyCount(modifier);
     return switch (modifier) {
       case GroupStep group -> startGroup(group);
       case DistinctStep distinct -> startDistinct(distinct);
       default -> startSlice((SliceStep) modifier);
     };
+  }
+
+  /** More input adds no keys if the plan expects each key to occur several times already. */
+  private double estimateKeyCount(Step modifier) {
+    double correctedCount = builder.estimateRowCount(modifier);
+    return 2 * correctedCount > builder.getRowCount() && !(modifier instanceof SliceStep)
+        ? correctedCount
+        : Math.min(modifier.getEstimatedRowCount(), builder.getRowCount());
   }
 
   /** Returns whether the rows are partial groups, which the plan's own step cannot consume. */
@@ -47,16 +63,20 @@ final class ModifierPlacer {
 
   /** Adds the rest of {@code modifier}, once the rows that belong together are on one node. */
   void finishModifier(Step modifier) {
+    GroupPhase phase = hasPartialGroups ? GroupPhase.MERGE : GroupPhase.COMPLETE;
+    builder.requireWholeKeys();
     builder.addModifier(
+        modifier,
+        phase,
         input ->
             switch (modifier) {
-              case GroupStep group ->
-                  group.copyStep(input, hasPartialGroups ? GroupPhase.MERGE : GroupPhase.COMPLETE);
+              case GroupStep group -> group.copyStep(input, phase);
               case DistinctStep distinct -> new DistinctStep(input, distinct.getKeySlots());
               default -> new SliceStep(input, ((SliceStep) modifier).getSlice());
             },
         modifier.getLiveSlots(),
-        modifier.getEstimatedRowCount());
+        keyCount);
+    builder.setRowCount(modifier, keyCount);
     if (modifier instanceof SliceStep) {
       builder.preserveOrder();
     }
@@ -64,21 +84,26 @@ final class ModifierPlacer {
 
   private boolean startGroup(GroupStep group) {
     if (!builder.isPartitionedBy(group.getKeySlots())) {
-      int keySlot = hasManyKeys(group) ? builder.findRoutingSlot(group.getKeySlots()) : -1;
+      int keySlot = hasManyKeys() ? builder.findRoutingSlot(group.getKeySlots()) : -1;
       if (keySlot < 0) {
         routeDistinctArguments(group);
       }
       // Without partial groups, even a few keys spread the rows better than gathering does.
       boolean isDivided =
-          hasManyKeys(group)
+          hasManyKeys()
               || (!allowsPartialGroups(group)
                   && hasAtLeast(builder.getRowCount(), MIN_HASHED_PARTIAL_ROW_COUNT));
-      hasPartialGroups = allowsPartialGroups(group) && (keySlot < 0 || reducesRows(group));
+      hasPartialGroups = allowsPartialGroups(group) && (keySlot < 0 || reducesRows());
       if (hasPartialGroups) {
+        if (group.getCalls().stream().anyMatch(Pattern.AggregateCall::isDistinct)) {
+          builder.requireWholeKeys();
+        }
         builder.addModifier(
+            group,
+            GroupPhase.PARTIAL,
             input -> group.copyStep(input, GroupPhase.PARTIAL),
             group.getPartialSlots(),
-            estimatePartialRowCount(group));
+            estimatePartialRowCount());
       }
       if (!isDivided || !tryRouteByKeys(group.getKeySlots())) {
         return false;
@@ -116,14 +141,14 @@ final class ModifierPlacer {
 
   private boolean startDistinct(DistinctStep distinct) {
     if (!builder.isPartitionedBy(distinct.getKeySlots())) {
-      boolean isDivided = hasManyKeys(distinct);
-      if (!isDivided
-          || builder.findRoutingSlot(distinct.getKeySlots()) < 0
-          || reducesRows(distinct)) {
+      boolean isDivided = hasManyKeys();
+      if (!isDivided || builder.findRoutingSlot(distinct.getKeySlots()) < 0 || reducesRows()) {
         builder.addModifier(
+            distinct,
+            GroupPhase.PARTIAL,
             input -> new DistinctStep(input, distinct.getKeySlots()),
             builder.getOutputSlots(),
-            estimatePartialRowCount(distinct));
+            estimatePartialRowCount());
       }
       if (!isDivided || !tryRouteByKeys(distinct.getKeySlots())) {
         return false;
@@ -147,6 +172,8 @@ final class ModifierPlacer {
       Pattern.Slice partial =
           new Pattern.Slice(slice.input(), slice.keys(), 0, step.getEndIndex(), slice.scope());
       builder.addModifier(
+          step,
+          GroupPhase.PARTIAL,
           input -> new SliceStep(input, partial),
           builder.getOutputSlots(),
           Math.min(builder.getRowCount(), (double) step.getEndIndex() * shape.nodeCount()));
@@ -154,29 +181,32 @@ final class ModifierPlacer {
     return false;
   }
 
-  private double estimatePartialRowCount(Step modifier) {
-    return Math.min(builder.getRowCount(), modifier.getEstimatedRowCount() * shape.nodeCount());
+  private double estimatePartialRowCount() {
+    return Math.min(builder.getRowCount(), keyCount * costs.countNodes(builder));
   }
 
   /**
    * A row costs more in a large hash table than in an exchange. But estimates of keys are often far
    * too high, and a few keys without a partial phase would send all rows to a few nodes.
    */
-  private boolean reducesRows(Step modifier) {
-    return shape.isForced()
-        || modifier.getEstimatedRowCount() >= builder.getRowCount()
-        || estimatePartialRowCount(modifier) < builder.getRowCount();
+  private boolean reducesRows() {
+    return choices.chooseByRule(
+        shape.isForced()
+            || keyCount >= builder.getRowCount()
+            || estimatePartialRowCount() < builder.getRowCount());
   }
 
-  /** Returns whether the keys of {@code modifier} should be merged on several nodes. */
-  private boolean hasManyKeys(Step modifier) {
-    return shape.isForced()
-        ? modifier.getEstimatedRowCount() > shape.nodeCount()
-        : estimatePartialRowCount(modifier) >= MIN_HASHED_PARTIAL_ROW_COUNT
-            && modifier.getEstimatedRowCount() >= MIN_HASHED_KEY_COUNT;
+  /** Returns whether the keys should be merged on several nodes. */
+  private boolean hasManyKeys() {
+    return choices.chooseByRule(
+        shape.isForced()
+            ? keyCount > shape.nodeCount()
+            : estimatePartialRowCount() >= MIN_HASHED_PARTIAL_ROW_COUNT
+                && keyCount >= MIN_HASHED_KEY_COUNT);
   }
 
   private boolean hasAtLeast(double rowCount, double threshold) {
-    return shape.basis() != ClusterShape.Basis.ESTIMATES || rowCount >= threshold;
+    return choices.chooseByRule(
+        shape.basis() != ClusterShape.Basis.ESTIMATES || rowCount >= threshold);
   }
 }

@@ -5,19 +5,26 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.nunatak.query.algebra.Condition;
 import org.nunatak.query.algebra.LogicalQuery;
+import org.nunatak.query.algebra.Operands;
 import org.nunatak.query.algebra.Pattern;
 import org.nunatak.query.algebra.Patterns;
 import org.nunatak.query.algebra.Symbols;
+import org.nunatak.query.operator.HashJoinStep;
+import org.nunatak.query.operator.LookupStep;
 import org.nunatak.query.planner.PlanInputs;
 import org.nunatak.query.table.SlotSet;
 
 /** What the division into stages needs to know about the patterns of a query. */
 final class QueryTraits {
   private final IdentityHashMap<Pattern.Quad, Long> rowCounts = new IdentityHashMap<>();
+  private final Map<LookupStep, HashJoinStep> joinsByLookup = new ConcurrentHashMap<>();
   private SlotSet computedSlots = SlotSet.EMPTY;
+  private SlotSet constantSlots = SlotSet.EMPTY;
   private final SlotSet comparedSlots;
   private boolean isPortable = true;
 
@@ -44,9 +51,23 @@ final class QueryTraits {
     return requireNonNull(rowCounts.get(quad));
   }
 
-  /** Returns the slots that something other than a statement or a count may bind. */
+  /**
+   * Returns the same join for each call with {@code lookup}, so that a {@link StageKey} can name
+   * it.
+   */
+  HashJoinStep getHashJoin(LookupStep lookup) {
+    return joinsByLookup.computeIfAbsent(
+        lookup, _ -> lookup.createHashJoin(getRowCount(lookup.getQuad())));
+  }
+
+  /** Returns the slots that something other than a statement, a count or a constant may bind. */
   SlotSet getComputedSlots() {
     return computedSlots;
+  }
+
+  /** Returns the slots to which a path of length zero may bind a constant. */
+  SlotSet getConstantSlots() {
+    return constantSlots;
   }
 
   SlotSet getComparedSlots() {
@@ -66,7 +87,10 @@ final class QueryTraits {
       case Pattern.PerGraph perGraph -> addComputedSlots(perGraph.graphSlots().toArray());
       case Pattern.Closure closure -> {
         addComputedSlots(closure.graph());
-        if (closure.allowsZeroLength()) {
+        if (closure.allowsZeroLength()
+            && (Operands.isConstant(closure.start()) || Operands.isConstant(closure.end()))) {
+          constantSlots = constantSlots.add(closure.start(), closure.end());
+        } else if (closure.allowsZeroLength()) {
           addComputedSlots(closure.start(), closure.end());
         }
       }

@@ -22,6 +22,8 @@ import org.nunatak.query.operator.LookupStep;
  * @param ownerLookups the lookups whose keys are local, and which never switch to a hash table
  * @param output holds the pipeline, and receives its rows in a later stage
  * @param rowLimit the number of output rows after which a node may stop
+ * @param partitioning how its source, scans and tables are divided, or null if by a scan's keys
+ * @param needsWholeKeys whether all rows of the source with one key must reach the same task
  */
 public record Stage(
     @Nullable ExchangeStep source,
@@ -30,7 +32,11 @@ public record Stage(
     Map<Step, Step> replacements,
     Set<Step> ownerLookups,
     ExchangeStep output,
-    long rowLimit) {
+    long rowLimit,
+    @Nullable Exchange partitioning,
+    boolean needsWholeKeys,
+    StageKey key,
+    StageEstimate estimate) {
 
   /**
    * A scan of which each node runs a part.
@@ -49,7 +55,7 @@ public record Stage(
     return Stream.concat(Stream.ofNullable(source), tableInputs.stream()).toList();
   }
 
-  /** Returns whether the stage runs on the coordinator alone, even if its input is empty. */
+  /** Returns whether the stage runs on one node, even if its input is empty. */
   public boolean isUndivided() {
     return isUndivided(source, scans);
   }
@@ -72,5 +78,29 @@ public record Stage(
             step instanceof LookupStep lookup
                 ? lookup.hasKeys() && !ownerLookups.contains(step)
                 : step instanceof FilterStep filter && filter.decodesTerms());
+  }
+
+  /** Returns whether a task that runs again on the same input returns the same rows. */
+  public boolean isRepeatable() {
+    return listSteps().stream().allMatch(Steps::hasRepeatableRoot);
+  }
+
+  /** Returns whether several tasks may share one partition of the source, each with its tables. */
+  public boolean isSplittable() {
+    return source != null
+        && !isUndivided()
+        && !needsWholeKeys
+        && replacements.values().stream().allMatch(Steps::isRepeatable);
+  }
+
+  /** Returns the owners of the keys of the first lookup, or null if it has no constant prefix. */
+  public Exchange.@Nullable ByOwner findLookupOwner() {
+    return listSteps().stream()
+        .flatMap(step ->
+            Stream.ofNullable(
+                step instanceof LookupStep lookup ? Steps.findOwnerExchange(lookup) : null))
+        .findFirst()
+        .filter(owner -> !owner.prefixOperands().isEmpty())
+        .orElse(null);
   }
 }

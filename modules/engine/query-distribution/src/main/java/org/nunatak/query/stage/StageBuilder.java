@@ -12,6 +12,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.query.access.AccessPath;
+import org.nunatak.query.algebra.Costs;
 import org.nunatak.query.algebra.Operands;
 import org.nunatak.query.algebra.Pattern;
 import org.nunatak.query.exchange.Exchange;
@@ -24,13 +25,19 @@ import org.nunatak.query.operator.ClosureStep;
 import org.nunatak.query.operator.EqualityStep;
 import org.nunatak.query.operator.FilterStep;
 import org.nunatak.query.operator.LookupStep;
+import org.nunatak.query.operator.group.GroupPhase;
 import org.nunatak.query.operator.group.GroupStep;
 import org.nunatak.query.table.Buffers;
 import org.nunatak.query.table.SlotSet;
 
 /** Collects the stages of one step sequence, a step at a time. */
 final class StageBuilder {
+  /** After an overrun, the input rows that each join is assumed to have at least. */
+  private static final double OVERRUN_ROW_COUNT = 300_000;
+
   private final QueryTraits traits;
+  private final JoinCosts costs;
+  private final Map<Step, Double> measuredRowCounts;
   private final List<Stage> stages;
   private final int firstStageIndex;
   private final @Nullable Exchange requestedScan;
@@ -38,7 +45,19 @@ final class StageBuilder {
   private final List<Step> steps = new ArrayList<>();
   private final List<ExchangeStep> tableInputs = new ArrayList<>();
   private final Map<Step, Step> replacements = new HashMap<>();
-  private final Set<Step> ownerLookups = new HashSet<>();
+  private final Set<LookupStep> ownerLookups = new HashSet<>();
+  private final List<Object> operations = new ArrayList<>();
+
+  /** The senders of each input of the current stage that its tasks pull. */
+  private final List<Double> senderCounts = new ArrayList<>();
+
+  private Work work = Work.NONE;
+  private @Nullable Step outputStep;
+
+  /** The factor by which measurements of earlier steps correct the plan's estimates. */
+  private double correction = 1;
+
+  private boolean needsWholeKeys;
   private @Nullable ExchangeStep source;
   private @Nullable Exchange partitioning;
   private SlotSet storedSlots = SlotSet.EMPTY;
@@ -55,11 +74,15 @@ final class StageBuilder {
    */
   StageBuilder(
       QueryTraits traits,
+      JoinCosts costs,
+      Map<Step, Double> measuredRowCounts,
       List<Stage> stages,
       List<LookupStep> firstScans,
       @Nullable Exchange requestedScan) {
     this.requestedScan = requestedScan;
     this.traits = traits;
+    this.costs = costs;
+    this.measuredRowCounts = measuredRowCounts;
     this.stages = stages;
     this.firstStageIndex = stages.size();
     firstScans.forEach(scan -> scans.add(new Stage.Scan(scan, AccessPath.NO_POSITION)));
@@ -72,6 +95,11 @@ final class StageBuilder {
 
   void addCost(double joinCost) {
     cost += joinCost;
+  }
+
+  /** Adds to the work of the current stage. */
+  void addWork(Work addedWork) {
+    work = work.addWork(addedWork);
   }
 
   /** Removes all stages that were appended since this builder was created. */
@@ -103,6 +131,25 @@ final class StageBuilder {
     return rowCount;
   }
 
+  /** Returns the estimated rows of {@code step}, which follows the steps so far. */
+  double estimateRowCount(Step step) {
+    return correction * step.getEstimatedRowCount();
+  }
+
+  /** Returns {@code estimate}, or more while no measurement explains an overrun. */
+  double assumeRowCount(double estimate) {
+    return hasUnexplainedOverrun() ? Math.max(OVERRUN_ROW_COUNT, estimate) : estimate;
+  }
+
+  private boolean hasUnexplainedOverrun() {
+    return costs.shape().basis() == ClusterShape.Basis.OVERRUN && correction <= 1;
+  }
+
+  /** Returns the rows that an exchange would send. Those of a first scan are known. */
+  double getSentRowCount() {
+    return isUndivided() || partitioning != null ? assumeRowCount(rowCount) : rowCount;
+  }
+
   int[] getOutputSlots() {
     return outputSlots;
   }
@@ -114,6 +161,14 @@ final class StageBuilder {
 
   double getScannedRowCount() {
     return scans.stream().mapToDouble(scan -> scan.step().getEstimatedRowCount()).sum();
+  }
+
+  /** Returns the statements of the largest pattern that the current stage reads on its owners. */
+  double getOwnedRowCount() {
+    return Stream.concat(scans.stream().map(Stage.Scan::step), ownerLookups.stream())
+        .mapToDouble(lookup -> (double) traits.getRowCount(lookup.getQuad()))
+        .max()
+        .orElse(0);
   }
 
   /** Returns whether the first scan can divide the rows as {@code exchange} would. */
@@ -160,6 +215,8 @@ final class StageBuilder {
   void scanBy(Exchange exchange) {
     int position = startsWithSubject(exchange.slot()) ? Pattern.Quad.SUBJECT : Pattern.Quad.OBJECT;
     scans.set(0, new Stage.Scan(getFirstScan(), position));
+    addWork(new Work(0, costs.estimateScan(getFirstScan(), exchange)));
+    operations.add(scans.getFirst());
     partitioning = exchange;
   }
 
@@ -202,6 +259,11 @@ final class StageBuilder {
         .orElse(null);
   }
 
+  /** Records that a step relies on {@link #isPartitionedBy}. */
+  void requireWholeKeys() {
+    needsWholeKeys = true;
+  }
+
   /** Returns whether all rows that agree in {@code slots} are on one node. */
   boolean isPartitionedBy(int[] slots) {
     Exchange exchange = partitioning;
@@ -214,22 +276,54 @@ final class StageBuilder {
 
   void addStep(Step step) {
     steps.add(step);
-    outputSlots = step.getLiveSlots();
-    rowCount = step.getEstimatedRowCount();
+    double inputRowCount = rowCount;
+    addWork(JoinCosts.estimatePaths(this, step));
+    setOutputStep(step);
+    addWork(JoinCosts.estimateStep(step, inputRowCount, rowCount));
     storedSlots = storedSlots.union(Steps.findStoredSlots(step));
-    pathSlots = step instanceof ClosureStep path ? pathSlots.union(path.getEndSlots()) : pathSlots;
+    if (step instanceof ClosureStep path) {
+      pathSlots = pathSlots.union(path.getEndSlots());
+      // Even a path of length zero leads from a term of a statement only to such terms.
+      storedSlots =
+          storedSlots.intersects(path.getEndSlots())
+              ? storedSlots.union(path.getEndSlots())
+              : storedSlots;
+    }
     // An equality copies a possibly computed term into a slot that only the next lookup verifies.
     copiedSlots = step instanceof EqualityStep ? SlotSet.of(outputSlots) : SlotSet.EMPTY;
   }
 
   /** Accounts for a filter that the table of the last join has applied instead. */
   void skipFilter(FilterStep filter) {
-    outputSlots = filter.getLiveSlots();
-    rowCount = filter.getEstimatedRowCount();
+    setOutputStep(filter);
   }
 
-  /** Makes the steps so far the input of the step that {@code factory} creates. */
-  void addModifier(Function<Pipeline, Step> factory, int[] slots, double newRowCount) {
+  private void setOutputStep(Step step) {
+    operations.add(step);
+    outputSlots = step.getLiveSlots();
+    setRowCount(step, estimateRowCount(step));
+  }
+
+  /** Records that the rows are now those of the plan's {@code step}. */
+  void setRowCount(Step step, double estimate) {
+    outputStep = step;
+    rowCount = measuredRowCounts.getOrDefault(step, estimate);
+    correction = step.getEstimatedRowCount() > 0 ? rowCount / step.getEstimatedRowCount() : 1;
+  }
+
+  /**
+   * Makes the steps so far the input of the step that {@code factory} creates, which runs {@code
+   * phase} of the plan's {@code modifier}.
+   */
+  void addModifier(
+      Step modifier,
+      GroupPhase phase,
+      Function<Pipeline, Step> factory,
+      int[] slots,
+      double newRowCount) {
+    operations.add(List.of(modifier, phase));
+    addWork(new Work(rowCount * Costs.HASH_PROBE + newRowCount * Costs.HASH_BUILD, 0));
+    outputStep = null;
     Step step = factory.apply(createSegment());
     new Pipeline(List.of(step)).applyDemand(Demand.of(SlotSet.of(slots), false));
     step.setEstimatedRowCount(newRowCount);
@@ -250,6 +344,19 @@ final class StageBuilder {
 
   void addOwnerLookup(LookupStep lookup) {
     ownerLookups.add(lookup);
+    operations.add(List.of(lookup));
+  }
+
+  /** Adds {@code copy}, which applies the plan's {@code filter} to the rows of a table. */
+  void addTableFilter(FilterStep filter, FilterStep copy) {
+    addStep(copy);
+    operations.set(operations.size() - 1, filter);
+    outputStep = null;
+  }
+
+  /** The matches of an inner join grow with its {@code table}. */
+  void applyCorrection(StageBuilder table) {
+    correction *= table.correction;
   }
 
   /** Replaces {@code planned} by a hash join with the rows of {@code table}. */
@@ -260,6 +367,9 @@ final class StageBuilder {
     tableInputs.addAll(table.tableInputs);
     replacements.putAll(table.replacements);
     ownerLookups.addAll(table.ownerLookups);
+    senderCounts.addAll(table.senderCounts);
+    addWork(table.work);
+    operations.add(List.of(planned, List.copyOf(table.operations)));
     Step replacement = joinFactory.apply(table.createSegment());
     replacement.setEstimatedRowCount(planned.getEstimatedRowCount());
     replacements.put(planned, replacement);
@@ -267,11 +377,29 @@ final class StageBuilder {
 
   /** Ends the current stage, and starts the next with its rows. */
   void addExchange(Exchange exchange, long rowLimit) {
+    endStage(exchange, rowLimit, 1);
+  }
+
+  void addBroadcast(double receiverCount) {
+    endStage(new Exchange.Broadcast(), Long.MAX_VALUE, receiverCount);
+  }
+
+  private void endStage(Exchange exchange, long rowLimit, double copyCount) {
+    double valueCount = (outputStep == null ? rowCount : getSentRowCount()) * outputSlots.length;
+    addWork(JoinCosts.estimateSending(valueCount, copyCount));
+    double nodeCount = countStageNodes();
+    operations.add(List.of(exchange, rowLimit));
+    StageKey key = new StageKey(List.copyOf(operations));
     SlotSet computedSlots = traits.getComputedSlots().union(copiedSlots).subtract(storedSlots);
+    SlotSet constantSlots = traits.getConstantSlots().subtract(storedSlots).subtract(computedSlots);
     ExchangeStep output =
         new ExchangeStep(
             exchange,
-            new RowFormat(outputSlots, computedSlots, traits.getComparedSlots()),
+            new RowFormat(
+                outputSlots,
+                computedSlots.union(constantSlots),
+                constantSlots,
+                traits.getComparedSlots()),
             buildPipeline(List.of()));
     output.setEstimatedRowCount(rowCount);
     stages.add(
@@ -282,7 +410,19 @@ final class StageBuilder {
             Map.copyOf(replacements),
             Set.copyOf(ownerLookups),
             output,
-            rowLimit));
+            rowLimit,
+            partitioning,
+            needsWholeKeys,
+            key,
+            estimateStage(nodeCount)));
+    operations.clear();
+    operations.add(key);
+    work = JoinCosts.estimateReceiving(exchange, valueCount);
+    senderCounts.clear();
+    if (!JoinCosts.isInline(valueCount * copyCount)) {
+      senderCounts.add(nodeCount);
+    }
+    needsWholeKeys = false;
     source = output;
     partitioning = exchange;
     scans.clear();
@@ -291,6 +431,39 @@ final class StageBuilder {
     ownerLookups.clear();
     steps.clear();
     steps.add(output);
+  }
+
+  private double countStageNodes() {
+    // Only the samples of a scan tell where to cut intervals.
+    if (isUndivided() || (partitioning instanceof Exchange.ByInterval && scans.isEmpty())) {
+      return 1;
+    }
+    return partitioning instanceof Exchange.ByHash || costs.shape().isFullyReplicated()
+        ? countHashNodes()
+        : costs.countNodes(this);
+  }
+
+  /** All stages on slices use the nodes of the fragment, whose page caches then hold their keys. */
+  private double countHashNodes() {
+    if (costs.shape().isForced() || hasUnexplainedOverrun()) {
+      return costs.shape().nodeCount();
+    }
+    double nodeCount = costs.chooseNodeCount(work, senderCounts.size());
+    return costs.shape().isFullyReplicated() && correction <= 1 ? costs.hashNodeCount() : nodeCount;
+  }
+
+  private StageEstimate estimateStage(double nodeCount) {
+    boolean startsBySubject = source == null && partitioning != null;
+    double taskCount = startsBySubject ? costs.countSubjectScanTasks(nodeCount) : nodeCount;
+    return new StageEstimate(
+        costs.shape().isForced() || hasUnexplainedOverrun()
+            ? Double.MAX_VALUE
+            : work.dividedNanos() / JoinCosts.ROW_COST,
+        (int) countHashNodes(),
+        JoinCosts.STAGE_COST
+            + work.estimateTime(nodeCount)
+            + JoinCosts.estimateStageCalls(taskCount, senderCounts),
+        outputStep);
   }
 
   /** Returns the steps of the current stage, followed by {@code laterSteps}. */

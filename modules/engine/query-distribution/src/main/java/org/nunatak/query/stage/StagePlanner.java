@@ -1,22 +1,23 @@
 package org.nunatak.query.stage;
 
+import com.google.common.collect.Lists;
 import com.google.common.math.LongMath;
 import com.google.common.primitives.Doubles;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import org.nunatak.query.algebra.Costs;
 import org.nunatak.query.algebra.LogicalQuery;
-import org.nunatak.query.exchange.Exchange;
 import org.nunatak.query.execution.Pipeline;
 import org.nunatak.query.execution.Step;
 import org.nunatak.query.operator.HashJoinStep;
 import org.nunatak.query.planner.Plan;
 
 /**
- * Divides a plan into stages. The result depends only on the arguments, so all nodes agree on it.
- * See journal/distributed-joins.md.
+ * Divides a plan into stages, and again when finished stages correct its estimates. Other nodes
+ * derive the same stages from a {@link FragmentSpec}. See journal/adaptive-stages.md. Thread-safe.
  */
 public final class StagePlanner {
   /** The estimated rows of all steps from which stages beat reading from the coordinator. */
@@ -34,24 +35,36 @@ public final class StagePlanner {
   /** Larger results are not gathered first, but stream from the coordinator to the client. */
   private static final double MAX_GATHERED_ROW_COUNT = 20_000_000;
 
+  /**
+   * An estimate is wrong if it differs from the rows by this factor, and by {@link
+   * #MIN_ERROR_ROW_COUNT}.
+   */
+  private static final double MIN_ERROR_FACTOR = 3;
+
+  private static final double MIN_ERROR_ROW_COUNT = 50;
+
+  /** A pipeline whose rows the coordinator needs, of which it reads at most {@code rowLimit}. */
+  private record Root(Pipeline pipeline, StepSequence stepSequence, long rowLimit, double work) {
+    static Root fromPipeline(Pipeline pipeline, long rowLimit) {
+      StepSequence stepSequence = StepSequence.fromPipeline(pipeline);
+      return new Root(pipeline, stepSequence, rowLimit, stepSequence.estimateWork());
+    }
+  }
+
   private final QueryTraits traits;
   private final ClusterShape shape;
+  private final List<Root> roots = new ArrayList<>();
+  private final Map<Step, Double> measuredRowCounts = new ConcurrentHashMap<>();
+  private final Map<Integer, FragmentPass.Result> resultsByRoot = new ConcurrentHashMap<>();
 
-  private final double work;
-  private final int hashNodeCount;
-  private final JoinPlacer joins;
-  private final List<Stage> stages = new ArrayList<>();
-
-  private StagePlanner(QueryTraits traits, ClusterShape shape, double work) {
-    this.traits = traits;
+  public StagePlanner(LogicalQuery query, Plan plan, ClusterShape shape) {
+    this.traits = new QueryTraits(query, plan.inputs());
     this.shape = shape;
-
-    this.work = work;
-    this.hashNodeCount =
-        shape.basis() == ClusterShape.Basis.ESTIMATES
-            ? Math.min(countHashNodes(work), shape.nodeCount())
-            : shape.nodeCount();
-    this.joins = new JoinPlacer(traits, shape, hashNodeCount, this::planTable);
+    roots.add(
+        Root.fromPipeline(plan.pipeline(), LongMath.saturatedAdd(plan.offset(), plan.limit())));
+    for (int index = 0; index < roots.size(); index++) {
+      listTables(index, 0).forEach(table -> roots.add(Root.fromPipeline(table, Long.MAX_VALUE)));
+    }
   }
 
   /**
@@ -66,93 +79,136 @@ public final class StagePlanner {
    * Returns the best number of receivers for {@code rowCount} rows of work. With n receivers, each
    * has 1/n of the work and each sender makes n calls; the sum is least where the two are equal.
    */
-  public static int countHashNodes(double rowCount) {
+  private static int countHashNodes(double rowCount) {
     return (int) Math.max(1, Math.ceil(Math.sqrt(rowCount / ROWS_PER_CALL)));
   }
 
-  /** Returns the independent parts of {@code plan} that should run on the cluster. */
-  public static List<Fragment> planFragments(LogicalQuery query, Plan plan, ClusterShape shape) {
-    QueryTraits traits = new QueryTraits(query, plan.inputs());
-    List<Fragment> fragments = new ArrayList<>();
+  /** Returns the indexes of the pipelines whose first part should run on the cluster. */
+  public List<Integer> selectPipelines() {
+    List<Integer> indexes = new ArrayList<>();
     if (traits.isPortable()) {
-      collectFragments(
-          plan.pipeline(),
-          LongMath.saturatedAdd(plan.offset(), plan.limit()),
-          work -> new StagePlanner(traits, shape, work),
-          fragments);
+      collectPipelines(0, indexes);
     }
-    return fragments;
+    return indexes;
   }
 
   /** The tables of the hash joins that remain on the coordinator are fragments of their own. */
-  private static void collectFragments(
-      Pipeline pipeline,
-      long rowLimit,
-      Function<Double, StagePlanner> factory,
-      List<Fragment> fragments) {
-    StepSequence stepSequence = StepSequence.fromPipeline(pipeline);
-    List<StepSequence.Position> positions = stepSequence.positions();
-    int length =
-        positions.isEmpty()
-            ? 0
-            : factory
-                .apply(stepSequence.estimateWork())
-                .planFragment(stepSequence, rowLimit, fragments);
-    for (StepSequence.Position position : positions.subList(length, positions.size())) {
-      if (position.getStep() instanceof HashJoinStep join) {
-        collectFragments(join.getChildren().getFirst(), Long.MAX_VALUE, factory, fragments);
-      }
+  private void collectPipelines(int index, List<Integer> indexes) {
+    int positionCount = 0;
+    if (isDistributionBeneficial(index)) {
+      indexes.add(index);
+      positionCount = getBestResult(index).positionCount();
     }
+    for (Pipeline table : listTables(index, positionCount)) {
+      collectPipelines(Lists.transform(roots, Root::pipeline).indexOf(table), indexes);
+    }
+  }
+
+  private List<Pipeline> listTables(int index, int firstPosition) {
+    return roots.get(index).stepSequence().positions().stream()
+        .skip(firstPosition)
+        .map(StepSequence.Position::getStep)
+        .filter(HashJoinStep.class::isInstance)
+        .map(join -> join.getChildren().getFirst())
+        .toList();
+  }
+
+  /** Returns the best fragment for a selected pipeline, by the measurements so far. */
+  public Fragment getFragment(int pipelineIndex) {
+    return getBestResult(pipelineIndex).fragment();
+  }
+
+  /** Returns the fragment that a coordinator has chosen. */
+  public Fragment deriveFragment(FragmentSpec spec) {
+    return runPass(spec.pipelineIndex(), spec.options()).fragment();
+  }
+
+  /** Records the output rows of a finished stage, and returns whether its estimate was wrong. */
+  public boolean recordRowCount(Stage stage, long rowCount) {
+    Step step = stage.estimate().outputStep();
+    double estimate = stage.output().getEstimatedRowCount();
+    double measured = (double) Math.max(1, rowCount);
+    if (step == null
+        || Math.max(estimate, measured)
+            < MIN_ERROR_FACTOR * Math.min(estimate, measured) + MIN_ERROR_ROW_COUNT) {
+      return false;
+    }
+    measuredRowCounts.put(step, measured);
+    resultsByRoot.clear();
+    return true;
   }
 
   /**
-   * Adds a fragment if one is expected to save time, and returns the number of positions of {@code
-   * stepSequence} that it runs.
+   * Returns the fragment with which an attempt at {@code running} should continue.
+   *
+   * @param measuredStage the stage whose estimate was wrong, and which cannot tell its own cost
+   * @param measuredNanos what it would cost to compute that stage again
    */
-  private int planFragment(StepSequence stepSequence, long rowLimit, List<Fragment> fragments) {
-    List<StepSequence.Position> positions = stepSequence.positions();
-    StageBuilder builder = createBuilder(stepSequence, null);
-    ModifierPlacer modifiers = new ModifierPlacer(shape, builder);
-    List<StepSequence.Position> divisible =
-        positions.stream()
-            .takeWhile(
-                position -> position.isModifier() || !Steps.needsSingleNode(position.getStep()))
-            .toList();
-    if (divisible.isEmpty()) {
-      return 0;
+  public Fragment replanFragment(
+      Fragment running, Predicate<StageKey> isStarted, Stage measuredStage, double measuredNanos) {
+    int index = running.spec().pipelineIndex();
+    if (shape.isForced()) {
+      return getFragment(index);
     }
-    int length = addPositions(divisible, 0, builder, modifiers);
-    if (!shape.isForced()
-        && (stepSequence.stopsEarly(rowLimit, shape.basis() == ClusterShape.Basis.ESTIMATES)
-            || !isDistributionBeneficial(builder, stepSequence))) {
-      return 0;
-    }
-    builder.addExchange(
-        new Exchange.Gather(), length == positions.size() ? rowLimit : Long.MAX_VALUE);
-    if (length < divisible.size() && modifiers.hasPartialGroups()) {
-      modifiers.finishModifier(positions.get(length++).getStep());
-    }
-    StepSequence.Position last = positions.get(length - 1);
-    List<Step> steps = last.pipeline().steps();
-    fragments.add(
-        new Fragment(
-            List.copyOf(stages),
-            hashNodeCount,
-            steps.getFirst(),
-            builder.buildPipeline(steps.subList(last.index() + 1, steps.size()))));
-    return length;
+    return new FragmentSearch(
+            options -> runPass(index, options),
+            isStarted,
+            fragment ->
+                Lists.transform(fragment.stages(), Stage::key).contains(measuredStage.key())
+                    ? 0
+                    : measuredNanos)
+        .improveFragment(runPass(index, running.spec().options()))
+        .fragment();
   }
 
-  private boolean isDistributionBeneficial(StageBuilder builder, StepSequence stepSequence) {
-    double gatheredRowCount = builder.getRowCount();
-    if (stages.isEmpty() && builder.isUndivided()) {
+  private FragmentPass.Result getBestResult(int index) {
+    return resultsByRoot.computeIfAbsent(
+        index,
+        _ -> {
+          FragmentPass.Result greedy = runPass(index, List.of());
+          return shape.isForced()
+              ? greedy
+              : new FragmentSearch(options -> runPass(index, options), _ -> false, _ -> 0)
+                  .improveFragment(greedy);
+        });
+  }
+
+  private FragmentPass.Result runPass(int index, List<Integer> options) {
+    Root root = roots.get(index);
+    int hashNodeCount =
+        shape.basis() == ClusterShape.Basis.ESTIMATES
+            ? Math.min(countHashNodes(root.work), shape.nodeCount())
+            : shape.nodeCount();
+    return new FragmentPass(
+            traits,
+            new JoinCosts(shape, hashNodeCount),
+            measuredRowCounts,
+            new FragmentSpec(index, options))
+        .planFragment(root.stepSequence, root.rowLimit);
+  }
+
+  private boolean isDistributionBeneficial(int index) {
+    Root root = roots.get(index);
+    if (root.stepSequence.listDivisiblePositions().isEmpty()) {
       return false;
     }
-    return gatheredRowCount <= getGatheredRowLimit(stepSequence)
+    if (shape.isForced()) {
+      return true;
+    }
+    if (root.stepSequence.stopsEarly(
+        root.rowLimit, shape.basis() == ClusterShape.Basis.ESTIMATES)) {
+      return false;
+    }
+    List<Stage> stages = getFragment(index).stages();
+    if (stages.size() == 1 && stages.getFirst().isUndivided()) {
+      return false;
+    }
+    double gatheredRowCount = stages.getLast().output().getEstimatedRowCount();
+    return gatheredRowCount <= getGatheredRowLimit(root.stepSequence)
         && (shape.basis() == ClusterShape.Basis.OVERRUN
             || (shape.isFullyReplicated()
-                ? work - GATHER_COST * gatheredRowCount >= MIN_LOCAL_WORK
-                : work - gatheredRowCount >= MIN_REMOTE_WORK));
+                ? root.work - GATHER_COST * gatheredRowCount >= MIN_LOCAL_WORK
+                : root.work - gatheredRowCount >= MIN_REMOTE_WORK));
   }
 
   /**
@@ -164,57 +220,5 @@ public final class StagePlanner {
         MAX_GATHERED_ROW_COUNT,
         stepSequence.estimateBlockingWork(),
         shape.basis() == ClusterShape.Basis.OVERRUN ? (double) shape.statementCount() : 0);
-  }
-
-  /**
-   * Plans all of {@code pipeline}; a modifier that needs all rows on one node gets a stage there.
-   */
-  private StageBuilder planTable(Pipeline pipeline, @Nullable Exchange requestedScan) {
-    StepSequence stepSequence = StepSequence.fromPipeline(pipeline);
-    List<StepSequence.Position> positions = stepSequence.positions();
-    StageBuilder builder = createBuilder(stepSequence, requestedScan);
-    ModifierPlacer modifiers = new ModifierPlacer(shape, builder);
-    for (int index = addPositions(positions, 0, builder, modifiers);
-        index < positions.size();
-        index = addPositions(positions, index + 1, builder, modifiers)) {
-      if (!builder.isUndivided()) {
-        builder.addExchange(new Exchange.Gather(), Long.MAX_VALUE);
-      }
-      modifiers.finishModifier(positions.get(index).getStep());
-    }
-    return builder;
-  }
-
-  /**
-   * Returns the index of the first modifier from {@code start} on that needs gathered rows, or the
-   * end.
-   */
-  private int addPositions(
-      List<StepSequence.Position> positions,
-      int start,
-      StageBuilder builder,
-      ModifierPlacer modifiers) {
-    int index = start;
-    while (index < positions.size()) {
-      StepSequence.Position position = positions.get(index);
-      if (position.isModifier() && !modifiers.startModifier(position.getStep())) {
-        return index;
-      }
-      boolean hasAddedFilter =
-          !position.isModifier()
-              && joins.addStep(builder, position.getStep(), position.findNextFilter());
-      index += hasAddedFilter ? 2 : 1;
-    }
-    return positions.size();
-  }
-
-  private StageBuilder createBuilder(StepSequence stepSequence, @Nullable Exchange requestedScan) {
-    return new StageBuilder(
-        traits,
-        stages,
-        stepSequence.positions().isEmpty()
-            ? List.of()
-            : Steps.findScans(stepSequence.positions().getFirst().getStep()),
-        requestedScan);
   }
 }

@@ -40,6 +40,13 @@ record StepSequence(List<Position> positions) {
     return new StepSequence(positions);
   }
 
+  /** Returns the positions before the first that must run on the coordinator. */
+  List<Position> listDivisiblePositions() {
+    return positions.stream()
+        .takeWhile(position -> position.isModifier() || !Steps.needsSingleNode(position.getStep()))
+        .toList();
+  }
+
   /** Returns the estimated rows of all steps and of the steps below them. */
   double estimateWork() {
     return positions.stream()

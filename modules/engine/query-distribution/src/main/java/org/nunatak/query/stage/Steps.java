@@ -12,6 +12,7 @@ import org.nunatak.query.algebra.Repeatability;
 import org.nunatak.query.exchange.Exchange;
 import org.nunatak.query.execution.Pipeline;
 import org.nunatak.query.execution.Step;
+import org.nunatak.query.operator.ClosureStep;
 import org.nunatak.query.operator.DecodedColumn;
 import org.nunatak.query.operator.DistinctStep;
 import org.nunatak.query.operator.ExtendStep;
@@ -59,11 +60,15 @@ final class Steps {
    * Returns whether several nodes that evaluate the pipelines of {@code step} get equal results.
    */
   static boolean isRepeatable(Step step) {
-    return streamSteps(step, Map.of())
-        .noneMatch(inner ->
-            (inner instanceof SliceStep slice && !Repeatability.hasRepeatableRoot(slice.getSlice()))
-                || (inner instanceof GroupStep group
-                    && !Repeatability.isRepeatable(group.getCalls())));
+    return streamSteps(step, Map.of()).allMatch(Steps::hasRepeatableRoot);
+  }
+
+  static boolean hasRepeatableRoot(Step step) {
+    return switch (step) {
+      case SliceStep slice -> Repeatability.hasRepeatableRoot(slice.getSlice());
+      case GroupStep group -> Repeatability.isRepeatable(group.getCalls());
+      default -> true;
+    };
   }
 
   /** Returns whether {@code step} has state that all its input rows must share, on one node. */
@@ -91,6 +96,22 @@ final class Steps {
                 ? keys.intersect(nested.getPassedSlots())
                 : SlotSet.EMPTY)
         .orElse(null);
+  }
+
+  /** Returns the path searches that run for the input rows of {@code step}. */
+  static Stream<ClosureStep> streamPaths(Step step) {
+    return switch (step) {
+      case ClosureStep path -> Stream.of(path);
+      case HashJoinStep _ -> Stream.empty();
+      default ->
+          step.getChildren().stream()
+              .flatMap(child -> child.steps().stream())
+              .flatMap(Steps::streamPaths);
+    };
+  }
+
+  static SlotSet findPathEndSlots(Step step) {
+    return streamPaths(step).map(ClosureStep::getEndSlots).reduce(SlotSet.EMPTY, SlotSet::union);
   }
 
   static @Nullable DecodedColumn findDecodedColumn(Step step) {

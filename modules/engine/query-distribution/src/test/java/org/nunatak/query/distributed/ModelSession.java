@@ -1,5 +1,6 @@
 package org.nunatak.query.distributed;
 
+import com.google.common.base.Throwables;
 import com.google.common.primitives.Longs;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ import org.nunatak.query.distributed.StageMessages.TaskInput;
 import org.nunatak.query.distributed.StageMessages.TaskRequest;
 import org.nunatak.query.distributed.StageMessages.TaskResult;
 import org.nunatak.query.execution.ScanKeys;
+import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.Transport;
 import org.nunatak.runtime.EventLoop;
 import org.nunatak.runtime.StoreException;
@@ -31,6 +33,15 @@ import org.nunatak.storage.key.KeyInterval;
  */
 final class ModelSession implements SessionTable.Session {
   private static final Duration PAGE_TIMEOUT = Duration.ofSeconds(1);
+
+  private static final class LostSourceException extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+    final transient Peer source;
+
+    LostSourceException(Peer source) {
+      this.source = source;
+    }
+  }
 
   private final Transport transport;
   private final EventLoop loop;
@@ -59,20 +70,24 @@ final class ModelSession implements SessionTable.Session {
     for (Source source : input.sources()) {
       PageRequest request =
           new PageRequest(input.sessionId(), source.taskId(), input.destination(), 0, 1);
-      pages.add(transport.call(source.peer(), StageMessages.READ_PAGE, request, PAGE_TIMEOUT));
+      pages.add(
+          transport
+              .call(source.peer(), StageMessages.READ_PAGE, request, PAGE_TIMEOUT)
+              .handle((page, failure) -> {
+                if (failure != null || page.length == 0) {
+                  throw new LostSourceException(source.peer());
+                }
+                return page;
+              }));
     }
     return Futures.collect(pages)
-        .thenApply(pulled -> {
-          if (pulled.stream().anyMatch(page -> page.length == 0)) {
-            throw new StoreException(StoreException.Code.UNAVAILABLE, "a source has no rows");
-          }
-          return Longs.concat(input.inlineBlocks(), Longs.concat(pulled.toArray(long[][]::new)));
-        });
+        .thenApply(pulled ->
+            Longs.concat(input.inlineBlocks(), Longs.concat(pulled.toArray(long[][]::new))));
   }
 
   @Override
   public CompletableFuture<TaskResult> startTask(TaskRequest request) {
-    outputsByTask.keySet().removeIf(id -> request.releasedStages().contains(id.stageIndex()));
+    outputsByTask.keySet().removeIf(id -> request.releasedStages().contains(id.stageId()));
     long[] scanned =
         request.scanKeys().stream()
             .flatMap(keys -> keys.intervals().stream())
@@ -83,7 +98,11 @@ final class ModelSession implements SessionTable.Session {
         .thenApply(inputs -> Longs.concat(scanned, Longs.concat(inputs.toArray(long[][]::new))))
         .thenCompose(rows ->
             Futures.delay(loop, timePerRow.multipliedBy(rows.length))
-                .thenApply(_ -> publishRows(request, rows)));
+                .thenApply(_ -> publishRows(request, rows)))
+        .exceptionallyCompose(failure ->
+            Throwables.getRootCause(failure) instanceof LostSourceException lost
+                ? CompletableFuture.completedFuture(TaskResult.fromLostSource(lost.source))
+                : CompletableFuture.failedFuture(failure));
   }
 
   private TaskResult publishRows(TaskRequest request, long[] rows) {
@@ -100,8 +119,12 @@ final class ModelSession implements SessionTable.Session {
             .toList();
     outputsByTask.put(request.taskId(), parts);
     long[] counts = parts.stream().mapToLong(part -> part.length).toArray();
+    return createResult(counts, allowsInlineOutput ? parts : List.of());
+  }
+
+  static TaskResult createResult(long[] counts, List<long[]> inlineBlocks) {
     return new TaskResult(
-        counts, counts, allowsInlineOutput ? parts : List.of(), new long[0], 0, 0);
+        counts, counts, inlineBlocks, new long[0], 0, 0, 0, List.of(), null, null);
   }
 
   @Override

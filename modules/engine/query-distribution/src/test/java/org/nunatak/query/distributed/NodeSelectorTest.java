@@ -3,60 +3,76 @@ package org.nunatak.query.distributed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class NodeSelectorTest {
-  private static final int[] REPLICAS = {0, 1, 2};
-  private static final double[] EQUAL_WEIGHTS = {1, 1, 1};
+  private static final BitSet REPLICAS = KeyDividerTest.createNodes(0b111);
 
   @ParameterizedTest
   @CsvSource({"0, 1", "100000, 1", "150000, 2", "5000000, 3"})
-  void usesAsManyReplicasAsHadWork(long rowCount, int expectedCount) {
-    assertThat(
-            new NodeSelector(EQUAL_WEIGHTS, new long[] {0, rowCount, 0}).selectReplicas(REPLICAS))
+  void usesAsManyReplicasAsHaveWork(long rowCount, int expectedCount) {
+    assertThat(createSelector(1, 1, 1).selectReplicas(REPLICAS, (double) rowCount))
         .hasSize(expectedCount);
   }
 
   @Test
   void nodeWithoutWeightIsChosenOnlyIfThereIsNoOther() {
     NodeSelector selector =
-        new NodeSelector(new double[] {0, 0.3, 0.3}, new long[] {0, 1 << 30, 0});
-    assertThat(selector.selectReplicas(REPLICAS)).containsExactly(1, 2);
-    assertThat(selector.selectHashBuckets(3, 0)).containsOnly(1, 2);
-    assertThat(selector.selectReplicas(new int[] {0})).containsExactly(0);
-  }
+        new NodeSelector(new double[] {0, 0.3, 0.3}, KeyDividerTest.createNodes(0b110), 1);
 
-  @Test
-  void firstRunUsesAllReplicas() {
-    assertThat(new NodeSelector(EQUAL_WEIGHTS, null).selectReplicas(REPLICAS))
-        .containsExactly(REPLICAS);
+    assertThat(selector.selectReplicas(REPLICAS, 1 << 30)).containsExactly(1, 2);
+    assertThat(selector.selectHashBuckets(3)).containsOnly(1, 2);
+    assertThat(selector.selectReplicas(KeyDividerTest.createNodes(1), 1 << 30)).containsExactly(0);
   }
 
   @Test
   void slowReplicaTakesPartOnlyInLargeStage() {
-    double[] weights = {0.3, 0.9, 1.1};
-    assertThat(new NodeSelector(weights, new long[3]).selectReplicas(REPLICAS)).containsExactly(2);
-    assertThat(new NodeSelector(weights, new long[] {0, 1 << 20, 1 << 20}).selectReplicas(REPLICAS))
-        .containsExactlyInAnyOrder(1, 2);
-    assertThat(new NodeSelector(weights, new long[] {0, 1 << 25, 1 << 25}).selectReplicas(REPLICAS))
-        .containsExactly(REPLICAS);
-    assertThat(new NodeSelector(weights, null).selectReplicas(new int[] {0})).containsExactly(0);
+    NodeSelector selector = createSelector(0.3, 0.9, 1.1);
+
+    assertThat(selector.selectReplicas(REPLICAS, 0)).containsExactly(2);
+    assertThat(selector.selectReplicas(REPLICAS, 1 << 21)).containsExactlyInAnyOrder(1, 2);
+    assertThat(selector.selectReplicas(REPLICAS, 1 << 26)).containsExactly(0, 1, 2);
+    assertThat(selector.selectReplicas(KeyDividerTest.createNodes(1), 0)).containsExactly(0);
+  }
+
+  @Test
+  void reservedReplicasHelpOnlyTheLastWorkerOfALargeStage() {
+    double reserved = NodeSelector.RESERVED_WEIGHT;
+    NodeSelector oneWorker =
+        new NodeSelector(
+            new double[] {1, reserved, reserved}, KeyDividerTest.createNodes(0b001), 0);
+    NodeSelector twoWorkers =
+        new NodeSelector(new double[] {1, 1, reserved}, KeyDividerTest.createNodes(0b011), 0);
+
+    assertThat(oneWorker.selectReplicas(REPLICAS, 1 << 21)).containsExactly(0);
+    assertThat(oneWorker.selectReplicas(REPLICAS, 1 << 26)).containsExactly(0, 1, 2);
+    assertThat(twoWorkers.selectReplicas(REPLICAS, 1 << 26)).containsExactly(0, 1);
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 1", "4000000, 10", "64000000, 40", "1000000000, 47"})
-  void hashNodesGrowWithSquareRootOfWorkAndOmitSlowNode(long rowCount, int expectedCount) {
+  @CsvSource({"1, 1", "10, 10", "48, 47"})
+  void hashBucketsOmitSlowNode(int nodeCount, int expectedCount) {
     double[] weights = new double[48];
     Arrays.fill(weights, 1);
     weights[45] = 0.3;
-    long[] rowCounts = new long[48];
-    rowCounts[7] = rowCount;
-    int[] nodes =
-        Arrays.stream(new NodeSelector(weights, rowCounts).selectHashBuckets(48, 44))
-            .distinct()
-            .toArray();
-    assertThat(nodes).hasSize(expectedCount).doesNotContain(45);
+    NodeSelector selector =
+        new NodeSelector(weights, KeyDividerTest.createNodes((1L << 48) - 1), 44);
+
+    assertThat(Arrays.stream(selector.selectHashBuckets(nodeCount)).distinct())
+        .hasSize(expectedCount)
+        .doesNotContain(45);
+  }
+
+  @Test
+  void onlyAClearlySlowerNodeGetsASmallerShare() {
+    assertThat(NodeSelector.roundShares(createSelector(1.4, 0.6, 0.8).selectHashBuckets(3)))
+        .containsExactly(0, 0, 0, 1, 1, 2, 2, 2);
+  }
+
+  private static NodeSelector createSelector(double... weights) {
+    return new NodeSelector(weights, REPLICAS, 0);
   }
 }

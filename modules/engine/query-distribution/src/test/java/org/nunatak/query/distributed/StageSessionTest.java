@@ -25,6 +25,7 @@ import org.nunatak.query.exchange.Routing;
 import org.nunatak.query.planner.Statistics;
 import org.nunatak.query.schedule.QueryScheduler;
 import org.nunatak.query.stage.ClusterShape;
+import org.nunatak.query.stage.FragmentSpec;
 import org.nunatak.query.table.ArrayPool;
 import org.nunatak.query.table.MemoryLimits;
 import org.nunatak.query.table.QueryMemory;
@@ -35,7 +36,13 @@ class StageSessionTest {
   private static final long MEMORY_BYTES = 1L << 30;
   private static final StagedPlan PLAN =
       new StagedPlan(
-          List.of(), 2, 1, new ClusterShape(1, 0, true, ClusterShape.Basis.FORCED), new byte[0], 0);
+          null,
+          List.of(),
+          2,
+          1,
+          new ClusterShape(1, 0, true, ClusterShape.Basis.FORCED),
+          new byte[0],
+          0);
 
   @Test
   void refusesACoordinatorWhoseLeadershipEndsEarlyWhileTheSnapshotOpens(@TempDir Path directory) {
@@ -98,13 +105,12 @@ class StageSessionTest {
       QueryScheduler scheduler,
       Path spillDirectory,
       NodeServices.SourceFactory sourceFactory) {
-    ExchangePacer pacer = new ExchangePacer(() -> false, System::nanoTime);
+
     MemoryLimits limits = MemoryLimits.forNode(gateway.getMemory(), spillDirectory);
     return new NodeServices(
         gateway,
         scheduler,
-        pacer,
-        new StageCoordinator(gateway, pacer),
+        new StageCoordinator(gateway),
         new Statistics(gateway.getMemory(), _ -> {}),
         deadline -> new QueryMemory(limits, new ArrayPool(gateway.getMemory()), deadline),
         sourceFactory,
@@ -130,6 +136,8 @@ class StageSessionTest {
     Routing routing = Routing.fromNodes(0);
     return new TaskRequest(
         context,
+        new FragmentId(new FragmentSpec(0, List.of()), 0),
+        0,
         new TaskId(0, 0),
         List.of(),
         List.of(),

@@ -6,7 +6,6 @@ import com.google.common.collect.Lists;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +18,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.GraphScope;
@@ -28,6 +28,8 @@ import org.nunatak.protocol.PeerMonitor;
 import org.nunatak.query.distributed.StageMessages.SessionContext;
 import org.nunatak.query.exchange.Exchange;
 import org.nunatak.query.exchange.Routing;
+import org.nunatak.query.stage.FragmentSpec;
+import org.nunatak.query.stage.StageKey;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.Transport;
 import org.nunatak.runtime.EventLoop;
@@ -47,6 +49,8 @@ class StageSimulationTest {
   private static final Duration TIME_PER_ROW = Duration.ofMillis(25);
   private static final Duration TIMEOUT = Duration.ofSeconds(8);
   private static final Duration TICK = Duration.ofMillis(4);
+
+  private static final FragmentId FRAGMENT = new FragmentId(new FragmentSpec(0, List.of()), 0);
 
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private final List<Peer> peers = new ArrayList<>();
@@ -103,6 +107,43 @@ class StageSimulationTest {
 
     checkRows(simulation.await(startAttempt(placeStages(1, false))), 1);
     assertThat(simulation.getNanoTime() / 1_000_000).isLessThan(350);
+  }
+
+  /** The scans end after 100 ms, except on the slow node, so nobody has pulled their rows yet. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nodeThatIsLostWithItsRowsCostsOneRepeatedTaskPerStage(boolean isKilled) {
+    startCluster(6);
+    inlineProbability = 0;
+    slowdowns[7] = 2;
+    simulation.schedule(
+        Duration.ofMillis(190),
+        isKilled
+            ? nodes.get(5)::kill
+            : () -> simulation.getNetwork().partition(List.of(nodes.get(5))));
+    Coordinator coordinator = new Coordinator(placeStages(2, false));
+    coordinator.loop.execute(coordinator::runTick);
+
+    checkRows(simulation.await(coordinator.rows), 2);
+    assertThat(coordinator.attempt.getStages().subList(0, 2))
+        .extracting(run -> run.getTasks().getTaskCount())
+        .containsOnly(NODE_COUNT + 1);
+  }
+
+  @Test
+  void newStagesReuseAStartedOneWithTheSameKey() {
+    startCluster(8);
+    inlineProbability = 0;
+    StagePlacement otherScan = placeStage(List.of(), 1000, new Exchange.ByHash(0), true);
+    List<StagePlacement> stages = placeStages(2, true);
+    Coordinator coordinator = new Coordinator(List.of(stages.get(0), otherScan, stages.get(2)));
+    StageRun firstScan = coordinator.attempt.getStages().getFirst();
+    coordinator.loop.execute(coordinator::runTick);
+    coordinator.loop.schedule(
+        Duration.ofMillis(50), () -> coordinator.attempt.setStages(FRAGMENT, stages));
+
+    checkRows(simulation.await(coordinator.rows), 2);
+    assertThat(coordinator.attempt.getStages().getFirst()).isSameAs(firstScan);
   }
 
   /** No other node can repeat the only task of a stage. */
@@ -221,7 +262,8 @@ class StageSimulationTest {
     tables[index] =
         new SessionTable(
             transport,
-            new ExchangePacer(() -> false, loop::getNanoTime),
+            () -> 1,
+            _ -> 0,
             loop::getNanoTime,
             _ ->
                 new ModelSession(
@@ -256,14 +298,17 @@ class StageSimulationTest {
             .toList();
     Routing spread = Routing.fromNodes(IntStream.range(0, NODE_COUNT).toArray());
     return new StagePlacement(
+        new StageKey(List.of(inputStages, firstRow, output)),
         inputStages,
         !inputStages.isEmpty(),
         StagePlacement.DIVIDED,
         Lists.partition(slices, SLICES_PER_NODE),
-        spread,
+        Collections.nCopies(
+            NODE_COUNT, KeyDividerTest.createNodes(allowsBackups ? (1L << NODE_COUNT) - 1 : 0)),
         output,
         output instanceof Exchange.Gather ? Routing.fromNodes(0) : spread,
-        allowsBackups ? null : Collections.nCopies(NODE_COUNT, new BitSet()));
+        true,
+        1);
   }
 
   private CompletableFuture<long[]> startAttempt(List<StagePlacement> stages) {
@@ -300,7 +345,8 @@ class StageSimulationTest {
               Map.of(),
               false,
               false);
-      attempt = new FragmentAttempt(stages, participants, context, 1, this::handleReply, clock);
+      attempt = new FragmentAttempt(participants, context, 1, this::handleReply, clock);
+      attempt.setStages(FRAGMENT, stages);
       rows.whenComplete((_, _) -> participants.close());
     }
 

@@ -8,7 +8,6 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -18,8 +17,7 @@ import org.nunatak.query.distributed.StageTasks.Task;
 
 class StageTasksTest {
   private static final long MILLISECOND = 1_000_000;
-  private static final TaskResult RESULT =
-      new TaskResult(new long[0], new long[0], List.of(), new long[0], 0, 0);
+  private static final TaskResult RESULT = ModelSession.createResult(new long[0], List.of());
 
   private final List<Task> originals = new ArrayList<>();
 
@@ -69,12 +67,12 @@ class StageTasksTest {
   }
 
   @Test
-  void lateTaskOfAnOwnerIsRepeatedByAReplicaOfItsKeys() {
+  void lateTaskOfAnOwnerIsDividedAmongTheReplicasOfItsKeys() {
     StageTasks tasks =
         startStage(8, 7, Collections.nCopies(8, BitSet.valueOf(new long[] {0b1110_0000})));
 
-    assertThat(tasks.createBackups(240 * MILLISECOND)).isEmpty();
-    assertThat(tasks.createBackups(260 * MILLISECOND)).extracting(Task::node).containsExactly(5);
+    assertThat(tasks.createBackups(140 * MILLISECOND)).isEmpty();
+    assertThat(tasks.createBackups(150 * MILLISECOND)).extracting(Task::node).containsExactly(5, 6);
   }
 
   @Test
@@ -100,15 +98,16 @@ class StageTasksTest {
     return startStage(
         partitionCount,
         finishedCount,
-        allowsBackups ? null : Collections.nCopies(partitionCount, new BitSet()));
+        Collections.nCopies(
+            partitionCount,
+            KeyDividerTest.createNodes(allowsBackups ? (1L << partitionCount) - 1 : 0)));
   }
 
-  private StageTasks startStage(
-      int partitionCount, int finishedCount, @Nullable List<BitSet> replicas) {
-    StageTasks tasks = new StageTasks(replicas, 0);
+  private StageTasks startStage(int partitionCount, int finishedCount, List<BitSet> replicas) {
+    StageTasks tasks = new StageTasks(0);
     List<ScanSlice> slices = IntStream.range(0, 4).mapToObj(ModelSession::createSlice).toList();
     IntStream.range(0, partitionCount)
-        .forEach(i -> originals.add(tasks.addPartition(i, i, slices)));
+        .forEach(i -> originals.add(tasks.addPartition(i, slices, replicas.get(i))));
     originals
         .subList(0, finishedCount)
         .forEach(task -> tasks.recordResult(task, RESULT, 100 * MILLISECOND));

@@ -14,7 +14,10 @@ class BlockCodecTest {
     Random random = new Random(1);
 
     BlockCodec codec =
-        new BlockCodec(new RowFormat(new int[] {2, 3}, SlotSet.EMPTY, SlotSet.EMPTY), null);
+        new BlockCodec(
+            new RowFormat(new int[] {2, 3}, SlotSet.EMPTY, SlotSet.EMPTY, SlotSet.EMPTY),
+            null,
+            new long[0]);
     for (int bits = 0; bits < Long.SIZE - 1; bits++) {
       for (int rowCount : new int[] {1, 63, 64, 65, Batch.MAX_ROW_COUNT}) {
         long[][] expected = {

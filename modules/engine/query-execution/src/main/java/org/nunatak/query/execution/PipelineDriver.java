@@ -21,6 +21,9 @@ public final class PipelineDriver {
   /** The least estimated work, about 0.05 ms, that is worth a task of its own. */
   private static final double MIN_TASK_NANOS = 48_000;
 
+  /** Each part of a batch makes its own calls, so a task on remote data must be larger. */
+  private static final double REMOTE_TASK_FACTOR = 16;
+
   private final Worker worker;
   private final int firstBatchRowCount;
   private final MemoryAccount batchAccount;
@@ -188,7 +191,10 @@ public final class PipelineDriver {
 
     Link(Operator next, double rowCost) {
       this.next = next;
-      this.rowCost = getBindings().source().isLocal() ? rowCost : 0;
+      this.rowCost =
+          getBindings().source().isLocal()
+              ? rowCost
+              : getExecution().getPlanPart().isStage() ? rowCost / REMOTE_TASK_FACTOR : 0;
     }
 
     @Override

@@ -39,6 +39,8 @@ public final class RunningQuery implements AutoCloseable {
   private final long startNanos = System.nanoTime();
   private final AtomicLong processedRowCount = new AtomicLong();
 
+  private final AtomicLong cpuNanos = new AtomicLong();
+
   /** Null until the query is long. */
   private volatile @Nullable CoreShare coreShare;
 
@@ -72,6 +74,11 @@ public final class RunningQuery implements AutoCloseable {
 
   public long getProcessedRowCount() {
     return processedRowCount.get();
+  }
+
+  /** Returns the CPU time of the slices that have ended since the query became long. */
+  public long getCpuNanos() {
+    return cpuNanos.get();
   }
 
   public boolean isLong() {
@@ -147,8 +154,9 @@ public final class RunningQuery implements AutoCloseable {
     lastActiveNanos = now;
     markLong();
     scheduler.rebalanceIfDue(now);
-    long sleepNanos =
-        requireNonNull(coreShare).chargeCpuTime(measureCpuNanos(now - sliceStartNanos), now);
+    long sliceCpuNanos = measureCpuNanos(now - sliceStartNanos);
+    cpuNanos.addAndGet(sliceCpuNanos);
+    long sleepNanos = requireNonNull(coreShare).chargeCpuTime(sliceCpuNanos, now);
     if (sleepNanos >= MIN_SLEEP_NANOS) {
       sleepUntil(now + sleepNanos);
     } else if (Thread.currentThread().isVirtual()) {

@@ -1,0 +1,28 @@
+package org.nunatak.query.distributed;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import org.nunatak.query.distributed.StageMessages.TaskResult;
+import org.nunatak.query.stage.Fragment;
+import org.nunatak.query.stage.StagePlanner;
+
+/** Lets the node {@code delegate} coordinate a fragment, and choose its stages. */
+record DelegatedPlan(StagePlanner planner, int pipelineIndex, int delegate)
+    implements AttemptRun.StageSupplier {
+
+  @Override
+  public void updateStages(FragmentAttempt attempt) {
+    if (attempt.getStages().isEmpty()) {
+      attempt.setStages(
+          FragmentId.fromFragment(planner.getFragment(pipelineIndex)),
+          List.of(StagePlacement.placeOnNode(delegate)));
+    }
+  }
+
+  @Override
+  public Fragment getFinishedFragment(FragmentAttempt attempt) {
+    TaskResult result = attempt.getStages().getLast().streamResults().findFirst().orElseThrow();
+    return requireNonNull(result.delegatedFragment()).deriveFragment(planner);
+  }
+}

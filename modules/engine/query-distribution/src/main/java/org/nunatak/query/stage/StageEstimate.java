@@ -1,0 +1,15 @@
+package org.nunatak.query.stage;
+
+import org.jspecify.annotations.Nullable;
+import org.nunatak.query.execution.Step;
+
+/**
+ * What the coordinator expects of a stage.
+ *
+ * @param rowCount the work of all its nodes, in processed rows
+ * @param hashNodeCount its nodes, if any node may run it
+ * @param timeNanos its duration with one core per node
+ * @param outputStep the step of the plan whose rows the stage returns, if there is one
+ */
+public record StageEstimate(
+    double rowCount, int hashNodeCount, double timeNanos, @Nullable Step outputStep) {}
