@@ -21,4 +21,8 @@ public final class ParsedQuery {
   public QueryForm getForm() {
     return shape.getForm();
   }
+
+  public boolean hasService() {
+    return shape.hasService();
+  }
 }

@@ -63,6 +63,19 @@ public record RequestOptions(
         access);
   }
 
+  public RequestOptions withAccess(GraphAccess newAccess) {
+    return new RequestOptions(
+        deadline,
+        snapshot,
+        idempotencyKey,
+        defaultGraphs,
+        namedGraphs,
+        unionGraph,
+        baseIri,
+        user,
+        newAccess);
+  }
+
   public boolean hasDataset() {
     return !defaultGraphs.isEmpty() || !namedGraphs.isEmpty();
   }

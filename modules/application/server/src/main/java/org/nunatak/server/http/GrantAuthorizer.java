@@ -4,12 +4,14 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.ImmutableSetMultimap;
 import java.time.Duration;
-import org.nunatak.gateway.access.AccessService;
+import java.util.concurrent.CompletableFuture;
 import org.nunatak.gateway.access.GraphAccess;
+import org.nunatak.gateway.access.RuleSource;
 import org.nunatak.gateway.snapshot.SnapshotService;
 import org.nunatak.protocol.AccessRules;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.GraphPermissions;
+import org.nunatak.protocol.GraphScope;
 import org.nunatak.runtime.StoreException;
 
 /** Resolves the grants of restricted users, from rules that are confirmed for each request. */
@@ -31,23 +33,48 @@ public final class GrantAuthorizer {
           .putAll("POST", "/load/stage", "/load/close", "/load/synchronize")
           .build();
 
+  private static final String QUERY_PATH = "/sparql";
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
   private static final int CACHED_PRINCIPAL_LIMIT = 1024;
 
   private record Resolution(long revision, GraphPermissions permissions) {}
 
-  private final AccessService service;
+  private final RuleSource ruleSource;
   private final Cache<Principal, Resolution> resolutions =
       Caffeine.newBuilder().maximumSize(CACHED_PRINCIPAL_LIMIT).executor(Runnable::run).build();
 
-  public GrantAuthorizer(AccessService service) {
-    this.service = service;
+  public GrantAuthorizer(RuleSource ruleSource) {
+    this.ruleSource = ruleSource;
   }
 
-  /** Gives {@code exchange} the grants of its user, or refuses it. Blocks. */
+  /**
+   * Gives {@code exchange} the grants of its user, or refuses it. Blocks, except on the query
+   * route, where the first use of the grants does.
+   */
   void authorizeExchange(HttpExchange exchange, Routes.Route route) {
+    CompletableFuture<AccessRules> rules =
+        ruleSource.requestRules(exchange.getSnapshotTicket(), TIMEOUT);
+    if (!rules.isDone() && route.path().equals(QUERY_PATH)) {
+      AccessRules localRules = ruleSource.getLocalRules();
+      GraphScope readableGraphs =
+          resolvePermissions(exchange.getPrincipal(), localRules).readable();
+      if (!readableGraphs.isEmpty()) {
+        exchange.deferAuthorization(
+            () -> applyRules(exchange, route, rules),
+            new GrantPrediction(
+                GraphAccess.createReadOnly(readableGraphs),
+                rules.handle((current, failure) ->
+                    failure == null && current.revision() == localRules.revision())));
+        return;
+      }
+    }
+    applyRules(exchange, route, rules);
+  }
+
+  private void applyRules(
+      HttpExchange exchange, Routes.Route route, CompletableFuture<AccessRules> rules) {
     Principal principal = exchange.getPrincipal();
-    GraphPermissions permissions = fetchPermissions(principal, exchange.getSnapshotTicket());
+    GraphPermissions permissions = resolvePermissions(principal, awaitRules(rules));
     exchange.setGrants(
         new Principal(principal.name(), getRoleOnAllGraphs(permissions)),
         new GraphAccess(
@@ -69,23 +96,25 @@ public final class GrantAuthorizer {
   }
 
   private void checkNotRevoked(Principal principal, GraphPermissions initialPermissions) {
-    if (!fetchPermissions(principal, SnapshotService.NO_TICKET)
-        .includesPermissions(initialPermissions)) {
+    AccessRules rules = awaitRules(ruleSource.requestRules(SnapshotService.NO_TICKET, TIMEOUT));
+    if (!resolvePermissions(principal, rules).includesPermissions(initialPermissions)) {
       throw new StoreException(
           StoreException.Code.FORBIDDEN,
           "a grant of user %s was revoked during this request".formatted(principal.name()));
     }
   }
 
-  private GraphPermissions fetchPermissions(Principal principal, long ticket) {
-    AccessRules rules;
+  private static AccessRules awaitRules(CompletableFuture<AccessRules> rules) {
     try {
-      rules = Futures.await(service.requestRules(ticket, TIMEOUT));
+      return Futures.await(rules);
     } catch (StoreException failure) {
       // A timeout would tell a writer that the outcome is unknown.
       throw new StoreException(
           StoreException.Code.UNAVAILABLE, "cannot confirm the grants: " + failure.getMessage());
     }
+  }
+
+  private GraphPermissions resolvePermissions(Principal principal, AccessRules rules) {
     Resolution resolution = resolutions.getIfPresent(principal);
     if (resolution == null || resolution.revision != rules.revision()) {
       resolution =

@@ -68,6 +68,8 @@ public final class HttpExchange {
   private final CompletableFuture<@Nullable Void> disconnection = new CompletableFuture<>();
   private volatile Principal principal;
   private GraphAccess access;
+  private @Nullable Runnable deferredAuthorization;
+  private @Nullable GrantPrediction grantPrediction;
   private @Nullable Parameters parameters;
   private @Nullable Continuation continuation;
   private String operation = "other";
@@ -148,20 +150,35 @@ public final class HttpExchange {
     return principal;
   }
 
-  /** Returns the graphs that the client may read and write. */
+  /** Returns the graphs that the client may read and write. May block, and refuse the request. */
   public GraphAccess getAccess() {
+    if (deferredAuthorization != null) {
+      deferredAuthorization.run();
+    }
     return access;
   }
 
+  /** Returns null unless {@link #getAccess} has yet to confirm the grants. */
+  public @Nullable GrantPrediction getGrantPrediction() {
+    return grantPrediction;
+  }
+
+  void deferAuthorization(Runnable authorization, GrantPrediction prediction) {
+    deferredAuthorization = authorization;
+    grantPrediction = prediction;
+  }
+
   void setGrants(Principal grantee, GraphAccess grantedAccess) {
+    deferredAuthorization = null;
+    grantPrediction = null;
     principal = grantee;
     access = grantedAccess;
   }
 
   /** Like {@link #requireRole}, for a handler that keeps to {@link #getAccess}. */
   public void requireRoleOnSomeGraph(Role role) {
-    if (role != Role.ADMIN
-        && !(role == Role.WRITE ? access.writable() : access.readable()).isEmpty()) {
+    GraphScope graphs = role == Role.WRITE ? getAccess().writable() : getAccess().readable();
+    if (role != Role.ADMIN && !graphs.isEmpty()) {
       return;
     }
     if (principal.role() == Role.RESTRICTED && !principal.isAnonymous()) {
@@ -176,7 +193,7 @@ public final class HttpExchange {
    */
   public void confirmGrantsAfterBody() {
     if (requestBody.isStreamed()) {
-      access.confirmGrants();
+      getAccess().confirmGrants();
     }
   }
 

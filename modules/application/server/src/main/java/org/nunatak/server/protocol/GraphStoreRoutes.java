@@ -101,6 +101,7 @@ public record GraphStoreRoutes(
           ProtocolOptions.createOptions(
               timelines,
               exchange,
+              exchange.getAccess(),
               registration.getDeadline(),
               List.of(),
               List.of(),

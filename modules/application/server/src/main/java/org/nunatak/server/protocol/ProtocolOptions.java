@@ -3,6 +3,7 @@ package org.nunatak.server.protocol;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
+import org.nunatak.gateway.access.GraphAccess;
 import org.nunatak.gateway.snapshot.TimelineService;
 import org.nunatak.protocol.Futures;
 import org.nunatak.runtime.Deadline;
@@ -21,6 +22,7 @@ final class ProtocolOptions {
   static RequestOptions createOptions(
       TimelineService timelines,
       HttpExchange exchange,
+      GraphAccess access,
       Deadline deadline,
       List<String> defaultGraphs,
       List<String> namedGraphs,
@@ -56,6 +58,6 @@ final class ProtocolOptions {
         unionGraph,
         baseIri,
         exchange.getPrincipal().name(),
-        exchange.getAccess());
+        access);
   }
 }

@@ -7,11 +7,13 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.nunatak.gateway.access.GraphAccess;
 import org.nunatak.gateway.snapshot.TimelineService;
 import org.nunatak.load.parse.RdfSource;
 import org.nunatak.protocol.Futures;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.OverloadController;
+import org.nunatak.server.http.GrantPrediction;
 import org.nunatak.server.http.HttpException;
 import org.nunatak.server.http.HttpExchange;
 import org.nunatak.server.http.MediaTypes;
@@ -85,6 +87,7 @@ public record SparqlRoutes(
     String query = parameters.get("query");
     if (query == null) {
       parameters.checkNames(QUERY_PARAMETERS);
+      exchange.requireRoleOnSomeGraph(Role.READ);
       ServiceDescription.sendDescription(exchange);
     } else {
       executeQuery(exchange, query);
@@ -130,11 +133,14 @@ public record SparqlRoutes(
     CompletableFuture<?> result;
     try {
       timeResolver.resolveParameter(exchange.getParameters(), "snapshot");
+      GrantPrediction prediction = exchange.getGrantPrediction();
+      GraphAccess access = prediction != null ? prediction.access() : exchange.getAccess();
       result =
           startQuery(
               exchange,
               text,
-              createOptions(exchange, registration, "default-graph-uri", "named-graph-uri"));
+              createOptions(
+                  exchange, access, registration, "default-graph-uri", "named-graph-uri"));
     } catch (IOException | RuntimeException | Error failure) {
       registration.close();
       throw failure;
@@ -160,9 +166,46 @@ public record SparqlRoutes(
         throw new HttpException(400, "parameter explain must be plan or analyze");
       }
       exchange.sendText(
-          "text/plain", service.explainQuery(query, options, explain.equals("analyze")));
+          "text/plain",
+          service.explainQuery(
+              query, options.withAccess(exchange.getAccess()), explain.equals("analyze")));
       return CompletableFuture.completedFuture(null);
     }
+    GrantPrediction prediction = exchange.getGrantPrediction();
+    // A call of another endpoint cannot be withheld like a result.
+    return prediction == null || query.hasService()
+        ? runQuery(exchange, query, options.withAccess(exchange.getAccess()))
+        : runWithPrediction(exchange, query, options, prediction);
+  }
+
+  /** Withholds the result or failure, and runs the query again if the prediction was wrong. */
+  private CompletableFuture<Void> runWithPrediction(
+      HttpExchange exchange,
+      ParsedQuery query,
+      RequestOptions options,
+      GrantPrediction prediction) {
+    CompletableFuture<Void> result =
+        CompletableFuture.completedFuture(options)
+            .thenCompose(_ -> runQuery(exchange, query, options));
+    return result
+        .handle((_, _) -> prediction)
+        .thenCompose(GrantPrediction::isConfirmed)
+        .thenCompose(isConfirmed ->
+            isConfirmed
+                ? result
+                : prediction
+                    .isConfirmed()
+                    .thenComposeAsync(
+                        _ -> {
+                          exchange.discardResponseBody();
+                          return runQuery(
+                              exchange, query, options.withAccess(exchange.getAccess()));
+                        },
+                        Thread::startVirtualThread));
+  }
+
+  private CompletableFuture<Void> runQuery(
+      HttpExchange exchange, ParsedQuery query, RequestOptions options) {
     ResultResponse response = new ResultResponse(exchange, query.getForm(), timelines::toTimestamp);
 
     Speculation speculation =
@@ -245,7 +288,8 @@ public record SparqlRoutes(
 
   private RequestOptions createUpdateOptions(
       HttpExchange exchange, RunningRequests.Registration registration) {
-    return createOptions(exchange, registration, "using-graph-uri", "using-named-graph-uri");
+    return createOptions(
+        exchange, exchange.getAccess(), registration, "using-graph-uri", "using-named-graph-uri");
   }
 
   private void recordLatency(HttpExchange exchange, Deadline deadline) {
@@ -256,12 +300,14 @@ public record SparqlRoutes(
 
   private RequestOptions createOptions(
       HttpExchange exchange,
+      GraphAccess access,
       RunningRequests.Registration registration,
       String defaultGraphParameter,
       String namedGraphParameter) {
     return ProtocolOptions.createOptions(
         timelines,
         exchange,
+        access,
         registration.getDeadline(),
         readGraphIris(exchange, defaultGraphParameter),
         readGraphIris(exchange, namedGraphParameter),

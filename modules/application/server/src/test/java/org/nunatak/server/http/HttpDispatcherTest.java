@@ -78,6 +78,7 @@ class HttpDispatcherTest {
   @ParameterizedTest
   @CsvSource({
     "INVALID_INPUT,400",
+    "FORBIDDEN,403",
     "CONFLICT,409",
     "SNAPSHOT_COLLECTED,410",
     "LIMIT_EXCEEDED,413",

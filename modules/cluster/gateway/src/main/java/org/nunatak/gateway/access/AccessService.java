@@ -17,14 +17,12 @@ import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
 
 /** Reads and changes the cluster's {@link AccessRules}. Thread-safe. */
-public record AccessService(GatewayContext context, SnapshotService snapshots) {
+public record AccessService(GatewayContext context, SnapshotService snapshots)
+    implements RuleSource {
   /** Every checkpoint of the log and of a replica repeats the rules. */
   private static final int RULE_BYTE_LIMIT = 512 << 10;
 
-  /**
-   * Returns rules that include every change that was acknowledged before {@code ticket} was taken.
-   * They are confirmed like a snapshot, so a node that is cut off fails and grants nothing.
-   */
+  @Override
   public CompletableFuture<AccessRules> requestRules(long ticket, Duration timeout) {
     return snapshots
         .requestTimestamp(ticket, timeout)
@@ -36,8 +34,13 @@ public record AccessService(GatewayContext context, SnapshotService snapshots) {
 
   private CompletableFuture<AccessRules> readRules(long snapshot, Duration timeout) {
     return context.replica().getAppliedPosition() >= snapshot
-        ? CompletableFuture.completedFuture(context.getState().getMetadata().getAccessRules())
+        ? CompletableFuture.completedFuture(getLocalRules())
         : context.leader().call(LeaderMethods.GET_ACCESS_RULES, snapshot, timeout);
+  }
+
+  @Override
+  public AccessRules getLocalRules() {
+    return context.getState().getMetadata().getAccessRules();
   }
 
   /** Returns the current rules. Blocks. */

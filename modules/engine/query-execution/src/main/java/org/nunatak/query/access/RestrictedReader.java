@@ -3,6 +3,7 @@ package org.nunatak.query.access;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.access.GraphFilter;
+import org.nunatak.query.table.Buffers;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.KeyInterval;
@@ -20,9 +21,11 @@ final class RestrictedReader implements RowReader {
   /** The arrays of {@link #buffers} that the current read fills. */
   private final long[] @Nullable [] readColumns = new long[IndexOrder.COLUMN_COUNT][];
 
-  private long[][] buffers = new long[IndexOrder.COLUMN_COUNT][0];
-  private int[] bufferedPrefixIndexes = new int[0];
-  private int[] selectedRows = new int[0];
+  private final long[][] buffers = {
+    Buffers.NO_LONGS, Buffers.NO_LONGS, Buffers.NO_LONGS, Buffers.NO_LONGS
+  };
+  private int[] bufferedPrefixIndexes = Buffers.NO_INTS;
+  private int[] selectedRows = Buffers.NO_INTS;
 
   /** The graph of each prefix, if the prefixes of the current read include that column. */
   private long @Nullable [] prefixGraphs;
@@ -91,12 +94,15 @@ final class RestrictedReader implements RowReader {
             ? Math.min(missingRowCount, Math.max(INITIAL_ROW_CAPACITY, selectedRows.length))
             : Math.min(2 * lastRowCount, MAX_ROW_CAPACITY);
     if (limit > selectedRows.length) {
-      buffers = new long[IndexOrder.COLUMN_COUNT][limit];
+
       bufferedPrefixIndexes = new int[limit];
       selectedRows = new int[limit];
     }
     for (int column = 0; column < readColumns.length; column++) {
       boolean isRead = columns[column] != null || (column == graphColumn && prefixGraphs == null);
+      if ((isRead || column == graphColumn) && buffers[column].length < limit) {
+        buffers[column] = new long[limit];
+      }
       readColumns[column] = isRead ? buffers[column] : null;
     }
     lastRowCount = base.readRows(readColumns, bufferedPrefixIndexes, limit);
