@@ -1,19 +1,23 @@
 package org.nunatak.readcopy;
 
-import com.google.common.collect.Maps;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.context.Column;
@@ -33,19 +37,25 @@ import org.nunatak.storage.segment.Segment;
 import org.nunatak.term.TermIds;
 
 /**
- * Fetches the terms of the planned columns. Each pass scans the copied statements that are newer
- * than the previous one, and makes a generation of files. A pass that starts earlier replaces
- * generations, which keeps their number logarithmic and drops the terms of retracted statements.
- * Confined to the copy loop.
+ * Fetches the terms of the planned columns. Each pass scans the copied statements of one column
+ * that are newer than its previous pass, and makes a generation of files with the terms that no
+ * file has. A pass that starts earlier replaces generations, which keeps their number logarithmic
+ * and drops the terms of retracted statements. Confined to the copy loop.
  */
 final class ColumnTermFetcher {
-  private static final Duration PASS_INTERVAL = Duration.ofSeconds(10);
+  /** A pass makes a call and a file for each range of the lexicon, however few terms are new. */
+  private static final Duration PASS_INTERVAL = Duration.ofMinutes(1);
+
   private static final Duration FETCH_TIMEOUT = Duration.ofMinutes(1);
-  private static final int MAX_FETCH_COUNT = 4;
   private static final int SCAN_BYTES = 1 << 20;
 
-  /** Files that, with the earlier generations, have each column's terms through its timestamp. */
-  private record Generation(Map<Column, Long> timestamps, List<ColumnTerms.SubsetFile> files) {
+  /** A term is fetched again only into a generation that is this many times as large. */
+  private static final int MERGE_FACTOR = 3;
+
+  /**
+   * Files that, with the column's earlier generations, have its terms through {@code timestamp}.
+   */
+  private record Generation(long timestamp, List<ColumnTerms.SubsetFile> files) {
     long getByteCount() {
       return files.stream().mapToLong(ColumnTerms.SubsetFile::byteCount).sum();
     }
@@ -62,7 +72,12 @@ final class ColumnTermFetcher {
   private final WorkAccount workAccount;
   private final FailureDelay failureDelay;
   private final MemoryAccount memory;
-  private final List<Generation> generations = new ArrayList<>();
+  private final Map<Column, List<Generation>> generationsByColumn = new TreeMap<>();
+  private final Set<Column> dueColumns = new LinkedHashSet<>();
+
+  /** The columns that may have shared terms with a dropped one, and need a scan of all rows. */
+  private final Set<Column> incompleteColumns = new TreeSet<>();
+
   private List<Column> columns = List.of();
   private @Nullable Pass pass;
   private long nextPassNanos;
@@ -88,11 +103,12 @@ final class ColumnTermFetcher {
 
   void setPlan(CopyPlan plan) {
     columns = plan.columns().stream().filter(Column::hasTerms).toList();
+    columns.stream().filter(column -> !hasFetched(column)).forEach(dueColumns::add);
   }
 
   /** Returns whether a pass has fetched all terms of {@code column} that fit the budget. */
   boolean hasFetched(Column column) {
-    return getTimestamps(generations.size()).containsKey(column);
+    return generationsByColumn.containsKey(column);
   }
 
   /**
@@ -101,7 +117,7 @@ final class ColumnTermFetcher {
    */
   boolean releaseBytes(long byteCount) {
     long releasedBytes = 0;
-    for (Generation generation : generations) {
+    for (Generation generation : Iterables.concat(generationsByColumn.values())) {
       while (releasedBytes < byteCount && !generation.files().isEmpty()) {
         ColumnTerms.SubsetFile file = generation.files().removeLast();
         releasedBytes += file.byteCount();
@@ -111,6 +127,13 @@ final class ColumnTermFetcher {
     return releasedBytes > 0;
   }
 
+  /** Returns the timestamp after which the next passes look for new statements. */
+  long getScannedTimestamp() {
+    return generationsByColumn.values().stream()
+        .mapToLong(generations -> generations.getLast().timestamp())
+        .reduce(pass == null ? Long.MAX_VALUE : pass.generation.timestamp(), Math::min);
+  }
+
   void requestPass() {
     nextPassNanos = context.loop().getNanoTime();
   }
@@ -118,79 +141,82 @@ final class ColumnTermFetcher {
   void startFetches() {
     if (pass != null) {
       pass.startFetches();
-    } else if (!columns.containsAll(getTimestamps(generations.size()).keySet())) {
-      deleteGenerations(0);
-    } else if (!columns.isEmpty()
-        && (context.loop().getNanoTime() - nextPassNanos >= 0
-            || !columns.stream().allMatch(this::hasFetched))) {
-      startPass();
+      return;
     }
-  }
-
-  private void startPass() {
-    int keptCount = countKeptGenerations();
-    List<Scan> scans = new ArrayList<>();
-    for (Column column : columns) {
-      boolean isByObject =
-          statements.servesColumn(new Column(column.predicate(), Column.Kind.BY_OBJECT));
-      if (!isByObject
-          && !statements.servesColumn(new Column(column.predicate(), Column.Kind.BY_SUBJECT))) {
-        return;
+    for (Column column : List.copyOf(generationsByColumn.keySet())) {
+      if (!columns.contains(column)) {
+        deleteGenerations(requireNonNull(generationsByColumn.remove(column)));
+        incompleteColumns.addAll(columns);
+        requestPass();
       }
-      scans.add(
-          new Scan(
-              Column.createSpan(
-                  isByObject ? Keyspace.POS : Keyspace.of(ColumnRead.PSO_ORDER),
-                  column.predicate()),
-              isByObject == (column.kind() == Column.Kind.OBJECT_TERMS) ? 1 : 2,
-              getTimestamps(keptCount).getOrDefault(column, 0L)));
     }
-    nextPassNanos = context.loop().getNanoTime() + PASS_INTERVAL.toNanos();
-    scans.removeIf(scan -> scan.afterTimestamp() >= statements.getPosition());
-    if (!scans.isEmpty()) {
-      pass = new Pass(scans, keptCount);
-      pass.startScan(0);
+    long nowNanos = context.loop().getNanoTime();
+    if (nowNanos - nextPassNanos >= 0) {
+      nextPassNanos = nowNanos + PASS_INTERVAL.toNanos();
+      dueColumns.addAll(columns);
     }
+    dueColumns.retainAll(columns);
+    dueColumns.stream()
+        .filter(column ->
+            servesStatements(column, Column.Kind.BY_OBJECT)
+                || servesStatements(column, Column.Kind.BY_SUBJECT))
+        .findFirst()
+        .ifPresent(this::startPass);
   }
 
-  /** Replaces the newest generations while they are of similar size, and fit the budget twice. */
-  private int countKeptGenerations() {
+  private boolean servesStatements(Column column, Column.Kind kind) {
+    return statements.servesColumn(new Column(column.predicate(), kind));
+  }
+
+  private void startPass(Column column) {
+    dueColumns.remove(column);
+    List<Generation> generations = generationsByColumn.getOrDefault(column, new ArrayList<>());
+    int keptCount = countKeptGenerations(generations);
+    boolean isByObject = servesStatements(column, Column.Kind.BY_OBJECT);
+    boolean scansAllRows = incompleteColumns.remove(column) || keptCount == 0;
+    Scan scan =
+        new Scan(
+            Column.createSpan(
+                isByObject ? Keyspace.POS : Keyspace.of(ColumnRead.PSO_ORDER), column.predicate()),
+            isByObject == (column.kind() == Column.Kind.OBJECT_TERMS) ? 1 : 2,
+            scansAllRows ? 0 : generations.get(keptCount - 1).timestamp());
+    pass = new Pass(column, scan, generations, keptCount);
+    pass.startScan(0);
+  }
+
+  /** Replaces the newest generations if they are of similar size, and fit the budget twice. */
+  private int countKeptGenerations(List<Generation> generations) {
     int keptCount = generations.size();
-    long newerBytes = generations.isEmpty() ? 0 : generations.getLast().getByteCount();
-    for (int index = generations.size() - 2; index >= 0; index--) {
+    long totalBytes = 0;
+    long maxBytes = 0;
+    for (int index = generations.size() - 1; index >= 0; index--) {
       long byteCount = generations.get(index).getByteCount();
-      if (byteCount > 2 * newerBytes || !budget.hasRoom(byteCount + newerBytes)) {
-        break;
+      totalBytes += byteCount;
+      maxBytes = Math.max(maxBytes, byteCount);
+      if (totalBytes > MERGE_FACTOR * maxBytes && budget.hasRoom(totalBytes)) {
+        keptCount = index;
       }
-      newerBytes += byteCount;
-      keptCount = index;
     }
     return keptCount;
   }
 
-  private Map<Column, Long> getTimestamps(int generationCount) {
-    return generationCount == 0 ? Map.of() : generations.get(generationCount - 1).timestamps();
+  private static List<ColumnTerms.SubsetFile> listFiles(List<Generation> generations) {
+    return generations.stream().flatMap(generation -> generation.files().stream()).toList();
   }
 
-  private List<ColumnTerms.SubsetFile> listFiles(int firstGeneration) {
-    return generations.stream()
-        .skip(firstGeneration)
-        .flatMap(generation -> generation.files().stream())
-        .toList();
-  }
-
-  private void deleteGenerations(int keptCount) {
-    List<ColumnTerms.SubsetFile> files = listFiles(keptCount);
-    generations.subList(keptCount, generations.size()).clear();
-    files.forEach(file -> terms.deleteFile(file, context.environment().getBackgroundExecutor()));
+  private void deleteGenerations(List<Generation> generations) {
+    listFiles(generations)
+        .forEach(file -> terms.deleteFile(file, context.environment().getBackgroundExecutor()));
+    generations.clear();
   }
 
   private final class Pass {
-    private final List<Scan> scans;
-    private final int keptCount;
-    private final long timestamp = statements.getPosition();
+    private final Column column;
+    private final Scan scan;
+    private final List<Generation> generations;
+    private final List<Generation> replacedGenerations;
     private final Generation generation =
-        new Generation(Maps.toMap(columns, _ -> timestamp), new ArrayList<>());
+        new Generation(statements.getPosition(), new ArrayList<>());
 
     /** Requests that have failed or were answered in part. */
     private final Deque<long[]> retries = new ArrayDeque<>();
@@ -201,28 +227,36 @@ final class ColumnTermFetcher {
     private int fetchCount;
     private boolean isOverBudget;
 
-    Pass(List<Scan> scans, int keptCount) {
-      this.scans = scans;
-      this.keptCount = keptCount;
+    /**
+     * Starts at random and moves on after each request, so that all replicas of the lexicon work.
+     */
+    private int nextShard = context.environment().getRandom().nextInt(TermIds.SHARD_COUNT);
+
+    Pass(Column column, Scan scan, List<Generation> generations, int keptCount) {
+      this.column = column;
+      this.scan = scan;
+      this.generations = generations;
+      replacedGenerations = generations.subList(keptCount, generations.size());
     }
 
     void startScan(int firstShard) {
       missingIds = null;
-      Set<ColumnTerms.SubsetFile> replacedFiles = Set.copyOf(listFiles(keptCount));
+      Set<ColumnTerms.SubsetFile> replacedFiles = Set.copyOf(listFiles(replacedGenerations));
       runInBackground(
           () -> {
             TermIdSet ids = new TermIdSet(firstShard, memory.getLimitBytes());
-            LongPredicate isMissing = id -> !terms.containsId(id, replacedFiles);
-            scans.forEach(scan -> visitIds(scan, id -> ids.addId(id, isMissing)));
+            visitIds(ids::addId);
+            terms.removeStoredIds(ids, replacedFiles);
             return ids;
           },
           ids -> {
             memory.forceSetBytes(ids.getByteCount());
             missingIds = ids;
+            startFetches();
           });
     }
 
-    private void visitIds(Scan scan, LongConsumer consumer) {
+    private void visitIds(LongConsumer consumer) {
       Span span = scan.span();
       Block block = new Block();
       for (Key start = span.getStart(); start.compareTo(span.getEnd()) < 0; ) {
@@ -251,14 +285,11 @@ final class ColumnTermFetcher {
       if (ids == null) {
         return;
       }
-      while (!isOverBudget && (!retries.isEmpty() || ids.findFirstShard() >= 0)) {
-        if (fetchCount == MAX_FETCH_COUNT || !canFetch()) {
+      while (!isOverBudget && (!retries.isEmpty() || ids.findNextShard(nextShard) >= 0)) {
+        if (fetchCount >= context.getFetchLimit() || !canFetch()) {
           return;
         }
-        startFetch(
-            retries.isEmpty()
-                ? ids.removeIds(findRangeEnd(ids.findFirstShard()), TermSubset.MAX_TERM_COUNT)
-                : retries.removeFirst());
+        startFetch(retries.isEmpty() ? removeNextIds(ids) : retries.removeFirst());
       }
       if (fetchCount > 0) {
         return;
@@ -270,13 +301,16 @@ final class ColumnTermFetcher {
       }
     }
 
-    private int findRangeEnd(int shard) {
-      return context
-          .getState()
-          .getRangeMap()
-          .findRange(Keyspace.LEXICON, Span.getShardKey(shard))
-          .span()
-          .getEndShard();
+    private long[] removeNextIds(TermIdSet ids) {
+      int shard = ids.findNextShard(nextShard);
+      nextShard =
+          context
+              .getState()
+              .getRangeMap()
+              .findRange(Keyspace.LEXICON, Span.getShardKey(shard))
+              .span()
+              .getEndShard();
+      return ids.removeIds(shard, nextShard, TermSubset.MAX_TERM_COUNT);
     }
 
     private void startFetch(long[] ids) {
@@ -314,7 +348,7 @@ final class ColumnTermFetcher {
       if (byteCount == 0) {
         return;
       }
-      if (!budget.tryReserve(byteCount)) {
+      if (!budget.tryReserveForTerms(byteCount)) {
         isOverBudget = true;
         return;
       }
@@ -335,11 +369,12 @@ final class ColumnTermFetcher {
     private void endPass() {
       pass = null;
       memory.forceSetBytes(0);
-      deleteGenerations(keptCount);
+      deleteGenerations(replacedGenerations);
       if (generation.files().isEmpty() && !generations.isEmpty()) {
         generation.files().addAll(generations.removeLast().files());
       }
       generations.add(generation);
+      generationsByColumn.put(column, generations);
     }
 
     private <T> void runInBackground(Supplier<T> task, Consumer<T> callback) {

@@ -1,6 +1,7 @@
 package org.nunatak.readcopy;
 
 import java.nio.ByteBuffer;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -32,6 +33,9 @@ final class ColumnTerms implements AutoCloseable {
       int firstShard,
       int lastShard,
       int byteCount) {}
+
+  /** The lookup of one ID takes about as long as a scan of this many bytes. */
+  private static final int LOOKUP_BYTES = 1024;
 
   private final Disk directory;
   private final List<List<SubsetFile>> filesByShard =
@@ -91,10 +95,26 @@ final class ColumnTerms implements AutoCloseable {
     return searchFiles(TermIds.getShard(id), file -> file.terms().copyTerm(id, target));
   }
 
-  /** Returns whether a file other than {@code ignoredFiles} has the minted {@code id}. */
-  boolean containsId(long id, Set<SubsetFile> ignoredFiles) {
-    return searchFiles(
-        TermIds.getShard(id), file -> file.terms().containsId(id) && !ignoredFiles.contains(file));
+  /** Removes those of {@code ids} that a file other than {@code ignoredFiles} has. Blocking. */
+  void removeStoredIds(TermIdSet ids, Set<SubsetFile> ignoredFiles) {
+    if (ids.countIds() * LOOKUP_BYTES <= byteCount.get()) {
+      ids.removeMatchingIds(id ->
+          searchFiles(
+              TermIds.getShard(id),
+              file -> file.terms().containsId(id) && !ignoredFiles.contains(file)));
+      return;
+    }
+    Set<SubsetFile> visitedFiles = new HashSet<>(ignoredFiles);
+    for (int shard = 0; shard < TermIds.SHARD_COUNT; shard++) {
+      searchFiles(
+          shard,
+          file -> {
+            if (visitedFiles.add(file)) {
+              file.terms().visitIds(ids::removeId);
+            }
+            return false;
+          });
+    }
   }
 
   /** Replaces each 0 in {@code ids} by the ID of that term, if a file has it. */

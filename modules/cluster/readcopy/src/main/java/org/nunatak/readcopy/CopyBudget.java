@@ -12,6 +12,8 @@ final class CopyBudget {
   /** Flushes of commits cannot wait, so they keep this part of the space beyond the data. */
   private static final int FLUSH_SHARE_DIVISOR = 4;
 
+  private static final int LOAD_SHARE_DIVISOR = 32;
+
   private final LongSupplier storedBytes;
 
   /** Includes replaced files that are not deleted yet, and the dropped rows of other files. */
@@ -40,6 +42,11 @@ final class CopyBudget {
   /** Returns whether {@link #tryReserve} would succeed. */
   boolean hasRoom(long byteCount) {
     return getUsedBytes() + byteCount <= limitBytes && hasDiskSpace(byteCount);
+  }
+
+  /** Like {@link #tryReserve}, but leaves room for the statements of a load. */
+  boolean tryReserveForTerms(long byteCount) {
+    return hasRoom(byteCount + limitBytes / LOAD_SHARE_DIVISOR) && tryReserve(byteCount);
   }
 
   /** Reserves room for data until it is released, by when it counts as stored or is deleted. */

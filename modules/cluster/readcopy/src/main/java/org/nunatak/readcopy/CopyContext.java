@@ -32,6 +32,20 @@ record CopyContext(
     int chunkBytes) {
   static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
 
+  /** A transfer holds up to 16 MiB, so the transfers of one fetcher take about 3% of the heap. */
+  private static final long HEAP_BYTES_PER_FETCH = 512 << 20;
+
+  private static final int MIN_FETCH_COUNT = 3;
+  private static final int MAX_FETCH_COUNT = 16;
+
+  /** Returns how many transfers a fetcher may run. Each source answers them on only one thread. */
+  int getFetchLimit() {
+    return Math.clamp(
+        environment.getMemory().getHeapBytes() / HEAP_BYTES_PER_FETCH,
+        MIN_FETCH_COUNT,
+        MAX_FETCH_COUNT);
+  }
+
   ClusterState getState() {
     return replica.getClusterState();
   }

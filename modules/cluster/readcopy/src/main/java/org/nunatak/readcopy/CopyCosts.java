@@ -10,6 +10,9 @@ final class CopyCosts {
   /** Receiving one log record and applying it to the copies. */
   static final double RECORD_NANOS = 35_000;
 
+  /** The upkeep per second of a copy without commits. */
+  static final double IDLE_NANOS = 50 * RECORD_NANOS;
+
   /** Copying one byte, on both nodes. */
   private static final double BYTE_NANOS = 20;
 

@@ -2,6 +2,8 @@ package org.nunatak.readcopy;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.nunatak.gateway.cache.TermCache;
@@ -41,6 +43,9 @@ final class CopySession implements AutoCloseable {
   /** Longer than a stream of the log, which keeps the filter with which it began. */
   private static final Duration FILTER_CHANGE_DELAY = Duration.ofMillis(500);
 
+  /** Most gaps close sooner than their node's routes could be withdrawn and restored. */
+  private static final Duration GAP_GRACE_PERIOD = Duration.ofSeconds(5);
+
   final StatementCopies statements;
   final ColumnTerms columnTerms;
   final TermFileSet termFiles;
@@ -60,6 +65,7 @@ final class CopySession implements AutoCloseable {
   /** The end of the newest part of the log that the replica has passed on, or left out. */
   private volatile long offeredPosition;
 
+  private final Map<Column, Long> completeNanosByColumn = new TreeMap<>();
   private CopyPlan plan = CopyPlan.EMPTY;
   private long filterChangeNanos;
   private final DecayingSum appliedRecords = new DecayingSum(Duration.ofMinutes(1));
@@ -126,13 +132,21 @@ final class CopySession implements AutoCloseable {
     return (long) appliedRecords.getRatePerSecond(context.loop().getNanoTime());
   }
 
+  /** Returns the columns that are complete, or were so within {@link #GAP_GRACE_PERIOD}. */
   List<Column> listServedColumns() {
-    return plan.columns().stream()
-        .filter(column ->
-            column.hasTerms()
-                ? columnTermFetcher.hasFetched(column)
-                : statements.servesColumn(column))
-        .toList();
+    long nowNanos = context.loop().getNanoTime();
+    plan.columns().stream()
+        .filter(this::isComplete)
+        .forEach(column -> completeNanosByColumn.put(column, nowNanos));
+    completeNanosByColumn.keySet().retainAll(plan.columns());
+    completeNanosByColumn.values().removeIf(nanos -> nowNanos - nanos > GAP_GRACE_PERIOD.toNanos());
+    return List.copyOf(completeNanosByColumn.keySet());
+  }
+
+  private boolean isComplete(Column column) {
+    return column.hasTerms()
+        ? columnTermFetcher.hasFetched(column)
+        : statements.servesColumn(column);
   }
 
   /** See {@link LoadPrefetcher#addLoad}. */
@@ -160,7 +174,7 @@ final class CopySession implements AutoCloseable {
 
   /** Returns whether statements or columns of the last plan are still being fetched. */
   boolean isFilling() {
-    return !versionFetcher.isComplete() || !listServedColumns().equals(plan.columns());
+    return !versionFetcher.isComplete() || !plan.columns().stream().allMatch(this::isComplete);
   }
 
   @Override
@@ -222,7 +236,7 @@ final class CopySession implements AutoCloseable {
     if (queuedBytes.get() == 0) {
       statements.skipTo(position);
     }
-    statements.tick();
+    statements.tick(columnTermFetcher.getScannedTimestamp());
 
     ClusterState state = context.getState();
     // The replica offers a record before it applies it, so the state is no newer than this.

@@ -94,6 +94,9 @@ final class CopySources {
     bootId = context.environment().getRandom().nextLong();
     Executor executor =
         MoreExecutors.newSequentialExecutor(context.environment().getBackgroundExecutor());
+    // The coordinator waits for the slowest measurement, which must not queue behind transfers.
+    Executor measurementExecutor =
+        MoreExecutors.newSequentialExecutor(context.environment().getBackgroundExecutor());
     versions =
         reader.register(
             RpcMethod.ofBulk("copy.readVersions", VersionRequest.class, Versions.class),
@@ -102,7 +105,7 @@ final class CopySources {
     sizes =
         reader.register(
             RpcMethod.ofBulk("copy.measureSpans", Empty.class, Sizes.class),
-            executor,
+            measurementExecutor,
             (read, spans, _) ->
                 new Sizes(spans.stream().map(span -> measureSpan(read, span)).toList()));
     terms =
@@ -113,7 +116,7 @@ final class CopySources {
     termLengths =
         reader.register(
             RpcMethod.ofBulk("copy.measureTerms", long[].class, int[].class),
-            executor,
+            measurementExecutor,
             (read, _, ids) -> measureTerms(read.getLexicon(), ids));
     Transport transport = context.transport();
     transport.register(

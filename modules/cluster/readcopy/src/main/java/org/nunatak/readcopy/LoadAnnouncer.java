@@ -23,6 +23,9 @@ final class LoadAnnouncer {
   /** The head start is at most this multiple of the time that staging the load has taken. */
   private static final int HEAD_START_FACTOR = 2;
 
+  /** The fetches of a small load take a few round trips, however briefly it has staged. */
+  private static final Duration MIN_HEAD_START = Duration.ofSeconds(2);
+
   private static final Duration MAX_HEAD_START = Duration.ofMinutes(6);
   private static final RpcMethod<LogRecord.Publish, Empty> PREFETCH_LOAD =
       RpcMethod.ofBulk("copy.prefetchLoad", LogRecord.Publish.class, Empty.class);
@@ -40,10 +43,7 @@ final class LoadAnnouncer {
     context.transport().register(PREFETCH_LOAD, context.loop(), prefetch);
   }
 
-  /**
-   * Notes when loads begin, and stops waiting for failed nodes. A load that ends between two calls
-   * gets no head start.
-   */
+  /** Notes when loads begin, and stops waiting for failed nodes. */
   void observeLoads() {
     for (Prefetch prefetch : prefetches) {
       if (context.leaderTracker().isSuspected(prefetch.nodeId())) {
@@ -60,16 +60,22 @@ final class LoadAnnouncer {
             load -> startNanosByLoadId.putIfAbsent(load.loadId(), context.loop().getNanoTime()));
   }
 
-  /** See {@link ReadCopies#announceLoad}. */
-  CompletableFuture<Void> announceLoad(LogRecord.Publish publish) {
-    Long startNanos = startNanosByLoadId.get(publish.loadId());
-    if (startNanos == null) {
+  /**
+   * See {@link ReadCopies#announceLoad}. Unless {@code expectsCopies}, a load that has begun since
+   * the last {@link #observeLoads} is not announced.
+   */
+  CompletableFuture<Void> announceLoad(LogRecord.Publish publish, boolean expectsCopies) {
+    long nowNanos = context.loop().getNanoTime();
+    long stagingNanos = nowNanos - startNanosByLoadId.getOrDefault(publish.loadId(), nowNanos);
+    Duration headStart =
+        Duration.ofNanos(
+            Math.clamp(
+                HEAD_START_FACTOR * stagingNanos,
+                expectsCopies ? MIN_HEAD_START.toNanos() : 0,
+                MAX_HEAD_START.toNanos()));
+    if (headStart.isZero()) {
       return CompletableFuture.completedFuture(null);
     }
-    Duration headStart =
-        Comparators.min(
-            Duration.ofNanos((context.loop().getNanoTime() - startNanos) * HEAD_START_FACTOR + 1),
-            MAX_HEAD_START);
     List<CompletableFuture<Empty>> answers =
         context.getState().getNodes().stream()
             .filter(node ->

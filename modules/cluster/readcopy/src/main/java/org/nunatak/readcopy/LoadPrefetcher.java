@@ -27,7 +27,6 @@ import org.nunatak.storage.staging.DetachedRun;
  * serving then. Confined to the copy loop.
  */
 final class LoadPrefetcher implements AutoCloseable {
-  private static final int MAX_FETCH_COUNT = 3;
 
   /** The rows that {@code sourceId} had sealed for {@code span}. */
   private record Piece(Layer layer, Span span, long sourceId, DetachedRun run, long byteCount) {}
@@ -130,7 +129,7 @@ final class LoadPrefetcher implements AutoCloseable {
     loadsById
         .values()
         .forEach(load -> {
-          while (load.fetchCount < MAX_FETCH_COUNT
+          while (load.fetchCount < context.getFetchLimit()
               && !load.missingSpans.isEmpty()
               && workAccount.getDelayNanos() == 0) {
             startFetch(load, load.missingSpans.removeFirst());

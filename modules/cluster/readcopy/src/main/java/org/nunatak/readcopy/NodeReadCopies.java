@@ -118,8 +118,9 @@ public final class NodeReadCopies implements ReadCopies {
   }
 
   @Override
-  public List<Long> findHolders(long shapeKey) {
-    List<Long> nodeIds = isSelfSufficient ? List.of() : profiles.findHolders(shapeKey);
+  public List<Long> findHolders(long shapeKey, Supplier<List<Column>> expectedColumns) {
+    List<Long> nodeIds =
+        isSelfSufficient ? List.of() : profiles.getRoutes().findHolders(shapeKey, expectedColumns);
     if (!nodeIds.isEmpty()) {
       // The query makes no lookup here, but a whole copy would save its forwarding.
       wholeCopyPolicy.recordLookup(IndexOrder.SPO);
@@ -199,7 +200,7 @@ public final class NodeReadCopies implements ReadCopies {
 
   @Override
   public CompletableFuture<Void> announceLoad(LogRecord.Publish publish) {
-    return loadAnnouncer.announceLoad(publish);
+    return loadAnnouncer.announceLoad(publish, session != null || !profiles.getRoutes().isEmpty());
   }
 
   @Override
@@ -237,6 +238,7 @@ public final class NodeReadCopies implements ReadCopies {
     if (!storesEverything) {
       profiles.sendReport(
           new ProfileMessages.Holdings(
+              context.getZone(),
               profileBytes,
               profiles.getAssignment(),
               servedColumns,

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.context.Column;
 import org.nunatak.protocol.ClusterState;
@@ -46,7 +45,7 @@ final class ProfileClient {
 
   private final CopyContext context;
   private final Map<Long, Totals> totalsByShape = new ConcurrentHashMap<>();
-  private volatile Map<Long, List<Long>> holdersByShape = Map.of();
+  private volatile RouteTable routes = new RouteTable(ProfileMessages.Routes.NONE);
   private ProfileMessages.Assignment assignment = ProfileMessages.Assignment.NONE;
   private List<Long> bytesByKeyspace = List.of();
   private long routeVersion;
@@ -72,8 +71,8 @@ final class ProfileClient {
   }
 
   /** Thread-safe. */
-  List<Long> findHolders(long shapeKey) {
-    return holdersByShape.getOrDefault(shapeKey, List.of());
+  RouteTable getRoutes() {
+    return routes;
   }
 
   ProfileMessages.Assignment getAssignment() {
@@ -124,11 +123,7 @@ final class ProfileClient {
     }
     if (reply.routeVersion() != routeVersion) {
       routeVersion = reply.routeVersion();
-      holdersByShape =
-          reply.routes().stream()
-              .collect(
-                  Collectors.toMap(
-                      ProfileMessages.Route::shapeKey, ProfileMessages.Route::nodeIds));
+      routes = new RouteTable(reply.routes());
     }
   }
 

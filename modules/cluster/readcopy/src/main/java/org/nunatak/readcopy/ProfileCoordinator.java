@@ -33,7 +33,7 @@ final class ProfileCoordinator {
   private List<String> loggedProfiles = List.of();
 
   /** Null until the first plan. */
-  private @Nullable List<ProfileMessages.Route> routes;
+  private ProfileMessages.@Nullable Routes routes;
 
   private long routeVersion;
 
@@ -74,7 +74,7 @@ final class ProfileCoordinator {
         loggedProfiles = planner.describeProfiles();
         LOGGER.info("the profiles of read copies are: {}", String.join("; ", loggedProfiles));
       }
-      List<ProfileMessages.Route> newRoutes = planner.listRoutes();
+      ProfileMessages.Routes newRoutes = planner.listRoutes(nowNanos);
       if (!newRoutes.equals(routes)) {
         routes = newRoutes;
         routeVersion = context.environment().getRandom().nextLong();
@@ -99,7 +99,9 @@ final class ProfileCoordinator {
     return new ProfileMessages.Reply(
         planner.getAssignment(report.nodeId()),
         routes == null ? report.routeVersion() : routeVersion,
-        routes == null || report.routeVersion() == routeVersion ? List.of() : routes,
+        routes == null || report.routeVersion() == routeVersion
+            ? ProfileMessages.Routes.NONE
+            : routes,
         sizes.getBytesByKeyspace());
   }
 }

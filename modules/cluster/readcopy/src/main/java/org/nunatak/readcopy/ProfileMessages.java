@@ -25,7 +25,11 @@ final class ProfileMessages {
    * @param recordsPerSecond the log records that its copies apply
    */
   record Holdings(
-      long budgetBytes, Assignment assignment, List<Column> servedColumns, long recordsPerSecond) {}
+      String zone,
+      long budgetBytes,
+      Assignment assignment,
+      List<Column> servedColumns,
+      long recordsPerSecond) {}
 
   record Report(
       long nodeId,
@@ -34,7 +38,15 @@ final class ProfileMessages {
       boolean needsSizes,
       long routeVersion) {}
 
-  record Route(long shapeKey, List<Long> nodeIds) {}
+  /** Nodes that serve the same columns. */
+  record HolderGroup(List<Column> columns, List<Long> nodeIds) {}
+
+  record Route(long shapeKey, List<Integer> groupIndexes) {}
+
+  /** All holders, and the groups of them that each frequent shape goes to. */
+  record Routes(List<HolderGroup> groups, List<Route> shapeRoutes) {
+    static final Routes NONE = new Routes(List.of(), List.of());
+  }
 
   /**
    * The coordinator's answer.
@@ -43,7 +55,7 @@ final class ProfileMessages {
    * @param bytesByKeyspace empty while the sizes are not measured
    */
   record Reply(
-      Assignment assignment, long routeVersion, List<Route> routes, List<Long> bytesByKeyspace) {}
+      Assignment assignment, long routeVersion, Routes routes, List<Long> bytesByKeyspace) {}
 
   private ProfileMessages() {}
 }

@@ -10,7 +10,18 @@ final class ShapeDemand {
   private static final Duration SHORT_LIFETIME = Duration.ofSeconds(10);
   private static final Duration LONG_LIFETIME = Duration.ofMinutes(5);
 
-  /** The work of a query beside its execution: the call, its parsing and its snapshot. */
+  private static final Duration DURATION_LIFETIME = Duration.ofSeconds(30);
+  private static final double MIN_RATE = 0.01;
+
+  /**
+   * The estimate of the execution time starts from this many queries of {@link #PRIOR_NANOS},
+   * because the first ones run before their code is compiled.
+   */
+  private static final double PRIOR_QUERY_COUNT = 20_000;
+
+  private static final double PRIOR_NANOS = 1_000_000;
+
+  /** The work of a query beside its execution: the call and its parsing. */
   private static final double QUERY_OVERHEAD_NANOS = 500_000;
 
   /** Assumed for a shape that has only been seen on nodes with its columns. */
@@ -28,9 +39,11 @@ final class ShapeDemand {
   private final DecayingSum remoteCalls = new DecayingSum(LONG_LIFETIME);
   private final DecayingSum holderQueries = new DecayingSum(LONG_LIFETIME);
   private final DecayingSum holderCalls = new DecayingSum(LONG_LIFETIME);
-  private final DecayingSum holderNanos = new DecayingSum(LONG_LIFETIME);
+  private final DecayingSum timedQueries = new DecayingSum(DURATION_LIFETIME);
+  private final DecayingSum holderNanos = new DecayingSum(DURATION_LIFETIME);
+  private int columnCountAtPlacement;
   private double callsPerQuery = DEFAULT_CALL_COUNT;
-  private double nanosPerQuery;
+  private double nanosPerQuery = PRIOR_NANOS;
   private double holderCallsPerQuery;
 
   ShapeDemand(long key) {
@@ -46,7 +59,10 @@ final class ShapeDemand {
     if (servedColumns.containsAll(placedColumns.isEmpty() ? columns : placedColumns)) {
       holderQueries.addValue(queryCount, nowNanos);
       holderNanos.addValue((double) demand.elapsedNanos(), nowNanos);
-      nanosPerQuery = holderNanos.getSum(nowNanos) / holderQueries.getSum(nowNanos);
+      timedQueries.addValue(queryCount, nowNanos);
+      nanosPerQuery =
+          (holderNanos.getSum(nowNanos) + PRIOR_QUERY_COUNT * PRIOR_NANOS)
+              / (timedQueries.getSum(nowNanos) + PRIOR_QUERY_COUNT);
       holderCalls.addValue((double) demand.callCount(), nowNanos);
       holderCallsPerQuery = holderCalls.getSum(nowNanos) / holderQueries.getSum(nowNanos);
     } else {
@@ -71,8 +87,31 @@ final class ShapeDemand {
         * CopyCosts.CALL_NANOS;
   }
 
-  /** Returns the time per second that the queries take on nodes with their columns. */
-  double getWorkNanos(long nowNanos) {
-    return getRate(nowNanos) * (QUERY_OVERHEAD_NANOS + nanosPerQuery);
+  /** Returns the time that one query takes on a node with its columns. */
+  double getQueryNanos() {
+    return QUERY_OVERHEAD_NANOS + nanosPerQuery;
+  }
+
+  /** Returns queries per second. It follows both a rise and a fall within seconds. */
+  double getRecentRate(long nowNanos) {
+    return recentQueries.getRatePerSecond(nowNanos);
+  }
+
+  /** Returns the number of queries in the last few minutes. */
+  double countQueries(long nowNanos) {
+    return queries.getSum(nowNanos);
+  }
+
+  boolean hasExpired(long nowNanos) {
+    return getRate(nowNanos) < MIN_RATE;
+  }
+
+  void setPlacedColumns(Set<Column> newColumns) {
+    placedColumns = new TreeSet<>(newColumns);
+    columnCountAtPlacement = columns.size();
+  }
+
+  boolean hasGainedColumns() {
+    return columns.size() > columnCountAtPlacement;
   }
 }

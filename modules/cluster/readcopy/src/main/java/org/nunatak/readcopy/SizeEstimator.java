@@ -1,6 +1,7 @@
 package org.nunatak.readcopy;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import com.google.common.primitives.Longs;
 import java.time.Duration;
 import java.util.Arrays;
@@ -38,7 +39,7 @@ final class SizeEstimator {
 
   private final CopyContext context;
   private final CopySources sources;
-  private Map<Column, Long> bytesByColumn = Map.of();
+  private Map<Column, Long> bytesByColumn = new HashMap<>();
   private List<Long> bytesByKeyspace = List.of();
   private boolean isMeasuring;
   private long nextMeasurementNanos;
@@ -57,22 +58,25 @@ final class SizeEstimator {
     return bytesByKeyspace;
   }
 
-  /** Starts a measurement if the last one is old or lacks one of {@code columns}. */
+  /** Measures those of {@code columns} that have no size, or everything if the sizes are old. */
   void updateSizes(Set<Column> columns) {
     long nowNanos = context.loop().getNanoTime();
-    if (isMeasuring
-        || (nowNanos - nextMeasurementNanos < 0 && bytesByColumn.keySet().containsAll(columns))) {
+    boolean isRefresh = nowNanos - nextMeasurementNanos >= 0;
+    Set<Column> measuredColumns =
+        isRefresh ? columns : Sets.difference(columns, bytesByColumn.keySet());
+    if (isMeasuring || (!isRefresh && measuredColumns.isEmpty())) {
       return;
     }
     isMeasuring = true;
     List<Span> predicateSpans =
-        columns.stream()
+        measuredColumns.stream()
             .map(Column::predicate)
             .distinct()
             .sorted()
             .map(predicate -> Column.createSpan(Keyspace.POS, predicate))
             .toList();
-    CompletableFuture<List<CopySources.SpanSize>> keyspaces = measureSpans(SpanSet.ALL.getSpans());
+    CompletableFuture<List<CopySources.SpanSize>> keyspaces =
+        measureSpans(isRefresh ? SpanSet.ALL.getSpans() : List.of());
     CompletableFuture<Map<Column, Long>> estimates =
         measureSpans(predicateSpans)
             .thenComposeAsync(
@@ -85,6 +89,11 @@ final class SizeEstimator {
         CompletableFuture.allOf(keyspaces, estimates),
         context.loop(),
         _ -> {
+          isMeasuring = false;
+          if (!isRefresh) {
+            bytesByColumn.putAll(estimates.join());
+            return;
+          }
           long[] byteCounts = new long[Keyspace.values().length];
           keyspaces
               .join()
@@ -92,7 +101,6 @@ final class SizeEstimator {
           bytesByKeyspace = Longs.asList(byteCounts);
           bytesByColumn = estimates.join();
           nextMeasurementNanos = nowNanos + MEASUREMENT_INTERVAL.toNanos();
-          isMeasuring = false;
         },
         _ -> isMeasuring = false);
   }

@@ -212,8 +212,24 @@ final class StatementCopies implements AutoCloseable {
         coverage.withStored(coverage.stored().add(spans)).addGaps(spans, 0, getPosition()));
   }
 
-  /** Adds a layer with those of {@code predicates} that no layer has. No SPO span may be stored. */
+  /**
+   * Merges the layers of columns, and adds one with those of {@code predicates} that they lack. It
+   * does nothing while one of them has a gap, because each layer scans the whole SPO order, and
+   * that of each load. No SPO span may be stored.
+   */
   void addSubjectPredicates(List<Long> predicates) {
+    List<Layer> layers = getCoverageByLayer().keySet().stream().filter(Layer::hasColumns).toList();
+    if (!layers.stream().allMatch(layer -> getCoverage(layer).gaps().isEmpty())) {
+      return;
+    }
+    if (layers.size() > 1) {
+      Map<Layer, Coverage> merged = new LinkedHashMap<>(getCoverageByLayer());
+      layers.forEach(merged::remove);
+      merged.put(
+          new Layer(layers.stream().flatMap(layer -> layer.predicates().stream()).toList()),
+          getCoverage(layers.getFirst()));
+      state = new State(getPosition(), state.watermark(), Contents.of(merged));
+    }
     List<Long> missing = new ArrayList<>(predicates);
     getCoverageByLayer().keySet().forEach(layer -> missing.removeAll(layer.predicates()));
     if (!missing.isEmpty()) {
@@ -271,8 +287,13 @@ final class StatementCopies implements AutoCloseable {
     setCoverage(layer, getCoverage(layer).removeGaps(part.span(), part::hasSameCause));
   }
 
-  /** Flushes the memtables and collects old versions. Throws if a read has found damage. */
-  void tick() {
+  /**
+   * Flushes the memtables and collects old versions. Throws if a read has found damage.
+   *
+   * @param maxWatermark compaction makes the timestamps up to the watermark equal, so a higher one
+   *     would make old versions look newer than this
+   */
+  void tick(long maxWatermark) {
     StoreDamage damage = store.findDamage();
     if (!damage.fileNames().isEmpty()) {
       throw new CorruptDataException(
@@ -290,7 +311,7 @@ final class StatementCopies implements AutoCloseable {
     // Collecting a retraction while a gap is open would resurrect the older add when it arrives.
     if (nowNanos - nextWatermarkNanos >= 0 && !hasGaps()) {
       raiseWatermark(nextWatermark);
-      store.setWatermark(nextWatermark);
+      store.setWatermark(Math.min(nextWatermark, maxWatermark));
       // Records that change no statement leave the current snapshot behind the position.
       nextWatermark = Math.min(getPosition(), context.leaderTracker().getKnownSnapshot());
       nextWatermarkNanos = nowNanos + HISTORY_DURATION.toNanos();

@@ -21,7 +21,6 @@ final class TermIdSet {
   private final long byteLimit;
   private int endShard = TermIds.SHARD_COUNT;
   private long byteCount;
-  private int nextBitmapIndex;
 
   TermIdSet(int firstShard, long byteLimit) {
     this.firstShard = firstShard;
@@ -38,15 +37,15 @@ final class TermIdSet {
     return byteCount;
   }
 
-  /** Adds {@code id} if it is minted in a covered shard, and if {@code isNeeded} accepts it. */
-  void addId(long id, LongPredicate isNeeded) {
+  /** Adds {@code id} if it is minted in a covered shard. */
+  void addId(long id) {
     int shard = TermIds.getShard(id);
     if (!TermIds.isMinted(id) || shard < firstShard || shard >= endShard) {
       return;
     }
     BitSet bitmap = bitmaps[shard * KINDS.length + TermIds.getKind(id).ordinal()];
     long counter = TermIds.getCounter(id);
-    if (counter >= Integer.MAX_VALUE || bitmap.get((int) counter) || !isNeeded.test(id)) {
+    if (counter >= Integer.MAX_VALUE || bitmap.get((int) counter)) {
       return;
     }
     byteCount -= bitmap.size() / Byte.SIZE;
@@ -61,28 +60,56 @@ final class TermIdSet {
     }
   }
 
-  /** Returns the first shard that has an ID, or -1. No ID may be added afterwards. */
-  int findFirstShard() {
-    while (nextBitmapIndex < bitmaps.length && bitmaps[nextBitmapIndex].isEmpty()) {
-      nextBitmapIndex++;
+  long countIds() {
+    return Arrays.stream(bitmaps).mapToLong(BitSet::cardinality).sum();
+  }
+
+  void removeId(long id) {
+    if (TermIds.getCounter(id) < Integer.MAX_VALUE) {
+      bitmaps[TermIds.getShard(id) * KINDS.length + TermIds.getKind(id).ordinal()].clear(
+          (int) TermIds.getCounter(id));
     }
-    return nextBitmapIndex < bitmaps.length ? nextBitmapIndex / KINDS.length : -1;
+  }
+
+  void removeMatchingIds(LongPredicate filter) {
+    for (int index = 0; index < bitmaps.length; index++) {
+      BitSet bitmap = bitmaps[index];
+      for (int counter = bitmap.nextSetBit(0);
+          counter >= 0;
+          counter = bitmap.nextSetBit(counter + 1)) {
+        bitmap.set(counter, !filter.test(createId(index, counter)));
+      }
+    }
+  }
+
+  private static long createId(int bitmapIndex, int counter) {
+    return TermIds.createMintedId(
+        KINDS[bitmapIndex % KINDS.length], counter, bitmapIndex / KINDS.length);
+  }
+
+  /** Returns the first shard with an ID in a cyclic search from {@code startShard}, or -1. */
+  int findNextShard(int startShard) {
+    for (int offset = 0; offset < bitmaps.length; offset++) {
+      int index = (startShard * KINDS.length + offset) % bitmaps.length;
+      if (!bitmaps[index].isEmpty()) {
+        return index / KINDS.length;
+      }
+    }
+    return -1;
   }
 
   /**
-   * Removes the first IDs of the shards below {@code shardLimit}, sorted by shard and then by
+   * Removes the first IDs of the shards in [startShard, shardLimit), sorted by shard and then by
    * value.
    */
-  long[] removeIds(int shardLimit, int countLimit) {
+  long[] removeIds(int startShard, int shardLimit, int countLimit) {
     LongArrayList ids = new LongArrayList();
-    for (int shard = findFirstShard();
-        shard >= 0 && shard < shardLimit && ids.size() < countLimit;
-        shard = findFirstShard()) {
-      BitSet bitmap = bitmaps[nextBitmapIndex];
+    for (int index = startShard * KINDS.length; index < shardLimit * KINDS.length; index++) {
+      BitSet bitmap = bitmaps[index];
       for (int counter = bitmap.nextSetBit(0);
           counter >= 0 && ids.size() < countLimit;
           counter = bitmap.nextSetBit(counter)) {
-        ids.add(TermIds.createMintedId(KINDS[nextBitmapIndex % KINDS.length], counter, shard));
+        ids.add(createId(index, counter));
         bitmap.clear(counter);
       }
     }

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -30,7 +31,6 @@ import org.nunatak.storage.read.TransferChunk;
  * loop.
  */
 final class VersionFetcher {
-  private static final int MAX_FETCH_COUNT = 3;
 
   /** A replica scans this many chunks for one reply with columns, up to {@link #MAX_SCAN_BYTES}. */
   private static final int SCANNED_CHUNK_COUNT = 32;
@@ -71,6 +71,9 @@ final class VersionFetcher {
   /** The nodes that are avoided until some range has no other source. */
   private final Set<Long> failedSourceIds = new HashSet<>();
 
+  /** The planned columns by subject, of which some may be in no layer yet. */
+  private List<Long> missingPredicates = List.of();
+
   private CopyPlan plan = CopyPlan.EMPTY;
   private long nextAdditionNanos;
 
@@ -107,8 +110,9 @@ final class VersionFetcher {
     copies.dropSpans(Layer.SPANS, stored.subtract(spans).getSpans());
     copies.retainSubjectPredicates(subjectPredicates);
     missingChunks.clear();
+    missingPredicates = List.of();
     if (mayAdd && nowNanos - nextAdditionNanos >= 0 && copies.getPosition() > 0) {
-      copies.addSubjectPredicates(subjectPredicates);
+      missingPredicates = subjectPredicates;
       List<Span> chunks = new ArrayList<>();
       spans.subtract(stored).getSpans().forEach(span -> chunks.addAll(cutAtRanges(span)));
       Collections.shuffle(chunks, context.environment().getRandom());
@@ -128,23 +132,36 @@ final class VersionFetcher {
         fetch.isCancelled |= fetch.layer.equals(layer) && fetch.part.span().overlaps(dropped));
   }
 
-  /** Fills gaps and, if {@code mayAddChunks}, then opens gaps for further chunks. */
-  void startFetches(boolean mayAddChunks) {
-    while (fetches.size() < MAX_FETCH_COUNT && canFetch() && !copies.getStore().isFull()) {
+  /**
+   * Fills gaps. If {@code mayChangeLayers}, it also merges layers and opens gaps for further data.
+   */
+  void startFetches(boolean mayChangeLayers) {
+    if (mayChangeLayers && fetches.stream().noneMatch(fetch -> fetch.layer.hasColumns())) {
+      copies.addSubjectPredicates(missingPredicates);
+    }
+    while (fetches.size() < context.getFetchLimit() && canFetch() && !copies.getStore().isFull()) {
+      // The layers have different sources, and a long fill must not delay a short one.
       Fetch fetch =
           copies.getCoverageByLayer().keySet().stream()
+              .sorted(Comparator.comparingLong(this::countFetches))
               .map(this::findUnfetchedPart)
               .filter(Objects::nonNull)
               .findFirst()
               .orElse(null);
-      if (fetch != null) {
-        startFetch(fetch);
-      } else if (mayAddChunks && !missingChunks.isEmpty()) {
+      if (mayChangeLayers
+          && !missingChunks.isEmpty()
+          && (fetch == null || countFetches(fetch.layer) > countFetches(Layer.SPANS))) {
         copies.addSpans(List.of(missingChunks.removeFirst()));
+      } else if (fetch != null) {
+        startFetch(fetch);
       } else {
         return;
       }
     }
+  }
+
+  private long countFetches(Layer layer) {
+    return fetches.stream().filter(fetch -> fetch.layer.equals(layer)).count();
   }
 
   /**
@@ -224,6 +241,7 @@ final class VersionFetcher {
         return;
       }
       missingChunks.clear();
+      missingPredicates = List.of();
       nextAdditionNanos = context.loop().getNanoTime() + BUDGET_RETRY_DELAY.toNanos();
       copies.dropSpans(fetch.layer, List.of(span));
       return;

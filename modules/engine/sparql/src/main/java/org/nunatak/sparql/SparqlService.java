@@ -90,7 +90,7 @@ public final class SparqlService {
       ParsedQuery query, RequestOptions options, ResultFormat format, ResponseSink sink) {
     Gateway gateway = runner.getGateway();
     List<Long> holderIds =
-        gateway.getReadCopies().findHolders(query.shape.getColumnUsage().getShapeKey());
+        gateway.getReadCopies().findHolders(query.shape.getColumnUsage().getShapeKey(), List::of);
     OptionalLong timestamp =
         options.snapshot().isPresent() || holderIds.contains(gateway.getNodeId())
             ? OptionalLong.empty()

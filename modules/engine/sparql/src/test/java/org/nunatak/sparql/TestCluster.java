@@ -195,7 +195,8 @@ final class TestCluster implements AutoCloseable {
     int reportCount = 0;
     while (copies.stream()
         .anyMatch(node ->
-            usages.stream().anyMatch(usage -> node.findHolders(usage.getShapeKey()).isEmpty()))) {
+            usages.stream()
+                .anyMatch(usage -> node.findHolders(usage.getShapeKey(), List::of).isEmpty()))) {
       assertThat(System.nanoTime() - deadlineNanos).as("time past the deadline").isNegative();
       ReadCopies reporter = copies.get(reportCount++ % copies.size());
       usages.forEach(

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.ByteReader;
 import org.nunatak.runtime.ByteWriter;
@@ -122,6 +123,16 @@ public final class TermSubset {
         index.array(),
         slotBytes.array(),
         Arrays.copyOf(blocks.bytes, blocks.length));
+  }
+
+  public void visitIds(LongConsumer consumer) {
+    for (int block = 0; block < blockCount; block++) {
+      ByteReader reader = readBlock(block);
+      for (long key = 0; reader.getRemainingBytes() > 0; reader.readBytes()) {
+        key += reader.readVarLong();
+        consumer.accept(toId(key));
+      }
+    }
   }
 
   public boolean containsId(long id) {

@@ -37,8 +37,11 @@ public interface ReadCopies extends AutoCloseable {
    */
   void recordQuery(long shapeKey, Supplier<List<Column>> columns, int callCount, long elapsedNanos);
 
-  /** Returns the nodes that recently had the columns of a query shape. It is only a hint. */
-  List<Long> findHolders(long shapeKey);
+  /**
+   * Returns the nodes that recently had the columns of a frequent shape, or else most of {@code
+   * expectedColumns}. It is only a hint.
+   */
+  List<Long> findHolders(long shapeKey, Supplier<List<Column>> expectedColumns);
 
   /**
    * Returns whether this node serves any column, so that forwarding a query to it may be useful.
@@ -82,7 +85,7 @@ public interface ReadCopies extends AutoCloseable {
 
   /**
    * Lets all nodes copy the rows of a sealed load before it is published. Completes when they have,
-   * and in any case after twice the time that its staging has taken.
+   * and in any case after two seconds or twice the time that its staging has taken.
    */
   CompletableFuture<Void> announceLoad(LogRecord.Publish publish);
 

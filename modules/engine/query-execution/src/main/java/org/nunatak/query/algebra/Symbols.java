@@ -57,6 +57,10 @@ public final class Symbols {
     return Operands.isConstant(operand) && Operands.getConstantIndex(operand) < parameterCount;
   }
 
+  public int getParameterCount() {
+    return parameterCount;
+  }
+
   /** Returns whether the term in a slot is compared by ID with terms from elsewhere. */
   public boolean needsStoreIds(int slot) {
     return useCounts.getInt(slot) > 1;

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.context.Column;
 import org.nunatak.query.access.StatementSource;
@@ -21,6 +22,7 @@ import org.nunatak.query.algebra.Patterns;
 import org.nunatak.replica.LocalRead;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBytes;
+import org.nunatak.term.TermIds;
 
 /** The columns that the runs of one prepared query read. Thread-safe. */
 public final class ColumnUsage {
@@ -40,10 +42,15 @@ public final class ColumnUsage {
   private final List<TermColumnFinder.TermColumn> termColumns;
   private final LongAdder runCount = new LongAdder();
   private final Map<Column, LongAdder> runCountsByColumn = new ConcurrentHashMap<>();
+  private final LogicalQuery query;
+  private final TermBatch fixedTerms;
   private volatile long[] constants = {};
+  private volatile @Nullable List<Column> predictedColumns;
 
   /** {@code fixedTerms} are the constants of {@code query} other than its parameters. */
   public ColumnUsage(LogicalQuery query, TermBatch fixedTerms) {
+    this.query = query;
+    this.fixedTerms = fixedTerms;
     List<Pattern.Quad> quads = new ArrayList<>();
     if (query.symbols().getSlotCount() <= MAX_SLOT_COUNT && !query.symbols().hasService()) {
       Patterns.visitQuads(query.pattern(), quads::add);
@@ -89,9 +96,39 @@ public final class ColumnUsage {
             Maps.filterValues(
                     runCountsByColumn, count -> count.sum() * MAX_RUNS_PER_LOOKUP >= runCount.sum())
                 .keySet());
+    return addTermColumns(columns, constants);
+  }
+
+  /**
+   * Returns the columns that a run is likely to read, without one.
+   *
+   * @param findIds returns the ID of each term, or 0
+   */
+  public List<Column> predictColumns(Function<TermBatch, long[]> findIds) {
+    List<Column> predicted = predictedColumns;
+    if (predicted == null) {
+      List<LookupPredictor.Lookup> lookups =
+          shapeKey == NO_SHAPE_KEY ? List.of() : LookupPredictor.predictLookups(query);
+      long[] ids =
+          lookups.isEmpty()
+              ? constants
+              : Longs.concat(
+                  new long[query.symbols().getParameterCount()], findIds.apply(fixedTerms));
+      Set<Column> columns = new TreeSet<>();
+      lookups.forEach(lookup ->
+          columns.add(
+              new Column(Operands.getValue(lookup.predicateOperand(), ids), lookup.kind())));
+      columns.removeIf(column -> column.predicate() == TermIds.UNBOUND);
+      predicted = addTermColumns(columns, ids);
+      predictedColumns = predicted;
+    }
+    return predicted;
+  }
+
+  private List<Column> addTermColumns(Set<Column> columns, long[] constantIds) {
     for (TermColumnFinder.TermColumn termColumn :
         columns.isEmpty() ? List.<TermColumnFinder.TermColumn>of() : termColumns) {
-      long predicate = Operands.getValue(termColumn.predicateOperand(), constants);
+      long predicate = Operands.getValue(termColumn.predicateOperand(), constantIds);
       if (columns.stream().anyMatch(column -> column.predicate() == predicate)) {
         columns.add(new Column(predicate, termColumn.kind()));
       }
