@@ -318,6 +318,20 @@ class GraphPermissionsTest {
           .hasMessageStartingWith("403")
           .hasMessageNotContaining("hidden");
     }
+    LoadMethods.SignedQuads unsignedQuads =
+        new LoadMethods.SignedQuads(new long[] {hiddenGraphId, hiddenGraphId, hiddenGraphId, 0}, "");
+    assertThatThrownBy(() ->
+            own.call(
+                LoadMethods.ADD_QUADS,
+                new LoadMethods.QuadAddition(ownSession, unsignedQuads, true),
+                Duration.ZERO))
+        .hasMessageContaining("were not parsed for user");
+    assertThatThrownBy(() ->
+            own.call(
+                LoadMethods.RESERVE_GRAPHS,
+                new LoadMethods.GraphReservation(1, new long[] {hiddenGraphId}),
+                Duration.ZERO))
+        .hasMessageStartingWith("403");
     assertThatThrownBy(() -> own.call(LoadMethods.COUNT_RETRACTIONS, hiddenCommit, Duration.ZERO))
         .hasMessageStartingWith("403");
     assertThatThrownBy(() -> own.call(LoadMethods.SYNCHRONIZE, state, Duration.ZERO))

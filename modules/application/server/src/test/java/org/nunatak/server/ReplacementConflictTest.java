@@ -46,6 +46,24 @@ class ReplacementConflictTest {
     assertThat(deleteStatement(graph, 7, replaced)).isEqualTo(204);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {10, LARGE_COUNT})
+  void changesOnlyTheBlankNodesThatDiffer(int nodeCount) throws Exception {
+    String path = "/data?graph=urn:blank" + nodeCount;
+    String document =
+        IntStream.range(0, nodeCount)
+            .mapToObj("<urn:s> <urn:p> [ <urn:q> %d ] .\n"::formatted)
+            .collect(Collectors.joining());
+    TestClient client = CLUSTER.createClient(0);
+    long base = getSnapshot(client.sendText("PUT", path, "text/turtle", document));
+
+    getSnapshot(client.sendText("PUT", path, "text/turtle", document.replace(" 7 ", " -7 ")));
+
+    assertThat(client.sendRequest("GET", "/changes?after=" + base).body().lines())
+        .filteredOn(line -> line.startsWith("A ") || line.startsWith("D "))
+        .hasSize(4);
+  }
+
   @Test
   void abortsALargeRetraction() throws Exception {
     long base = putGraph("urn:large", 2 * LARGE_COUNT);

@@ -49,6 +49,11 @@ public final class BulkCommitService implements BulkCommits {
   }
 
   @Override
+  public CompletableFuture<Void> reserveGraphs(long loadId, long[] graphIds) {
+    return requests.reserveGraphs(loadId, graphIds);
+  }
+
+  @Override
   public List<NodeInfo> findRequiredNodesWithoutDiskSpace() {
     Set<Long> lowSpaceIds = Set.copyOf(context.peers().getLowDiskSpaceNodeIds());
     if (lowSpaceIds.isEmpty()) {

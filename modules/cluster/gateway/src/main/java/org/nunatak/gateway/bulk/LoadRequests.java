@@ -1,5 +1,6 @@
 package org.nunatak.gateway.bulk;
 
+import org.nunatak.protocol.PatternSet;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -82,6 +83,25 @@ final class LoadRequests {
         .thenCompose(position ->
             Futures.waitAtMost(
                 context.loop(), context.replica().waitForApplied(position), CONTROL_TIMEOUT));
+  }
+
+  /** The reservation has the ID of the load, which its publication names. */
+  CompletableFuture<Void> reserveGraphs(long loadId, long[] graphIds) {
+    PatternSet patterns = PatternSet.createScope();
+    long[] pattern = PatternSet.createUniversalPattern();
+    for (long graphId : graphIds) {
+      pattern[pattern.length - 1] = graphId;
+      patterns.addPattern(pattern, 0);
+    }
+    long leaseMillis = LeaderMethods.ReservationRequest.COMMIT_HOLD_LIMIT.toMillis();
+    return context
+        .leader()
+        .call(
+            LeaderMethods.RESERVE_PATTERNS,
+            new LeaderMethods.ReservationRequest(
+                loadId, patterns.toArray(), leaseMillis, Long.MAX_VALUE),
+            CONTROL_TIMEOUT)
+        .thenAccept(_ -> {});
   }
 
   CompletableFuture<Long> publishLoad(long loadId, BulkCommits.Publication publication) {

@@ -138,6 +138,9 @@ public final class CommitAttempt {
 
   /** Returns the commit timestamp. */
   public CompletableFuture<Long> commitRecord(Request request) {
+    if (request.record() instanceof LogRecord.Publish publish) {
+      ownReservation.setLoadId(publish.loadId());
+    }
     return submitUntilFinal(request, Progress.createInitial(request), context.loop().getNanoTime())
         .whenComplete((_, _) -> ownReservation.releasePatterns());
   }

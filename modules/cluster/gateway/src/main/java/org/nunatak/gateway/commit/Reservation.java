@@ -16,20 +16,26 @@ final class Reservation {
 
   private final GatewayContext context;
   private volatile long id = Submission.NO_RESERVATION;
+  private volatile long loadId = Submission.NO_RESERVATION;
 
   Reservation(GatewayContext context) {
     this.context = context;
   }
 
   long getId() {
-    return id;
+    return id != Submission.NO_RESERVATION ? id : loadId;
+  }
+
+  /** Uses the reservation that any node may have made for a load. The publication ends it. */
+  void setLoadId(long publishedLoadId) {
+    loadId = publishedLoadId;
   }
 
   /** Reserves {@code patterns} for a step that took {@code expectedDuration} the last time. */
   CompletableFuture<Submission.ValidationRequired> reservePatterns(
       long[] patterns, long validatedPosition, Duration expectedDuration, Deadline deadline) {
     if (id == Submission.NO_RESERVATION) {
-      id = context.environment().getRandom().nextLong(1, Long.MAX_VALUE);
+      id = loadId != Submission.NO_RESERVATION ? loadId : context.environment().getRandom().nextLong(1, Long.MAX_VALUE);
     }
     long leaseMillis = MIN_LEASE.plus(expectedDuration.multipliedBy(2)).toMillis();
     return CompletableFuture.supplyAsync(

@@ -28,6 +28,7 @@ final class DocumentSender {
   private final LoadOptions options;
   private final SessionPool sessions;
   private final SendTotals totals;
+  private final InputBlankQuads blankQuads;
   private final List<RemoteSession> partSessions = new ArrayList<>();
   private final InputCoverage coverage;
   private boolean wasReadToEnd;
@@ -35,7 +36,8 @@ final class DocumentSender {
   private @Nullable StoreException failure;
 
   DocumentSender(
-      InputDocument document, LoadOptions options, SessionPool sessions, SendTotals totals) {
+      InputDocument document, LoadOptions options, SessionPool sessions, SendTotals totals, InputBlankQuads blankQuads) {
+    this.blankQuads = blankQuads;
     this.document = document;
     this.options = options;
     this.sessions = sessions;
@@ -152,7 +154,7 @@ final class DocumentSender {
       partSessions.set(partIndex, session);
     }
     Part request =
-        new Part(session.getSessionId(), part.source(), options.invalidLineOutput() != null);
+        new Part(session.getSessionId(), part.source(), options.invalidLineOutput() != null, blankQuads.isComplete());
     return Thread.startVirtualThread(() -> {
       try {
         PartResult result =
@@ -160,7 +162,9 @@ final class DocumentSender {
         if (result != null) {
           // Without a response, an abandoned thread may still be sending the buffer.
           totals.offerBuffer(part.data());
+          blankQuads.checkResult(result.blankQuads());
           if (coverage.recordParsedPart(partIndex, result.parsedText())) {
+            blankQuads.addQuads(result.blankQuads());
             totals.addResult(result);
             graphs.addGraphs(result.graphIds());
           }

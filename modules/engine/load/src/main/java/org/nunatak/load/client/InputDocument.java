@@ -92,6 +92,11 @@ final class InputDocument implements AutoCloseable {
     return requireNonNull(source);
   }
 
+  /** Returns whether {@link #openStream} can be called again. */
+  boolean isRepeatable() {
+    return spool == null || spool.hasCopy();
+  }
+
   /** Opens the decompressed contents. */
   InputStream openStream() throws IOException {
     readByteCount.set(0);

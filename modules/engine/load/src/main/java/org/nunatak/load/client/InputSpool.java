@@ -66,6 +66,10 @@ final class InputSpool implements AutoCloseable {
         });
   }
 
+  synchronized boolean hasCopy() {
+    return file != null;
+  }
+
   @VisibleForTesting
   synchronized @Nullable RandomAccessFile getFile() {
     return file;

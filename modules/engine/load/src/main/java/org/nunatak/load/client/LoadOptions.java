@@ -41,6 +41,10 @@ public record LoadOptions(
     RdfSource.checkAbsolute("base", baseIri);
   }
 
+  boolean isReplacement() {
+    return replacesGraph || replacesNamedGraphs;
+  }
+
   int getLoaderCount() {
     return membership == null ? 1 : membership.count();
   }

@@ -44,6 +44,14 @@ public final class LoadMethods {
   public static final RpcMethod<GraphRetraction, Long> RETRACT_GRAPHS =
       RpcMethod.of("retract", GraphRetraction.class, Long.class);
 
+  /** Follows all {@link #RETRACT_GRAPHS}. Returns whether the blank nodes can be matched. */
+  public static final RpcMethod<QuadAddition, Boolean> ADD_QUADS =
+      RpcMethod.of("quads", QuadAddition.class, Boolean.class);
+
+  /** Makes other writers of some graphs wait for a load, for a limited time. */
+  public static final RpcMethod<GraphReservation, Empty> RESERVE_GRAPHS =
+      RpcMethod.of("reserve", GraphReservation.class, Empty.class);
+
   /** Returns the timestamp of the current snapshot. */
   public static final RpcMethod<Empty, Long> GET_SNAPSHOT =
       RpcMethod.of("snapshot", Empty.class, Long.class);
@@ -91,7 +99,20 @@ public final class LoadMethods {
   public record SessionProgress(
       long sortedRowCount, long stagedRowCount, boolean isPartitioned, int nodeSessionCount) {}
 
-  public record Part(long sessionId, RdfSource source, boolean skipsInvalidLines) {}
+  /** With {@code returnsBlankQuads}, the session returns quads with blank nodes and adds the others. */
+  public record Part(
+      long sessionId, RdfSource source, boolean skipsInvalidLines, boolean returnsBlankQuads) {}
+
+  /** Quads that a node has parsed for the same user. */
+  public record SignedQuads(long[] quads, String signature) {}
+
+  /** {@code isComplete} is false if the session may have added quads with blank nodes itself. */
+  public record BlankQuads(List<SignedQuads> batches, boolean isComplete) {}
+
+  /** {@code isComplete} is that of all {@link BlankQuads} of the loader. */
+  public record QuadAddition(long sessionId, SignedQuads batch, boolean isComplete) {}
+
+  public record GraphReservation(long loadId, long[] graphIds) {}
 
   /**
    * The outcome of parsing a part.
@@ -105,6 +126,7 @@ public final class LoadMethods {
       TextDigest parsedText,
       long quadCount,
       long[] graphIds,
+      BlankQuads blankQuads,
       long invalidLineCount,
       byte[] invalidLines,
       @Nullable String warning) {}

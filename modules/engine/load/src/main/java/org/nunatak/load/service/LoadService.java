@@ -72,6 +72,7 @@ public final class LoadService implements AutoCloseable {
   private final Map<String, Binding<?, ?>> bindings = new TreeMap<>();
   private final Map<SessionKey, LoadSession> sessions = new ConcurrentHashMap<>();
   private final LoadGroups groups;
+  private final LoadSigner signer;
   private volatile long lastReadyNanos = System.nanoTime();
 
   /**
@@ -88,6 +89,7 @@ public final class LoadService implements AutoCloseable {
       LoadSigner signer) {
     this.isNodeReady = isNodeReady;
     this.writers = writers;
+    this.signer = signer;
     this.graphScanner = graphScanner;
     this.timeout = timeout;
     gateway = writers.getGateway();
@@ -105,7 +107,15 @@ public final class LoadService implements AutoCloseable {
     bind(
         LoadMethods.SEND_PART,
         (part, body, user) ->
-            getSession(part.sessionId(), user).addPart(part, body, user.access()));
+            getSession(part.sessionId(), user).addPart(part, body, user, signer));
+    bind(
+        LoadMethods.ADD_QUADS,
+        (request, _, user) -> {
+          signer.checkQuads(request.batch(), user);
+          return getSession(request.sessionId(), user)
+              .addBlankQuads(request.batch().quads(), request.isComplete(), user.access());
+        });
+    bind(LoadMethods.RESERVE_GRAPHS, (request, _, user) -> reserveGraphs(request, user));
     bind(LoadMethods.INTERN_GRAPH, (graph, _, user) -> internGraphName(graph.iri(), user));
     bind(
         LoadMethods.RETRACT_GRAPHS,
@@ -132,6 +142,17 @@ public final class LoadService implements AutoCloseable {
           .checkWritableIds(state.stagedData().check().replacedGraphIds(), gateway.getDictionary());
     }
     return groups.synchronize(state, user);
+  }
+
+  private Empty reserveGraphs(LoadMethods.GraphReservation request, LoadUser user) {
+    user.access().checkWritableIds(request.graphIds(), gateway.getDictionary());
+    Futures.await(
+        gateway
+            .getRetrier()
+            .retryAsync(
+                RetryPolicy.BULK,
+                () -> gateway.getBulkCommits().reserveGraphs(request.loadId(), request.graphIds())));
+    return Empty.INSTANCE;
   }
 
   private long countRetractions(long timestamp, LoadUser user) {
@@ -217,7 +238,7 @@ public final class LoadService implements AutoCloseable {
     checkNotPartitioned();
     checkCount("load sessions", sessions.size(), MAX_SESSION_COUNT);
     long sessionId = ThreadLocalRandom.current().nextLong(1L << 53);
-    sessions.put(new SessionKey(user.name(), sessionId), new LoadSession(loaderId, writers));
+    sessions.put(new SessionKey(user.name(), sessionId), new LoadSession(loaderId, user.name(), writers));
     return new OpenedSession(sessionId, writers.getDocumentEncoder().getWorkerCount());
   }
 

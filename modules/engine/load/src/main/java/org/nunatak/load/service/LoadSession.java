@@ -1,5 +1,12 @@
 package org.nunatak.load.service;
 
+import org.nunatak.load.protocol.LoadMethods.BlankQuads;
+import org.nunatak.load.protocol.LoadMethods.SignedQuads;
+import org.nunatak.load.protocol.LoadMethods;
+import java.util.function.Function;
+import java.util.List;
+import org.nunatak.load.blank.BlankQuadBuffer;
+import org.nunatak.runtime.memory.RequestAccount;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.ByteArrayOutputStream;
@@ -42,6 +49,8 @@ final class LoadSession implements AutoCloseable {
   private final Gateway gateway;
   private final DocumentEncoder encoder;
   private final BulkWriter writer;
+  private final RequestAccount memory;
+  private final BlankQuadBuffer blankQuads;
   private final long startNanos = System.nanoTime();
   private final LongAdder quadCount = new LongAdder();
   private volatile long lastContactNanos = startNanos;
@@ -56,14 +65,28 @@ final class LoadSession implements AutoCloseable {
   /** The union of the write grants under which this session has received changes. */
   private GraphScope usedGrants = GraphScope.NONE;
 
-  LoadSession(long loaderId, BulkWriters writers) {
+  LoadSession(long loaderId, String user, BulkWriters writers) {
     this.loaderId = loaderId;
     gateway = writers.getGateway();
     encoder = writers.getDocumentEncoder();
     writer = writers.createWriter();
+    memory = gateway.getMemory().openRequest(user);
+    blankQuads = new BlankQuadBuffer(memory);
   }
 
-  PartResult addPart(Part part, InputStream input, GraphAccess access) {
+  PartResult addPart(Part part, InputStream input, LoadUser user, LoadSigner signer) {
+    try (RequestAccount partMemory = gateway.getMemory().openRequest(user.name());
+        BlankQuadBuffer buffer = new BlankQuadBuffer(partMemory)) {
+      return parsePart(part, input, user.access(), buffer, quads -> signer.signQuads(quads, user));
+    }
+  }
+
+  private PartResult parsePart(
+      Part part,
+      InputStream input,
+      GraphAccess access,
+      BlankQuadBuffer buffer,
+      Function<long[], List<SignedQuads>> signQuads) {
     recordGrants(access);
     ObjIntConsumer<long[]> writeCheck = access.createWriteCheck(gateway.getDictionary());
     // The part's terms reach the replicas before its quads reach the writer.
@@ -94,7 +117,7 @@ final class LoadSession implements AutoCloseable {
             quads -> {
               int count = quads.length / WIDTH;
               writeCheck.accept(quads, count);
-              writer.addQuads(quads, count);
+              writeQuads(part.returnsBlankQuads() ? buffer.addNewQuads(quads) : quads);
               addGraphIds(quads, graphIds);
               partQuadCount.add(count);
               quadCount.add(count);
@@ -103,9 +126,32 @@ final class LoadSession implements AutoCloseable {
         digest.build(),
         partQuadCount.sum(),
         graphIds.toLongArray(),
+        new BlankQuads(signQuads.apply(buffer.removeNewQuads()), buffer.isComplete()),
         invalidLineCount.sum(),
         invalidLines.toByteArray(),
         warning);
+  }
+
+  /** See {@link LoadMethods#ADD_QUADS}. */
+  boolean addBlankQuads(long[] quads, boolean isComplete, GraphAccess access) {
+    recordGrants(access);
+    access.createWriteCheck(gateway.getDictionary()).accept(quads, quads.length / WIDTH);
+    synchronized (blankQuads) {
+      writeQuads(isComplete ? blankQuads.addNewQuads(quads) : quads);
+      return isComplete && blankQuads.isComplete();
+    }
+  }
+
+  private void writeBlankQuads() {
+    synchronized (blankQuads) {
+      writeQuads(blankQuads.removeNewQuads());
+    }
+  }
+
+  private void writeQuads(long[] quads) {
+    if (quads.length > 0) {
+      writer.addQuads(quads, quads.length / WIDTH);
+    }
   }
 
   private static void addGraphIds(long[] quads, LongSet graphIds) {
@@ -132,6 +178,9 @@ final class LoadSession implements AutoCloseable {
         getBaseSnapshot(),
         quads -> {
           writer.retractQuads(quads, quads.length / WIDTH);
+          synchronized (blankQuads) {
+            blankQuads.addStoredQuads(quads, quads.length / WIDTH);
+          }
           retractedCount.add(quads.length / WIDTH);
         });
     return retractedCount.sum();
@@ -163,6 +212,7 @@ final class LoadSession implements AutoCloseable {
   }
 
   Samples sort() {
+    writeBlankQuads();
     Samples samples = new Samples(writer.finishSorting());
     phase = "sorted";
     return samples;
@@ -172,6 +222,7 @@ final class LoadSession implements AutoCloseable {
     recordGrants(access);
     loadId = stagedLoadId;
     phase = "staging";
+    writeBlankQuads();
     Futures.await(gateway.getBulkCommits().awaitRanges(stagedLoadId));
     StagedData stagedData =
         new StagedData(writer.stage(stagedLoadId), writer.getRetractionCheck(getBaseSnapshot()));
@@ -222,6 +273,8 @@ final class LoadSession implements AutoCloseable {
   @Override
   public synchronized void close() {
     writer.close();
+    blankQuads.close();
+    memory.close();
     if (retractionSnapshot != null && !isClosed) {
       retractionSnapshot.close();
     }

@@ -1,5 +1,10 @@
 package org.nunatak.load.service;
 
+import org.nunatak.load.protocol.LoadMethods.SignedQuads;
+import org.nunatak.storage.key.IndexOrder;
+import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.List;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import java.nio.charset.StandardCharsets;
@@ -17,7 +22,11 @@ import org.nunatak.runtime.StoreException;
 public final class LoadSigner {
   record SignedContent(long loadId, String user, GraphScope writableGraphs) {}
 
+  record UserQuads(String user, long[] quads) {}
+
   private static final Codec<SignedContent> CODEC = Codecs.of(SignedContent.class);
+  private static final Codec<UserQuads> QUAD_CODEC = Codecs.of(UserQuads.class);
+  private static final int BATCH_LENGTH = IndexOrder.COLUMN_COUNT << 14;
 
   private final HashFunction hmac;
 
@@ -34,14 +43,42 @@ public final class LoadSigner {
 
   void checkLoad(GroupLoad load, LoadUser user) {
     String expected = signLoad(load.loadId(), user.name(), user.access().writable());
-    if (user.isRestricted()
-        && !MessageDigest.isEqual(
-            expected.getBytes(StandardCharsets.UTF_8),
-            load.signature().getBytes(StandardCharsets.UTF_8))) {
+    if (user.isRestricted() && !isEqual(expected, load.signature())) {
       throw new StoreException(
           StoreException.Code.FORBIDDEN,
           "this load was not begun for user %s with the current write grants and node certificate"
               .formatted(user.name()));
     }
+  }
+
+  /** Returns {@code quads} in batches that fit a request. */
+  List<SignedQuads> signQuads(long[] quads, LoadUser user) {
+    List<SignedQuads> batches = new ArrayList<>();
+    for (int start = 0; start < quads.length; start += BATCH_LENGTH) {
+      long[] batch = Arrays.copyOfRange(quads, start, Math.min(quads.length, start + BATCH_LENGTH));
+      batches.add(new SignedQuads(batch, computeSignature(batch, user)));
+    }
+    return batches;
+  }
+
+  /** With quads of its own choice, a user could store any term ID, and then read that term. */
+  void checkQuads(SignedQuads batch, LoadUser user) {
+    if (!isEqual(computeSignature(batch.quads(), user), batch.signature())) {
+      throw new StoreException(
+          StoreException.Code.FORBIDDEN,
+          "these statements were not parsed for user %s with the current node certificate"
+              .formatted(user.name()));
+    }
+  }
+
+  private String computeSignature(long[] quads, LoadUser user) {
+    return user.isRestricted()
+        ? hmac.hashBytes(QUAD_CODEC.encode(new UserQuads(user.name(), quads))).toString()
+        : "";
+  }
+
+  private static boolean isEqual(String expected, String signature) {
+    return MessageDigest.isEqual(
+        expected.getBytes(StandardCharsets.UTF_8), signature.getBytes(StandardCharsets.UTF_8));
   }
 }

@@ -1,5 +1,17 @@
 package org.nunatak.load.client;
 
+import java.util.concurrent.TimeUnit;
+import org.nunatak.runtime.Deadline;
+import org.nunatak.gateway.commit.Transaction;
+import org.apache.jena.graph.NodeFactory;
+import org.nunatak.term.TermBatch;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import org.nunatak.gateway.Gateway;
+import org.nunatak.load.protocol.LoadMethods;
+import com.google.common.collect.Sets;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -102,6 +114,70 @@ class BulkLoadTest {
   private void assertGraphEquals(int nodeIndex, List<String> expected) {
     assertThat(cluster.readGraph(nodeIndex, GRAPH).stream().sorted().toList())
         .isEqualTo(expected.stream().sorted().toList());
+  }
+
+  @Test
+  void aReplacementKeepsUnchangedBlankNodesAlsoIfANodeFails() {
+    // The two statements of a blank node lie in different parts.
+    String document =
+        Stream.of("<urn:class%1$d> <urn:parent> _:r%1$d .\n", "_:r%1$d <urn:value> \"v%1$d\" .\n")
+            .flatMap(format -> IntStream.range(0, 3000).mapToObj(format::formatted))
+            .collect(Collectors.joining());
+    loadText(createOptions(false, null, null), document);
+    List<String> original = cluster.readGraph(0, GRAPH);
+
+    assertThat(loadText(createOptions(true, null, null), document).retractedCount()).hasValue(0);
+    assertGraphEquals(0, original);
+    assertThat(warnings).isEmpty();
+
+    AtomicInteger stoppedIndex = new AtomicInteger(-1);
+    cluster.setRequestListener((nodeIndex, methodName) -> {
+      if (methodName.equals(LoadMethods.ADD_QUADS.name())
+          && stoppedIndex.compareAndSet(-1, nodeIndex)) {
+        cluster.stopNode(nodeIndex);
+      }
+    });
+    loadText(createOptions(true, null, null), document.replace("\"v7\"", "\"new\""));
+
+    Set<String> replaced = Set.copyOf(cluster.readGraph((stoppedIndex.get() + 1) % 3, GRAPH));
+    assertThat(stoppedIndex).doesNotHaveValue(-1);
+    assertThat(replaced).hasSameSizeAs(original);
+    assertThat(Sets.difference(replaced, Set.copyOf(original))).hasSize(2);
+  }
+
+  @Test
+  void aReplacementSucceedsWhileAStatementIsWrittenAfterEachRead() {
+    List<String> statements = createStatements(0, 100);
+    loadText(createOptions(false, null, null), toDocument(statements));
+    Gateway gateway = cluster.getWriters(0).getGateway();
+    LongArrayList quads = new LongArrayList();
+    long[] graphIds =
+        gateway
+            .getDictionary()
+            .internTerms(TermBatch.fromNodes(List.of(NodeFactory.createURI(GRAPH))));
+    cluster
+        .getGraphScanner(0)
+        .scanGraphs(graphIds, cluster.getSnapshot(0), page -> quads.addElements(0, page));
+    Transaction rewrite =
+        new Transaction(
+            null, "editor", 0, quads.subList(0, 4).toLongArray(), new long[0], TermBatch.EMPTY);
+    List<CompletableFuture<Long>> edits = new CopyOnWriteArrayList<>();
+    cluster.setRequestListener((_, methodName) -> {
+      if (methodName.equals(LoadMethods.RETRACT_GRAPHS.name())) {
+        edits.add(gateway.commit(rewrite, Deadline.createUnlimited()));
+        // The second edit waits for the load, and would otherwise commit within this time.
+        edits.getFirst().join();
+        edits.getLast().copy().completeOnTimeout(0L, 300, TimeUnit.MILLISECONDS).join();
+      }
+    });
+
+    long timestamp =
+        loadText(createOptions(true, null, null), toDocument(createStatements(0, 200))).timestamp();
+
+    assertThat(edits.stream().map(edit -> gateway.getTimelines().toTimestamp(edit.join()) < timestamp))
+        .containsExactly(true, false);
+    assertGraphEquals(1, createStatements(0, 200));
+    assertThat(warnings).singleElement().asString().contains("loading again");
   }
 
   @Test

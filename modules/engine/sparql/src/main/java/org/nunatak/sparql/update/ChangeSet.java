@@ -1,5 +1,6 @@
 package org.nunatak.sparql.update;
 
+import org.nunatak.load.blank.BlankQuadBuffer;
 import com.google.common.primitives.Longs;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
@@ -83,6 +84,7 @@ final class ChangeSet implements AutoCloseable {
   private @Nullable ChangeLog heapCopy;
 
   private @Nullable BulkWriter bulkWriter;
+  private @Nullable BlankQuadBuffer blankQuads;
   private long reservedCount;
   private long addedCount;
   private long retractedCount;
@@ -118,8 +120,9 @@ final class ChangeSet implements AutoCloseable {
     return retainsAdds;
   }
 
-  /** See {@link BulkWriter#markReplacement}. */
-  void markReplacement() {
+  /** See {@link BulkWriter#markReplacement}. {@code buffer} gets the retracted quads. */
+  void markReplacement(@Nullable BlankQuadBuffer buffer) {
+    blankQuads = buffer;
     isReplacement = true;
   }
 
@@ -177,6 +180,9 @@ final class ChangeSet implements AutoCloseable {
   void retractQuads(long[] ids, int quadCount) {
     writeCheck.accept(ids, quadCount);
     retractedCount += quadCount;
+    if (blankQuads != null) {
+      blankQuads.addStoredQuads(ids, quadCount);
+    }
     boolean spills = !reserveHeap(quadCount);
     // A retraction must also undo the adds in the log.
     if (spills && (retainsRetractions || isDryRun || log != null)) {

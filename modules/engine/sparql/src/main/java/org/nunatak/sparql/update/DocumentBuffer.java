@@ -10,19 +10,33 @@ import org.nunatak.storage.key.IndexOrder;
 
 /** The quads of a request body, which can be parsed only once, for further evaluations. */
 final class DocumentBuffer implements AutoCloseable {
+  /** It takes at most this fraction of the request's memory limit. */
+  private static final int LIMIT_DIVISOR = 4;
+
   private final MemoryAccount memory;
   private final List<long[]> batches = new ArrayList<>();
   private long quadCount;
+  private boolean isComplete = true;
 
   DocumentBuffer(MemoryAccount requestMemory) {
     memory = requestMemory.openChild("its statements");
   }
 
-  /** Keeps a copy of {@code quads}, or drops all quads once they exceed a {@link Transaction}. */
+  /**
+   * Keeps a copy of {@code quads}. Beyond the size of a {@link Transaction}, it drops all quads if
+   * memory is short.
+   */
   synchronized void addQuads(long[] quads) {
     quadCount += quads.length / IndexOrder.COLUMN_COUNT;
-    if (isComplete()) {
-      memory.reserveBytes((long) quads.length * Long.BYTES);
+    long byteCount = (long) quads.length * Long.BYTES;
+    if (quadCount <= Transaction.QUAD_LIMIT) {
+      memory.reserveBytes(byteCount);
+    } else if (isComplete) {
+      isComplete =
+          memory.getUsedBytes() < memory.getLimitBytes() / LIMIT_DIVISOR
+              && memory.tryReserveBytes(byteCount);
+    }
+    if (isComplete) {
       batches.add(quads.clone());
     } else {
       batches.clear();
@@ -31,7 +45,7 @@ final class DocumentBuffer implements AutoCloseable {
   }
 
   synchronized boolean isComplete() {
-    return quadCount <= Transaction.QUAD_LIMIT;
+    return isComplete;
   }
 
   synchronized List<long[]> getBatches() {

@@ -262,11 +262,8 @@ public final class UpdateRunner {
               retry -> {
                 try (UpdateTransaction transaction =
                     new UpdateTransaction(runner, bulkWriters, options, digest, false)) {
-                  boolean existed = transaction.prepareReplacement(graph);
+                  boolean existed = transaction.prepareReplacement(graph, !documents.isEmpty());
                   digest.setGraphExisted(existed);
-                  if (!documents.isEmpty()) {
-                    transaction.requireStatementsOf(graph);
-                  }
                   Consumer<long[]> addQuads = transaction::addDocumentQuads;
                   if (isBodyRead.getAndSet(true)) {
                     buffer.getBatches().forEach(addQuads);

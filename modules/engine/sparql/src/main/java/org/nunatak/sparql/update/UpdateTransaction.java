@@ -1,5 +1,6 @@
 package org.nunatak.sparql.update;
 
+import org.nunatak.load.blank.BlankQuadBuffer;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.io.InputStream;
@@ -70,6 +71,7 @@ final class UpdateTransaction implements AutoCloseable {
 
   private @Nullable QueryMemory tableMemory;
   private @Nullable ReplacementCheck replacementCheck;
+  private @Nullable BlankQuadBuffer blankQuads;
   private long reservedParserBytes;
   private CompletableFuture<?> runningCommit = CompletableFuture.completedFuture(null);
 
@@ -270,12 +272,16 @@ final class UpdateTransaction implements AutoCloseable {
   }
 
   /** Clears {@code graph} for the documents that are added next, and returns whether it existed. */
-  boolean prepareReplacement(Node graph) {
+  boolean prepareReplacement(Node graph, boolean hasDocuments) {
     beginOperation(false, false);
     boolean exists = GraphPatterns.isDefaultGraph(graph) || hasStatements(graph);
     if (exists) {
-      changes.markReplacement();
+      blankQuads = hasDocuments ? new BlankQuadBuffer(options.deadline().getMemory()) : null;
+      changes.markReplacement(blankQuads);
       clearGraph(graph);
+    }
+    if (hasDocuments) {
+      requireStatementsOf(graph);
     }
     return exists;
   }
@@ -284,7 +290,7 @@ final class UpdateTransaction implements AutoCloseable {
    * Makes the commit fail if the documents that are added next have statements only for other
    * graphs.
    */
-  void requireStatementsOf(Node graph) {
+  private void requireStatementsOf(Node graph) {
     replacementCheck =
         new ReplacementCheck(
             GraphPatterns.isDefaultGraph(graph)
@@ -333,6 +339,10 @@ final class UpdateTransaction implements AutoCloseable {
     if (replacementCheck != null) {
       replacementCheck.observeQuads(quads);
     }
+    addQuads(blankQuads == null ? quads : blankQuads.addNewQuads(quads));
+  }
+
+  private void addQuads(long[] quads) {
     changes.addQuads(quads, quads.length / WIDTH);
   }
 
@@ -384,6 +394,9 @@ final class UpdateTransaction implements AutoCloseable {
   CompletableFuture<Long> commitChanges(@Nullable ConflictRetry retry) {
     if (replacementCheck != null) {
       replacementCheck.checkComplete();
+    }
+    if (blankQuads != null) {
+      addQuads(blankQuads.removeNewQuads());
     }
     CompletableFuture<Long> commit =
         changes.isBulk()
@@ -461,6 +474,7 @@ final class UpdateTransaction implements AutoCloseable {
   @Override
   public void close() {
     try (changes;
+        BlankQuadBuffer _ = blankQuads;
         QueryMemory _ = tableMemory) {
       if (snapshot != null) {
         snapshot.thenAccept(opened -> runningCommit.whenComplete((_, _) -> opened.close()));

@@ -1,0 +1,2 @@
+/** Lets a replaced graph keep the blank nodes whose statements have not changed. */
+package org.nunatak.load.blank;

@@ -1,0 +1,43 @@
+package org.nunatak.load.client;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.nunatak.load.protocol.LoadMethods.BlankQuads;
+import org.nunatak.load.protocol.LoadMethods.SignedQuads;
+import org.nunatak.runtime.memory.NodeMemory;
+
+/**
+ * The quads of a replacement's input that have blank nodes. The sessions return them to the loader,
+ * which passes them on to the one that reads the replaced graphs. Thread-safe.
+ */
+final class InputBlankQuads {
+  private final List<SignedQuads> batches = new ArrayList<>();
+  private long remainingBytes = NodeMemory.getProcessHeapBytes() / 4;
+  private boolean isComplete;
+
+  InputBlankQuads(boolean isReplacement) {
+    isComplete = isReplacement;
+  }
+
+  /** Returns whether no session has added such a quad by itself. Once false, it stays so. */
+  synchronized boolean isComplete() {
+    return isComplete;
+  }
+
+  synchronized void addQuads(BlankQuads part) {
+    for (SignedQuads batch : part.batches()) {
+      batches.add(batch);
+      remainingBytes -= (long) batch.quads().length * Long.BYTES;
+    }
+    isComplete &= remainingBytes > 0;
+  }
+
+  /** Takes note of every result, since a repeated part may return fewer quads than the first. */
+  synchronized void checkResult(BlankQuads part) {
+    isComplete &= part.isComplete();
+  }
+
+  synchronized List<SignedQuads> listBatches() {
+    return List.copyOf(batches);
+  }
+}

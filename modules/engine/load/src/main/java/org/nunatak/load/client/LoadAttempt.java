@@ -1,0 +1,459 @@
+package org.nunatak.load.client;
+
+import org.nunatak.load.protocol.LoadMethods.GraphReservation;
+import org.nunatak.load.protocol.LoadMethods.QuadAddition;
+import org.nunatak.load.protocol.LoadMethods.SignedQuads;
+import org.nunatak.load.client.BulkLoad.Result;
+import java.util.function.BooleanSupplier;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.Queue;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.gateway.bulk.BulkCommits.RetractionCheck;
+import org.nunatak.load.client.LoadProgress.Phase;
+import org.nunatak.load.protocol.LoadMethods;
+import org.nunatak.load.protocol.LoadMethods.GraphName;
+import org.nunatak.load.protocol.LoadMethods.GraphRetraction;
+import org.nunatak.load.protocol.LoadMethods.InputSummary;
+import org.nunatak.load.protocol.LoadMethods.Membership;
+import org.nunatak.load.protocol.LoadMethods.NodeList;
+import org.nunatak.load.protocol.LoadMethods.Samples;
+import org.nunatak.load.protocol.LoadMethods.SessionProgress;
+import org.nunatak.load.protocol.LoadMethods.StagedData;
+import org.nunatak.load.service.ReplacementGuard;
+import org.nunatak.load.write.BulkWriter;
+import org.nunatak.load.write.KeySampler;
+import org.nunatak.protocol.Futures;
+import org.nunatak.rpc.RpcMethod;
+import org.nunatak.runtime.Empty;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.runtime.memory.NodeMemory;
+import org.nunatak.storage.key.IndexOrder;
+
+/** One attempt of a {@link BulkLoad} to send its documents to the nodes and to commit them. */
+final class LoadAttempt implements AutoCloseable {
+  private static final int MAX_READER_COUNT = 16;
+  private static final int MAX_PART_COUNT = 64;
+
+  private static final int COUNT_ATTEMPT_LIMIT = 3;
+  private static final Duration COUNT_TIMEOUT = Duration.ofSeconds(30);
+  private static final int RETRACTION_GRAPH_COUNT = 1 << 16;
+
+  private final LoadOptions options;
+  private final List<InputDocument> documents;
+  private final List<DocumentSender> senders;
+  private final boolean reservesGraphs;
+  private final Consumer<String> warningListener;
+  private final InputBlankQuads blankQuads;
+  private final SendTotals totals;
+  private final SessionPool sessions;
+  private final GroupMember group;
+  private volatile @Nullable RemoteSession retractingSession;
+  private final AtomicLong earlyLoadId = new AtomicLong();
+
+  /** Whether {@link #retractingSession} was told that it has all quads with blank nodes. */
+  private boolean hasSentAllBlankQuads;
+
+  private int replacedGraphCount;
+  private long earlierStatementCount;
+  private final List<LoadConnection> preferredNodes;
+  private volatile Phase phase = Phase.PARSING;
+
+  /** With {@code reservesGraphs}, other writers of the replaced graphs wait for the commit. */
+  LoadAttempt(
+      LoadConnection endpoint,
+      List<InputDocument> documents,
+      LoadOptions options,
+      boolean reservesGraphs,
+      Consumer<String> warningListener) {
+    this.options = options;
+    this.documents = documents;
+    this.reservesGraphs = reservesGraphs;
+    this.warningListener = warningListener;
+    blankQuads = new InputBlankQuads(options.isReplacement());
+    NodeList nodeList =
+        endpoint.call(LoadMethods.LIST_NODES, Empty.INSTANCE, RemoteSession.CONTROL_TIMEOUT);
+    List<LoadConnection> nodes =
+        IntStream.range(0, nodeList.urls().size())
+            .mapToObj(index ->
+                index == nodeList.localIndex()
+                    ? endpoint
+                    : endpoint.connectTo(nodeList.urls().get(index)))
+            .toList();
+    preferredNodes = new ArrayList<>(nodes);
+    preferredNodes.remove(endpoint);
+    Collections.shuffle(preferredNodes);
+    preferredNodes.addFirst(endpoint);
+    if (nodes.size() > Math.max(SessionPool.MAX_SESSION_COUNT, options.getLoaderCount())) {
+      // Every query and commit waits for the log voters, so they parse only if no other node can.
+      List<LoadConnection> voters = nodeList.voterIndexes().stream().map(nodes::get).toList();
+      preferredNodes.sort(Comparator.comparing(voters::contains));
+    }
+    int partLimit =
+        Math.clamp(
+            NodeMemory.getProcessHeapBytes() / 6 / options.partByteCount(), 2, MAX_PART_COUNT);
+    sessions =
+        new SessionPool(
+            preferredNodes, partLimit, options.getLoaderCount(), this::stageEarly, warningListener);
+    totals = new SendTotals(options.invalidLineOutput(), warningListener);
+    senders =
+        documents.stream()
+            .map(document -> new DocumentSender(document, options, sessions, totals, blankQuads))
+            .toList();
+    group =
+        new GroupMember(
+            preferredNodes,
+            Objects.requireNonNullElseGet(
+                options.membership(), () -> new Membership(UUID.randomUUID().toString(), 0, 1)),
+            sessions::cancel);
+  }
+
+  Result run() throws InterruptedException {
+    StagedData stagedData;
+    try {
+      stagedData = stageInput();
+    } catch (RuntimeException | InterruptedException failure) {
+      group.abort(String.valueOf(failure.getMessage()));
+      throw failure;
+    }
+    phase = Phase.COMMITTING;
+    long timestamp = group.awaitCommit(stagedData);
+    return new Result(
+        timestamp,
+        totals.getQuadCount(),
+        totals.getInvalidLineCount(),
+        documents.size(),
+        replacedGraphCount,
+        earlierStatementCount,
+        replacedGraphCount == 0 ? OptionalLong.empty() : countRetractions(timestamp));
+  }
+
+  private OptionalLong countRetractions(long timestamp) {
+    if (earlierStatementCount == 0 && options.getLoaderCount() == 1) {
+      return OptionalLong.of(0);
+    }
+    for (LoadConnection node : Iterables.limit(preferredNodes, COUNT_ATTEMPT_LIMIT)) {
+      try {
+        return OptionalLong.of(node.call(LoadMethods.COUNT_RETRACTIONS, timestamp, COUNT_TIMEOUT));
+      } catch (StoreException _) {
+        // The load is committed, so the lack of a count must not fail it.
+      }
+    }
+    return OptionalLong.empty();
+  }
+
+  /** Aborts the load from another thread, unless its commit has begun. */
+  void abort(String reason) {
+    group.abort(reason);
+    sessions.close();
+  }
+
+  private StagedData stageInput() throws InterruptedException {
+    InputGraphs graphs = new InputGraphs(options, internTargetGraph());
+    long loadId = 0;
+    boolean hasReportedInput = false;
+    while (true) {
+      phase = Phase.PARSING;
+      sendMissingParts(graphs);
+      if (!hasSentInput()) {
+        continue;
+      }
+      if (!hasReportedInput) {
+        hasReportedInput = true;
+        reportInput(graphs);
+      }
+      if (hasSentAllBlankQuads && !blankQuads.isComplete()) {
+        // A repeated part has added blank nodes that the retracting session may have renamed.
+        throw new StoreException(
+            StoreException.Code.UNAVAILABLE,
+            "a node failed, and another lacks the memory for its blank nodes; nothing was loaded");
+      }
+      if (reservesGraphs && needsRetraction()) {
+        // Other writers need not wait while the input is staged.
+        loadId = stageSessions(loadId, this::hasSentInput);
+        if (!hasSentInput()) {
+          continue;
+        }
+        callAnySession(
+            LoadMethods.RESERVE_GRAPHS, new GraphReservation(loadId, graphs.listReplacedGraphs()));
+      }
+      // Reading the graphs last shortens the time in which a commit can conflict with the load.
+      if (needsRetraction()) {
+        retractGraphs(graphs.listReplacedGraphs());
+      }
+      loadId = stageSessions(loadId, this::isComplete);
+      if (isComplete()) {
+        senders.forEach(DocumentSender::checkCoverage);
+        return collectStagedData();
+      }
+    }
+  }
+
+  /** Begins the load if {@code knownLoadId} is 0 and it {@code isReady}. Returns its ID, or 0. */
+  private long stageSessions(long knownLoadId, BooleanSupplier isReady) {
+    KeySampler sampler = new KeySampler();
+    if (knownLoadId == 0) {
+      runOnSessions(session -> addSamples(session, sampler));
+      if (!isReady.getAsBoolean()) {
+        return 0;
+      }
+      phase = Phase.PREPARING;
+    }
+    long loadId =
+        knownLoadId != 0
+            ? knownLoadId
+            : group.awaitLoadId(new Samples(sampler.getSamples(BulkWriter.SAMPLE_COUNT)));
+    phase = Phase.STAGING;
+    runOnSessions(session -> session.stage(loadId));
+    return loadId;
+  }
+
+  /** Makes the parts of {@code session} outlast its node. The first call begins the load. */
+  private void stageEarly(RemoteSession session) {
+    if (earlyLoadId.get() == 0) {
+      KeySampler sampler = new KeySampler();
+      addSamples(session, sampler);
+      earlyLoadId.set(group.awaitLoadId(new Samples(sampler.getSamples(BulkWriter.SAMPLE_COUNT))));
+    }
+    session.stage(earlyLoadId.get());
+    // The retracting session holds the snapshot that the publication is validated against.
+    if (!session.equals(retractingSession)) {
+      session.close();
+    }
+  }
+
+  private long internTargetGraph() throws InterruptedException {
+    String graphIri = options.graphIri();
+    return graphIri == null
+        ? IndexOrder.DEFAULT_GRAPH
+        : callAnySession(LoadMethods.INTERN_GRAPH, new GraphName(graphIri));
+  }
+
+  /** Sends a request that is harmless to repeat, until a session outlasts it. */
+  private <Q, R> R callAnySession(RpcMethod<Q, R> method, Q request) throws InterruptedException {
+    R response = null;
+    while (response == null) {
+      response = callSession(sessions.acquireSession(0), method, request);
+    }
+    return response;
+  }
+
+  private void reportInput(InputGraphs graphs) throws InterruptedException {
+    long snapshot =
+        options.getLoaderCount() == 1
+            ? 0
+            : callAnySession(LoadMethods.GET_SNAPSHOT, Empty.INSTANCE);
+    InputSummary summary =
+        graphs.createSummary(totals.getQuadCount(), totals.getInvalidLineCount(), snapshot);
+    checkReplacement(summary);
+    group.reportInput(summary);
+  }
+
+  /** The group decides in any case; a single loader need not read the graphs first. */
+  private void checkReplacement(InputSummary summary) {
+    String refusal =
+        options.getLoaderCount() == 1 ? ReplacementGuard.findRefusal(List.of(summary)) : null;
+    if (refusal != null) {
+      throw new StoreException(StoreException.Code.INVALID_INPUT, refusal + "; nothing was loaded");
+    }
+  }
+
+  private void retractGraphs(long[] graphIds) throws InterruptedException {
+    long snapshot = 0;
+    if (options.getLoaderCount() > 1) {
+      // The retractions of all loaders are validated against one snapshot.
+      // Sorting need not wait for them.
+      runOnSessions(session -> addSamples(session, new KeySampler()));
+      phase = Phase.PREPARING;
+      snapshot = group.awaitBaseSnapshot();
+    }
+    RemoteSession session = sessions.acquireSession(0);
+    retractingSession = session;
+    replacedGraphCount = graphIds.length;
+    earlierStatementCount = 0;
+    for (int start = 0; start < graphIds.length; start += RETRACTION_GRAPH_COUNT) {
+      long[] batch =
+          Arrays.copyOfRange(
+              graphIds, start, Math.min(graphIds.length, start + RETRACTION_GRAPH_COUNT));
+      earlierStatementCount +=
+          Objects.requireNonNullElse(
+              callSession(
+                  session,
+                  LoadMethods.RETRACT_GRAPHS,
+                  new GraphRetraction(session.getSessionId(), batch, snapshot)),
+              0L);
+    }
+    sendBlankQuads(session);
+  }
+
+  private void sendBlankQuads(RemoteSession session) {
+    hasSentAllBlankQuads = blankQuads.isComplete();
+    boolean isMatched = hasSentAllBlankQuads;
+    for (SignedQuads batch : blankQuads.listBatches()) {
+      QuadAddition request = new QuadAddition(session.getSessionId(), batch, hasSentAllBlankQuads);
+      isMatched &= !Objects.equals(callSession(session, LoadMethods.ADD_QUADS, request), false);
+    }
+    if (!isMatched && earlierStatementCount > 0) {
+      warningListener.accept(
+          "too little memory to compare the blank nodes, so all their statements are replaced");
+    }
+  }
+
+  /** Returns null if the session is lost. */
+  private <Q, R> @Nullable R callSession(RemoteSession session, RpcMethod<Q, R> method, Q request) {
+    AtomicReference<@Nullable R> response = new AtomicReference<>();
+    runOnSessions(List.of(session), _ -> response.set(session.call(method, request, _ -> {})));
+    return response.get();
+  }
+
+  private static void addSamples(RemoteSession session, KeySampler sampler) {
+    Samples samples = session.call(LoadMethods.SORT_SESSION, session.getSessionId(), _ -> {});
+    if (samples != null) {
+      sampler.addSamples(samples.samples());
+    }
+  }
+
+  private StagedData collectStagedData() {
+    List<StagedData> parts =
+        sessions.listSessions().stream()
+            .map(RemoteSession::getStagedData)
+            .filter(Objects::nonNull)
+            .toList();
+    return new StagedData(
+        parts.stream().flatMap(part -> part.receipts().stream()).toList(),
+        parts.stream()
+            .map(StagedData::check)
+            .filter(Objects::nonNull)
+            .reduce(RetractionCheck::combineWith)
+            .orElse(null));
+  }
+
+  private boolean isComplete() {
+    return !needsRetraction() && hasSentInput();
+  }
+
+  private boolean hasSentInput() {
+    return senders.stream().allMatch(DocumentSender::isComplete);
+  }
+
+  private boolean needsRetraction() {
+    RemoteSession session = retractingSession;
+    return options.isReplacement()
+        && (session == null || session.isLost());
+  }
+
+  private void sendMissingParts(InputGraphs graphs) throws InterruptedException {
+    Queue<DocumentSender> incompleteSenders =
+        senders.stream()
+            .filter(sender -> !sender.isComplete())
+            .collect(Collectors.toCollection(ConcurrentLinkedQueue::new));
+    int readerCount =
+        Math.min(
+            incompleteSenders.size(),
+            Math.clamp(Runtime.getRuntime().availableProcessors(), 4, MAX_READER_COUNT));
+    List<CompletableFuture<Void>> readers = new ArrayList<>();
+    for (int index = 0; index < readerCount; index++) {
+      // Decompression keeps a thread busy, so readers are platform threads.
+      readers.add(
+          CompletableFuture.runAsync(
+              () -> sendDocuments(incompleteSenders, graphs),
+              task -> Thread.ofPlatform().name("load-read").daemon().start(task)));
+    }
+    // A reader that waits for an idle pipe must not delay the failure of the load.
+    Futures.await(CompletableFuture.anyOf(Futures.collect(readers), sessions.getCancellation()));
+    sessions.awaitParts();
+    for (DocumentSender sender : senders) {
+      StoreException failure = sender.getFailure();
+      if (failure != null) {
+        throw failure;
+      }
+    }
+  }
+
+  private void sendDocuments(Queue<DocumentSender> queue, InputGraphs graphs) {
+    try {
+      for (DocumentSender sender = queue.poll();
+          sender != null && !totals.hasFailed();
+          sender = queue.poll()) {
+        sender.sendMissingParts(graphs);
+      }
+    } catch (InterruptedException _) {
+      throw new StoreException(StoreException.Code.CANCELLED, "reading was interrupted");
+    }
+  }
+
+  private void runOnSessions(Consumer<RemoteSession> request) {
+    runOnSessions(
+        sessions.listSessions().stream().filter(RemoteSession::acceptsParts).toList(), request);
+  }
+
+  private void runOnSessions(List<RemoteSession> targets, Consumer<RemoteSession> request) {
+    Futures.await(
+        Futures.collect(
+            targets.stream()
+                .map(session ->
+                    CompletableFuture.runAsync(
+                        () -> request.accept(session), Thread::startVirtualThread))
+                .toList()));
+    sessions.checkUsable();
+  }
+
+  /** Thread-safe. */
+  LoadProgress getProgress() {
+    Phase currentPhase = phase;
+    int memberCount = options.getLoaderCount();
+    double fraction =
+        switch (currentPhase) {
+          case PARSING ->
+              documents.stream().anyMatch(document -> document.getByteCount() < 0)
+                  ? Double.NaN
+                  : divideSums(
+                      documents, InputDocument::getReadByteCount, InputDocument::getByteCount);
+          case STAGING ->
+              divideSums(
+                  Lists.transform(sessions.listSessions(), RemoteSession::getProgress),
+                  SessionProgress::stagedRowCount,
+                  SessionProgress::sortedRowCount);
+          case PREPARING ->
+              memberCount == 1
+                  ? Double.NaN
+                  : (double) group.getGroupState().parsedCount() / memberCount;
+          case COMMITTING ->
+              memberCount == 1
+                  ? Double.NaN
+                  : (double) group.getGroupState().stagedCount() / memberCount;
+        };
+    return new LoadProgress(currentPhase, fraction, totals.getQuadCount());
+  }
+
+  private static <T> double divideSums(
+      List<T> values, ToLongFunction<T> numerator, ToLongFunction<T> denominator) {
+    return (double) values.stream().mapToLong(numerator).sum()
+        / values.stream().mapToLong(denominator).sum();
+  }
+
+  @Override
+  public void close() {
+    group.close();
+    sessions.close();
+  }
+}
