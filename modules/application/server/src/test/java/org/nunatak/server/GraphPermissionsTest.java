@@ -319,7 +319,8 @@ class GraphPermissionsTest {
           .hasMessageNotContaining("hidden");
     }
     LoadMethods.SignedQuads unsignedQuads =
-        new LoadMethods.SignedQuads(new long[] {hiddenGraphId, hiddenGraphId, hiddenGraphId, 0}, "");
+        new LoadMethods.SignedQuads(
+            new long[] {hiddenGraphId, hiddenGraphId, hiddenGraphId, 0}, "");
     assertThatThrownBy(() ->
             own.call(
                 LoadMethods.ADD_QUADS,

@@ -90,8 +90,8 @@ public interface BulkCommits {
   List<NodeInfo> findRequiredNodesWithoutDiskSpace();
 
   /**
-   * Holds back other writes to {@code graphIds} until a load that replaces them is published, or for
-   * {@code COMMIT_HOLD_LIMIT}. A snapshot that is opened afterwards has all writes before that.
+   * Holds back other writes to {@code graphIds} until a load that replaces them is published, or
+   * for {@code COMMIT_HOLD_LIMIT}. A snapshot that is opened afterwards has all writes before that.
    */
   CompletableFuture<Void> reserveGraphs(long loadId, long[] graphIds);
 

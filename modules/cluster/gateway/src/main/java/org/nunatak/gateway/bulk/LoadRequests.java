@@ -1,6 +1,5 @@
 package org.nunatak.gateway.bulk;
 
-import org.nunatak.protocol.PatternSet;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +18,7 @@ import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.NodeInfo;
+import org.nunatak.protocol.PatternSet;
 import org.nunatak.protocol.Span;
 import org.nunatak.protocol.Submission;
 import org.nunatak.protocol.TransactionId;

@@ -35,7 +35,10 @@ final class Reservation {
   CompletableFuture<Submission.ValidationRequired> reservePatterns(
       long[] patterns, long validatedPosition, Duration expectedDuration, Deadline deadline) {
     if (id == Submission.NO_RESERVATION) {
-      id = loadId != Submission.NO_RESERVATION ? loadId : context.environment().getRandom().nextLong(1, Long.MAX_VALUE);
+      id =
+          loadId != Submission.NO_RESERVATION
+              ? loadId
+              : context.environment().getRandom().nextLong(1, Long.MAX_VALUE);
     }
     long leaseMillis = MIN_LEASE.plus(expectedDuration.multipliedBy(2)).toMillis();
     return CompletableFuture.supplyAsync(

@@ -78,7 +78,9 @@ final class BlankNodeGraph {
     return firstCells[node];
   }
 
-  /** Returns the node that represents the component of {@code quad}, which must have a blank node. */
+  /**
+   * Returns the node that represents the component of {@code quad}, which must have a blank node.
+   */
   int findQuadComponent(int quad) {
     int cell = quad * WIDTH;
     while (nodesByCell[cell] == NO_NODE) {

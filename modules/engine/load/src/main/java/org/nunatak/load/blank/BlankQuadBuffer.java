@@ -7,8 +7,7 @@ import org.nunatak.term.TermIds;
 
 /**
  * Holds back a replacement's new quads that have blank nodes, until it has also seen the stored
- * ones. Unless it gets the memory for both, all blank nodes stay new. Not
- * thread-safe.
+ * ones. Unless it gets the memory for both, all blank nodes stay new. Not thread-safe.
  */
 public final class BlankQuadBuffer implements AutoCloseable {
   private static final int WIDTH = IndexOrder.COLUMN_COUNT;

@@ -5,7 +5,6 @@ import static org.nunatak.load.blank.BlankNodeGraph.NO_NODE;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.function.IntPredicate;
 
 /**

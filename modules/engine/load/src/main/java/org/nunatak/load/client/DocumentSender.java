@@ -36,7 +36,11 @@ final class DocumentSender {
   private @Nullable StoreException failure;
 
   DocumentSender(
-      InputDocument document, LoadOptions options, SessionPool sessions, SendTotals totals, InputBlankQuads blankQuads) {
+      InputDocument document,
+      LoadOptions options,
+      SessionPool sessions,
+      SendTotals totals,
+      InputBlankQuads blankQuads) {
     this.blankQuads = blankQuads;
     this.document = document;
     this.options = options;
@@ -154,7 +158,11 @@ final class DocumentSender {
       partSessions.set(partIndex, session);
     }
     Part request =
-        new Part(session.getSessionId(), part.source(), options.invalidLineOutput() != null, blankQuads.isComplete());
+        new Part(
+            session.getSessionId(),
+            part.source(),
+            options.invalidLineOutput() != null,
+            blankQuads.isComplete());
     return Thread.startVirtualThread(() -> {
       try {
         PartResult result =

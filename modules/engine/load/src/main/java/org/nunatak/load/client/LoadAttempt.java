@@ -1,14 +1,7 @@
 package org.nunatak.load.client;
 
-import org.nunatak.load.protocol.LoadMethods.GraphReservation;
-import org.nunatak.load.protocol.LoadMethods.QuadAddition;
-import org.nunatak.load.protocol.LoadMethods.SignedQuads;
-import org.nunatak.load.client.BulkLoad.Result;
-import java.util.function.BooleanSupplier;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
-import java.io.IOException;
-import java.io.InputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,21 +16,26 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.bulk.BulkCommits.RetractionCheck;
+import org.nunatak.load.client.BulkLoad.Result;
 import org.nunatak.load.client.LoadProgress.Phase;
 import org.nunatak.load.protocol.LoadMethods;
 import org.nunatak.load.protocol.LoadMethods.GraphName;
+import org.nunatak.load.protocol.LoadMethods.GraphReservation;
 import org.nunatak.load.protocol.LoadMethods.GraphRetraction;
 import org.nunatak.load.protocol.LoadMethods.InputSummary;
 import org.nunatak.load.protocol.LoadMethods.Membership;
 import org.nunatak.load.protocol.LoadMethods.NodeList;
+import org.nunatak.load.protocol.LoadMethods.QuadAddition;
 import org.nunatak.load.protocol.LoadMethods.Samples;
 import org.nunatak.load.protocol.LoadMethods.SessionProgress;
+import org.nunatak.load.protocol.LoadMethods.SignedQuads;
 import org.nunatak.load.protocol.LoadMethods.StagedData;
 import org.nunatak.load.service.ReplacementGuard;
 import org.nunatak.load.write.BulkWriter;
@@ -357,8 +355,7 @@ final class LoadAttempt implements AutoCloseable {
 
   private boolean needsRetraction() {
     RemoteSession session = retractingSession;
-    return options.isReplacement()
-        && (session == null || session.isLost());
+    return options.isReplacement() && (session == null || session.isLost());
   }
 
   private void sendMissingParts(InputGraphs graphs) throws InterruptedException {

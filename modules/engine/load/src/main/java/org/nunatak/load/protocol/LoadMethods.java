@@ -99,7 +99,9 @@ public final class LoadMethods {
   public record SessionProgress(
       long sortedRowCount, long stagedRowCount, boolean isPartitioned, int nodeSessionCount) {}
 
-  /** With {@code returnsBlankQuads}, the session returns quads with blank nodes and adds the others. */
+  /**
+   * With {@code returnsBlankQuads}, the session returns quads with blank nodes and adds the others.
+   */
   public record Part(
       long sessionId, RdfSource source, boolean skipsInvalidLines, boolean returnsBlankQuads) {}
 

@@ -106,8 +106,7 @@ public final class LoadService implements AutoCloseable {
     bind(LoadMethods.POLL_SESSION, (poll, _, user) -> pollSession(poll, user));
     bind(
         LoadMethods.SEND_PART,
-        (part, body, user) ->
-            getSession(part.sessionId(), user).addPart(part, body, user, signer));
+        (part, body, user) -> getSession(part.sessionId(), user).addPart(part, body, user, signer));
     bind(
         LoadMethods.ADD_QUADS,
         (request, _, user) -> {
@@ -151,7 +150,8 @@ public final class LoadService implements AutoCloseable {
             .getRetrier()
             .retryAsync(
                 RetryPolicy.BULK,
-                () -> gateway.getBulkCommits().reserveGraphs(request.loadId(), request.graphIds())));
+                () ->
+                    gateway.getBulkCommits().reserveGraphs(request.loadId(), request.graphIds())));
     return Empty.INSTANCE;
   }
 
@@ -238,7 +238,8 @@ public final class LoadService implements AutoCloseable {
     checkNotPartitioned();
     checkCount("load sessions", sessions.size(), MAX_SESSION_COUNT);
     long sessionId = ThreadLocalRandom.current().nextLong(1L << 53);
-    sessions.put(new SessionKey(user.name(), sessionId), new LoadSession(loaderId, user.name(), writers));
+    sessions.put(
+        new SessionKey(user.name(), sessionId), new LoadSession(loaderId, user.name(), writers));
     return new OpenedSession(sessionId, writers.getDocumentEncoder().getWorkerCount());
   }
 

@@ -1,30 +1,29 @@
 package org.nunatak.load.service;
 
-import org.nunatak.load.protocol.LoadMethods.BlankQuads;
-import org.nunatak.load.protocol.LoadMethods.SignedQuads;
-import org.nunatak.load.protocol.LoadMethods;
-import java.util.function.Function;
-import java.util.List;
-import org.nunatak.load.blank.BlankQuadBuffer;
-import org.nunatak.runtime.memory.RequestAccount;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.ByteArrayOutputStream;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.access.GraphAccess;
 import org.nunatak.gateway.snapshot.Snapshot;
+import org.nunatak.load.blank.BlankQuadBuffer;
 import org.nunatak.load.parse.InvalidLineHandler;
+import org.nunatak.load.protocol.LoadMethods;
+import org.nunatak.load.protocol.LoadMethods.BlankQuads;
 import org.nunatak.load.protocol.LoadMethods.Part;
 import org.nunatak.load.protocol.LoadMethods.PartResult;
 import org.nunatak.load.protocol.LoadMethods.Samples;
 import org.nunatak.load.protocol.LoadMethods.SessionProgress;
+import org.nunatak.load.protocol.LoadMethods.SignedQuads;
 import org.nunatak.load.protocol.LoadMethods.StagedData;
 import org.nunatak.load.protocol.TextDigest;
 import org.nunatak.load.write.BulkWriter;
@@ -36,6 +35,7 @@ import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.GraphScope;
 import org.nunatak.protocol.RetryPolicy;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.runtime.memory.RequestAccount;
 import org.nunatak.storage.key.IndexOrder;
 
 /** The parts that one loader has sent to this node. Thread-safe. */

@@ -1,19 +1,19 @@
 package org.nunatak.load.service;
 
-import org.nunatak.load.protocol.LoadMethods.SignedQuads;
-import org.nunatak.storage.key.IndexOrder;
-import java.util.Arrays;
-import java.util.ArrayList;
-import java.util.List;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import org.nunatak.load.protocol.LoadMethods.GroupLoad;
+import org.nunatak.load.protocol.LoadMethods.SignedQuads;
 import org.nunatak.protocol.GraphScope;
 import org.nunatak.runtime.Codec;
 import org.nunatak.runtime.Codecs;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.storage.key.IndexOrder;
 
 /**
  * Binds a load to a restricted user and that user's write grants. Any node resumes the load that a

@@ -37,7 +37,8 @@ class BlankQuadBufferTest {
     for (int round = 0; round < 2000; round++) {
       List<List<Long>> stored = createRandomQuads();
 
-      assertThat(replaceQuads(stored, relabelNodes(stored), HEAP_BYTES)).isEqualTo(Set.copyOf(stored));
+      assertThat(replaceQuads(stored, relabelNodes(stored), HEAP_BYTES))
+          .isEqualTo(Set.copyOf(stored));
     }
   }
 
@@ -153,7 +154,10 @@ class BlankQuadBufferTest {
   }
 
   private static Set<Long> listBlankNodes(Collection<List<Long>> quads) {
-    return quads.stream().flatMap(List::stream).filter(TermIds::isBlank).collect(Collectors.toSet());
+    return quads.stream()
+        .flatMap(List::stream)
+        .filter(TermIds::isBlank)
+        .collect(Collectors.toSet());
   }
 
   private static Graph toGraph(Collection<List<Long>> quads) {

@@ -1,20 +1,10 @@
 package org.nunatak.load.client;
 
-import java.util.concurrent.TimeUnit;
-import org.nunatak.runtime.Deadline;
-import org.nunatak.gateway.commit.Transaction;
-import org.apache.jena.graph.NodeFactory;
-import org.nunatak.term.TermBatch;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import org.nunatak.gateway.Gateway;
-import org.nunatak.load.protocol.LoadMethods;
-import com.google.common.collect.Sets;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Stream;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Sets;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -26,14 +16,19 @@ import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.commons.compress.compressors.CompressorStreamFactory;
+import org.apache.jena.graph.NodeFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -41,10 +36,15 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.nunatak.gateway.Gateway;
+import org.nunatak.gateway.commit.Transaction;
 import org.nunatak.load.TestCluster;
+import org.nunatak.load.protocol.LoadMethods;
 import org.nunatak.load.protocol.LoadMethods.Membership;
 import org.nunatak.protocol.Futures;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.term.TermBatch;
 
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class BulkLoadTest {
@@ -174,7 +174,8 @@ class BulkLoadTest {
     long timestamp =
         loadText(createOptions(true, null, null), toDocument(createStatements(0, 200))).timestamp();
 
-    assertThat(edits.stream().map(edit -> gateway.getTimelines().toTimestamp(edit.join()) < timestamp))
+    assertThat(
+            edits.stream().map(edit -> gateway.getTimelines().toTimestamp(edit.join()) < timestamp))
         .containsExactly(true, false);
     assertGraphEquals(1, createStatements(0, 200));
     assertThat(warnings).singleElement().asString().contains("loading again");

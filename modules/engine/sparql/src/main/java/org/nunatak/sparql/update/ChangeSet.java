@@ -1,6 +1,5 @@
 package org.nunatak.sparql.update;
 
-import org.nunatak.load.blank.BlankQuadBuffer;
 import com.google.common.primitives.Longs;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
@@ -14,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.access.GraphAccess;
 import org.nunatak.gateway.commit.Transaction;
 import org.nunatak.gateway.dictionary.RequestDictionary;
+import org.nunatak.load.blank.BlankQuadBuffer;
 import org.nunatak.load.write.BulkWriter;
 import org.nunatak.load.write.BulkWriters;
 import org.nunatak.protocol.IdempotencyKey;

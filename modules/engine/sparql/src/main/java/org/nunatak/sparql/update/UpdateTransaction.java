@@ -1,6 +1,5 @@
 package org.nunatak.sparql.update;
 
-import org.nunatak.load.blank.BlankQuadBuffer;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.io.InputStream;
@@ -19,6 +18,7 @@ import org.nunatak.gateway.commit.ReadSet;
 import org.nunatak.gateway.commit.Transaction;
 import org.nunatak.gateway.dictionary.RequestDictionary;
 import org.nunatak.gateway.snapshot.Snapshot;
+import org.nunatak.load.blank.BlankQuadBuffer;
 import org.nunatak.load.encode.QuadEncoder;
 import org.nunatak.load.parse.ParseBudget;
 import org.nunatak.load.parse.ParseLimits;
