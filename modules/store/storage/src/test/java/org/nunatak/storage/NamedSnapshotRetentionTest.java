@@ -50,6 +50,23 @@ final class NamedSnapshotRetentionTest {
   }
 
   @Test
+  void aReadCopyGetsNoRetainedVersionsAndRefusesTheName() {
+    LsmStore source = openStore("source");
+    replaceValues(source, 1);
+    replaceValues(source, 2);
+    collectVersions(source, new Retention(2, List.of(1L)));
+
+    try (StoreView view = source.openView()) {
+      simulation.await(
+          store.importVersions(ORDER, view.exportChunk(ORDER, KeyInterval.ALL, 0, 2, 1 << 20)));
+    }
+
+    assertThat(countStoredRows()).isEqualTo(KEY_COUNT);
+    assertThat(readKeys(2)).isEqualTo(listKeys(2));
+    assertCollected(1);
+  }
+
+  @Test
   void mergesTheSmallFilesOfOneName() {
     replaceValues(store, 1);
     long timestamp = 1;
@@ -80,7 +97,7 @@ final class NamedSnapshotRetentionTest {
           store.reconcileVersions(
               ORDER,
               Key.MIN,
-              view.exportChunk(ORDER, KeyInterval.ALL, 0, Long.MAX_VALUE, 1 << 20)));
+              view.exportRemainingVersions(ORDER, KeyInterval.ALL, 0, Long.MAX_VALUE, 1 << 20)));
     }
 
     assertThat(readKeys(5)).isEqualTo(listKeys(2));

@@ -109,7 +109,8 @@ final class ReconciliationTest {
     try (StoreView view = source.openView()) {
       for (Key start = Key.MIN; start.compareTo(Key.MAX) < 0; ) {
         TransferChunk chunk =
-            view.exportChunk(ORDER, new KeyInterval(start, Key.MAX), 0, Long.MAX_VALUE, byteLimit);
+            view.exportRemainingVersions(
+                ORDER, new KeyInterval(start, Key.MAX), 0, Long.MAX_VALUE, byteLimit);
         simulation.await(receiver.reconcileVersions(ORDER, start, chunk));
         start = chunk.end();
       }

@@ -240,7 +240,7 @@ final class StoreScenario {
     try (StoreView view = store.openView()) {
       for (Key start = interval.start(); start.compareTo(interval.end()) < 0; ) {
         TransferChunk chunk =
-            view.exportChunk(
+            view.exportRemainingVersions(
                 ORDER,
                 new KeyInterval(start, interval.end()),
                 0,

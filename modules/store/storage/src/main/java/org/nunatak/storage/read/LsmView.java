@@ -17,6 +17,7 @@ import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
 import org.nunatak.storage.key.KeyInterval;
 import org.nunatak.storage.memtable.MemtableReference;
+import org.nunatak.storage.row.Retention;
 import org.nunatak.storage.row.Rows;
 import org.nunatak.storage.row.VersionFilter;
 import org.nunatak.storage.segment.SegmentEncoder;
@@ -185,8 +186,15 @@ public final class LsmView implements StoreView {
       long afterTimestamp,
       long throughTimestamp,
       int byteLimit) {
-    return exportChunk(
-        order, interval, createChangeFilter(afterTimestamp, throughTimestamp), byteLimit);
+    SegmentIndex index = getIndex(order);
+    List<HistorySlice> recentHistory =
+        index.getHistory().stream().dropWhile(HistorySlice::isRetained).toList();
+    return new ChunkExporter(
+            new SegmentIndex(index.getPartitions(), recentHistory),
+            memtablesByOrder.get(order.ordinal()),
+            createChangeFilter(afterTimestamp, throughTimestamp),
+            Retention.startAt(getCollectedTimestamp()))
+        .exportChunk(interval, byteLimit);
   }
 
   @Override
@@ -196,20 +204,17 @@ public final class LsmView implements StoreView {
       long afterTimestamp,
       long throughTimestamp,
       int byteLimit) {
-    return exportChunk(
-        order, interval, new VersionFilter(afterTimestamp, throughTimestamp, false), byteLimit);
+    return new ChunkExporter(
+            getIndex(order),
+            memtablesByOrder.get(order.ordinal()),
+            new VersionFilter(afterTimestamp, throughTimestamp, false),
+            indexes.getRetention())
+        .exportChunk(interval, byteLimit);
   }
 
   @Override
   public long getCollectedTimestamp() {
     return indexes.getRetention().watermark();
-  }
-
-  private TransferChunk exportChunk(
-      IndexOrder order, KeyInterval interval, VersionFilter filter, int byteLimit) {
-    return new ChunkExporter(
-            getIndex(order), memtablesByOrder.get(order.ordinal()), filter, indexes.getRetention())
-        .exportChunk(interval, byteLimit);
   }
 
   /** Selects the versions in (afterTimestamp, throughTimestamp], if all of them still exist. */

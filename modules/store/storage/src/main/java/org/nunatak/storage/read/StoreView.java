@@ -70,7 +70,10 @@ public interface StoreView extends AutoCloseable {
       long throughTimestamp,
       int byteLimit);
 
-  /** Like {@link #exportVersions}, for {@code StatementStore.importVersions}. */
+  /**
+   * Like {@link #exportVersions}, for {@code StatementStore.importVersions}. Omits the versions
+   * that only named snapshots need.
+   */
   TransferChunk exportChunk(
       IndexOrder order,
       KeyInterval interval,
@@ -79,8 +82,9 @@ public interface StoreView extends AutoCloseable {
       int byteLimit);
 
   /**
-   * Like {@link #exportChunk}, but does not refuse timestamps below {@link #getCollectedTimestamp}.
-   * The caller must know that compaction has not removed versions that it needs.
+   * Like {@link #exportChunk}, but includes the versions of named snapshots, and does not refuse
+   * timestamps below {@link #getCollectedTimestamp}. The caller must know that compaction has not
+   * removed versions that it needs.
    */
   TransferChunk exportRemainingVersions(
       IndexOrder order,
