@@ -43,9 +43,7 @@ final class ControlPlaneTest {
     assertThat(getState(leader).getDedicatedVoters())
         .hasSizeGreaterThanOrEqualTo(3)
         .contains(leader.getNodeId());
-    // Only the traffic of the voters is independent of the node count.
-    assertThat(rates.values().stream().mapToLong(Long::longValue).sum())
-        .isLessThan(1000 + 60L * context.cluster().listMembers().size());
+    assertThat(rates.values().stream().mapToLong(Long::longValue).sum() / context.cluster().listMembers().size()).as("messages per second and node").isLessThan(80);
     assertThat(setup.findLeader()).isSameAs(leader);
     assertThat(getStatistics(leader)).isEqualTo(initialStatistics);
   }
