@@ -46,6 +46,7 @@ An entry describes the code as it was at the time; [docs/](../README.md#document
 - [Rolling upgrades](rolling-upgrades.md)
 - [Recovery without a majority](forced-recovery.md)
 - [Balancing](balancing.md)
+- [Repair speed](repair-speed.md)
 - [Hedging reads](hedging.md)
 - [Transport, event loops and fsync](transport.md)
 - [Peer health, retries and failover latency](peer-health.md)
@@ -94,6 +95,7 @@ An entry describes the code as it was at the time; [docs/](../README.md#document
 - [Admission of HTTP requests](http-admission.md)
 - [JVM options of a node](jvm-options.md)
 - [One owner of overload control](overload-control.md)
+- [One scheduler for background work](background-scheduler.md)
 - [One tree of memory accounts](memory-accounts.md)
 - [Fair shares](fair-shares.md)
 - [Thread scheduling](thread-scheduling.md)

@@ -19,7 +19,7 @@ to compaction and copies. `QueryScheduler` measured its own rate of short querie
 | Request load | The rate, up to 10 per core and second | Cores of long queries; page size and rate of exchanges; stage placement |
 | Pressure | Over 1% of the last 200 ms missed `query-latency-target` | Rates of loads, moves, copies, compaction and the text index |
 
-Each user keeps its own actuator, because their units differ: quads, bytes, or time.
+Each user keeps its own actuator, because their units differ: quads, bytes, or time. [One scheduler](background-scheduler.md) later replaced those.
 
 Exchanges still follow the rate and not the latency. Their bytes delay requests on the receiver and on the network, which the
 sender's pressure does not show, and a stage of 100 ms is over before an interval ends. We did not measure that alternative.

@@ -26,10 +26,15 @@ final class RepairPolicy {
     zones = plan.eligibleNodes.stream().map(node -> node.zone).distinct().toList();
   }
 
-  /** Plans repairs, first those of the ranges with the fewest reachable voters. */
+  /**
+   * Plans repairs, first those of the ranges with the fewest reachable voters. Among those the
+   * lexicon is first, because loads send its terms through the log while it lacks a replica.
+   */
   void planRepairs() {
     List<RangePlan> ranges = new ArrayList<>(plan.ranges);
-    ranges.sort(Comparator.comparingInt(this::countReachableVoters));
+    ranges.sort(
+        Comparator.comparingInt(this::countReachableVoters)
+            .thenComparing(range -> range.shardCount == 0));
     ranges.stream().filter(range -> countReachableReplicas(range) > 0).forEach(this::repairRange);
   }
 

@@ -43,7 +43,11 @@ final class ControlPlaneTest {
     assertThat(getState(leader).getDedicatedVoters())
         .hasSizeGreaterThanOrEqualTo(3)
         .contains(leader.getNodeId());
-    assertThat(rates.values().stream().mapToLong(Long::longValue).sum() / context.cluster().listMembers().size()).as("messages per second and node").isLessThan(80);
+    assertThat(
+            rates.values().stream().mapToLong(Long::longValue).sum()
+                / context.cluster().listMembers().size())
+        .as("messages per second and node")
+        .isLessThan(80);
     assertThat(setup.findLeader()).isSameAs(leader);
     assertThat(getStatistics(leader)).isEqualTo(initialStatistics);
   }
