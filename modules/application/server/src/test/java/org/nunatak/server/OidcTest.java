@@ -8,16 +8,20 @@ import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.crypto.MACSigner;
 import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
+import com.nimbusds.jose.util.Base64URL;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.PlainJWT;
 import com.nimbusds.jwt.SignedJWT;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.server.http.HttpException;
 import org.nunatak.server.security.OidcAuthenticator;
 import org.nunatak.server.settings.OidcSettings;
@@ -115,6 +119,32 @@ class OidcTest {
     for (Map.Entry<String, String> entry : tokensByDefect.entrySet()) {
       assertThat(createClient(entry.getValue()).sendQuery("ASK {}").statusCode())
           .as(entry.getKey())
+          .isEqualTo(401);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "null",
+        "[]",
+        "{}",
+        "{'alg': null}",
+        "{'alg': 'RS256', 'crit': [null]}",
+        "{'alg': 'RS256', 'jwk': {'kty': null}}",
+        "{'alg': 'RS256', 'x5c': [null]}",
+        "{'alg': 'RS256', 'b64': false}",
+        "{'exp': 'x', 'aud': [1]}"
+      })
+  void refusesAMalformedHeaderOrPayload(String json) throws Exception {
+    for (List<String> parts :
+        List.of(List.of(json, "{}", "x"), List.of("{'alg': 'RS256'}", json, "x"))) {
+      String token =
+          parts.stream()
+              .map(part -> Base64URL.encode(part.replace('\'', '"')).toString())
+              .collect(Collectors.joining("."));
+      assertThat(createClient(token).sendQuery("ASK {}").statusCode())
+          .as("%s", parts)
           .isEqualTo(401);
     }
   }

@@ -702,6 +702,25 @@ class WebPageTest {
     awaitText("#summary", "3 of 3");
   }
 
+  @Test
+  void hidesTheClusterFiguresThatARestrictedUserDoesNotGet() throws Exception {
+    openPage();
+    browser.executeScript(
+        """
+        const send = fetch;
+        window.fetch = async (path, options) => {
+          const response = await send(path, options);
+          if (!path.startsWith("status")) return response;
+          return Response.json({ ...(await response.json()), statements: null, nodes: [], ranges: [], latencies: {} });
+        };\
+        """);
+    browser.findElement(By.linkText("Dashboard")).click();
+
+    awaitText("#summary", "Need read access to all graphs");
+    assertThat(browser.findElement(By.id("nodes")).isDisplayed()).isFalse();
+    assertThat(browser.findElement(By.id("dashboard-error")).isDisplayed()).isFalse();
+  }
+
   /** Shows two requests, of which only the first can be cancelled. */
   private void openDashboardWithRequests() throws Exception {
     openPage();
