@@ -47,7 +47,7 @@ again before it commits, so an upload that is held open does not outlast them. T
 
 CPU time per query in µs. Three nodes in one process, 1.05 million statements, 48 clients without pauses, and a join with 8 result
 rows over the union of 102 graphs, of which one is hidden. Users alternate every 0.4 s, 21 times each. The machine was busy and single
-intervals vary by up to 30%, so compare only within a row.
+intervals vary by up to 30%, so compare only within a row. Differences of 3% are noise. Forwarded queries and long scans were not measured.
 
 | Version | Commits | `read` credential | Granted `*` | Granted a prefix |
 |---|---|---|---|---|
@@ -55,6 +55,8 @@ intervals vary by up to 30%, so compare only within a row.
 | | Continuous | 204.3 | 207.9 (+2%) | 213.5 (+5%) |
 | Run during the confirmation | None | 126.4 | 130.9 (+4%) | 131.1 (+4%) |
 | | Continuous | 214.6 | 211.5 (-1%) | 211.3 (-2%) |
+| The same on 7 partitioned nodes without copies | None | 592 | 585 (-1%) | 608 (+3%) |
+| | Continuous | 1,197 | 1,163 (-3%) | 1,202 (0%) |
 
 The wrong guess was that a shared round trip makes the confirmation free. Waiting for it parked each request and ruled out
 speculation on the snapshot. A query now runs under the node's applied rules (`GrantPrediction`); its result or error is withheld until

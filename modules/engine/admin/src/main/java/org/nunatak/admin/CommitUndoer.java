@@ -105,7 +105,7 @@ final class CommitUndoer {
           return changes.end();
         });
     long[] quads =
-        GraphFilter.create(access.readable(), reads.getGateway(), deadline)
+        GraphFilter.create(access.readable(), reads.getGateway().getTermResolver(), deadline)
             .selectQuads(
                 quadsByGraph.values().stream()
                     .flatMapToLong(quad -> Arrays.stream(quad.toArray()))

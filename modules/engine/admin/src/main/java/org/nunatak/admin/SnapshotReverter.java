@@ -35,7 +35,8 @@ final class SnapshotReverter {
       String user,
       GraphAccess access,
       Deadline deadline) {
-    GraphFilter filter = GraphFilter.create(access.readable(), reads.getGateway(), deadline);
+    GraphFilter filter =
+        GraphFilter.create(access.readable(), reads.getGateway().getTermResolver(), deadline);
     ObjIntConsumer<long[]> writeCheck = access.createWriteCheck(reads.getGateway().getDictionary());
     LongAdder addCount = new LongAdder();
     LongAdder retractionCount = new LongAdder();

@@ -100,12 +100,21 @@ final class OidcVerifier {
   /** Returns the claims of a valid token. May block for the provider's keys. */
   JWTClaimsSet verifyToken(String token) {
     try {
-      return processor.process(SignedJWT.parse(token), null);
+      return processor.process(parseToken(token), null);
     } catch (KeySourceException _) {
       throw new HttpException(
           503, "the key of the bearer token is not available from the identity provider");
     } catch (ParseException | BadJOSEException | JOSEException failure) {
       throw new HttpException(401, "the bearer token is not valid: " + failure.getMessage());
+    }
+  }
+
+  /** The library throws unchecked exceptions for some headers, such as {@code null}. */
+  private static SignedJWT parseToken(String token) throws ParseException {
+    try {
+      return SignedJWT.parse(token);
+    } catch (RuntimeException _) {
+      throw new ParseException("its header is malformed", 0);
     }
   }
 

@@ -7,8 +7,8 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLongArray;
-import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.dictionary.RequestDictionary;
+import org.nunatak.gateway.dictionary.TermResolver;
 import org.nunatak.protocol.GraphScope;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.storage.key.IndexOrder;
@@ -38,8 +38,8 @@ public final class GraphFilter {
     results = new AtomicLongArray(scope.includesAll() ? 0 : CACHE_SLOT_COUNT);
   }
 
-  public static GraphFilter create(GraphScope scope, Gateway gateway, Deadline deadline) {
-    return new GraphFilter(scope, new RequestDictionary(gateway.getTermResolver(), deadline));
+  public static GraphFilter create(GraphScope scope, TermResolver resolver, Deadline deadline) {
+    return new GraphFilter(scope, new RequestDictionary(resolver, deadline));
   }
 
   /**

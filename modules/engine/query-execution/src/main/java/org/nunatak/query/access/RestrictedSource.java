@@ -30,7 +30,8 @@ public final class RestrictedSource implements StatementSource {
       StatementSource source, GraphScope graphs, Gateway gateway, Deadline deadline) {
     return graphs.includesAll()
         ? source
-        : new RestrictedSource(source, GraphFilter.create(graphs, gateway, deadline), deadline);
+        : new RestrictedSource(
+            source, GraphFilter.create(graphs, gateway.getTermResolver(), deadline), deadline);
   }
 
   /** Returns the source of all graphs, for samples that only divide work. */
