@@ -49,7 +49,7 @@ so the 200 plans on real machines probably came from joins and loads. The new co
 | Raft, keep-alives, and pings among voters and to relays | 474 | 594 |
 
 Each node also pings the leader once a second. No lasting traffic grows with the square of the nodes; only opening the connections does, once. None of it was cut.
-Streams that last longer while idle would remove about half.
+Streams that last longer while idle would remove about half. The test bounds the messages per second and node: 70 on 24 nodes, 67 on 201.
 
 ## `/metrics`
 

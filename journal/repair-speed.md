@@ -23,6 +23,8 @@ and its next checkpoint makes it durable. The newest terms, files of version 2, 
 |---|---|---|---|
 | Decoded | 95, 93, 79 | 18.9 to 20.8 | 6.9 to 7.8 |
 | Extracts | 206, 196, 208 | 9.8 to 10.3 | 2.6 to 3.8 |
+| Extracts, lexicon first | 204, 211, 179 | 10.5 to 11.5 | 2.8 to 3.5 |
+| The same at a load average of 105 instead of 50 | 126, 111, 136 | 13.3 to 13.6 | 3.4 to 4.8 |
 
 The receiver's apply thread fell from 2.9 to 0.9 s, and its compiler takes about 4 s in both. With half the data the repair took as long, 3.9 s, so the assignment of ranges and the cold JVM now set the time.
 We therefore did not add requests in flight: four copies each fetch one chunk while they store two. In 30 seeds of the simulation, nodes imported 1,947 extracts.
