@@ -30,7 +30,8 @@ All were found by reading the code.
 | Refusals | Naming the graph of an ID that the client sent would decode any term | That refusal has no name |
 | Revert | "No such graph" depends on the lexicon, which has the IRIs of hidden statements | A restricted user gets an empty revert |
 
-Open: a new term takes a log position, so on an idle cluster a writer can tell from timestamps whether the lexicon already had a term.
+Open: the shared lexicon reveals whether a guessed term exists. A writer sees it in the order of unsorted rows, which follows the
+IDs, and in the IDs that a loader receives. A reader sees it for the IRIs under a granted prefix, in which of two empty graphs an export names.
 
 ## Revocation
 
