@@ -27,7 +27,7 @@ public enum WorkClass {
   LOGGED_TERMS(0.5, 1),
 
   /** Transfers that fill read copies. */
-  READ_COPY(0.25, 4),
+  READ_COPY(0.5, 4),
 
   /** New lexicon files of copied shards, which mostly repeat known terms. */
   TERM_REFRESH(1.0 / 16, 1),

@@ -1,8 +1,10 @@
 package org.nunatak.readcopy;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -46,7 +48,15 @@ final class CopySession implements AutoCloseable {
   /** Most gaps close sooner than their node's routes could be withdrawn and restored. */
   private static final Duration GAP_GRACE_PERIOD = Duration.ofSeconds(5);
 
+  private record LogPart(
+      long afterPosition,
+      long position,
+      List<LogFetch.Entry> entries,
+      SpanSet deliveredSpans,
+      long byteCount) {}
+
   final StatementCopies statements;
+  final ChangeIndex changes;
   final ColumnTerms columnTerms;
   final TermFileSet termFiles;
   final CopyBudget budget;
@@ -60,6 +70,7 @@ final class CopySession implements AutoCloseable {
   private final VersionFetcher versionFetcher;
   private final TermFileFetcher termFileFetcher;
   private final LoadPrefetcher loadPrefetcher;
+  private final Queue<LogPart> queuedParts = new ArrayDeque<>();
   private final AtomicLong queuedBytes = new AtomicLong();
 
   /** The end of the newest part of the log that the replica has passed on, or left out. */
@@ -83,6 +94,7 @@ final class CopySession implements AutoCloseable {
     termFiles =
         new TermFileSet(directory.openDirectory("lexicon"), environment.getBackgroundExecutor());
     columnTerms = new ColumnTerms(directory.openDirectory("terms"), environment::halt);
+    changes = new ChangeIndex(environment.getMemory());
     recentTerms = new TermCache(environment.getMemory(), shareBytes);
     statements =
         new StatementCopies(
@@ -184,6 +196,7 @@ final class CopySession implements AutoCloseable {
     statements.close();
     termFiles.close();
     recentTerms.close();
+    changes.close();
     columnTerms.close();
     termIdMemory.close();
   }
@@ -197,35 +210,53 @@ final class CopySession implements AutoCloseable {
       context
           .loop()
           .execute(() -> {
-            if (deliveredSpans.containsAll(statements.getLogSpans().getSpans())) {
-              applyLog(afterPosition, position, entries);
-            }
-            queuedBytes.addAndGet(-byteCount);
+            queuedParts.add(
+                new LogPart(afterPosition, position, entries, deliveredSpans, byteCount));
+            applyQueuedParts();
           });
     }
     offeredPosition = position;
   }
 
-  private void applyLog(long afterPosition, long position, List<LogFetch.Entry> entries) {
-    if (statements.getStore().isFull() || afterPosition < statements.getPosition()) {
-      return;
+  /** Waits for a flush after a large commit, because a skip would take a call to every range. */
+  private void applyQueuedParts() {
+    while (!queuedParts.isEmpty() && !statements.getStore().isFull()) {
+      LogPart part = queuedParts.remove();
+      if (part.afterPosition() >= statements.getPosition()
+          && part.deliveredSpans().containsAll(statements.getLogSpans().getSpans())) {
+        applyLog(part.afterPosition(), part.position(), part.entries(), part.deliveredSpans());
+      }
+      queuedBytes.addAndGet(-part.byteCount());
     }
+  }
+
+  private void applyLog(
+      long afterPosition, long position, List<LogFetch.Entry> entries, SpanSet deliveredSpans) {
     statements.skipTo(afterPosition);
+    boolean tracksChanges = !plan.columns().isEmpty();
     appliedRecords.addValue(entries.size(), context.loop().getNanoTime());
     for (LogFetch.Entry entry : entries) {
       LogRecord record = LogRecord.decode(entry.payload());
 
       switch (record) {
-        case LogRecord.Commit commit -> statements.addCommit(commit, entry.position());
+        case LogRecord.Commit commit -> {
+          statements.addCommit(commit, entry.position());
+          if (tracksChanges) {
+            changes.addQuads(commit.adds(), entry.position());
+            changes.addQuads(commit.retractions(), entry.position());
+          }
+        }
         case LogRecord.Intern intern -> recentTerms.addTerms(intern.predictedIds(), intern.terms());
         case LogRecord.Publish publish -> {
           loadPrefetcher.publishLoad(publish, entry.position());
           columnTermFetcher.requestPass();
+          changes.addLoad(entry.position());
         }
         default -> {}
       }
     }
 
+    changes.advanceTo(tracksChanges ? deliveredSpans : SpanSet.EMPTY, afterPosition, position);
     statements.advanceTo(position);
   }
 

@@ -65,7 +65,8 @@ final class RouteTable {
     for (Column column : columns) {
       if (!column.hasTerms()) {
         score += served.contains(column) ? 1 : -MISSING_PREDICATE_PENALTY;
-      } else if (!served.contains(column)
+      } else if (column.kind() == Column.Kind.OBJECT_TERMS
+          && !served.contains(column)
           && served.contains(new Column(column.predicate(), Column.Kind.BY_SUBJECT))) {
         // The holder would ask many replicas of the lexicon for what one of SPO attaches.
         return 0;

@@ -69,8 +69,19 @@ public final class ReadRecorder implements RecordingSource.Listener {
     return lookups != null;
   }
 
-  /** Records that the store lacks a term, so that the query may assume that no statement has it. */
-  public synchronized void recordAbsentTerm(TermBatch terms, int index) {
+  /**
+   * Records those {@code terms} whose {@code ids} are 0: the query assumes that no statement has
+   * them.
+   */
+  public void recordAbsentTerms(TermBatch terms, long[] ids) {
+    for (int index = 0; index < ids.length; index++) {
+      if (ids[index] == TermIds.UNBOUND) {
+        recordAbsentTerm(terms, index);
+      }
+    }
+  }
+
+  private synchronized void recordAbsentTerm(TermBatch terms, int index) {
     if (lookups == null) {
       return;
     }
@@ -86,7 +97,7 @@ public final class ReadRecorder implements RecordingSource.Listener {
   }
 
   /** Records that the current query reads other than through its source and its dictionary. */
-  synchronized void recordUnobservedReads() {
+  public synchronized void recordUnobservedReads() {
     lookups = null;
   }
 

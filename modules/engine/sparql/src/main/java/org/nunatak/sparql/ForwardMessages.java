@@ -2,7 +2,9 @@ package org.nunatak.sparql;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.gateway.context.SnapshotInterval;
 import org.nunatak.protocol.GraphScope;
+import org.nunatak.protocol.Lineage;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.runtime.Empty;
 
@@ -41,7 +43,8 @@ final class ForwardMessages {
    * A query of a client whom the sender has authorized.
    *
    * @param memoryUser the user whose share of the memory the query takes
-   * @param needsColumns whether a receiver without copied columns should refuse
+   * @param holderRequest present if the receiver should have the columns of the query, and
+   *     otherwise it takes the snapshot
    */
   record Query(
       long id,
@@ -51,10 +54,32 @@ final class ForwardMessages {
       String user,
       String memoryUser,
       long timeoutNanos,
-      boolean needsColumns) {}
+      @Nullable HolderRequest holderRequest) {}
 
-  /** The next bytes of the result at {@code timestamp}. */
-  record Part(long timestamp, byte[] data, boolean isLast) {}
+  /**
+   * The terms on which a holder runs a query.
+   *
+   * @param timestamp an issued snapshot, or {@link #APPLIED_POSITION}
+   * @param maxQueueNanos the holder refuses if its queries wait longer than this
+   */
+  record HolderRequest(long timestamp, long maxQueueNanos) {
+    /** Stands for the newest position that the holder has applied. */
+    static final long APPLIED_POSITION = -1;
+  }
+
+  /**
+   * What a holder reports at the end of a result.
+   *
+   * @param validity the timestamps at which the query has this result
+   * @param knownPoint the end of the holder's history, which includes {@code validity}
+   */
+  record HolderReport(
+      SnapshotInterval validity, Lineage.Point knownPoint, long executionNanos, boolean isLong) {}
+
+  /**
+   * The next bytes of the result at {@code timestamp}. A holder's last part has a {@code report}.
+   */
+  record Part(long timestamp, byte[] data, boolean isLast, @Nullable HolderReport report) {}
 
   private ForwardMessages() {}
 }

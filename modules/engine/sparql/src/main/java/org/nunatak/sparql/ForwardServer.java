@@ -2,9 +2,12 @@ package org.nunatak.sparql;
 
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import org.nunatak.gateway.Gateway;
@@ -23,11 +26,11 @@ final class ForwardServer {
   /** A sender that is suspected for this long will not ask for the rest of its result. */
   private static final Duration SENDER_TIMEOUT = Duration.ofSeconds(5);
 
-  /** Writes the confirmed result of a query to {@code result}. */
+  /** Writes the result of a query to {@code result}. */
   @FunctionalInterface
   interface QueryHandler {
     void runQuery(
-        String text,
+        ForwardMessages.Query query,
         RequestOptions options,
         long ticket,
         ResultFormat format,
@@ -38,6 +41,10 @@ final class ForwardServer {
   private final long prefixHash;
   private final QueryHandler handler;
   private final Map<Long, ForwardedResult> resultsById = new ConcurrentHashMap<>();
+
+  /** The arrival times of the queries that wait for a thread. */
+  private final Queue<Long> arrivalNanos = new ConcurrentLinkedQueue<>();
+
   private final HandlerQueue threads = new HandlerQueue(Thread::startVirtualThread);
 
   ForwardServer(Gateway gateway, long prefixHash, QueryHandler handler) {
@@ -74,8 +81,14 @@ final class ForwardServer {
     if (query.options().prefixHash() != prefixHash) {
       return createRefusal("the node has other default prefixes");
     }
-    if (query.needsColumns() && !gateway.getReadCopies().hasColumns()) {
+    ForwardMessages.HolderRequest holderRequest = query.holderRequest();
+    if (holderRequest != null && !gateway.getReadCopies().hasColumns()) {
       return createRefusal("the node has no copied columns");
+    }
+    long nowNanos = System.nanoTime();
+    long queueNanos = nowNanos - Objects.requireNonNullElse(arrivalNanos.peek(), nowNanos);
+    if (holderRequest != null && queueNanos > holderRequest.maxQueueNanos()) {
+      return createRefusal("forwarded queries wait longer than maxQueueNanos");
     }
     if (resultsById.size() >= MAX_QUERY_COUNT) {
       return createRefusal("the node already runs %d forwarded queries".formatted(MAX_QUERY_COUNT));
@@ -90,7 +103,11 @@ final class ForwardServer {
             deadline, query.options().isForSpreadsheets(), createSenderCheck(query.senderId()));
     resultsById.put(query.id(), result);
     CompletableFuture<ForwardMessages.Part> firstPart = result.requestPart();
-    threads.addHandler(() -> runQuery(query, ticket, result));
+    arrivalNanos.add(nowNanos);
+    threads.addHandler(() -> {
+      arrivalNanos.remove();
+      runQuery(query, ticket, result);
+    });
     return firstPart;
   }
 
@@ -99,7 +116,7 @@ final class ForwardServer {
     Long snapshot = options.snapshot();
     try (var _ = result.getDeadline().getMemory()) {
       handler.runQuery(
-          query.text(),
+          query,
           new RequestOptions(
               result.getDeadline(),
               snapshot == null ? OptionalLong.empty() : OptionalLong.of(snapshot),

@@ -23,6 +23,7 @@ final class ForwardedResult implements ResponseSink {
 
   private volatile @Nullable Throwable failure;
   private long timestamp;
+  private ForwardMessages.@Nullable HolderReport report;
   private int reservedBytes;
   private boolean hasSentPart;
 
@@ -81,6 +82,10 @@ final class ForwardedResult implements ResponseSink {
     }
   }
 
+  void setReport(ForwardMessages.HolderReport holderReport) {
+    report = holderReport;
+  }
+
   /** Discards what {@link #canWithhold} has accepted. */
   void discardBuffer() {
     buffer.reset();
@@ -89,7 +94,7 @@ final class ForwardedResult implements ResponseSink {
   void sendPart(boolean isLast) {
     waitForRequest();
     hasSentPart = true;
-    reply.complete(new ForwardMessages.Part(timestamp, buffer.toByteArray(), isLast));
+    reply.complete(new ForwardMessages.Part(timestamp, buffer.toByteArray(), isLast, report));
     buffer.reset();
   }
 

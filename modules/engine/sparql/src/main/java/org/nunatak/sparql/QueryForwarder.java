@@ -1,5 +1,7 @@
 package org.nunatak.sparql;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,28 +11,26 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.Gateway;
+import org.nunatak.gateway.context.SnapshotInterval;
+import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.Futures;
-import org.nunatak.protocol.HedgeDelay;
-import org.nunatak.protocol.NodeInfo;
+import org.nunatak.protocol.Lineage;
 import org.nunatak.protocol.PeerHealth;
 import org.nunatak.protocol.PeerState;
 import org.nunatak.rpc.Peer;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.runtime.memory.MemoryAccount;
 
-/**
- * Runs whole queries on other nodes. The receiver takes the snapshot, as if the client had called
- * it, so the choice of a node never affects a result. Thread-safe.
- */
+/** Runs whole queries on other nodes, with hedges and retries. Thread-safe. */
 final class QueryForwarder {
   /** After this many nodes the caller runs the query itself. */
   private static final int MAX_ATTEMPT_COUNT = 3;
 
-  /** The best of this many nodes gets a query. */
-  private static final int CANDIDATE_COUNT = 4;
+  /** A result of a holder is buffered up to this fraction of the heap. */
+  private static final int RESULT_HEAP_DIVISOR = 256;
 
   /** A longer text would delay the other messages on its connection. */
   private static final int MAX_TEXT_LENGTH = 64 << 10;
@@ -38,41 +38,78 @@ final class QueryForwarder {
   /** A query that two nodes have not answered in this time is long, and one of them suffices. */
   private static final Duration HEDGE_LIFETIME = Duration.ofSeconds(1);
 
-  /**
-   * Where a query may run.
-   *
-   * @param nodeIds tried from a random index if they are holders, and otherwise from the first
-   * @param areHolders whether the nodes have the columns of a shape that is usually short. Such a
-   *     query is hedged, and is left to the caller if its result has more than one part, so that no
-   *     failure of a holder can fail it
-   */
-  record Targets(List<Long> nodeIds, boolean areHolders) {}
+  /** A whole result of a holder, of which nothing has been written yet. */
+  record HolderResult(List<byte[]> parts, SnapshotInterval validity, Lineage.Point knownPoint) {
+    void writeTo(ResponseSink sink, long timestamp) {
+      sink.setSnapshot(timestamp);
+      for (int index = 0; index < parts.size(); index++) {
+        sink.write(parts.get(index), parts.get(index).length, index == parts.size() - 1);
+      }
+    }
+  }
+
+  /** A client's query. */
+  record Request(String text, RequestOptions options, ResultFormat format, ResponseSink sink) {}
 
   private record Attempt(
       Peer peer, long queryId, long startNanos, CompletableFuture<ForwardMessages.Part> reply) {}
 
   private final Gateway gateway;
   private final long prefixHash;
-  private final HedgeDelay hedgeDelay = new HedgeDelay();
+  private final TargetSelector selector;
 
   QueryForwarder(Gateway gateway, long prefixHash) {
     this.gateway = gateway;
     this.prefixHash = prefixHash;
+    selector = new TargetSelector(gateway.getPeerMonitor().getHealth(), System::nanoTime);
   }
 
   /**
-   * Writes the result to {@code sink} and returns its timestamp. Returns nothing, and has not used
-   * {@code sink}, if no target has taken the query.
+   * Streams the result from one of the first {@code nodeIds}, which takes the snapshot, and returns
+   * its timestamp. Returns nothing, and has not used the sink, if no node has taken the query.
    */
-  OptionalLong forwardQuery(
-      Targets targets,
-      String text,
-      RequestOptions options,
-      ResultFormat format,
-      ResponseSink sink) {
-    if (targets.nodeIds().isEmpty() || text.length() > MAX_TEXT_LENGTH) {
-      return OptionalLong.empty();
+  OptionalLong streamResult(List<Long> nodeIds, Request request) {
+    try (Forwarding forwarding = new Forwarding(nodeIds, request, null, 0)) {
+      return forwarding.writeResult(request.sink());
     }
+  }
+
+  /**
+   * Returns the whole result from one of {@code holderIds}, so that no failure of a holder can fail
+   * the query. Returns null if none has delivered it, or if it does not fit {@code memory}.
+   */
+  @Nullable HolderResult fetchResult(
+      List<Long> holderIds,
+      Request request,
+      ForwardMessages.HolderRequest holderRequest,
+      ShapeHistory history,
+      MemoryAccount memory) {
+    try (Forwarding forwarding =
+        new Forwarding(holderIds, request, holderRequest, history.getExecutionNanos())) {
+      return forwarding.collectResult(history, memory);
+    }
+  }
+
+  /** Opens the account for the results that {@link #fetchResult} returns. */
+  MemoryAccount openResultAccount(Deadline deadline) {
+    return deadline
+        .getMemory()
+        .openChild("forwarded result", gateway.getMemory().getHeapBytes() / RESULT_HEAP_DIVISOR);
+  }
+
+  /**
+   * Returns whether another node may not have {@code failure}. One that shuts down cancels its
+   * queries.
+   */
+  private static boolean isNodeFailure(StoreException failure) {
+    return failure.isTransient()
+        || failure.getCode() == StoreException.Code.CANCELLED
+        || failure.getCode() == StoreException.Code.INTERNAL;
+  }
+
+  private ForwardMessages.Query createQuery(
+      long queryId, Request request, ForwardMessages.@Nullable HolderRequest holderRequest) {
+    RequestOptions options = request.options();
     ForwardMessages.Options resultOptions =
         new ForwardMessages.Options(
             options.snapshot().isPresent() ? options.snapshot().getAsLong() : null,
@@ -82,68 +119,105 @@ final class QueryForwarder {
             options.access().readable(),
             options.baseIri(),
             prefixHash,
-            format,
-            sink.isForSpreadsheets());
+            request.format(),
+            request.sink().isForSpreadsheets());
     Deadline deadline = options.deadline();
-    try (Forwarding forwarding =
-        new Forwarding(
-            targets,
-            deadline,
-            queryId ->
-                new ForwardMessages.Query(
-                    queryId,
-                    gateway.getNodeId(),
-                    text,
-                    resultOptions,
-                    options.user(),
-                    deadline.getMemory().getUser().getName(),
-                    TimeUnit.NANOSECONDS.convert(deadline.getRemaining()),
-                    targets.areHolders()))) {
-      return forwarding.writeResult(sink);
-    }
+    return new ForwardMessages.Query(
+        queryId,
+        gateway.getNodeId(),
+        request.text(),
+        resultOptions,
+        options.user(),
+        deadline.getMemory().getUser().getName(),
+        TimeUnit.NANOSECONDS.convert(deadline.getRemaining()),
+        holderRequest);
   }
 
   /** The attempts at one query. Closing it cancels those that are unfinished. */
   private final class Forwarding implements AutoCloseable {
-    private final Targets targets;
+    private final List<Long> nodeIds;
+    private final Request request;
+    private final boolean areHolders;
+    private final long hedgeDelayNanos;
     private final Deadline deadline;
-    private final LongFunction<ForwardMessages.Query> createQuery;
+    private final ForwardMessages.@Nullable HolderRequest holderRequest;
     private final PeerHealth health = gateway.getPeerMonitor().getHealth();
     private final List<Long> usedNodeIds = new ArrayList<>(MAX_ATTEMPT_COUNT);
     private final List<Attempt> attempts = new ArrayList<>(MAX_ATTEMPT_COUNT);
     private final BlockingQueue<Attempt> answeredAttempts = new LinkedBlockingQueue<>();
 
+    /** Whether a part has arrived, after which no other node can take over. */
+    private boolean isContinuing;
+
     Forwarding(
-        Targets targets, Deadline deadline, LongFunction<ForwardMessages.Query> createQuery) {
-      this.targets = targets;
-      this.deadline = deadline;
-      this.createQuery = createQuery;
+        List<Long> nodeIds,
+        Request request,
+        ForwardMessages.@Nullable HolderRequest holderRequest,
+        long expectedExecutionNanos) {
+      this.nodeIds = request.text().length() > MAX_TEXT_LENGTH ? List.of() : nodeIds;
+      this.request = request;
+      this.holderRequest = holderRequest;
+      areHolders = holderRequest != null;
+      deadline = request.options().deadline();
+      hedgeDelayNanos = selector.getHedgeDelayNanos(expectedExecutionNanos);
+    }
+
+    @Nullable HolderResult collectResult(ShapeHistory history, MemoryAccount memory) {
+      List<byte[]> parts = new ArrayList<>(1);
+      for (Attempt attempt = waitForPart(); attempt != null; attempt = waitForPart()) {
+        ForwardMessages.Part part = attempt.reply().join();
+        if (!memory.tryReserveBytes(part.data().length)) {
+          history.forwarding.recordOutcome(false);
+          return null;
+        }
+        parts.add(part.data());
+        attempts.remove(attempt);
+        close();
+        ForwardMessages.HolderReport report = part.report();
+        if (report != null) {
+          recordReport(attempt, report, history);
+          return new HolderResult(parts, report.validity(), report.knownPoint());
+        }
+        isContinuing = true;
+        addAttempt(attempt.peer(), attempt.queryId(), requestNextPart(attempt));
+      }
+      return null;
+    }
+
+    private void recordReport(
+        Attempt attempt, ForwardMessages.HolderReport report, ShapeHistory history) {
+      history.forwarding.recordOutcome(!report.isLong());
+      history.recordExecution(report.executionNanos());
+      if (report.isLong() || isContinuing) {
+        deadline.markLongRequest();
+      } else {
+        selector.recordAnswer(
+            attempt.peer().nodeId(),
+            System.nanoTime() - attempt.startNanos(),
+            report.executionNanos());
+      }
+    }
+
+    private CompletableFuture<ForwardMessages.Part> requestNextPart(Attempt attempt) {
+      return gateway
+          .getTransport()
+          .call(
+              attempt.peer(), ForwardMessages.CONTINUE, attempt.queryId(), deadline.getRemaining());
     }
 
     OptionalLong writeResult(ResponseSink sink) {
-      Attempt attempt = waitForFirstPart();
+      Attempt attempt = waitForPart();
       if (attempt == null) {
         return OptionalLong.empty();
       }
       ForwardMessages.Part part = attempt.reply().join();
-      if (targets.areHolders() && !part.isLast()) {
-        return OptionalLong.empty();
-      }
+
       deadline.getMemory().reserveBytes(part.data().length);
       sink.setSnapshot(part.timestamp());
       while (!part.isLast()) {
         deadline.markLongRequest();
         sink.write(part.data(), part.data().length, false);
-        part =
-            Futures.await(
-                gateway
-                    .getTransport()
-                    .call(
-                        attempt.peer(),
-                        ForwardMessages.CONTINUE,
-                        attempt.queryId(),
-                        deadline.getRemaining()),
-                deadline);
+        part = Futures.await(requestNextPart(attempt), deadline);
       }
       attempts.remove(attempt);
       sink.write(part.data(), part.data().length, true);
@@ -156,11 +230,15 @@ final class QueryForwarder {
           .forEach(attempt -> cancelAttempt(attempt, StoreException.Code.CANCELLED));
     }
 
-    private @Nullable Attempt waitForFirstPart() {
+    private @Nullable Attempt waitForPart() {
       while (true) {
         deadline.checkActive();
-        if (attempts.isEmpty() && !startAttempt()) {
-          return null;
+        if (attempts.isEmpty()) {
+          Peer peer = chooseTarget();
+          if (peer == null) {
+            return null;
+          }
+          startAttempt(peer);
         }
         Attempt answered = pollAnswer();
         if (answered == null) {
@@ -173,7 +251,8 @@ final class QueryForwarder {
 
     private @Nullable Attempt pollAnswer() {
       try {
-        return answeredAttempts.poll(hedgeDelay.getDelay().toNanos(), TimeUnit.NANOSECONDS);
+        return answeredAttempts.poll(
+            Math.min(hedgeDelayNanos, Deadline.CHECK_INTERVAL.toNanos()), TimeUnit.NANOSECONDS);
       } catch (InterruptedException _) {
         Thread.currentThread().interrupt();
         throw new StoreException(StoreException.Code.CANCELLED, "the query was interrupted");
@@ -185,18 +264,17 @@ final class QueryForwarder {
       if (attempt.reply().isCompletedExceptionally()) {
         StoreException failure = StoreException.from(attempt.reply().exceptionNow());
         cancelAttempt(attempt, failure.getCode());
-        // A node that shuts down cancels its queries.
-        if (!failure.isTransient()
-            && failure.getCode() != StoreException.Code.CANCELLED
-            && failure.getCode() != StoreException.Code.INTERNAL) {
+        if (!isNodeFailure(failure)) {
           throw failure;
         }
+        selector.recordRefusal(attempt.peer().nodeId());
         return false;
       }
       // A node that a later attempt has overtaken is avoided for a moment.
-      List.copyOf(attempts.subList(0, attempts.indexOf(attempt)))
-          .forEach(earlier -> cancelAttempt(earlier, StoreException.Code.TIMEOUT));
-      hedgeDelay.recordLatency(System.nanoTime() - attempt.startNanos());
+      for (Attempt earlier : List.copyOf(attempts.subList(0, attempts.indexOf(attempt)))) {
+        cancelAttempt(earlier, StoreException.Code.TIMEOUT);
+        selector.recordDelay(earlier.peer().nodeId(), System.nanoTime() - earlier.startNanos());
+      }
       return true;
     }
 
@@ -210,9 +288,7 @@ final class QueryForwarder {
                     .compareTo(health.getPeer(nodeId).getUptime())
                 > 0;
         if (hasRestarted
-            || (targets.areHolders()
-                ? health.isUnresponsive(nodeId)
-                : health.isSuspected(nodeId))) {
+            || (areHolders ? health.isUnresponsive(nodeId) : health.isSuspected(nodeId))) {
           cancelAttempt(attempt, StoreException.Code.TIMEOUT);
         }
       }
@@ -225,38 +301,37 @@ final class QueryForwarder {
           cancelAttempt(attempts.getFirst(), StoreException.Code.CANCELLED);
         }
       }
-      // In an overload, when most queries are that late, an early hedge would add to it.
-      boolean isHedgeDue =
-          hedgeDelay.getDelay().compareTo(HedgeDelay.MAXIMUM.dividedBy(2)) < 0
-              || System.nanoTime() - attempts.getFirst().startNanos()
-                  > HEDGE_LIFETIME.toNanos() / 4;
-      if (targets.areHolders() && usedNodeIds.size() == 1 && isHedgeDue) {
-        startAttempt();
+      if (areHolders
+          && attempts.size() == 1
+          && !deadline.isLongRequest()
+          && System.nanoTime() - attempts.getFirst().startNanos() >= hedgeDelayNanos) {
+        Peer peer = chooseTarget();
+        if (peer != null && selector.tryAcquireHedge()) {
+          startAttempt(peer);
+        }
       }
     }
 
-    private boolean startAttempt() {
-      Peer peer = usedNodeIds.size() < MAX_ATTEMPT_COUNT ? chooseTarget() : null;
-      if (peer == null) {
-        return false;
-      }
+    private void startAttempt(Peer peer) {
       usedNodeIds.add(peer.nodeId());
+      long queryId = ThreadLocalRandom.current().nextLong();
+      addAttempt(
+          peer,
+          queryId,
+          gateway
+              .getTransport()
+              .call(
+                  peer,
+                  ForwardMessages.START,
+                  createQuery(queryId, request, holderRequest),
+                  deadline.getRemaining()));
+    }
+
+    private void addAttempt(
+        Peer peer, long queryId, CompletableFuture<ForwardMessages.Part> reply) {
       PeerState state = health.getPeer(peer.nodeId());
       state.recordRequest();
-      long queryId = ThreadLocalRandom.current().nextLong();
-      Attempt attempt =
-          new Attempt(
-              peer,
-              queryId,
-              System.nanoTime(),
-              gateway
-                  .getTransport()
-                  .call(
-                      peer,
-                      ForwardMessages.START,
-                      createQuery.apply(queryId),
-                      deadline.getRemaining())
-                  .copy());
+      Attempt attempt = new Attempt(peer, queryId, System.nanoTime(), reply.copy());
       attempts.add(attempt);
       attempt
           .reply()
@@ -268,30 +343,24 @@ final class QueryForwarder {
             }
             answeredAttempts.add(attempt);
           });
-      return true;
     }
 
     private @Nullable Peer chooseTarget() {
-      List<Long> nodeIds = targets.nodeIds();
-      int firstIndex =
-          targets.areHolders() ? ThreadLocalRandom.current().nextInt(nodeIds.size()) : 0;
-      Peer best = null;
-      double bestCost = Double.MAX_VALUE;
-      for (int offset = 0, candidateCount = 0;
-          offset < nodeIds.size() && candidateCount < CANDIDATE_COUNT && bestCost > 0;
-          offset++) {
-        long nodeId = nodeIds.get((firstIndex + offset) % nodeIds.size());
-        NodeInfo node = gateway.getClusterState().findNode(nodeId);
-        if (node != null && !usedNodeIds.contains(nodeId) && !health.isUnresponsive(nodeId)) {
-          candidateCount++;
-          double cost = health.getReadCost(nodeId);
-          if (cost < bestCost) {
-            best = node.peer();
-            bestCost = cost;
-          }
-        }
+      if (nodeIds.isEmpty() || isContinuing || usedNodeIds.size() == MAX_ATTEMPT_COUNT) {
+        return null;
       }
-      return best;
+      ClusterState state = gateway.getClusterState();
+      OptionalLong chosenId =
+          selector.chooseNode(
+              nodeIds,
+              areHolders ? ThreadLocalRandom.current().nextInt(nodeIds.size()) : 0,
+              nodeId ->
+                  state.findNode(nodeId) != null
+                      && !usedNodeIds.contains(nodeId)
+                      && !(areHolders && selector.hasRefusedRecently(nodeId)));
+      return chosenId.isEmpty()
+          ? null
+          : requireNonNull(state.findNode(chosenId.getAsLong())).peer();
     }
 
     /** A transient {@code code} counts against the node. */

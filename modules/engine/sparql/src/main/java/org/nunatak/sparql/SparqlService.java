@@ -2,22 +2,17 @@ package org.nunatak.sparql;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.List;
-import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.read.RoundTrace;
 import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.load.write.BulkWriters;
-import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.Futures;
-import org.nunatak.protocol.NodeInfo;
 import org.nunatak.query.QueryEngine;
+import org.nunatak.query.ReadRecorder;
 import org.nunatak.query.column.ColumnUsage;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.sparql.evaluation.DatasetClause;
@@ -41,7 +36,8 @@ public final class SparqlService {
   private final UpdateRunner updateRunner;
   private final GraphStore graphStore;
   private final ChangeCounter changeCounter;
-  private final QueryForwarder forwarder;
+  private final QueryRouter router;
+  private final HolderRunner holderRunner;
   private final SnapshotPredictor predictor = new SnapshotPredictor();
   private volatile Consumer<RoundTrace> traceListener = _ -> {};
 
@@ -58,7 +54,8 @@ public final class SparqlService {
     graphStore = new GraphStore(runner, updateRunner);
     changeCounter = new ChangeCounter(gateway, engine.getBulkReadExecutor());
     long prefixHash = settings.defaultPrefixes().computeHash();
-    forwarder = new QueryForwarder(gateway, prefixHash);
+    router = new QueryRouter(gateway, new QueryForwarder(gateway, prefixHash), predictor);
+    holderRunner = new HolderRunner(gateway);
     new ForwardServer(gateway, prefixHash, this::executeForwarded).registerMethods();
   }
 
@@ -78,51 +75,42 @@ public final class SparqlService {
   /** Runs a query, streams its result, and returns the timestamp of its snapshot. */
   public long executeQuery(
       ParsedQuery query, RequestOptions options, ResultFormat format, ResponseSink sink) {
-    return forwardQuery(query, options, format, sink)
+    return forwardQuery(query, options, runner.getGateway().getSnapshotTicket(), format, sink)
         .orElseGet(() -> executeLocally(query, options, format, sink));
   }
 
-  /**
-   * Forwards a query to the nodes that have its columns, which keep no older snapshots. A dedicated
-   * log voter forwards any other query to the nodes that store data.
-   */
   private OptionalLong forwardQuery(
-      ParsedQuery query, RequestOptions options, ResultFormat format, ResponseSink sink) {
-    Gateway gateway = runner.getGateway();
-    List<Long> holderIds =
-        gateway.getReadCopies().findHolders(query.shape.getColumnUsage().getShapeKey(), List::of);
-    OptionalLong timestamp =
-        options.snapshot().isPresent() || holderIds.contains(gateway.getNodeId())
-            ? OptionalLong.empty()
-            : forwarder.forwardQuery(
-                new QueryForwarder.Targets(holderIds, true), query.text, options, format, sink);
-    ClusterState state = gateway.getClusterState();
-    if (timestamp.isPresent() || !state.isDedicatedVoter(gateway.getNodeId())) {
-      return timestamp;
-    }
-    List<Long> dataNodeIds =
-        state.getNodes().stream()
-            .filter(node -> node.state() == NodeInfo.State.ACTIVE)
-            .map(NodeInfo::getNodeId)
-            .filter(nodeId -> !state.isDedicatedVoter(nodeId))
-            .collect(Collectors.toCollection(ArrayList::new));
-    // A shape goes to the same few nodes each time, because they have its statistics and its plan.
-    Collections.rotate(
-        dataNodeIds, Objects.hash(gateway.getNodeId(), query.shape.getColumnUsage().getShapeKey()));
-    // Each node has its own list of the hosts that SERVICE may call.
-    return query.shape.hasService()
-        ? timestamp
-        : forwarder.forwardQuery(
-            new QueryForwarder.Targets(dataNodeIds, false), query.text, options, format, sink);
+      ParsedQuery query,
+      RequestOptions options,
+      long ticket,
+      ResultFormat format,
+      ResponseSink sink) {
+    return router.routeQuery(
+        query.shape, new QueryForwarder.Request(query.text, options, format, sink), ticket);
   }
 
   private void executeForwarded(
-      String text,
+      ForwardMessages.Query message,
       RequestOptions options,
       long ticket,
       ResultFormat format,
       ForwardedResult result) {
-    ParsedQuery query = parseQuery(text, options);
+    ParsedQuery query = parseQuery(message.text(), options);
+    ForwardMessages.HolderRequest holderRequest = message.holderRequest();
+    if (holderRequest != null) {
+      RoundTrace trace = new RoundTrace();
+      result.setReport(
+          trace.traceRequest(() ->
+              holderRunner.runQuery(
+                  query.shape.getColumnUsage().getShapeKey(),
+                  holderRequest,
+                  options.deadline(),
+                  (snapshot, recorder) ->
+                      writeResultAt(snapshot, recorder, query, options, format, result, trace))));
+      trace.addCall(ForwardMessages.START.name());
+      traceListener.accept(trace);
+      return;
+    }
     query.isForwarded = true;
     Speculation speculation = speculateLocally(query, options, ticket, format, result);
     if (!speculation.awaitConfirmation()) {
@@ -160,7 +148,7 @@ public final class SparqlService {
       long ticket,
       ResultFormat format,
       ResponseSink sink) {
-    OptionalLong timestamp = forwardQuery(query, options, format, sink);
+    OptionalLong timestamp = forwardQuery(query, options, ticket, format, sink);
     return timestamp.isPresent()
         ? Speculation.createConfirmed(timestamp.getAsLong())
         : speculateLocally(query, options, ticket, format, sink);
@@ -234,14 +222,28 @@ public final class SparqlService {
       ResponseSink sink,
       RoundTrace trace) {
     try (Snapshot snapshot = runner.openSnapshot(options)) {
-      sink.setSnapshot(snapshot.getTimestamp());
-      return Nesting.guardStack(() -> {
-        long startNanos = System.nanoTime();
-        query.shape.writeResult(createEvaluation(query, options, snapshot), format, sink);
-        recordDemand(query, options.deadline(), trace, System.nanoTime() - startNanos);
-        return snapshot.getTimestamp();
-      });
+      writeResultAt(snapshot, null, query, options, format, sink, trace);
+      return snapshot.getTimestamp();
     }
+  }
+
+  private void writeResultAt(
+      Snapshot snapshot,
+      @Nullable ReadRecorder recorder,
+      ParsedQuery query,
+      RequestOptions options,
+      ResultFormat format,
+      ResponseSink sink,
+      RoundTrace trace) {
+    sink.setSnapshot(snapshot.getTimestamp());
+    long elapsedNanos =
+        Nesting.guardStack(() -> {
+          long startNanos = System.nanoTime();
+          query.shape.writeResult(
+              createEvaluation(query, options, snapshot, recorder), format, sink);
+          return System.nanoTime() - startNanos;
+        });
+    recordDemand(query, options.deadline(), trace, elapsedNanos);
   }
 
   private void recordDemand(
@@ -251,6 +253,9 @@ public final class SparqlService {
       int callCount = 0;
       for (RoundTrace.Rounds rounds : trace.getRoundsByCause().values()) {
         callCount += rounds.callCount();
+      }
+      if (callCount > 0) {
+        router.recordLocalRun(elapsedNanos);
       }
       runner
           .getGateway()
@@ -264,8 +269,8 @@ public final class SparqlService {
     try (Snapshot snapshot = runner.openSnapshot(options)) {
       RoundTrace trace = new RoundTrace();
       String plan =
-          trace.traceRequest(
-              () -> query.shape.explainPlan(createEvaluation(query, options, snapshot), analyze));
+          trace.traceRequest(() ->
+              query.shape.explainPlan(createEvaluation(query, options, snapshot, null), analyze));
       return analyze ? plan + trace.formatSummary() : plan;
     }
   }
@@ -293,11 +298,16 @@ public final class SparqlService {
   }
 
   private Evaluation createEvaluation(
-      ParsedQuery query, RequestOptions options, Snapshot snapshot) {
+      ParsedQuery query,
+      RequestOptions options,
+      Snapshot snapshot,
+      @Nullable ReadRecorder recorder) {
+    Evaluation evaluation =
+        recorder == null
+            ? runner.createEvaluation(snapshot, options)
+            : runner.createRecordedEvaluation(snapshot, options, recorder);
     return query.shape.bindParameters(
-        runner
-            .createEvaluation(snapshot, options)
-            .setDataset(DatasetClause.fromOptions(options, query.shape.getDataset())),
+        evaluation.setDataset(DatasetClause.fromOptions(options, query.shape.getDataset())),
         query.parameters);
   }
 }

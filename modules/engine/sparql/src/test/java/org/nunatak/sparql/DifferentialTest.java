@@ -5,10 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongUnaryOperator;
@@ -186,13 +184,7 @@ class DifferentialTest {
   @Test
   void agreesWithJenaOnCopiedColumns() throws InterruptedException {
     forcedPlanCount = 0;
-    try (TestCluster cluster =
-        new TestCluster(directory, 7, createSettings(1024, 1 << 20), _ -> false)) {
-      // The lexicon keeps this term, so that no whole copy fits.
-      byte[] padding = new byte[2 << 20];
-      new Random(0).nextBytes(padding);
-      cluster.runUpdate(
-          "INSERT DATA { <urn:s> <urn:p> '" + HexFormat.of().formatHex(padding) + "' }");
+    try (TestCluster cluster = TestCluster.startWithColumnCopies(directory, 7)) {
       LongAdder forwardedCount = cluster.countForwardedQueries();
       for (int seed : getSeeds(2)) {
         RandomSparql generator = new RandomSparql(seed, false);

@@ -8,6 +8,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -49,12 +50,11 @@ final class QueryForwarderTest {
 
   @Test
   void resultsAndErrorsAreThoseOfALocalRun() {
-    assertThat(forwardQuery(createTargets(false, 1), SMALL_QUERY))
-        .isEqualTo(runLocally(SMALL_QUERY));
-    assertThat(forwardQuery(createTargets(false, 1), LARGE_QUERY))
+    assertThat(forwardQuery(listNodeIds(1), SMALL_QUERY)).isEqualTo(runLocally(SMALL_QUERY));
+    assertThat(forwardQuery(listNodeIds(1), LARGE_QUERY))
         .hasSizeGreaterThan(3 * ForwardMessages.PART_BYTES)
         .isEqualTo(runLocally(LARGE_QUERY));
-    assertThatThrownBy(() -> forwardQuery(createTargets(false, 1), "SELECT"))
+    assertThatThrownBy(() -> forwardQuery(listNodeIds(1), "SELECT"))
         .isInstanceOfSatisfying(
             StoreException.class,
             failure -> assertThat(failure.getCode()).isEqualTo(StoreException.Code.INVALID_INPUT));
@@ -62,11 +62,20 @@ final class QueryForwarderTest {
 
   @Test
   void nodesWithoutColumnsOrWithOtherPrefixesLeaveTheQueryToItsSender() {
-    assertThat(forwardQuery(createTargets(true, 1, 2), SMALL_QUERY)).isEmpty();
+    RequestOptions options = TestCluster.createOptions();
+    assertThat(
+            forwarder.fetchResult(
+                listNodeIds(1, 2),
+                new QueryForwarder.Request(SMALL_QUERY, options, ResultFormat.TSV, (_, _, _) -> {}),
+                new ForwardMessages.HolderRequest(
+                    getGateway(0).getKnownTimestamp(), Long.MAX_VALUE),
+                new ShapeHistory(0),
+                forwarder.openResultAccount(options.deadline())))
+        .isNull();
     forwarder =
         new QueryForwarder(
             getGateway(0), DefaultPrefixes.parseDeclarations("PREFIX a: <urn:a>").computeHash());
-    assertThat(forwardQuery(createTargets(false, 1, 2), SMALL_QUERY)).isEmpty();
+    assertThat(forwardQuery(listNodeIds(1, 2), SMALL_QUERY)).isEmpty();
   }
 
   @Test
@@ -74,13 +83,13 @@ final class QueryForwarderTest {
     RequestOptions options =
         TestCluster.createRestrictedOptions(OptionalLong.empty(), GraphScope.NONE);
 
-    assertThat(forwardQuery(createTargets(false, 1), SMALL_QUERY, options)).isEqualTo("?o\n");
+    assertThat(forwardQuery(listNodeIds(1), SMALL_QUERY, options)).isEqualTo("?o\n");
   }
 
   @Test
   void stoppedTargetFailsNoQuery() {
     String expected = runLocally(SMALL_QUERY);
-    QueryForwarder.Targets targets = createTargets(false, 1, 2);
+    List<Long> targets = listNodeIds(1, 2);
     cluster.getCluster().stopNode(2);
     for (int count = 0; count < 20; count++) {
       assertThat(forwardQuery(targets, SMALL_QUERY)).isEqualTo(expected);
@@ -97,12 +106,13 @@ final class QueryForwarderTest {
           throw new IllegalStateException("disconnected");
         };
     assertThatThrownBy(() ->
-            forwarder.forwardQuery(
-                createTargets(false, 1),
-                LARGE_QUERY,
-                TestCluster.createOptions(Duration.ofHours(1)),
-                ResultFormat.TSV,
-                sink))
+            forwarder.streamResult(
+                listNodeIds(1),
+                new QueryForwarder.Request(
+                    LARGE_QUERY,
+                    TestCluster.createOptions(Duration.ofHours(1)),
+                    ResultFormat.TSV,
+                    sink)))
         .hasMessage("disconnected");
 
     assertThat(usedBytes[0]).isGreaterThan(ForwardMessages.PART_BYTES);
@@ -114,19 +124,17 @@ final class QueryForwarderTest {
   }
 
   /** Returns an empty string if no target takes the query. */
-  private String forwardQuery(QueryForwarder.Targets targets, String text) {
+  private String forwardQuery(List<Long> targets, String text) {
     return forwardQuery(targets, text, TestCluster.createOptions());
   }
 
-  private String forwardQuery(QueryForwarder.Targets targets, String text, RequestOptions options) {
+  private String forwardQuery(List<Long> targets, String text, RequestOptions options) {
     ByteArrayOutputStream body = new ByteArrayOutputStream();
     OptionalLong timestamp =
-        forwarder.forwardQuery(
+        forwarder.streamResult(
             targets,
-            text,
-            options,
-            ResultFormat.TSV,
-            (data, length, _) -> body.write(data, 0, length));
+            new QueryForwarder.Request(
+                text, options, ResultFormat.TSV, (data, length, _) -> body.write(data, 0, length)));
     assertThat(timestamp.isPresent()).isEqualTo(body.size() > 0);
     return body.toString(StandardCharsets.UTF_8);
   }
@@ -143,10 +151,8 @@ final class QueryForwarderTest {
     return body.toString(StandardCharsets.UTF_8);
   }
 
-  private QueryForwarder.Targets createTargets(boolean areHolders, int... nodeIndexes) {
-    return new QueryForwarder.Targets(
-        Arrays.stream(nodeIndexes).mapToObj(index -> getGateway(index).getNodeId()).toList(),
-        areHolders);
+  private List<Long> listNodeIds(int... nodeIndexes) {
+    return Arrays.stream(nodeIndexes).mapToObj(index -> getGateway(index).getNodeId()).toList();
   }
 
   private Gateway getGateway(int index) {

@@ -10,8 +10,10 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
@@ -98,6 +100,19 @@ final class TestCluster implements AutoCloseable {
 
   TestCluster(Path directory, int nodeCount) {
     this(directory, nodeCount, ClusterSettings.DEFAULTS, _ -> false);
+  }
+
+  /** Starts a cluster with small ranges, whose read copies have room only for columns. */
+  static TestCluster startWithColumnCopies(Path directory, int nodeCount) {
+    TestCluster cluster =
+        new TestCluster(
+            directory, nodeCount, DifferentialTest.createSettings(1024, 1 << 20), _ -> false);
+    // The lexicon keeps this term, so that no whole copy fits.
+    byte[] padding = new byte[2 << 20];
+    new Random(0).nextBytes(padding);
+    cluster.runUpdate(
+        "INSERT DATA { <urn:s> <urn:p> '" + HexFormat.of().formatHex(padding) + "' }");
+    return cluster;
   }
 
   static RequestOptions createOptions() {

@@ -8,6 +8,7 @@ import org.nunatak.gateway.dictionary.RequestDictionary;
 import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.protocol.Futures;
 import org.nunatak.query.QueryEngine;
+import org.nunatak.query.ReadRecorder;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.sparql.RequestOptions;
 import org.nunatak.term.TermBatch;
@@ -62,6 +63,15 @@ public final class QueryRunner {
   private QueryTerms createTerms(Snapshot snapshot, Deadline deadline, TermDictionary dictionary) {
     return new QueryTerms(
         dictionary, snapshot.getTimestamp(), deadline, lexiconFilters.findTester(snapshot));
+  }
+
+  /** Returns an evaluation on the stored dataset that reports all its reads to {@code recorder}. */
+  public Evaluation createRecordedEvaluation(
+      Snapshot snapshot, RequestOptions options, ReadRecorder recorder) {
+    TermDictionary dictionary =
+        new RequestDictionary(gateway.getTermResolver(), options.deadline());
+    return createEvaluation(snapshot, options, new RecordingDictionary(dictionary, recorder))
+        .setReadRecorder(recorder);
   }
 
   /** Returns an evaluation on the stored dataset. */

@@ -85,11 +85,7 @@ final class TransactionDictionary implements TermDictionary {
       }
     }
 
-    for (int index = 0; index < ids.length; index++) {
-      if (ids[index] == TermIds.UNBOUND) {
-        readRecorder.recordAbsentTerm(terms, index);
-      }
-    }
+    readRecorder.recordAbsentTerms(terms, ids);
     return ids;
   }
 

@@ -1,0 +1,201 @@
+package org.nunatak.sparql;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import org.nunatak.gateway.Gateway;
+import org.nunatak.gateway.dictionary.RequestDictionary;
+import org.nunatak.protocol.ClusterState;
+import org.nunatak.protocol.Futures;
+import org.nunatak.protocol.Lineage;
+import org.nunatak.protocol.NodeInfo;
+import org.nunatak.query.column.ColumnUsage;
+import org.nunatak.runtime.Deadline;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.runtime.memory.MemoryAccount;
+import org.nunatak.sparql.evaluation.QueryShape;
+
+/**
+ * Sends queries to the nodes that have their columns. This node takes the snapshot, if possible
+ * while the query runs, and writes a result only if it is valid at that snapshot. See
+ * journal/forwarded-queries.md. Thread-safe.
+ */
+final class QueryRouter {
+  /** Running a query here takes about this many times the CPU time that it takes on a holder. */
+  private static final int LOCAL_COST_FACTOR = 3;
+
+  private static final Duration MIN_QUEUE_LIMIT = Duration.ofMillis(15);
+  private static final int LOCAL_AVERAGE_LENGTH = 16;
+
+  private final Gateway gateway;
+  private final QueryForwarder forwarder;
+  private final SnapshotPredictor predictor;
+  private final ShapeHistory.Table histories = new ShapeHistory.Table();
+  private final AtomicLong meanLocalNanos = new AtomicLong();
+
+  QueryRouter(Gateway gateway, QueryForwarder forwarder, SnapshotPredictor predictor) {
+    this.gateway = gateway;
+    this.forwarder = forwarder;
+    this.predictor = predictor;
+  }
+
+  /** Records the duration of a short query that has read from the replicas. */
+  void recordLocalRun(long elapsedNanos) {
+    meanLocalNanos.updateAndGet(
+        meanNanos -> meanNanos + (elapsedNanos - meanNanos) / LOCAL_AVERAGE_LENGTH);
+  }
+
+  /**
+   * Writes the result from another node and returns its timestamp, or returns nothing if this node
+   * should run the query.
+   *
+   * @param ticket the gateway's ticket from when the whole request had arrived
+   */
+  OptionalLong routeQuery(QueryShape shape, QueryForwarder.Request request, long ticket) {
+    ColumnUsage usage = shape.getColumnUsage();
+    // The copies keep no older snapshots.
+    List<Long> holderIds =
+        request.options().snapshot().isPresent()
+            ? List.of()
+            : findHolders(usage, request.options().deadline());
+    OptionalLong timestamp =
+        holderIds.isEmpty() || holderIds.contains(gateway.getNodeId())
+            ? OptionalLong.empty()
+            : runOnHolder(holderIds, histories.getHistory(usage.getShapeKey()), request, ticket);
+    ClusterState state = gateway.getClusterState();
+    // Each node has its own list of the hosts that SERVICE may call.
+    if (timestamp.isPresent()
+        || !state.isDedicatedVoter(gateway.getNodeId())
+        || shape.hasService()) {
+      return timestamp;
+    }
+    List<Long> dataNodeIds =
+        state.getNodes().stream()
+            .filter(node -> node.state() == NodeInfo.State.ACTIVE)
+            .map(NodeInfo::getNodeId)
+            .filter(nodeId -> !state.isDedicatedVoter(nodeId))
+            .collect(Collectors.toCollection(ArrayList::new));
+    // A shape goes to the same few nodes each time, because they have its statistics and its plan.
+    Collections.rotate(dataNodeIds, Objects.hash(gateway.getNodeId(), usage.getShapeKey()));
+    return forwarder.streamResult(dataNodeIds, request);
+  }
+
+  private List<Long> findHolders(ColumnUsage usage, Deadline deadline) {
+    return gateway
+        .getReadCopies()
+        .findHolders(
+            usage.getShapeKey(),
+            () ->
+                usage.predictColumns(terms ->
+                    new RequestDictionary(gateway.getTermResolver(), deadline)
+                        .findIds(terms, gateway.getKnownTimestamp())));
+  }
+
+  private OptionalLong runOnHolder(
+      List<Long> holderIds, ShapeHistory history, QueryForwarder.Request request, long ticket) {
+    if (!history.forwarding.tryAcquire()) {
+      return OptionalLong.empty();
+    }
+    Deadline deadline = request.options().deadline();
+    long knownTimestamp = gateway.getKnownTimestamp();
+    CompletableFuture<Long> current =
+        gateway
+            .requestTimestamp(ticket, deadline.getRemaining())
+            .thenApply(timestamp -> {
+              predictor.recordOutcome(timestamp <= knownTimestamp);
+              // A shared round trip may have started before this node heard of its known snapshot.
+              return Math.max(timestamp, knownTimestamp);
+            });
+    HolderRun run = new HolderRun(holderIds, history, request, current);
+    if (!current.isDone() && (predictor.expectsHit() || history.speculation.tryAcquire())) {
+      Outcome outcome =
+          run.runAt(
+              predictor.expectsHit()
+                  ? knownTimestamp
+                  : ForwardMessages.HolderRequest.APPLIED_POSITION,
+              true);
+      if (outcome == Outcome.REFUSED) {
+        return OptionalLong.empty();
+      }
+      history.speculation.recordOutcome(outcome == Outcome.WRITTEN);
+      if (outcome == Outcome.WRITTEN) {
+        return OptionalLong.of(current.join());
+      }
+    }
+    long timestamp = Futures.await(current);
+    return run.runAt(timestamp, false) == Outcome.WRITTEN
+        ? OptionalLong.of(timestamp)
+        : OptionalLong.empty();
+  }
+
+  private enum Outcome {
+    WRITTEN,
+    INVALID,
+    REFUSED
+  }
+
+  private final class HolderRun {
+    private final List<Long> holderIds;
+    private final ShapeHistory history;
+    private final QueryForwarder.Request request;
+    private final CompletableFuture<Long> currentTimestamp;
+
+    HolderRun(
+        List<Long> holderIds,
+        ShapeHistory history,
+        QueryForwarder.Request request,
+        CompletableFuture<Long> currentTimestamp) {
+      this.holderIds = holderIds;
+      this.history = history;
+      this.request = request;
+      this.currentTimestamp = currentTimestamp;
+    }
+
+    Outcome runAt(long timestamp, boolean isSpeculative) {
+      try (MemoryAccount memory = forwarder.openResultAccount(request.options().deadline())) {
+        long maxQueueNanos =
+            Math.max(MIN_QUEUE_LIMIT.toNanos(), LOCAL_COST_FACTOR * meanLocalNanos.get());
+        QueryForwarder.HolderResult result;
+        try {
+          result =
+              forwarder.fetchResult(
+                  holderIds,
+                  request,
+                  new ForwardMessages.HolderRequest(timestamp, maxQueueNanos),
+                  history,
+                  memory);
+        } catch (StoreException failure) {
+          // The query may succeed at the current snapshot.
+          if (isSpeculative) {
+            return Outcome.INVALID;
+          }
+          throw failure;
+        }
+        if (result == null) {
+          return Outcome.REFUSED;
+        }
+        long current = Futures.await(currentTimestamp);
+        if (!result.validity().containsTimestamp(current) || !sharesHistory(result.knownPoint())) {
+          return Outcome.INVALID;
+        }
+        result.writeTo(request.sink(), current);
+        return Outcome.WRITTEN;
+      }
+    }
+  }
+
+  private boolean sharesHistory(Lineage.Point holderPoint) {
+    try {
+      gateway.getLeaderTracker().checkSharedHistory(holderPoint);
+      return true;
+    } catch (StoreException _) {
+      return false;
+    }
+  }
+}
