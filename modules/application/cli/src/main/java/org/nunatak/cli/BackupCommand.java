@@ -3,54 +3,85 @@ package org.nunatak.cli;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.concurrent.Callable;
-import org.nunatak.admin.BackupDirectory;
-import org.nunatak.protocol.Attribution;
-import org.nunatak.server.http.HttpExchange;
+import java.util.stream.Stream;
+import org.nunatak.admin.backup.BackupDirectory;
+import org.nunatak.admin.backup.BackupSummary;
 import org.nunatak.server.settings.Units;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** Adds a backup to a local directory. */
+/** Adds, lists or verifies backups. */
 @Command(
     description =
-        "Backs up one snapshot while the cluster serves. Stores only what the last backup in DIRECTORY lacks.")
+        "Backs up one snapshot while the cluster serves. Stores only what the last backup in LOCATION lacks.")
 final class BackupCommand implements Callable<Integer> {
   @Mixin private EndpointOptions endpoint = new EndpointOptions();
 
   @Parameters(
-      paramLabel = "DIRECTORY",
-      description = "A directory on this machine; created if absent.")
-  private Path directoryPath = Path.of("");
+      paramLabel = "LOCATION",
+      description =
+          "A directory on this machine, which is created if absent, or a shared location.")
+  private String location = "";
 
-  @Option(names = "--list", description = "Lists the backups in DIRECTORY instead.")
+  @Mixin private JobOptions job = new JobOptions();
+
+  @Option(names = "--list", description = "Lists the backups in LOCATION instead.")
   private boolean listsBackups;
+
+  @Option(
+      names = "--verify",
+      description = "Reads and checks all backups in LOCATION, and its archive, instead.")
+  private boolean verifiesBackups;
 
   @Override
   public Integer call() throws IOException {
-    if (listsBackups) {
-      BackupDirectory directory = openExistingDirectory(directoryPath);
+    if (listsBackups && verifiesBackups) {
+      throw new CommandException("--list and --verify exclude each other");
+    }
+    if (job.isShared(location)) {
+      runOnNodes(endpoint.createClient());
+    } else if (listsBackups) {
+      BackupDirectory directory = openExistingDirectory(Path.of(location));
       for (int number = 1; number <= directory.getBackupCount(); number++) {
-        printBackup(directory.readBackup(number));
+        printBackup(directory.readSummary(number));
       }
-      return 0;
+    } else if (verifiesBackups) {
+      BackupDirectory directory = openExistingDirectory(Path.of(location));
+      directory.verifyBackups();
+      System.out.println("Verified the backups up to " + directory.getBackupCount());
+    } else {
+      printBackup(receiveBackup());
     }
-    NodeClient.Request request = endpoint.createClient().createRequest("POST", "/backup");
-    BackupDirectory.Backup backup;
-    try (ProgressLine progress = new ProgressLine()) {
-      backup =
-          new BackupDirectory(directoryPath)
-              .addBackup(
-                  base -> openBackup(request.setBody("application/octet-stream", base).send()),
-                  byteCount -> progress.showText("Received " + Units.formatSize(byteCount)));
-    }
-    printBackup(backup);
     return 0;
+  }
+
+  private void runOnNodes(NodeClient client) throws IOException {
+    if (listsBackups) {
+      Stream.of(
+              client
+                  .createRequest("GET", "/backups")
+                  .addParameter("location", location)
+                  .sendForJson(BackupSummary[].class))
+          .forEach(BackupCommand::printBackup);
+    } else {
+      job.runJob(
+          client,
+          JobOptions.createRequest(client, verifiesBackups ? "verify" : "backup", location));
+    }
+  }
+
+  private BackupSummary receiveBackup() throws IOException {
+    NodeClient.Request request = endpoint.createClient().createRequest("POST", "/backup");
+    try (ProgressLine progress = new ProgressLine()) {
+      return new BackupDirectory(Path.of(location))
+          .addBackup(
+              base -> request.setBody("application/octet-stream", base).send().getBody(),
+              byteCount -> progress.showText("Received " + Units.formatSize(byteCount)));
+    }
   }
 
   static BackupDirectory openExistingDirectory(Path path) {
@@ -60,28 +91,13 @@ final class BackupCommand implements Callable<Integer> {
     return new BackupDirectory(path);
   }
 
-  private static BackupDirectory.OpenedBackup openBackup(NodeClient.Response response) {
-    String time = response.getHeader(HttpExchange.TIME_HEADER);
-    String user = response.getHeader(HttpExchange.USER_HEADER);
-    // A node of release 0.1.0, which is backed up before its upgrade, sends neither header.
-    return new BackupDirectory.OpenedBackup(
-        response.getBody(),
-        new Attribution(
-            (time == null ? Instant.now() : Instant.parse(time)).toEpochMilli(),
-            Objects.requireNonNullElse(user, "(unknown)")),
-        response.getHeader(BackupDirectory.BASE_VERIFIED_HEADER) != null);
-  }
-
-  private static void printBackup(BackupDirectory.Backup backup) {
-    Attribution attribution = backup.attribution();
+  private static void printBackup(BackupSummary backup) {
     System.out.printf(
         Locale.ROOT,
         "Backup %d: snapshot %d, %s%s%n",
         backup.number(),
-        backup.manifest().snapshot(),
+        backup.snapshot(),
         Units.formatSize(backup.byteCount()),
-        attribution == null
-            ? ""
-            : ", at %s by %s".formatted(attribution.formatTime(), attribution.user()));
+        backup.time() == null ? "" : ", at %s by %s".formatted(backup.time(), backup.user()));
   }
 }

@@ -21,6 +21,7 @@ final class Commands {
           LoadCommand.class,
           BackupCommand.class,
           RestoreCommand.class,
+          ArchiveCommand.class,
           RevertCommand.class,
           UndoCommand.class,
           PatchCommand.class);
@@ -58,6 +59,8 @@ final class Commands {
     commands.put("export", ExportCommand.class);
     commands.put("backup", BackupCommand.class);
     commands.put("restore", RestoreCommand.class);
+    commands.put("archive", ArchiveCommand.class);
+    commands.put("jobs", JobsCommand.class);
     commands.put("revert", RevertCommand.class);
     commands.put("undo", UndoCommand.class);
     commands.put("recover", RecoverCommand.class);

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
@@ -36,23 +37,37 @@ final class ExportCommand implements Callable<Integer> {
       names = "--output",
       paramLabel = "FILE",
       description =
-          "Appears only when it is complete; compressed if it ends in .gz (default: standard output).")
-  private @Nullable Path outputFile;
+          "Appears only when it is complete; compressed if it ends in .gz (default: standard output). A shared location gets many .nq.gz files.")
+  private @Nullable String output;
+
+  @Mixin private JobOptions job = new JobOptions();
 
   @Mixin private GraphOptions graphs = new GraphOptions();
 
   @Override
   public Integer call() throws IOException {
+    if (job.isShared(Objects.requireNonNullElse(output, ""))) {
+      if (output == null) {
+        throw new CommandException("--shared needs --output");
+      }
+      NodeClient client = endpoint.createClient();
+      job.runJob(
+          client,
+          graphs
+              .addParameters(JobOptions.createRequest(client, "export", output))
+              .addParameter("snapshot", snapshot));
+      return 0;
+    }
     NodeClient.Request request =
         graphs
             .addParameters(endpoint.createClient().createRequest("GET", "/export"))
             .addParameter("snapshot", snapshot);
     try (NodeClient.Response response = request.send()) {
-      if (outputFile == null) {
+      if (output == null) {
         // Unlike System.out, this stream reports a full disk or a closed pipe.
         response.getBody().transferTo(new FileOutputStream(FileDescriptor.out));
       } else {
-        writeFile(response, outputFile);
+        writeFile(response, Path.of(output));
       }
       System.err.println("Exported snapshot " + response.getHeader(HttpExchange.SNAPSHOT_HEADER));
     }

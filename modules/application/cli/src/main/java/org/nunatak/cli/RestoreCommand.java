@@ -6,24 +6,31 @@ import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
-import org.nunatak.admin.BackupDirectory;
-import org.nunatak.admin.RestoreReport;
+import org.nunatak.admin.backup.BackupDirectory;
+import org.nunatak.admin.backup.RestoreReport;
 import org.nunatak.server.settings.Units;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** Restores a backup from a local directory. */
-@Command(
-    description =
-        "Restores a backup into a new cluster, or graphs of it into a serving one, as one atomic commit.")
+/** Restores a backup or a point in time. */
+@Command(description = "Restores a backup into a new cluster, or graphs of it into a serving one.")
 final class RestoreCommand implements Callable<Integer> {
   @Mixin private EndpointOptions endpoint = new EndpointOptions();
   @Mixin private GraphOptions graphs = new GraphOptions();
 
-  @Parameters(paramLabel = "DIRECTORY", description = "A directory that the backup command wrote.")
-  private Path directoryPath = Path.of("");
+  @Parameters(paramLabel = "LOCATION", description = "Where the backup or archive command wrote.")
+  private String location = "";
+
+  @Mixin private JobOptions job = new JobOptions();
+
+  @Option(
+      names = "--to",
+      paramLabel = "T",
+      description =
+          "Replays the archive in a shared LOCATION up to a timestamp, a time such as 2027-01-31T09:30:00Z, or 'latest'.")
+  private @Nullable String target;
 
   @Option(
       names = "--backup",
@@ -45,17 +52,26 @@ final class RestoreCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    BackupDirectory directory = BackupCommand.openExistingDirectory(directoryPath);
-    int number = backupNumber == null ? directory.getBackupCount() : backupNumber;
-    long backupTimestamp = directory.readManifest(number).snapshot();
     NodeClient client = endpoint.createClient();
+    if (job.isShared(location)) {
+      job.runJob(
+          client,
+          graphs
+              .addParameters(JobOptions.createRequest(client, "restore", location))
+              .addParameter("backup", backupNumber)
+              .addParameter("until", target));
+      return 0;
+    }
+    if (target != null) {
+      throw new CommandException("--to needs a shared location; add --shared");
+    }
+    BackupDirectory directory = BackupCommand.openExistingDirectory(Path.of(location));
+    int number = backupNumber == null ? directory.getBackupCount() : backupNumber;
+    long backupTimestamp = directory.readSnapshot(number);
     // A refusal during the upload would surface only as a broken connection.
     graphs.addParameters(client.createRequest("GET", "/restore")).sendForText();
     if (!ignoresRollback) {
-      directory.checkNoRollback(number);
-      if (!assumesNoRollback) {
-        directory.checkVerified(number);
-      }
+      directory.checkTerms(number, assumesNoRollback);
     }
     RestoreReport report;
     try (ProgressLine progress = new ProgressLine()) {
@@ -67,7 +83,12 @@ final class RestoreCommand implements Callable<Integer> {
               .addParameter("backup-timestamp", Long.toString(backupTimestamp))
               .setBody(
                   "application/octet-stream",
-                  output -> directory.writeRestoreStream(number, output, showProgress));
+                  output ->
+                      directory.writeRestoreStream(
+                          number,
+                          /* includesNamedSnapshots= */ graphs.isEmpty(),
+                          output,
+                          showProgress));
       report =
           WriteRequests.sendWrite(
               () -> request.sendForJson(RestoreReport.class),

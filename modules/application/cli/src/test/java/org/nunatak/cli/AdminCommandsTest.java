@@ -63,9 +63,9 @@ class AdminCommandsTest {
         rm -r my-cluster
         bin/nunatak cluster start --nodes 2 --data-dir my-cluster --base-port $PORT --memory 512m
         cp -r backups damaged
-        head -c 40 backups/2.data > damaged/2.data
+        truncate -s 20 damaged/2/*.data
         """);
-    assertThat(program.runFailing("bin/nunatak restore damaged")).contains("2.data is truncated");
+    assertThat(program.runFailing("bin/nunatak restore damaged")).contains(".data is truncated");
     assertThat(
             program.runSuccessfully(
                 """

@@ -83,18 +83,4 @@ class OperatorFilesTest {
                 """))
         .endsWith("1234:5678\n0:5678\n");
   }
-
-  @Test
-  void aRestoreNeedsNoAttribution() throws Exception {
-    assertThat(
-            program.runSuccessfully(
-                """
-                bin/nunatak backup backups
-                truncate -s -1 backups/1.attribution
-                bin/nunatak update 'DROP ALL'
-                bin/nunatak restore backups --default-graph
-                bin/nunatak export
-                """))
-        .contains("<urn:s> <urn:p> <urn:o> .\n");
-  }
 }

@@ -1,6 +1,5 @@
 package org.nunatak.server;
 
-import com.google.common.io.CountingOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
@@ -8,19 +7,15 @@ import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.admin.AdminService;
-import org.nunatak.admin.BackupDirectory;
-import org.nunatak.admin.BackupManifest;
 import org.nunatak.admin.ChangeFilter;
 import org.nunatak.admin.CheckReport;
 import org.nunatak.admin.GraphExporter;
 import org.nunatak.admin.GraphSelection;
-import org.nunatak.admin.RestoreReport;
 import org.nunatak.admin.UndoReport;
 import org.nunatak.admin.UndoService;
 import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.gateway.snapshot.TimelineService;
 import org.nunatak.load.parse.PatchParser;
-import org.nunatak.protocol.Attribution;
 import org.nunatak.protocol.Futures;
 import org.nunatak.runtime.AuditLog;
 import org.nunatak.runtime.Deadline;
@@ -33,7 +28,7 @@ import org.nunatak.server.monitoring.RunningRequests;
 import org.nunatak.server.protocol.SnapshotTimeResolver;
 import org.slf4j.spi.LoggingEventBuilder;
 
-/** The consistency check, export, backup, restore, undo and the change feed. */
+/** The consistency check, export, undo and the change feed. */
 record AdminRoutes(
     AdminService service,
     UndoService undoService,
@@ -45,19 +40,16 @@ record AdminRoutes(
   private static final Duration DEFAULT_REPLICA_TIMEOUT = Duration.ofSeconds(30);
 
   /** The segments of one read, one of them decoded, and the terms of a batch. */
-  private static final int SCAN_BYTES = 6 << 20;
+  static final int SCAN_BYTES = 6 << 20;
 
   /** Several scans at once, or the frames and sorted runs of a backup. */
-  private static final int BULK_OPERATION_BYTES = 24 << 20;
+  static final int BULK_OPERATION_BYTES = 24 << 20;
 
   /** One read of versions, the terms of a batch, and the smallest buffer of changes. */
   private static final int CHANGE_READ_BYTES = 3 << 20;
 
-  /** A segment hash takes about 20 compressed bytes, and is held as a string of two manifests. */
-  private static final int HELD_BYTES_PER_BASE_BYTE = 12;
-
   @FunctionalInterface
-  private interface Operation {
+  interface Operation {
     void run(HttpExchange exchange, Deadline deadline) throws IOException;
   }
 
@@ -75,27 +67,6 @@ record AdminRoutes(
         Role.READ,
         createExportHandler(/* emptyGraphStatus= */ 400),
         "snapshot",
-        "graph",
-        "default");
-    routes.add(
-        "POST",
-        "/backup",
-        Role.ADMIN,
-        createHandler("backup", BULK_OPERATION_BYTES, (exchange, _) -> sendBackup(exchange)),
-        "snapshot");
-    routes.add(
-        "GET",
-        "/restore",
-        Role.ADMIN,
-        createHandler("restore", SCAN_BYTES, (exchange, _) -> checkRestorable(exchange)),
-        "graph",
-        "default");
-    routes.add(
-        "POST",
-        "/restore",
-        Role.ADMIN,
-        createHandler("restore", BULK_OPERATION_BYTES, this::restoreBackup),
-        "backup-timestamp",
         "graph",
         "default");
     routes.add(
@@ -134,7 +105,7 @@ record AdminRoutes(
   }
 
   /** Returns a handler that runs {@code operation} with its memory and a deadline. */
-  private Routes.Handler createHandler(String name, long heldBytes, Operation operation) {
+  Routes.Handler createHandler(String name, long heldBytes, Operation operation) {
     return exchange -> {
       exchange.describe(name, exchange.getMethod() + " " + exchange.getPath());
       try (var registration =
@@ -169,7 +140,7 @@ record AdminRoutes(
   }
 
   /** Returns null if the request has no parameter that selects graphs. */
-  private static @Nullable GraphSelection findGraphSelection(HttpExchange exchange) {
+  static @Nullable GraphSelection findGraphSelection(HttpExchange exchange) {
     List<String> graphIris = exchange.getParameters().getAll("graph");
     return exchange.getParameters().get("default") == null && graphIris.isEmpty()
         ? null
@@ -191,54 +162,6 @@ record AdminRoutes(
             message -> new HttpException(emptyGraphStatus, message));
       }
     }
-  }
-
-  private void sendBackup(HttpExchange exchange) throws IOException {
-    BackupManifest base =
-        service.readBase(exchange.openRequestBody(HELD_BYTES_PER_BASE_BYTE, Long.MAX_VALUE));
-    try (Snapshot snapshot = openSnapshot(exchange)) {
-      Attribution attribution =
-          new Attribution(System.currentTimeMillis(), exchange.getPrincipal().name());
-      exchange.setHeader(HttpExchange.TIME_HEADER, attribution.formatTime());
-      exchange.setHeader(HttpExchange.USER_HEADER, attribution.user());
-      exchange.setHeader(BackupDirectory.BASE_VERIFIED_HEADER, "true");
-      CountingOutputStream body =
-          new CountingOutputStream(exchange.openResponseBody("application/octet-stream"));
-      service.writeBackup(snapshot, base, body);
-      startAuditEvent(exchange, "backup", timelines.toTimestamp(snapshot.getTimestamp()))
-          .addKeyValue("bytes", body.getCount())
-          .log();
-    }
-  }
-
-  private void checkRestorable(HttpExchange exchange) {
-    GraphSelection graphs = findGraphSelection(exchange);
-    if (graphs == null) {
-      service.checkRestorable();
-    } else {
-      undoService.checkRestorable(graphs);
-    }
-    exchange.setStatus(204);
-  }
-
-  private void restoreBackup(HttpExchange exchange, Deadline deadline) throws IOException {
-    GraphSelection graphs = findGraphSelection(exchange);
-    refuseIdempotencyKey(exchange);
-    String user = exchange.getPrincipal().name();
-    RestoreReport report =
-        graphs == null
-            ? service.restoreBackup(
-                exchange.openRequestBody(),
-                exchange.getParameters().getLong("backup-timestamp").orElse(0),
-                user,
-                deadline)
-            : undoService.restoreGraphs(graphs, exchange.openRequestBody(), user, deadline);
-    startAuditEvent(exchange, "restore", report.timestamp())
-        .addKeyValue("statements", report.statementCount())
-        .addKeyValue("graphs", formatGraphs(graphs))
-        .log();
-    exchange.setSnapshot(report.timestamp());
-    exchange.sendJson(report);
   }
 
   private void revertToSnapshot(HttpExchange exchange, Deadline deadline) throws IOException {
@@ -288,7 +211,7 @@ record AdminRoutes(
     exchange.sendJson(report);
   }
 
-  private static void refuseIdempotencyKey(HttpExchange exchange) {
+  static void refuseIdempotencyKey(HttpExchange exchange) {
     if (exchange.getIdempotencyKey() != null) {
       throw new HttpException(400, exchange.getPath() + " takes no Idempotency-Key");
     }
@@ -322,13 +245,12 @@ record AdminRoutes(
     }
   }
 
-  private static LoggingEventBuilder startAuditEvent(
-      HttpExchange exchange, String action, long snapshot) {
+  static LoggingEventBuilder startAuditEvent(HttpExchange exchange, String action, long snapshot) {
     return AuditLog.startEvent(action, exchange.getPrincipal().name())
         .addKeyValue("snapshot", snapshot);
   }
 
-  private static String formatGraphs(@Nullable GraphSelection graphs) {
+  static String formatGraphs(@Nullable GraphSelection graphs) {
     return graphs == null
         ? "all"
         : ((graphs.includesDefaultGraph() ? "default " : "") + String.join(" ", graphs.graphIris()))
@@ -339,7 +261,7 @@ record AdminRoutes(
     return Futures.await(timelines.findPosition(timestamp, RunningRequests.TRANSFER_TIMEOUT));
   }
 
-  private Snapshot openSnapshot(HttpExchange exchange) {
+  Snapshot openSnapshot(HttpExchange exchange) {
     OptionalLong timestamp = exchange.getParameters().getLong("snapshot");
     Snapshot snapshot = service.openSnapshot(timestamp.stream().map(this::findPosition).findAny());
     exchange.setSnapshot(timelines.toTimestamp(snapshot.getTimestamp()));

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.List;
 import org.nunatak.admin.AdminService;
 import org.nunatak.admin.GraphExporter;
+import org.nunatak.admin.backup.BackupService;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.load.service.LoadService;
 import org.nunatak.load.service.LoadSigner;
@@ -20,6 +21,7 @@ import org.nunatak.query.text.TextSearch;
 import org.nunatak.server.files.DataDirectory;
 import org.nunatak.server.http.GrantAuthorizer;
 import org.nunatak.server.http.Routes;
+import org.nunatak.server.monitoring.JobMetrics;
 import org.nunatak.server.monitoring.RunningRequests;
 import org.nunatak.server.monitoring.StatementCounter;
 import org.nunatak.server.monitoring.StatusReport;
@@ -131,15 +133,20 @@ final class DataServices implements AutoCloseable {
 
     AdminService adminService = new AdminService(gateway, bulkWriters);
     closer.register(adminService::close);
+    BackupService backupService =
+        new BackupService(adminService, bulkWriters, graphScanner, settings.createStorageRoots());
+    closer.register(backupService::close);
+    JobMetrics.registerMetrics(backupService.getJobs(), registry);
     AdminRoutes adminRoutes =
         new AdminRoutes(
             adminService,
-            adminService.createUndoService(graphScanner),
+            adminService.createUndoService(),
             new GraphExporter(gateway, graphScanner),
             timeResolver,
             gateway.getTimelines(),
             runningRequests);
     adminRoutes.addTo(routes);
+    new BackupRoutes(adminRoutes, backupService).addTo(routes);
     new GraphStoreRoutes(
             sparqlService.getGraphStore(),
             timeResolver,

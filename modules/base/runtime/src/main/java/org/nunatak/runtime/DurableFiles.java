@@ -38,11 +38,11 @@ public final class DurableFiles {
     syncParent(target);
   }
 
-  private static void syncParent(Path file) throws IOException {
+  public static void syncParent(Path file) throws IOException {
     syncPath(requireNonNull(file.toAbsolutePath().getParent()));
   }
 
-  private static void syncPath(Path path) throws IOException {
+  public static void syncPath(Path path) throws IOException {
     try (FileChannel channel = FileChannel.open(path)) {
       channel.force(true);
     }

@@ -85,6 +85,11 @@ public record FileFormat(String name, int version, int oldestVersion) {
         throw new CorruptDataException("cannot read " + fileName, failure);
       }
     }
+    return decodeFile(contents, fileName);
+  }
+
+  /** Returns the verified payload of the {@code contents} of a small file. */
+  public byte[] decodeFile(byte[] contents, String fileName) {
     checkHeader(contents, fileName);
     checkLength(contents, HEADER_BYTES + Integer.BYTES, fileName);
     int payloadEnd = contents.length - Integer.BYTES;

@@ -30,8 +30,8 @@ import org.nunatak.storage.key.Key;
  * Registers the range reads of the administrative operations and runs their steps. Each read does a
  * bounded amount of work, so that it fails over quickly and leaves cores to queries.
  */
-final class AdminReads implements AutoCloseable {
-  static final Duration READ_TIMEOUT = Duration.ofMinutes(2);
+public final class AdminReads implements AutoCloseable {
+  public static final Duration READ_TIMEOUT = Duration.ofMinutes(2);
 
   private static final int CORES_PER_THREAD = 4;
   private static final int MAX_PARALLELISM = 16;
@@ -47,15 +47,15 @@ final class AdminReads implements AutoCloseable {
   }
 
   /** Returns the timestamp by which clients know {@code position}. */
-  long toTimestamp(long position) {
+  public long toTimestamp(long position) {
     return gateway.getTimelines().toTimestamp(position);
   }
 
-  Gateway getGateway() {
+  public Gateway getGateway() {
     return gateway;
   }
 
-  <Q, R> RangeReader.Operation<Q, R> registerScan(
+  public <Q, R> RangeReader.Operation<Q, R> registerScan(
       RpcMethod<Q, R> method, RangeReader.Handler<Q, R> handler) {
     return gateway.getRangeReader().register(method, scanExecutor, handler);
   }
@@ -66,7 +66,7 @@ final class AdminReads implements AutoCloseable {
   }
 
   /** Pins {@code timestamp}, or the current snapshot if it is empty. */
-  Snapshot openSnapshot(OptionalLong timestamp) {
+  public Snapshot openSnapshot(OptionalLong timestamp) {
     return waitFor(
         timestamp.isPresent()
             ? gateway.openSnapshotAt(timestamp.getAsLong(), READ_TIMEOUT)
@@ -74,15 +74,15 @@ final class AdminReads implements AutoCloseable {
   }
 
   /** Returns the number of concurrent reads that keeps all nodes busy. */
-  int getParallelism() {
+  public int getParallelism() {
     return Math.min(getNodeCount() + 1, MAX_PARALLELISM);
   }
 
-  int getNodeCount() {
+  public int getNodeCount() {
     return gateway.getClusterState().getNodes().size();
   }
 
-  List<Span> getRangeSpans(Keyspace keyspace) {
+  public List<Span> getRangeSpans(Keyspace keyspace) {
     return gateway.getClusterState().getRangeMap().getRanges(keyspace).stream()
         .map(Range::span)
         .toList();
@@ -93,7 +93,7 @@ final class AdminReads implements AutoCloseable {
   }
 
   /** Returns the response for the part of {@code span} that is in its first range. */
-  <Q, R> R readFirstRange(
+  public <Q, R> R readFirstRange(
       RangeReader.Operation<Q, R> operation, long snapshot, Span span, Q request) {
     List<Span> spans = List.of(span.intersect(findFirstRange(span).span()));
     // The range may split before the read is routed.
@@ -104,14 +104,14 @@ final class AdminReads implements AutoCloseable {
   }
 
   /** Calls {@code step} with the remainder of {@code span} until it returns the span's end. */
-  static void scanSpan(Span span, Function<Span, Key> step) {
+  public static void scanSpan(Span span, Function<Span, Key> step) {
     for (Key start = span.getStart(); start.compareTo(span.getEnd()) < 0; ) {
       start = step.apply(Span.of(span.keyspace(), start, span.getEnd()));
     }
   }
 
   /** Runs {@code action} for all items, a few at a time, and stops at the first failure. */
-  static <T> void runInParallel(List<T> items, int parallelism, Consumer<T> action) {
+  public static <T> void runInParallel(List<T> items, int parallelism, Consumer<T> action) {
     Queue<T> remaining = new ConcurrentLinkedQueue<>(items);
     Runnable worker =
         () -> {
@@ -133,7 +133,7 @@ final class AdminReads implements AutoCloseable {
   }
 
   /** Returns the result of {@code future}, or throws the unchecked exception that failed it. */
-  static <T> T waitFor(CompletableFuture<T> future) {
+  public static <T> T waitFor(CompletableFuture<T> future) {
     try {
       return future.join();
     } catch (CompletionException failure) {

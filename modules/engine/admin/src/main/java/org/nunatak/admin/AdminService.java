@@ -1,7 +1,5 @@
 package org.nunatak.admin;
 
-import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.OptionalLong;
@@ -10,17 +8,13 @@ import java.util.function.LongPredicate;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.access.GraphFilter;
 import org.nunatak.gateway.snapshot.Snapshot;
-import org.nunatak.load.write.BulkWriter;
 import org.nunatak.load.write.BulkWriters;
-import org.nunatak.load.write.GraphScanner;
 import org.nunatak.protocol.Attribution;
 import org.nunatak.protocol.GraphScope;
 import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.Span;
-import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
-import org.nunatak.runtime.UnsupportedFormatException;
 
 /**
  * The administrative operations of a node. Every node creates one, because it also answers the
@@ -36,7 +30,6 @@ public final class AdminService implements AutoCloseable {
   private final StatementReader statementReader;
   private final TermReader termReader;
   private final ConsistencyChecker checker;
-  private final BackupWriter backupWriter;
   private final ChangeFeed changeFeed;
   private final DifferenceReader differenceReader;
 
@@ -50,14 +43,13 @@ public final class AdminService implements AutoCloseable {
     statementReader = new StatementReader(reads);
     termReader = new TermReader(reads);
     checker = new ConsistencyChecker(reads, termReader);
-    backupWriter = new BackupWriter(reads, statementReader, termReader);
     differenceReader = new DifferenceReader(reads);
     changeFeed = new ChangeFeed(reads, changeBufferLimit);
   }
 
   /** Registers a read, so every node must call it exactly once. */
-  public UndoService createUndoService(GraphScanner scanner) {
-    return new UndoService(reads, termReader, differenceReader, bulkWriters, scanner);
+  public UndoService createUndoService() {
+    return new UndoService(reads, differenceReader, bulkWriters);
   }
 
   /** Opens the snapshot at {@code timestamp}, or the current one if it is empty. */
@@ -83,50 +75,37 @@ public final class AdminService implements AutoCloseable {
     statementReader.readSegments(
         snapshot.getTimestamp(),
         Span.ofAll(Keyspace.SPO),
-        segment ->
-            writer.writeQuads(filter.selectQuads(StatementReader.decodeQuads(segment)), _ -> {}));
+        segment -> {
+          snapshot.renewPin();
+          writer.writeQuads(filter.selectQuads(StatementReader.decodeQuads(segment)), _ -> {});
+        });
     writer.flush();
   }
 
-  /**
-   * Decodes the base that {@link BackupDirectory#addBackup} sends, and checks that it is of this
-   * cluster and its lexicon.
-   */
-  public BackupManifest readBase(InputStream input) throws IOException {
-    try {
-      BackupContents base = BackupContents.readRequest(input);
-      backupWriter.checkBase(base);
-      return base.manifest();
-    } catch (CorruptDataException failure) {
-      throw createInputError(failure);
-    }
-  }
-
-  /** Writes a stream with the terms and statement segments that {@code base} lacks. */
-  public void writeBackup(Snapshot snapshot, BackupManifest base, OutputStream output)
-      throws IOException {
-    backupWriter.writeBackup(snapshot.getTimestamp(), base, output);
-  }
-
-  /** Fails if the cluster has statements, as {@link #restoreBackup} would. */
+  /** Fails if the cluster has statements. */
   public void checkRestorable() {
-    new BackupRestorer(reads, statementReader).checkEmpty();
+    try (Snapshot snapshot = reads.openSnapshot(OptionalLong.empty())) {
+      statementReader.readSegments(
+          snapshot.getTimestamp(),
+          Span.ofAll(Keyspace.SPO),
+          _ -> {
+            throw new StoreException(
+                StoreException.Code.INVALID_INPUT,
+                "the cluster has statements; restore a whole backup into a new cluster, or single graphs with --graph");
+          });
+    }
   }
 
-  /**
-   * Restores a stream of {@link BackupDirectory#writeRestoreStream}, all or nothing.
-   *
-   * @param backupTimestamp the snapshot in the manifest, which comes last in the stream; 0 if
-   *     unknown
-   */
-  public RestoreReport restoreBackup(
-      InputStream input, long backupTimestamp, String user, Deadline deadline) throws IOException {
-    try (BulkWriter writer = bulkWriters.createWriter()) {
-      return new BackupRestorer(reads, statementReader)
-          .restoreBackup(input, backupTimestamp, writer, user, deadline);
-    } catch (CorruptDataException | UnsupportedFormatException failure) {
-      throw createInputError(failure);
-    }
+  public AdminReads getReads() {
+    return reads;
+  }
+
+  public StatementReader getStatementReader() {
+    return statementReader;
+  }
+
+  public TermReader getTermReader() {
+    return termReader;
   }
 
   /**
@@ -199,7 +178,7 @@ public final class AdminService implements AutoCloseable {
     reads.close();
   }
 
-  static StoreException createInputError(RuntimeException failure) {
+  public static StoreException createInputError(RuntimeException failure) {
     return new StoreException(
         StoreException.Code.INVALID_INPUT, String.valueOf(failure.getMessage()));
   }

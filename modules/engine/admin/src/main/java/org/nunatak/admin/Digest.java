@@ -3,10 +3,10 @@ package org.nunatak.admin;
 import it.unimi.dsi.fastutil.HashCommon;
 
 /** The size and hash of a set. It does not depend on the order or grouping of the elements. */
-record Digest(long count, long hashSum) {
+public record Digest(long count, long hashSum) {
   static final Digest EMPTY = new Digest(0, 0);
 
-  static long hashQuad(long subject, long predicate, long object, long graph) {
+  public static long hashQuad(long subject, long predicate, long object, long graph) {
     long hash = HashCommon.murmurHash3(subject);
     hash = HashCommon.murmurHash3(hash + predicate);
     hash = HashCommon.murmurHash3(hash + object);

@@ -49,6 +49,7 @@ public record GraphExporter(Gateway gateway, GraphScanner scanner) {
         new long[] {graphId},
         snapshot.getTimestamp(),
         quads -> {
+          snapshot.renewPin();
           hasStatements[0] |= quads.length > 0;
           writer.writeQuads(quads, _ -> {});
         });

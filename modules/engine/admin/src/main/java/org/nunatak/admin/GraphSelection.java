@@ -30,7 +30,7 @@ public record GraphSelection(boolean includesDefaultGraph, List<String> graphIri
   }
 
   /** Returns the IDs in the order of {@link #describeGraph}. Fails for a name that has none. */
-  long[] findGraphIds(TermDictionary dictionary, long snapshot) {
+  public long[] findGraphIds(TermDictionary dictionary, long snapshot) {
     return findGraphIds(dictionary, snapshot, GraphSelection::createInputError);
   }
 
@@ -65,7 +65,7 @@ public record GraphSelection(boolean includesDefaultGraph, List<String> graphIri
         : ids;
   }
 
-  StoreException createEmptyGraphError(int index, String suffix) {
+  public StoreException createEmptyGraphError(int index, String suffix) {
     return createInputError(describeEmptyGraph(index) + suffix);
   }
 

@@ -18,7 +18,7 @@ import org.nunatak.term.TermDictionary;
 import org.nunatak.term.TermPartReader;
 
 /** Writes quads of term IDs as N-Quads lines. Output failures are thrown unchecked. */
-final class QuadWriter {
+public final class QuadWriter {
   private static final int BATCH_QUAD_COUNT = 1024;
 
   /** A refusal would discard an export that may have run for hours, so it waits for memory. */
@@ -33,7 +33,7 @@ final class QuadWriter {
   private final boolean bracketsBlankNodes;
 
   /** With {@code bracketsBlankNodes}, blank nodes have the form {@code <_:label>} of RDF Patch. */
-  QuadWriter(Gateway gateway, OutputStream stream, boolean bracketsBlankNodes) {
+  public QuadWriter(Gateway gateway, OutputStream stream, boolean bracketsBlankNodes) {
     this.bracketsBlankNodes = bracketsBlankNodes;
     dictionary = gateway.getDictionary();
     memory = gateway.getMemory();
@@ -41,7 +41,7 @@ final class QuadWriter {
   }
 
   /** Writes {@code quads}, and calls {@code prefixWriter} with each one's index before its line. */
-  void writeQuads(long[] quads, IntConsumer prefixWriter) {
+  public void writeQuads(long[] quads, IntConsumer prefixWriter) {
     RequestAccount account = memory.openRequest(NodeMemory.INTERNAL_USER);
     account.setWaitTimeout(STALL_TIMEOUT);
     Deadline deadline = Deadline.startRequest(ChronoUnit.FOREVER.getDuration(), account);
@@ -92,7 +92,7 @@ final class QuadWriter {
   }
 
   /** Passes the buffered text to the stream. */
-  void flush() {
+  public void flush() {
     output.drainBuffer();
   }
 }

@@ -1,6 +1,7 @@
 package org.nunatak.admin;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -13,13 +14,14 @@ import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
 import org.nunatak.storage.read.SegmentReader;
 import org.nunatak.storage.read.StatementCursor;
+import org.nunatak.storage.segment.Segment;
 import org.nunatak.storage.segment.SegmentEncoder;
 
 /**
  * Reads the statements of a snapshot as SPO segments. Segments end after statements with a certain
  * hash, so a later snapshot gives the same bytes wherever nothing has changed nearby.
  */
-final class StatementReader {
+public final class StatementReader {
   private static final int MEAN_SEGMENT_ROW_COUNT = 1 << 13;
   private static final int MAX_SEGMENT_ROW_COUNT = 1 << 16;
   private static final int ROWS_PER_READ = 1 << 18;
@@ -40,7 +42,7 @@ final class StatementReader {
   }
 
   /** Passes the segments of an SPO span to {@code consumer} in key order. */
-  void readSegments(long snapshot, Span span, Consumer<byte[]> consumer) {
+  public void readSegments(long snapshot, Span span, Consumer<byte[]> consumer) {
     AdminReads.scanSpan(
         span,
         remainder -> {
@@ -52,7 +54,7 @@ final class StatementReader {
   }
 
   /** Returns the quads of an SPO segment. */
-  static long[] decodeQuads(byte[] segment) {
+  public static long[] decodeQuads(byte[] segment) {
     LongArrayList quads = new LongArrayList();
     for (SegmentReader reader = new SegmentReader(segment); reader.next(); ) {
       for (int column = 0; column < IndexOrder.COLUMN_COUNT; column++) {
@@ -60,6 +62,10 @@ final class StatementReader {
       }
     }
     return quads.toLongArray();
+  }
+
+  public static int countRows(byte[] segment) {
+    return new Segment(MemorySegment.ofArray(segment), "a segment").getRowCount();
   }
 
   private static Segments encodeSegments(LocalRead read, Span span) {

@@ -18,7 +18,7 @@ import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermIds;
 
 /** Reads lexicon shards as sequences of terms. */
-final class TermReader {
+public final class TermReader {
   private static final int READ_BYTE_LIMIT = 1 << 20;
 
   /**
@@ -26,7 +26,7 @@ final class TermReader {
    *
    * @param allowsLongTerm whether the response may take more than twice {@link #READ_BYTE_LIMIT}
    */
-  record Request(long firstIndex, long endIndex, boolean allowsLongTerm) {}
+  public record Request(long firstIndex, long endIndex, boolean allowsLongTerm) {}
 
   private final AdminReads reads;
   private final RangeReader.Operation<Empty, long[]> countRead;
@@ -56,7 +56,7 @@ final class TermReader {
   }
 
   /** Returns whether each shard starts with the terms of its digest in {@code digestByShard}. */
-  boolean hasPrefixes(List<ShardDigest> digestByShard) {
+  public boolean hasPrefixes(List<ShardDigest> digestByShard) {
     AtomicBoolean hasMismatch = new AtomicBoolean();
     try (Snapshot snapshot = reads.openSnapshot(OptionalLong.empty())) {
       // A backup may hold terms that were minted after the newest snapshot.
@@ -89,7 +89,7 @@ final class TermReader {
   }
 
   /** Returns the length of each shard at some position from {@code snapshot} on. */
-  long[] countTerms(long snapshot) {
+  public long[] countTerms(long snapshot) {
     long[] termCounts = new long[TermIds.SHARD_COUNT];
     List<Span> spans = List.of(Span.ofAll(Keyspace.LEXICON));
     for (RangeReader.Part<long[]> part :
@@ -104,7 +104,7 @@ final class TermReader {
   }
 
   /** Returns a prefix of the requested terms, which is empty only before a disallowed long term. */
-  TermBatch readTerms(long snapshot, int shard, Request request) {
+  public TermBatch readTerms(long snapshot, int shard, Request request) {
     return reads.readFirstRange(termRead, snapshot, Span.ofShard(shard), request);
   }
 

@@ -1,8 +1,5 @@
 package org.nunatak.admin;
 
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
 import java.util.Arrays;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -10,31 +7,19 @@ import org.nunatak.gateway.access.GraphAccess;
 import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.load.write.BulkWriter;
 import org.nunatak.load.write.BulkWriters;
-import org.nunatak.load.write.GraphScanner;
-import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
-import org.nunatak.runtime.UnsupportedFormatException;
 
 /** Returns graphs to an earlier state as a new commit. Methods block and are thread-safe. */
 public final class UndoService {
   private final AdminReads reads;
-  private final TermReader termReader;
   private final BulkWriters bulkWriters;
-  private final GraphScanner scanner;
   private final SnapshotReverter reverter;
   private final CommitUndoer undoer;
 
-  UndoService(
-      AdminReads reads,
-      TermReader termReader,
-      DifferenceReader differenceReader,
-      BulkWriters bulkWriters,
-      GraphScanner scanner) {
+  UndoService(AdminReads reads, DifferenceReader differenceReader, BulkWriters bulkWriters) {
     this.reads = reads;
-    this.termReader = termReader;
     this.bulkWriters = bulkWriters;
-    this.scanner = scanner;
     reverter = new SnapshotReverter(reads, differenceReader);
     undoer = new CommitUndoer(reads, bulkWriters);
   }
@@ -72,29 +57,6 @@ public final class UndoService {
           user,
           access,
           deadline);
-    }
-  }
-
-  /** Fails if the cluster has never had one of the graphs, as {@link #restoreGraphs} would. */
-  public void checkRestorable(GraphSelection graphs) {
-    try (Snapshot snapshot = reads.openSnapshot(OptionalLong.empty())) {
-      findGraphIds(graphs, snapshot);
-    }
-  }
-
-  /** Replaces {@code graphs} from a stream of {@link BackupDirectory#writeRestoreStream}. */
-  public RestoreReport restoreGraphs(
-      GraphSelection graphs, InputStream input, String user, Deadline deadline) throws IOException {
-    try (Snapshot snapshot = reads.openSnapshot(OptionalLong.empty());
-        BulkWriter writer = bulkWriters.createWriter()) {
-      return new GraphRestorer(reads, termReader, graphs, writer, findGraphIds(graphs, snapshot))
-          .restoreGraphs(input, scanner, user, deadline);
-    } catch (CorruptDataException | UnsupportedFormatException failure) {
-      throw AdminService.createInputError(failure);
-    } catch (StoreException refusal) {
-      // The client reads the response only after it has sent the whole backup.
-      input.transferTo(OutputStream.nullOutputStream());
-      throw refusal;
     }
   }
 

@@ -18,16 +18,23 @@ import org.apache.jena.graph.NodeFactory;
 import org.apache.jena.riot.Lang;
 import org.apache.jena.riot.RDFParser;
 import org.apache.jena.sparql.core.Quad;
+import org.nunatak.admin.backup.BackupDirectory;
+import org.nunatak.admin.backup.BackupService;
+import org.nunatak.admin.backup.BackupSummary;
+import org.nunatak.admin.backup.RestoreReport;
+import org.nunatak.admin.storage.StorageRoots;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.commit.Transaction;
 import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.load.write.BulkWriter;
 import org.nunatak.load.write.BulkWriters;
+import org.nunatak.load.write.GraphScanner;
 import org.nunatak.node.LocalCluster;
 import org.nunatak.protocol.Attribution;
 import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.GraphScope;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.FileDisk;
 import org.nunatak.storage.key.IndexOrder;
@@ -41,6 +48,7 @@ final class AdminCluster implements AutoCloseable {
   final LocalCluster nodes;
   private final Path directory;
   private final List<AdminService> services = new ArrayList<>();
+  private final List<BackupService> backupServices = new ArrayList<>();
   private final List<BulkWriters> bulkWriters = new ArrayList<>();
 
   AdminCluster(Path directory, int nodeCount) {
@@ -82,10 +90,20 @@ final class AdminCluster implements AutoCloseable {
     Disk scratch = new FileDisk(directory.resolve("scratch-" + index));
     bulkWriters.add(new BulkWriters(gateway, scratch, 64 << 20));
     services.add(new AdminService(gateway, bulkWriters.getLast(), CHANGE_BUFFER_LIMIT));
+    backupServices.add(
+        new BackupService(
+            services.getLast(),
+            bulkWriters.getLast(),
+            new GraphScanner(gateway),
+            new StorageRoots(List.of(), null)));
   }
 
   AdminService getService() {
     return services.getFirst();
+  }
+
+  BackupService getBackupService() {
+    return backupServices.getFirst();
   }
 
   Gateway getGateway() {
@@ -148,22 +166,37 @@ final class AdminCluster implements AutoCloseable {
     return output.toString(StandardCharsets.UTF_8);
   }
 
-  BackupDirectory.Backup addBackup(BackupDirectory backups) throws IOException {
+  BackupSummary addBackup(BackupDirectory backups) throws IOException {
+    return addBackup(backups, OptionalLong.empty());
+  }
+
+  BackupSummary addBackup(BackupDirectory backups, OptionalLong position) throws IOException {
     return backups.addBackup(
-        encodedBase -> {
-          BackupManifest base = getService().readBase(new ByteArrayInputStream(encodedBase));
+        request -> {
           ByteArrayOutputStream output = new ByteArrayOutputStream();
-          try (Snapshot snapshot = openSnapshot()) {
-            getService().writeBackup(snapshot, base, output);
+          try (Snapshot snapshot = getService().openSnapshot(position)) {
+            getBackupService()
+                .streamBackup(
+                    snapshot,
+                    new Attribution(0, "admin"),
+                    new ByteArrayInputStream(request),
+                    () -> output,
+                    Deadline.createUnlimited());
           }
-          return new BackupDirectory.OpenedBackup(
-              new ByteArrayInputStream(output.toByteArray()), new Attribution(0, "admin"), true);
+          return new ByteArrayInputStream(output.toByteArray());
         },
         _ -> {});
   }
 
+  RestoreReport restoreStream(byte[] stream) throws IOException {
+    return getBackupService()
+        .restoreStream(
+            new ByteArrayInputStream(stream), 0, null, "admin", Deadline.createUnlimited());
+  }
+
   @Override
   public void close() {
+    backupServices.forEach(BackupService::close);
     services.forEach(AdminService::close);
     bulkWriters.forEach(BulkWriters::close);
     nodes.close();

@@ -4,14 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
-import com.google.common.primitives.Bytes;
-import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.Collectors;
@@ -22,11 +20,9 @@ import org.apache.jena.graph.NodeFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.nunatak.protocol.Attribution;
+import org.nunatak.admin.backup.BackupDirectory;
+import org.nunatak.admin.backup.BackupSummary;
 import org.nunatak.runtime.CorruptDataException;
-import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.FileDisk;
 import org.nunatak.runtime.ForwardingDisk;
 import org.nunatak.term.IriTemplates;
@@ -42,7 +38,7 @@ class BackupTest {
     long[] expectedIds;
     try (AdminCluster source = new AdminCluster(directory.resolve("source"), 3)) {
       source.loadText(AdminCluster.generateQuads(0, 20_000));
-      BackupDirectory.Backup full = source.addBackup(backups);
+      BackupSummary full = source.addBackup(backups);
       source.commitText(
           AdminCluster.generateQuads(20_000, 20_010), AdminCluster.generateQuads(0, 3));
       assertThat(source.addBackup(backups).byteCount()).isLessThan(full.byteCount() / 3);
@@ -52,34 +48,20 @@ class BackupTest {
     }
 
     ByteArrayOutputStream output = new ByteArrayOutputStream();
-    backups.writeRestoreStream(2, output, _ -> {});
+    backups.writeRestoreStream(2, true, output, _ -> {});
     byte[] stream = output.toByteArray();
     try (AdminCluster target = new AdminCluster(directory.resolve("target"), 1)) {
-      AdminService service = target.getService();
-      assertThatThrownBy(() ->
-              service.restoreBackup(
-                  new ByteArrayInputStream(stream, 0, stream.length - 1),
-                  0,
-                  "admin",
-                  Deadline.createUnlimited()))
+      assertThatThrownBy(() -> target.restoreStream(Arrays.copyOf(stream, stream.length - 1)))
           .hasMessageContaining("truncated");
       assertThat(target.exportText(OptionalLong.empty())).isEmpty();
 
-      assertThat(
-              service
-                  .restoreBackup(
-                      new ByteArrayInputStream(stream), 0, "admin", Deadline.createUnlimited())
-                  .statementCount())
-          .isEqualTo(4 * 20_007);
+      assertThat(target.restoreStream(stream).statementCount()).isEqualTo(4 * 20_007);
       assertThat(AdminCluster.parseQuads(target.exportText(OptionalLong.empty())))
           .isEqualTo(AdminCluster.parseQuads(expectedText));
       assertThat(target.internQuads(expectedText)).isEqualTo(expectedIds);
       assertThat(target.checkConsistency().problems()).isEmpty();
 
-      assertThatThrownBy(() ->
-              service.restoreBackup(
-                  new ByteArrayInputStream(stream), 0, "admin", Deadline.createUnlimited()))
-          .hasMessageContaining("has statements");
+      assertThatThrownBy(() -> target.restoreStream(stream)).hasMessageContaining("has statements");
       assertThatThrownBy(() -> target.addBackup(backups)).hasMessageContaining("another directory");
       assertThat(backups.getBackupCount()).isEqualTo(3);
     }
@@ -93,26 +75,19 @@ class BackupTest {
       source.addBackup(backups);
     }
     ByteArrayOutputStream output = new ByteArrayOutputStream();
-    backups.writeRestoreStream(1, output, _ -> {});
+    backups.writeRestoreStream(1, true, output, _ -> {});
     try (AdminCluster target = new AdminCluster(directory.resolve("target"), 1)) {
       target.internQuads(AdminCluster.generateQuads(500, 600));
-      assertThatThrownBy(() ->
-              target
-                  .getService()
-                  .restoreBackup(
-                      new ByteArrayInputStream(output.toByteArray()),
-                      0,
-                      "admin",
-                      Deadline.createUnlimited()))
+      assertThatThrownBy(() -> target.restoreStream(output.toByteArray()))
           .hasMessageContaining("other terms");
       assertThat(target.exportText(OptionalLong.empty())).isEmpty();
     }
 
-    Path dataFile = directory.resolve("backups/1.data");
+    Path dataFile = findDataFile();
     byte[] bytes = Files.readAllBytes(dataFile);
     bytes[bytes.length / 2] ^= 1;
     Files.write(dataFile, bytes);
-    assertThatThrownBy(() -> backups.writeRestoreStream(1, output, _ -> {}))
+    assertThatThrownBy(() -> backups.writeRestoreStream(1, true, output, _ -> {}))
         .isInstanceOf(CorruptDataException.class);
   }
 
@@ -125,7 +100,7 @@ class BackupTest {
       source.addBackup(backups);
     }
     ByteArrayOutputStream output = new ByteArrayOutputStream();
-    backups.writeRestoreStream(1, output, _ -> {});
+    backups.writeRestoreStream(1, true, output, _ -> {});
 
     try (AdminCluster target =
         new AdminCluster(
@@ -142,14 +117,7 @@ class BackupTest {
         Thread.sleep(10);
       }
 
-      assertThatThrownBy(() ->
-              target
-                  .getService()
-                  .restoreBackup(
-                      new ByteArrayInputStream(output.toByteArray()),
-                      0,
-                      "admin",
-                      Deadline.createUnlimited()))
+      assertThatThrownBy(() -> target.restoreStream(output.toByteArray()))
           .hasMessageContaining("free disk space");
     }
   }
@@ -209,72 +177,16 @@ class BackupTest {
     assertThat(backups.getBackupCount()).isOne();
   }
 
-  @ParameterizedTest
-  @CsvSource({"-1, '', follows snapshot", "0, '', different statements", "1, @en, another kind"})
-  void findsTheRollbackInAChainOfAnEarlierRelease(
-      int snapshotDistance, String literalSuffix, String expectedReason) throws IOException {
-    BackupDirectory backups = new BackupDirectory(directory.resolve("backups"));
-    BackupManifest base;
-    try (AdminCluster discarded = new AdminCluster(directory.resolve("discarded"), 1)) {
-      discarded.commitText(generateLiterals("discarded", "", 2000), "");
-      discarded.addBackup(backups);
-      base = discarded.addBackup(backups).manifest();
-    }
-    try (AdminCluster current = new AdminCluster(directory.resolve("current"), 1)) {
-      current.commitText(generateLiterals("current", literalSuffix, 100), "");
-      Files.write(
-          directory.resolve("backups/3.data"),
-          writeUncheckedBackup(current, base, base.snapshot() + snapshotDistance));
-    }
-
-    backups.checkNoRollback(2);
-    assertThatThrownBy(() -> backups.checkNoRollback(3))
-        .hasMessageContainingAll(expectedReason, "--backup 2");
-  }
-
   @Test
-  void refusesToAddABackupThatARestoreWouldRefuse() throws IOException {
+  void refusesToAddAnOlderSnapshot() throws IOException {
     BackupDirectory backups = new BackupDirectory(directory.resolve("backups"));
     try (AdminCluster source = new AdminCluster(directory.resolve("source"), 1)) {
-      source.commitText(AdminCluster.generateQuads(0, 10), "");
-      BackupManifest base = source.addBackup(backups).manifest();
-      BackupDirectory.OpenedBackup older =
-          new BackupDirectory.OpenedBackup(
-              new ByteArrayInputStream(writeUncheckedBackup(source, base, base.snapshot() - 1)),
-              new Attribution(0, "admin"),
-              true);
-      assertThatThrownBy(() -> backups.addBackup(_ -> older, _ -> {}))
-          .hasMessageContainingAll("follows snapshot", "use another directory");
+      long position = source.commitText(AdminCluster.generateQuads(0, 10), "");
+      source.addBackup(backups);
+      assertThatThrownBy(() -> source.addBackup(backups, OptionalLong.of(position - 1)))
+          .hasMessageContainingAll("later snapshot", "use another directory");
     }
     assertThat(backups.getBackupCount()).isOne();
-  }
-
-  @Test
-  void refusesAnIncrementalBackupThatItsClusterHasNotVerified() throws IOException {
-    Path path = directory.resolve("backups");
-    BackupDirectory backups = new BackupDirectory(path);
-    try (AdminCluster source = new AdminCluster(directory.resolve("source"), 1)) {
-      source.commitText(AdminCluster.generateQuads(0, 10), "");
-      BackupManifest base = source.addBackup(backups).manifest();
-      long timestamp = source.commitText(AdminCluster.generateQuads(10, 20), "");
-      byte[] stream =
-          writeUncheckedBackup(
-              source, base, source.getGateway().getTimelines().toTimestamp(timestamp));
-      backups.addBackup(
-          _ ->
-              new BackupDirectory.OpenedBackup(
-                  new ByteArrayInputStream(stream), new Attribution(0, "admin"), false),
-          _ -> {});
-      source.commitText(AdminCluster.generateQuads(20, 30), "");
-      source.addBackup(backups);
-    }
-
-    backups.checkVerified(1);
-    backups.checkVerified(3);
-    assertThatThrownBy(() -> backups.checkVerified(2))
-        .hasMessageContainingAll("older copies", "nunatak backup", "--assume-no-rollback");
-    Files.copy(path.resolve("3.verification"), path.resolve("2.verification"));
-    assertThatThrownBy(() -> backups.checkVerified(2)).hasMessageContaining("unverified");
   }
 
   @Test
@@ -283,93 +195,43 @@ class BackupTest {
     try (AdminCluster source = new AdminCluster(directory.resolve("source"), 1)) {
       source.commitText(AdminCluster.generateQuads(0, 500), "");
       source.addBackup(backups);
-      source.commitText(AdminCluster.generateQuads(500, 510), "");
       source.addBackup(backups);
-      source.addBackup(new BackupDirectory(directory.resolve("other")));
+      source.commitText(AdminCluster.generateQuads(500, 510), "");
 
-      Path dataFile = directory.resolve("backups/1.data");
+      Path dataFile = findDataFile();
       byte[] intact = Files.readAllBytes(dataFile);
-      byte[] flipped = intact.clone();
-      flipped[flipped.length / 2] ^= 1;
-      for (byte[] damaged :
-          List.of(
-              new byte[0],
-              Arrays.copyOf(intact, intact.length - 1),
-              flipped,
-              Files.readAllBytes(directory.resolve("other/1.data")))) {
-        Files.write(dataFile, damaged);
+      for (byte[] truncated : List.of(new byte[0], Arrays.copyOf(intact, intact.length - 1))) {
+        Files.write(dataFile, truncated);
         assertThatThrownBy(() -> source.addBackup(backups))
             .isInstanceOf(CorruptDataException.class)
-            .hasMessageContainingAll("1.data", "use another directory");
+            .hasMessageContainingAll(dataFile.getFileName().toString(), "use another directory");
       }
+      byte[] flipped = intact.clone();
+      flipped[flipped.length / 2] ^= 1;
+      Files.write(dataFile, flipped);
+      assertThatThrownBy(backups::verifyBackups)
+          .hasMessageContainingAll(dataFile.getFileName().toString(), "checksum");
       Files.write(dataFile, intact);
+      backups.verifyBackups();
       assertThat(source.addBackup(backups).number()).isEqualTo(3);
     }
     assertRestores(backups, AdminCluster.generateQuads(0, 510));
   }
 
-  @Test
-  void acceptsARequestWithoutDigestsOnlyForAFullBackup() throws IOException {
-    try (AdminCluster source = new AdminCluster(directory.resolve("source"), 1)) {
-      source.commitText(AdminCluster.generateQuads(0, 10), "");
-      BackupManifest base =
-          source.addBackup(new BackupDirectory(directory.resolve("backups"))).manifest();
-      AdminService service = source.getService();
-      assertThat(service.readBase(openEndFrame(BackupManifest.EMPTY)).getTermCount()).isZero();
-      assertThatThrownBy(() -> service.readBase(openEndFrame(base)))
-          .hasMessageContaining("release 0.3.0");
+  private Path findDataFile() throws IOException {
+    try (Stream<Path> files = Files.list(directory.resolve("backups/1"))) {
+      return files
+          .filter(file -> file.toString().endsWith(".data"))
+          .max(Comparator.comparingLong(file -> file.toFile().length()))
+          .orElseThrow();
     }
-  }
-
-  private static String generateLiterals(String text, String suffix, int count) {
-    return IntStream.range(0, count)
-        .mapToObj(index -> "<urn:s> <urn:p> \"%s value %d\"%s .\n".formatted(text, index, suffix))
-        .collect(Collectors.joining());
-  }
-
-  /**
-   * Extends {@code base} without comparing its terms, as 0.2.0 does, and names {@code timestamp}.
-   */
-  private static byte[] writeUncheckedBackup(
-      AdminCluster cluster, BackupManifest base, long timestamp) throws IOException {
-    ByteArrayOutputStream original = new ByteArrayOutputStream();
-    try (var snapshot = cluster.openSnapshot()) {
-      cluster.getService().writeBackup(snapshot, base, original);
-    }
-    ByteArrayOutputStream output = new ByteArrayOutputStream();
-    BackupStream.writeHeader(output);
-    BackupStream.readFrames(
-        new ByteArrayInputStream(original.toByteArray()),
-        "the stream",
-        encoded ->
-            output.write(
-                encoded.frame() instanceof BackupFrame.End(BackupManifest manifest)
-                    ? BackupStream.encodeFrame(
-                        new BackupFrame.End(
-                            new BackupManifest(
-                                base.clusterId(),
-                                timestamp,
-                                manifest.termCounts(),
-                                manifest.segmentHashes())))
-                    : Bytes.concat(encoded.header(), encoded.payload())));
-    return output.toByteArray();
-  }
-
-  private static InputStream openEndFrame(BackupManifest manifest) {
-    return new ByteArrayInputStream(BackupStream.encodeFrame(new BackupFrame.End(manifest)));
   }
 
   private void assertRestores(BackupDirectory backups, String expectedText) throws IOException {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
-    backups.writeRestoreStream(backups.getBackupCount(), output, _ -> {});
+    backups.writeRestoreStream(backups.getBackupCount(), true, output, _ -> {});
     try (AdminCluster target = new AdminCluster(directory.resolve("target"), 1)) {
-      target
-          .getService()
-          .restoreBackup(
-              new ByteArrayInputStream(output.toByteArray()),
-              0,
-              "admin",
-              Deadline.createUnlimited());
+      target.restoreStream(output.toByteArray());
       assertThat(AdminCluster.parseQuads(target.exportText(OptionalLong.empty())))
           .isEqualTo(AdminCluster.parseQuads(expectedText));
       assertThat(target.checkConsistency().problems()).isEmpty();

@@ -13,8 +13,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.nunatak.admin.backup.BackupDirectory;
 import org.nunatak.gateway.access.GraphAccess;
-import org.nunatak.load.write.GraphScanner;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
 
@@ -31,16 +31,15 @@ class CancellationTest {
 
   @Test
   void aConfirmedCancellationAppliesNothing() throws IOException {
-    try (AdminCluster cluster = new AdminCluster(directory.resolve("cluster"), 1);
-        GraphScanner scanner = new GraphScanner(cluster.getGateway())) {
+    try (AdminCluster cluster = new AdminCluster(directory.resolve("cluster"), 1)) {
       long loadTimestamp = cluster.commitText(QUADS, "");
       BackupDirectory backups = new BackupDirectory(directory.resolve("backups"));
       cluster.addBackup(backups);
       ByteArrayOutputStream output = new ByteArrayOutputStream();
-      backups.writeRestoreStream(1, output, _ -> {});
+      backups.writeRestoreStream(1, true, output, _ -> {});
       byte[] stream = output.toByteArray();
       AdminService service = cluster.getService();
-      UndoService undoService = service.createUndoService(scanner);
+      UndoService undoService = service.createUndoService();
       GraphSelection graphs = new GraphSelection(true, List.of("urn:graph"));
 
       cancelAtEachStep(
@@ -51,12 +50,15 @@ class CancellationTest {
       cancelAtEachStep(
           cluster,
           deadline ->
-              undoService.restoreGraphs(
-                  graphs, new ByteArrayInputStream(stream), "admin", deadline));
+              cluster
+                  .getBackupService()
+                  .restoreStream(new ByteArrayInputStream(stream), 0, graphs, "admin", deadline));
       cancelAtEachStep(
           cluster,
           deadline ->
-              service.restoreBackup(new ByteArrayInputStream(stream), 0, "admin", deadline));
+              cluster
+                  .getBackupService()
+                  .restoreStream(new ByteArrayInputStream(stream), 0, null, "admin", deadline));
     }
   }
 

@@ -16,17 +16,22 @@ public record SnapshotTimeResolver(CommitHistory history, TimelineService timeli
     if (value == null || Longs.tryParse(value) != null) {
       return;
     }
-    long epochMillis;
+    long position = Futures.await(history.findSnapshot(parseTime(name, value)));
+    parameters.setValue(name, Long.toString(timelines.toTimestamp(position)));
+  }
+
+  /**
+   * Returns the epoch milliseconds of {@code value}, which is that of the parameter {@code name}.
+   */
+  public static long parseTime(String name, String value) {
     try {
       // The plus sign of an offset arrives as a space unless the client has percent-encoded it.
-      epochMillis = OffsetDateTime.parse(value.replace(' ', '+')).toInstant().toEpochMilli();
+      return OffsetDateTime.parse(value.replace(' ', '+')).toInstant().toEpochMilli();
     } catch (DateTimeException | ArithmeticException _) {
       throw Parameters.createInvalidValueException(
           name,
           value,
           "a non-negative integer, or a time with its zone such as 2027-01-31T09:30:00Z");
     }
-    long position = Futures.await(history.findSnapshot(epochMillis));
-    parameters.setValue(name, Long.toString(timelines.toTimestamp(position)));
   }
 }

@@ -7,6 +7,7 @@ import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
+import java.net.URI;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -14,6 +15,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.admin.storage.S3Settings;
+import org.nunatak.admin.storage.StorageRoots;
 import org.nunatak.load.parse.JsonLdContext;
 import org.nunatak.load.write.BulkWriters;
 import org.nunatak.protocol.ClusterSettings;
@@ -133,6 +136,37 @@ public final class SharedSettings {
       description =
           "DNS names, besides localhost and advertised-host, under which requests without credentials are served.")
   public List<String> allowedHosts = new ArrayList<>();
+
+  @Option(
+      names = "--backup-roots",
+      paramLabel = "LOCATION",
+      split = "\\s*,\\s*",
+      splitSynopsisLabel = ",",
+      showDefaultValue = Visibility.NEVER,
+      description =
+          "Where administrators may have the nodes write and read backups, exports and the archive: absolute paths of directories that all nodes share, or s3://BUCKET[/PREFIX].")
+  public List<String> backupRoots = new ArrayList<>();
+
+  @Option(
+      names = "--s3-endpoint",
+      paramLabel = "URL",
+      description =
+          "S3-compatible service of backup-roots, such as https://s3.eu-west-1.amazonaws.com.")
+  public @Nullable URI s3Endpoint;
+
+  @Option(
+      names = "--s3-region",
+      paramLabel = "NAME",
+      defaultValue = "us-east-1",
+      description = "Region with which requests to s3-endpoint are signed.")
+  public String s3Region = "";
+
+  @Option(
+      names = "--s3-credentials",
+      paramLabel = "FILE",
+      description =
+          "Access key ID, secret key and optional session token for s3-endpoint, one per line. Changes need no restart.")
+  public @Nullable Path s3CredentialsFile;
 
   @Option(
       names = "--user-limits",
@@ -412,6 +446,14 @@ public final class SharedSettings {
           "For experiments: delay that is added to each round trip between nodes, so that a local cluster behaves like one across zones.")
   public @Nullable Duration addedRoundTrip;
 
+  public StorageRoots createStorageRoots() {
+    return new StorageRoots(
+        backupRoots,
+        s3Endpoint == null || s3CredentialsFile == null
+            ? null
+            : new S3Settings(s3Endpoint, s3Region, s3CredentialsFile));
+  }
+
   public ClusterSettings toClusterSettings(long heapBytes) {
     return new ClusterSettings(
         replicationFactor,
@@ -494,6 +536,11 @@ public final class SharedSettings {
         anonymousRole);
     oidc.checkValues(credentialsDirectory != null);
     var _ = getRemoteHostPolicy();
+    createStorageRoots().close();
+    checkArgument(
+        s3Endpoint == null || s3Endpoint.toString().matches("https?://[^/]+.*"),
+        "s3-endpoint is '%s', expected an http or https URL",
+        s3Endpoint);
     var _ = new UserLimitRules(userLimits);
     for (String origin : allowedOrigins) {
       checkArgument(

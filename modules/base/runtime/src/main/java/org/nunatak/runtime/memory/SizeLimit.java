@@ -33,6 +33,8 @@ public enum SizeLimit {
   INTERN_BATCH(256, 0, 8 << 20),
   /** The bytes of the terms that a restore mints with one request. */
   RESTORE_BATCH(64),
+  /** The size at which a data object of a backup ends. */
+  BACKUP_OBJECT(256, 0, 4 << 20),
   /** The bytes of a backup frame that a single node restores. */
   RESTORED_FRAME(5),
   /** The same in a cluster, where the frame's terms are also sent to replicas. */

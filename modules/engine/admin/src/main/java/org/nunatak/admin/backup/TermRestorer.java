@@ -1,35 +1,25 @@
-package org.nunatak.admin;
+package org.nunatak.admin.backup;
 
-import java.io.IOException;
-import java.io.InputStream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.OptionalLong;
+import java.util.Map;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import org.apache.commons.io.input.ProxyInputStream;
-import org.nunatak.gateway.snapshot.Snapshot;
-import org.nunatak.gateway.snapshot.TimelineService;
-import org.nunatak.load.write.BulkWriter;
+import org.nunatak.admin.AdminReads;
+import org.nunatak.gateway.Gateway;
 import org.nunatak.load.write.ReplicaDiskSpace;
-import org.nunatak.protocol.Keyspace;
-import org.nunatak.protocol.Span;
 import org.nunatak.protocol.TermShards;
-import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.memory.SizeLimit;
-import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermIds;
 
-/**
- * Restores one backup stream into an empty cluster. It mints the terms of each shard in their
- * original order, which gives them their original IDs, and then commits all statements at once.
- */
-final class BackupRestorer {
+/** Mints the terms of each shard in their original order, which gives them their original IDs. */
+final class TermRestorer {
 
   /** A batch within these limits is minted as one log record, and so in order. */
   private static final int BATCH_TERM_LIMIT = 2048;
@@ -42,71 +32,42 @@ final class BackupRestorer {
 
   private record PendingMint(CompletableFuture<Void> result, int byteCount) {}
 
-  private final AdminReads reads;
-  private final StatementReader statementReader;
-
+  private final Gateway gateway;
   private final List<CompletableFuture<Void>> lastMintByShard =
       new ArrayList<>(
           Collections.nCopies(TermIds.SHARD_COUNT, CompletableFuture.completedFuture(null)));
   private final Queue<PendingMint> pendingMints = new ArrayDeque<>();
 
   private long pendingByteCount;
-  private long statementCount;
 
-  BackupRestorer(AdminReads reads, StatementReader statementReader) {
-    this.reads = reads;
-    this.statementReader = statementReader;
+  TermRestorer(Gateway gateway) {
+    this.gateway = gateway;
   }
 
-  RestoreReport restoreBackup(
-      InputStream input, long backupTimestamp, BulkWriter writer, String user, Deadline deadline)
-      throws IOException {
-    long baseSnapshot = checkEmpty();
-    TimelineService timelines = reads.getGateway().getTimelines();
-    AdminReads.waitFor(timelines.beginTimeline(backupTimestamp));
-    BackupContents contents =
-        RestoreStream.readContents(
-            new ProxyInputStream(input) {
-              // The next frame may be as large as a pending one.
-              @Override
-              protected void beforeRead(int byteCount) {
-                awaitMintCapacity(0);
-              }
-            },
-            reads.getNodeCount(),
-            this::mintTerms,
-            quads -> {
-              writer.addQuads(quads, quads.length / IndexOrder.COLUMN_COUNT);
-              statementCount += quads.length / IndexOrder.COLUMN_COUNT;
-            });
-    pendingMints.forEach(mint -> AdminReads.waitFor(mint.result()));
-    checkEmpty();
-    if (contents.manifest().snapshot() > backupTimestamp) {
-      AdminReads.waitFor(timelines.beginTimeline(contents.manifest().snapshot()));
+  /**
+   * Returns the term frames, taking one of each shard in turn, since only different shards are
+   * minted at once.
+   */
+  static List<FrameReference> interleaveShards(List<FrameReference> frames) {
+    int[] countsByShard = new int[TermIds.SHARD_COUNT];
+    Map<Integer, List<FrameReference>> framesByTurn = new TreeMap<>();
+    for (FrameReference frame : frames) {
+      if (frame.hasTerms()) {
+        framesByTurn
+            .computeIfAbsent(countsByShard[frame.shard()]++, _ -> new ArrayList<>())
+            .add(frame);
+      }
     }
-    return new RestoreReport(
-        timelines.toTimestamp(writer.commit(baseSnapshot, null, user, deadline)),
-        statementCount,
-        contents.manifest().getTermCount());
+    return framesByTurn.values().stream().flatMap(List::stream).toList();
   }
 
-  /** Returns the current snapshot, or fails if it has statements. */
-  long checkEmpty() {
-    try (Snapshot snapshot = reads.openSnapshot(OptionalLong.empty())) {
-      statementReader.readSegments(
-          snapshot.getTimestamp(),
-          Span.ofAll(Keyspace.SPO),
-          _ -> {
-            throw new StoreException(
-                StoreException.Code.INVALID_INPUT,
-                "the cluster has statements; restore a whole backup into a new cluster, or single graphs with --graph");
-          });
-      return snapshot.getTimestamp();
-    }
+  /** Waits until all frames so far are minted. */
+  void awaitMints() {
+    awaitMintCapacity(PENDING_BYTE_LIMIT + 1);
   }
 
-  private void mintTerms(BackupFrame.Terms frame) {
-    ReplicaDiskSpace.checkReserve(reads.getGateway());
+  void mintTerms(BackupFrame.Terms frame) {
+    ReplicaDiskSpace.checkReserve(gateway);
     int shard = frame.shard();
 
     TermBatch terms = frame.terms();
@@ -132,7 +93,7 @@ final class BackupRestorer {
   }
 
   /** Waits until a frame of {@code byteCount} fits the limits, or no frame is pending. */
-  private void awaitMintCapacity(int byteCount) {
+  void awaitMintCapacity(long byteCount) {
     while (!pendingMints.isEmpty()
         && (pendingMints.size() >= PENDING_FRAME_LIMIT
             || pendingByteCount + byteCount > PENDING_BYTE_LIMIT)) {
@@ -144,7 +105,7 @@ final class BackupRestorer {
 
   private void mintBatch(int shard, long firstIndex, TermBatch terms) {
     // Encoding a whole IRI would mint its template, at another index than the backup gives it.
-    long[] ids = AdminReads.waitFor(reads.getGateway().getTermResolver().internMintedTerms(terms));
+    long[] ids = AdminReads.waitFor(gateway.getTermResolver().internMintedTerms(terms));
     for (int i = 0; i < ids.length; i++) {
       if (ids[i]
           != TermIds.createMintedId(terms.data()[terms.getStart(i)], firstIndex + i, shard)) {

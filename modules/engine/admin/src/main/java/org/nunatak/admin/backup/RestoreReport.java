@@ -1,4 +1,4 @@
-package org.nunatak.admin;
+package org.nunatak.admin.backup;
 
 /** The result of a restore, whose statements were committed at {@code timestamp}. */
 public record RestoreReport(long timestamp, long statementCount, long termCount) {}

@@ -1,9 +1,11 @@
-package org.nunatak.admin;
+package org.nunatak.admin.backup;
 
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import org.nunatak.admin.Digest;
+import org.nunatak.admin.StatementReader;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBytes;
@@ -14,7 +16,7 @@ import org.nunatak.term.TermIds;
  * Releases before 0.3.0 extended such a chain, whose IDs may then name the terms of the discarded
  * history. Not every rollback leaves a proof; see journal/bugs/04-backup-of-another-history.md.
  */
-final class BackupRollbackCheck {
+final class LegacyRollbackCheck {
   /** A rollback discards the last terms of a shard. The kinds of all shards take up to 64 MiB. */
   private static final int RETAINED_KIND_COUNT = 1 << 18;
 
@@ -23,7 +25,7 @@ final class BackupRollbackCheck {
 
   private final long[] termCounts = new long[TermIds.SHARD_COUNT];
   private final Map<String, Long> hashSumsBySegment = new HashMap<>();
-  private BackupManifest base = BackupManifest.EMPTY;
+  private LegacyManifest base = LegacyManifest.EMPTY;
   private long baseHashSum;
   private int baseNumber;
 
@@ -35,7 +37,8 @@ final class BackupRollbackCheck {
     switch (frame) {
       case BackupFrame.Terms terms -> addTerms(terms.shard(), terms.terms());
       case BackupFrame.Statements statements -> addSegment(statements);
-      case BackupFrame.End(BackupManifest manifest) -> checkManifest(manifest);
+      case BackupFrame.End(LegacyManifest manifest) -> checkManifest(manifest);
+      default -> {}
     }
   }
 
@@ -57,7 +60,7 @@ final class BackupRollbackCheck {
       hashSum +=
           Digest.hashQuad(quads[offset], quads[offset + 1], quads[offset + 2], quads[offset + 3]);
     }
-    hashSumsBySegment.put(frame.computeHash(), hashSum);
+    hashSumsBySegment.put(LegacyManifest.hashSegment(frame.segment()), hashSum);
     if (baseNumber > 0) {
       Arrays.stream(quads).filter(TermIds::isMinted).forEach(this::checkKind);
     }
@@ -74,7 +77,7 @@ final class BackupRollbackCheck {
     }
   }
 
-  private void checkManifest(BackupManifest manifest) {
+  private void checkManifest(LegacyManifest manifest) {
     // Segments end with their range, so equal statements can have other segment hashes.
     hashSumsBySegment.keySet().retainAll(new HashSet<>(manifest.segmentHashes()));
     long hashSum = hashSumsBySegment.values().stream().mapToLong(Long::longValue).sum();

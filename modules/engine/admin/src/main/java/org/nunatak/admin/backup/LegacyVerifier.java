@@ -1,4 +1,4 @@
-package org.nunatak.admin;
+package org.nunatak.admin.backup;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -11,7 +11,7 @@ import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.term.TermIds;
 
 /** Verifies that consecutive backup streams hold everything that their manifests list. */
-final class BackupVerifier {
+final class LegacyVerifier {
   private final List<ShardDigest> termDigests =
       new ArrayList<>(Collections.nCopies(TermIds.SHARD_COUNT, ShardDigest.EMPTY));
   private final Set<String> addedHashes = new HashSet<>();
@@ -21,8 +21,10 @@ final class BackupVerifier {
   void verifyFrame(BackupFrame frame, String streamName) {
     switch (frame) {
       case BackupFrame.Terms terms -> addTerms(terms, streamName);
-      case BackupFrame.Statements statements -> addedHashes.add(statements.computeHash());
-      case BackupFrame.End(BackupManifest manifest) -> verifyManifest(manifest, streamName);
+      case BackupFrame.Statements statements ->
+          addedHashes.add(LegacyManifest.hashSegment(statements.segment()));
+      case BackupFrame.End(LegacyManifest manifest) -> verifyManifest(manifest, streamName);
+      default -> throw new CorruptDataException(streamName + " has an unexpected frame");
     }
   }
 
@@ -43,7 +45,7 @@ final class BackupVerifier {
     termDigests.set(shard, termDigests.get(shard).appendTerms(frame.terms()));
   }
 
-  private void verifyManifest(BackupManifest manifest, String streamName) {
+  private void verifyManifest(LegacyManifest manifest, String streamName) {
     long[] termCounts = termDigests.stream().mapToLong(ShardDigest::termCount).toArray();
     Set<String> hashes = new HashSet<>(manifest.segmentHashes());
     if (!Arrays.equals(termCounts, manifest.termCounts())

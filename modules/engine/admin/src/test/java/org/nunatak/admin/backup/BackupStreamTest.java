@@ -1,4 +1,4 @@
-package org.nunatak.admin;
+package org.nunatak.admin.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -23,7 +23,11 @@ final class BackupStreamTest {
 
     assertThatThrownBy(() ->
             BackupStream.readFrames(
-                new ByteArrayInputStream(stream.toByteArray()), "the backup", 50_000, _ -> {}))
+                new ByteArrayInputStream(stream.toByteArray()),
+                "the backup",
+                50_000,
+                BackupFrame.End.class,
+                _ -> {}))
         .isInstanceOfSatisfying(
             StoreException.class,
             failure -> assertThat(failure.getCode()).isEqualTo(StoreException.Code.LIMIT_EXCEEDED))

@@ -1,4 +1,4 @@
-package org.nunatak.admin;
+package org.nunatak.admin.backup;
 
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -23,7 +23,7 @@ import org.nunatak.runtime.StoreException;
  * as its length, its CRC-32C and its zlib-compressed encoding.
  */
 final class BackupStream {
-  private static final FileFormat FORMAT = new FileFormat("backup-stream", 1);
+  static final FileFormat FORMAT = new FileFormat("backup-stream", 1);
   private static final Codec<BackupFrame> CODEC = Codecs.of(BackupFrame.class);
   private static final int FRAME_HEADER_BYTES = 2 * Integer.BYTES;
   static final int FRAME_BYTE_LIMIT = 256 << 20;
@@ -48,22 +48,33 @@ final class BackupStream {
     output.write(FORMAT.createHeader());
   }
 
-  /** Reads the header and all frames, the last one included, and returns the manifest. */
-  static BackupManifest readFrames(InputStream input, String name, FrameConsumer consumer)
+  /**
+   * Reads the header and all frames through the first of {@code endType}, which it returns. Refuses
+   * a frame above {@code byteLimit} before it holds all of it.
+   */
+  static <T extends BackupFrame> T readFrames(
+      InputStream input, String name, int byteLimit, Class<T> endType, FrameConsumer consumer)
       throws IOException {
-    return readFrames(input, name, FRAME_BYTE_LIMIT, consumer);
-  }
-
-  /** Like the other form, but refuses a frame above {@code byteLimit} before it holds all of it. */
-  static BackupManifest readFrames(
-      InputStream input, String name, int byteLimit, FrameConsumer consumer) throws IOException {
     FORMAT.checkHeader(input.readNBytes(FileFormat.HEADER_BYTES), name);
     while (true) {
       EncodedFrame encoded = readFrame(input, name, byteLimit);
       consumer.acceptFrame(encoded);
-      if (encoded.frame() instanceof BackupFrame.End(BackupManifest manifest)) {
-        return manifest;
+      if (endType.isInstance(encoded.frame())) {
+        return endType.cast(encoded.frame());
       }
+    }
+  }
+
+  static BackupFrame decodeFrame(ByteBuffer encoded, int byteLimit) {
+    try {
+      return readFrame(
+              new ByteArrayInputStream(
+                  encoded.array(), encoded.arrayOffset() + encoded.position(), encoded.remaining()),
+              "the backup",
+              byteLimit)
+          .frame();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
     }
   }
 
@@ -71,8 +82,7 @@ final class BackupStream {
     ByteArrayOutputStream buffer = new ByteArrayOutputStream();
     buffer.writeBytes(new byte[FRAME_HEADER_BYTES]);
     // Segments are bit-packed already.
-    int level =
-        frame instanceof BackupFrame.Statements ? Deflater.NO_COMPRESSION : Deflater.BEST_SPEED;
+    int level = frame instanceof BackupFrame.Terms ? Deflater.BEST_SPEED : Deflater.NO_COMPRESSION;
     try (Deflater deflater = new Deflater(level);
         OutputStream output = new DeflaterOutputStream(buffer, deflater, 1 << 16)) {
       for (byte[] chunk : CODEC.encodeChunks(frame).chunks()) {
@@ -90,10 +100,6 @@ final class BackupStream {
   }
 
   /** Reads the next frame, or throws {@link CorruptDataException} if it is damaged or absent. */
-  static EncodedFrame readFrame(InputStream input, String name) throws IOException {
-    return readFrame(input, name, FRAME_BYTE_LIMIT);
-  }
-
   private static EncodedFrame readFrame(InputStream input, String name, int byteLimit)
       throws IOException {
     ByteBuffer header = ByteBuffer.wrap(readBytes(input, FRAME_HEADER_BYTES, name));
@@ -115,7 +121,7 @@ final class BackupStream {
     }
   }
 
-  private static void checkFrameSize(int byteCount, int byteLimit, String name) {
+  static void checkFrameSize(int byteCount, int byteLimit, String name) {
     if (byteCount > byteLimit) {
       throw new StoreException(
           StoreException.Code.LIMIT_EXCEEDED,

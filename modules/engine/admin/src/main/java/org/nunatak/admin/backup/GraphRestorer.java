@@ -1,10 +1,12 @@
-package org.nunatak.admin;
+package org.nunatak.admin.backup;
 
 import com.google.common.primitives.Longs;
-import java.io.IOException;
-import java.io.InputStream;
 import java.util.Arrays;
 import java.util.OptionalLong;
+import org.nunatak.admin.AdminReads;
+import org.nunatak.admin.GraphSelection;
+import org.nunatak.admin.StatementReader;
+import org.nunatak.admin.TermReader;
 import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.load.write.BulkWriter;
 import org.nunatak.load.write.GraphScanner;
@@ -40,10 +42,16 @@ final class GraphRestorer {
     statementCounts = new long[graphIds.length];
   }
 
-  RestoreReport restoreGraphs(
-      InputStream input, GraphScanner scanner, String user, Deadline deadline) throws IOException {
-    BackupContents contents =
-        RestoreStream.readContents(input, reads.getNodeCount(), _ -> {}, this::addQuads);
+  void addFrame(BackupFrame frame) {
+    if (frame instanceof BackupFrame.Statements(byte[] segment)) {
+      long[] quads = selectGraphs(StatementReader.decodeQuads(segment), graphIds, statementCounts);
+      writer.addQuads(quads, quads.length / WIDTH);
+    }
+  }
+
+  /** Commits the statements of all frames so far. */
+  RestoreReport replaceGraphs(
+      BackupFrame.EndRestore contents, GraphScanner scanner, String user, Deadline deadline) {
     if (!termReader.hasPrefixes(contents.termDigests())) {
       throw new StoreException(
           StoreException.Code.INVALID_INPUT,
@@ -65,11 +73,12 @@ final class GraphRestorer {
       return new RestoreReport(
           reads.toTimestamp(writer.commit(base.getTimestamp(), null, user, deadline)),
           Arrays.stream(statementCounts).sum(),
-          contents.manifest().getTermCount());
+          contents.getTermCount());
     }
   }
 
-  private void addQuads(long[] quads) {
+  /** Returns the quads of {@code graphIds}, and counts them by graph. Overwrites {@code quads}. */
+  static long[] selectGraphs(long[] quads, long[] graphIds, long[] statementCounts) {
     int length = 0;
     for (int offset = 0; offset < quads.length; offset += WIDTH) {
       int graphIndex = Longs.indexOf(graphIds, quads[offset + WIDTH - 1]);
@@ -79,6 +88,6 @@ final class GraphRestorer {
         length += WIDTH;
       }
     }
-    writer.addQuads(quads, length / WIDTH);
+    return Arrays.copyOf(quads, length);
   }
 }

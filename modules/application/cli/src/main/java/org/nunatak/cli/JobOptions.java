@@ -1,0 +1,115 @@
+package org.nunatak.cli;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import org.nunatak.admin.job.JobReport;
+import org.nunatak.admin.job.JobResult;
+import org.nunatak.admin.storage.StorageRoots;
+import org.nunatak.server.settings.Units;
+import picocli.CommandLine.Option;
+
+/** Has the nodes run a command as a job on shared storage. */
+final class JobOptions {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+  @Option(
+      names = "--shared",
+      description =
+          "All nodes access the location themselves, within their backup-roots. Implied by s3://.")
+  private boolean isSharedDirectory;
+
+  @Option(
+      names = "--detach",
+      description = "With a shared location, returns once the job has started.")
+  private boolean detaches;
+
+  boolean isShared(String location) {
+    boolean isShared = isSharedDirectory || location.startsWith(StorageRoots.S3_SCHEME);
+    if (detaches && !isShared) {
+      throw new CommandException("--detach needs a shared location; add --shared");
+    }
+    return isShared;
+  }
+
+  static NodeClient.Request createRequest(NodeClient client, String kind, String location) {
+    return client.createRequest("POST", "/jobs/" + kind).addParameter("location", location);
+  }
+
+  static List<JobReport> listJobs(NodeClient client) throws IOException {
+    return List.of(client.createRequest("GET", "/jobs").sendForJson(JobReport[].class));
+  }
+
+  void runJob(NodeClient client, NodeClient.Request request) {
+    JobReport job =
+        WriteRequests.sendWrite(() -> request.sendForJson(JobReport.class), "See 'nunatak jobs'.");
+    (detaches ? System.out : System.err).println("Started job " + job.id());
+    if (!detaches) {
+      awaitJob(client, job.id());
+    }
+  }
+
+  /** Waits until the job has ended, or an archive has its backup, and prints the outcome. */
+  static void awaitJob(NodeClient client, long jobId) {
+    JobReport job = fetchJob(client, jobId);
+    try (ProgressLine progress = new ProgressLine()) {
+      for (String problem = "";
+          job.status().equals("running") && job.archivedTimestamp() == null;
+          job = fetchJob(client, jobId)) {
+        if (!job.problem().isEmpty() && !job.problem().equals(problem)) {
+          problem = job.problem();
+          progress.showText("");
+          System.err.println("Retrying: " + problem);
+        }
+        progress.showText("%d of %d tasks".formatted(job.completedTaskCount(), job.taskCount()));
+        Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+      }
+    }
+    JobResult result = job.result();
+    if (result != null) {
+      System.out.println(describeResult(job.kind(), result));
+    } else if (job.status().equals("running")) {
+      System.out.println(
+          "Archiving to " + job.location() + " from snapshot " + job.archivedTimestamp());
+    } else {
+      throw new CommandException(
+          job.problem().isEmpty()
+              ? "job %d was cancelled".formatted(jobId)
+              : "job %d failed: %s".formatted(jobId, job.problem()));
+    }
+  }
+
+  static String describeResult(String kind, JobResult result) {
+    String format =
+        switch (kind) {
+          case "backup" -> "Backup %1$d: snapshot %2$d, %4$s";
+          case "verify" -> "Verified the backups up to %1$d";
+          case "export" -> "Exported %3$,d statements, %4$s, of snapshot %2$d";
+          default -> "Restored backup %1$d, of %3$,d statements, at timestamp %2$d";
+        };
+    return String.format(
+        Locale.ROOT,
+        format,
+        result.backupNumber(),
+        result.timestamp(),
+        result.statementCount(),
+        Units.formatSize(result.byteCount()));
+  }
+
+  private static JobReport fetchJob(NodeClient client, long jobId) {
+    List<JobReport> jobs;
+    try {
+      jobs = listJobs(client);
+    } catch (IOException | CommandException failure) {
+      throw new CommandException(
+          "%s\nThe job does not depend on this node. Follow it with 'nunatak jobs --wait %d' on any node."
+              .formatted(failure.getMessage(), jobId));
+    }
+    return jobs.stream()
+        .filter(job -> job.id() == jobId)
+        .findAny()
+        .orElseThrow(() -> new CommandException("there is no job " + jobId));
+  }
+}

@@ -1,0 +1,260 @@
+package org.nunatak.server;
+
+import com.google.common.primitives.Longs;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Duration;
+import java.util.OptionalLong;
+import java.util.function.BiFunction;
+import java.util.function.LongFunction;
+import java.util.stream.Stream;
+import org.nunatak.admin.AdminService;
+import org.nunatak.admin.GraphSelection;
+import org.nunatak.admin.backup.BackupService;
+import org.nunatak.admin.backup.RestoreReport;
+import org.nunatak.admin.job.JobReport;
+import org.nunatak.admin.job.JobRequest;
+import org.nunatak.gateway.snapshot.Snapshot;
+import org.nunatak.protocol.Attribution;
+import org.nunatak.protocol.ClusterJob;
+import org.nunatak.protocol.Futures;
+import org.nunatak.runtime.AuditLog;
+import org.nunatak.runtime.CorruptDataException;
+import org.nunatak.runtime.Deadline;
+import org.nunatak.runtime.UnsupportedFormatException;
+import org.nunatak.server.http.HttpException;
+import org.nunatak.server.http.HttpExchange;
+import org.nunatak.server.http.Role;
+import org.nunatak.server.http.Routes;
+import org.nunatak.server.protocol.SnapshotTimeResolver;
+
+/**
+ * Backups and restores through one request, and the jobs on shared storage. All need the admin
+ * role.
+ */
+record BackupRoutes(AdminRoutes admin, BackupService service) {
+  private static final Duration DEFAULT_OUTAGE_TIMEOUT = Duration.ofHours(1);
+  private static final Duration DEFAULT_ARCHIVE_OUTAGE_TIMEOUT = Duration.ofHours(6);
+
+  /** The indexes of the base and of the new backup, and a few of them decoded. */
+  private static final int HELD_BYTES_PER_BASE_BYTE = 6;
+
+  void addTo(Routes routes) {
+    addRoute(
+        routes, "POST", "/backup", AdminRoutes.BULK_OPERATION_BYTES, this::sendBackup, "snapshot");
+    addRoute(
+        routes,
+        "GET",
+        "/restore",
+        AdminRoutes.SCAN_BYTES,
+        (exchange, _) -> checkRestorable(exchange),
+        "graph",
+        "default");
+    addRoute(
+        routes,
+        "POST",
+        "/restore",
+        AdminRoutes.BULK_OPERATION_BYTES,
+        this::restoreBackup,
+        "backup-timestamp",
+        "graph",
+        "default");
+    addRoute(
+        routes,
+        "GET",
+        "/backups",
+        AdminRoutes.SCAN_BYTES,
+        (exchange, _) ->
+            exchange.sendJson(
+                service.listBackups(exchange.getParameters().getRequired("location"))),
+        "location");
+    routes.add(
+        "GET", "/jobs", Role.ADMIN, exchange -> exchange.sendJson(service.getJobs().listJobs()));
+    routes.add("DELETE", "/jobs", Role.ADMIN, this::cancelJob, "id");
+    addJobRoute(
+        routes,
+        "backup",
+        (exchange, location) ->
+            startSnapshotJob(exchange, position -> new JobRequest.Backup(location, position)),
+        "snapshot");
+    addJobRoute(
+        routes,
+        "export",
+        (exchange, location) ->
+            startSnapshotJob(
+                exchange,
+                position ->
+                    new JobRequest.Export(
+                        location, position, AdminRoutes.findGraphSelection(exchange))),
+        "snapshot",
+        "graph",
+        "default");
+    addJobRoute(
+        routes,
+        "verify",
+        (exchange, location) ->
+            startJob(exchange, new JobRequest.Verify(location), ClusterJob.NO_HOLD));
+    addJobRoute(routes, "archive", this::startArchive);
+    addJobRoute(routes, "restore", this::startRestore, "backup", "until", "graph", "default");
+  }
+
+  private void addRoute(
+      Routes routes,
+      String method,
+      String path,
+      long heldBytes,
+      AdminRoutes.Operation operation,
+      String... parameterNames) {
+    routes.add(
+        method,
+        path,
+        Role.ADMIN,
+        admin.createHandler(
+            path.substring(path.lastIndexOf('/') + 1),
+            heldBytes,
+            (exchange, deadline) -> {
+              try {
+                operation.run(exchange, deadline);
+              } catch (CorruptDataException | UnsupportedFormatException failure) {
+                throw AdminService.createInputError(failure);
+              }
+            }),
+        parameterNames);
+  }
+
+  private void addJobRoute(
+      Routes routes,
+      String kind,
+      BiFunction<HttpExchange, String, JobReport> starter,
+      String... parameterNames) {
+    addRoute(
+        routes,
+        "POST",
+        "/jobs/" + kind,
+        AdminRoutes.SCAN_BYTES,
+        (exchange, _) -> {
+          exchange.requireEmptyBody();
+          AdminRoutes.refuseIdempotencyKey(exchange);
+          String location = exchange.getParameters().getRequired("location");
+          service.checkLocation(location);
+          JobReport job = starter.apply(exchange, location);
+          AuditLog.startEvent("start-job", job.user())
+              .addKeyValue("job", job.id())
+              .addKeyValue("kind", kind)
+              .addKeyValue("location", location)
+              .log();
+          exchange.setStatus(202);
+          exchange.sendJson(job);
+        },
+        Stream.concat(Stream.of("location", "outage-timeout"), Stream.of(parameterNames))
+            .toArray(String[]::new));
+  }
+
+  private JobReport startJob(HttpExchange exchange, JobRequest request, long heldPosition) {
+    Duration outageTimeout =
+        exchange
+            .getParameters()
+            .getSeconds("outage-timeout")
+            .orElse(
+                request instanceof JobRequest.Archive
+                    ? DEFAULT_ARCHIVE_OUTAGE_TIMEOUT
+                    : DEFAULT_OUTAGE_TIMEOUT);
+    return service
+        .getJobs()
+        .startJob(request, heldPosition, exchange.getPrincipal().name(), outageTimeout);
+  }
+
+  private JobReport startSnapshotJob(
+      HttpExchange exchange, LongFunction<JobRequest> requestFactory) {
+    try (Snapshot snapshot = admin.openSnapshot(exchange)) {
+      return startJob(
+          exchange, requestFactory.apply(snapshot.getTimestamp()), snapshot.getTimestamp());
+    }
+  }
+
+  /** Starts at the snapshot of a closed time, from which every time can be restored. */
+  private JobReport startArchive(HttpExchange exchange, String location) {
+    long epochMillis = System.currentTimeMillis();
+    long position =
+        Futures.await(
+            admin.service().getReads().getGateway().getCommitHistory().findSnapshot(epochMillis));
+    try (Snapshot _ = admin.service().openSnapshot(OptionalLong.of(position))) {
+      return startJob(exchange, new JobRequest.Archive(location, position, epochMillis), position);
+    }
+  }
+
+  private JobReport startRestore(HttpExchange exchange, String location) {
+    GraphSelection graphs = AdminRoutes.findGraphSelection(exchange);
+    OptionalLong backupNumber = exchange.getParameters().getLong("backup");
+    String target = exchange.getParameters().get("until");
+    if (target != null && (graphs != null || backupNumber.isPresent())) {
+      throw new HttpException(
+          400, "a restore to a point in time takes no backup number and no graphs");
+    }
+    service.checkRestorable(graphs);
+    JobRequest request;
+    if (target == null) {
+      request = service.planRestore(location, backupNumber, graphs);
+    } else if (target.equals("latest")) {
+      request = service.planRestoreToTimestamp(location, OptionalLong.empty());
+    } else if (Longs.tryParse(target) != null) {
+      request = service.planRestoreToTimestamp(location, exchange.getParameters().getLong("until"));
+    } else {
+      request =
+          service.planRestoreToTime(location, SnapshotTimeResolver.parseTime("until", target));
+    }
+    return startJob(exchange, request, ClusterJob.NO_HOLD);
+  }
+
+  private void cancelJob(HttpExchange exchange) throws IOException {
+    long jobId = exchange.getParameters().getRequiredLong("id");
+    JobReport job = service.getJobs().cancelJob(jobId);
+    if (job == null) {
+      throw new HttpException(404, "there is no job " + jobId);
+    }
+    AuditLog.startEvent("cancel", exchange.getPrincipal().name()).addKeyValue("job", jobId).log();
+    exchange.sendJson(job);
+  }
+
+  private void sendBackup(HttpExchange exchange, Deadline deadline) throws IOException {
+    InputStream base = exchange.openRequestBody(HELD_BYTES_PER_BASE_BYTE, Long.MAX_VALUE);
+    try (Snapshot snapshot = admin.openSnapshot(exchange)) {
+      Attribution attribution =
+          new Attribution(System.currentTimeMillis(), exchange.getPrincipal().name());
+      long byteCount =
+          service.streamBackup(
+              snapshot,
+              attribution,
+              base,
+              () -> exchange.openResponseBody("application/octet-stream"),
+              deadline);
+      AdminRoutes.startAuditEvent(
+              exchange, "backup", admin.timelines().toTimestamp(snapshot.getTimestamp()))
+          .addKeyValue("bytes", byteCount)
+          .log();
+    }
+  }
+
+  private void checkRestorable(HttpExchange exchange) {
+    service.checkRestorable(AdminRoutes.findGraphSelection(exchange));
+    exchange.setStatus(204);
+  }
+
+  private void restoreBackup(HttpExchange exchange, Deadline deadline) throws IOException {
+    GraphSelection graphs = AdminRoutes.findGraphSelection(exchange);
+    AdminRoutes.refuseIdempotencyKey(exchange);
+    RestoreReport report =
+        service.restoreStream(
+            exchange.openRequestBody(),
+            exchange.getParameters().getRequiredLong("backup-timestamp"),
+            graphs,
+            exchange.getPrincipal().name(),
+            deadline);
+    AdminRoutes.startAuditEvent(exchange, "restore", report.timestamp())
+        .addKeyValue("statements", report.statementCount())
+        .addKeyValue("graphs", AdminRoutes.formatGraphs(graphs))
+        .log();
+    exchange.setSnapshot(report.timestamp());
+    exchange.sendJson(report);
+  }
+}

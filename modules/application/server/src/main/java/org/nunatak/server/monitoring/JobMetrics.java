@@ -1,0 +1,34 @@
+package org.nunatak.server.monitoring;
+
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import org.nunatak.admin.job.JobReport;
+import org.nunatak.admin.job.JobService;
+
+/** The metrics of the cluster's jobs, which every node reports. */
+public final class JobMetrics {
+  private JobMetrics() {}
+
+  public static void registerMetrics(JobService jobs, MeterRegistry registry) {
+    Gauge.builder(
+            "nunatak.archive.lag.seconds",
+            jobs,
+            service ->
+                service.listJobs().reversed().stream()
+                    .filter(job -> job.kind().equals("archive"))
+                    .findFirst()
+                    .map(JobReport::archiveLagSeconds)
+                    .orElse(Double.NaN))
+        .description("Age of the oldest commit that the archive may lack; NaN without an archive")
+        .register(registry);
+    Gauge.builder(
+            "nunatak.jobs.retrying",
+            jobs,
+            service ->
+                service.listJobs().stream()
+                    .filter(job -> job.status().equals("running") && !job.problem().isEmpty())
+                    .count())
+        .description("Running jobs whose last attempt failed")
+        .register(registry);
+  }
+}

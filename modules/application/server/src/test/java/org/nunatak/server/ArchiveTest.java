@@ -1,0 +1,87 @@
+package org.nunatak.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.MoreFiles;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.nunatak.admin.job.JobReport;
+
+/** Continuous archiving, and restores to a point in time. */
+@Timeout(240)
+class ArchiveTest {
+  @TempDir Path directory;
+  @TempDir Path root;
+
+  @Test
+  void restoresTimestampsAndTimesAcrossARestart() throws Exception {
+    Map<String, String> settings = Map.of("backup-roots", root.toString());
+    String query = "?location=" + root;
+    Map<String, List<String>> expectedLinesByTarget = new LinkedHashMap<>();
+    try (JobCluster source = new JobCluster(directory, 1, settings)) {
+      source.putGraph("urn:g", 0, 100);
+      long jobId = source.startJob("archive" + query);
+      source.awaitArchived(jobId, source.putGraph("urn:g", 50, 60_000));
+      source.commitUpdate("INSERT DATA { <urn:a> <urn:p> 'the first term' }");
+      String timestamp = source.commitUpdate("DELETE DATA { <urn:a> <urn:p> 'the first term' }");
+      expectedLinesByTarget.put(timestamp, source.exportLines(""));
+      source.awaitArchived(
+          jobId, source.commitUpdate("INSERT DATA { <urn:a> <urn:p> 'the first term' }"));
+
+      source.nodes.stopNode(0);
+      source.nodes.startNodes(0);
+      source.putGraph("urn:g", 0, 10);
+      timestamp = source.commitUpdate("INSERT DATA { <urn:a> <urn:p> 'the second term' }");
+      String patch = source.sendRequest("GET", "/changes?after=" + (Long.parseLong(timestamp) - 1));
+      String time = patch.replaceAll("(?s).*H time \"([^\"]+).*", "$1");
+      expectedLinesByTarget.put(time, source.exportLines("?snapshot=" + time));
+      source.awaitArchived(jobId, source.commitUpdate("DROP DEFAULT"));
+      expectedLinesByTarget.put("latest", source.exportLines(""));
+    }
+    for (Map.Entry<String, List<String>> entry : expectedLinesByTarget.entrySet()) {
+      try (JobCluster target = new JobCluster(directory, 1, settings)) {
+        target.runJob("restore" + query + "&until=" + entry.getKey());
+        assertThat(target.exportLines("")).as(entry.getKey()).isEqualTo(entry.getValue());
+        target.assertConsistent();
+      }
+    }
+    try (JobCluster target = new JobCluster(directory, 1, settings)) {
+      String request = "/jobs/restore" + query + "&until=";
+      assertThat(target.getClient().sendRequest("POST", request + "2999-01-01T00:00:00Z").body())
+          .contains("the archive ends at");
+      assertThat(target.getClient().sendRequest("POST", request + "2001-01-01T00:00:00Z").body())
+          .contains("has a gap");
+      Files.delete(MoreFiles.listFiles(root.resolve("archive")).stream().sorted().toList().get(1));
+      assertThat(target.getClient().sendRequest("POST", request + "latest").body())
+          .contains("has a gap after timestamp");
+    }
+  }
+
+  @Test
+  void anUnreachableArchiveStopsNoCommitAndFailsAfterItsTimeout() throws Exception {
+    Path mount = Files.createDirectory(root.resolve("mount"));
+    try (JobCluster cluster =
+        new JobCluster(directory, 1, Map.of("backup-roots", mount.toString(), "retention", "1s"))) {
+      long jobId = cluster.startJob("archive?outage-timeout=6&location=" + mount);
+      cluster.awaitArchived(jobId, "0");
+      Files.move(mount, root.resolve("unmounted"));
+      String timestamp = cluster.commitUpdate("INSERT DATA { <urn:a> <urn:p> 1 }");
+
+      JobReport job = cluster.awaitEnd(jobId);
+      assertThat(job.problem()).contains("no progress", mount.toString());
+      assertThat(job.archiveLagSeconds()).isGreaterThan(6);
+      assertThat(cluster.sendRequest("GET", "/metrics"))
+          .containsPattern("\nnunatak_archive_lag_seconds\\S* [1-9]");
+      while (cluster.getClient().sendRequest("GET", "/export?snapshot=" + timestamp).statusCode()
+          != 410) {
+        Thread.sleep(50);
+      }
+    }
+  }
+}

@@ -1,0 +1,122 @@
+package org.nunatak.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.MoreFiles;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.zip.GZIPInputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Backups, restores and exports that the nodes write to a shared directory. */
+@Timeout(240)
+class BackupJobTest {
+  @TempDir Path directory;
+  @TempDir Path root;
+
+  @Test
+  void restoresAnIncrementalBackupThatAnotherNodeHasCompleted() throws Exception {
+    Path mount = Files.createDirectory(root.resolve("mount"));
+    String query = "?location=" + mount + "/backups";
+    Map<String, String> settings = Map.of("backup-roots", mount.toString(), "retention", "1s");
+    List<String> expectedLines;
+    try (JobCluster source = new JobCluster(directory, 3, settings)) {
+      source.putGraph("urn:g", 0, 60_000);
+      long fullByteCount = source.runJob("backup" + query).byteCount();
+      assertThat(source.runJob("backup" + query).byteCount()).isZero();
+
+      // A file in place of its directory keeps the backup from storing anything.
+      Path obstacle = Files.createFile(mount.resolve("backups/3"));
+      String timestamp = source.commitUpdate("INSERT DATA { _:b <urn:p> 'a new term' }");
+      expectedLines = source.exportLines("");
+      long jobId = source.startJob("backup" + query);
+      assertThat(source.awaitJob(jobId, job -> !job.problem().isEmpty()).problem())
+          .contains("cannot access");
+      source.commitUpdate("DROP ALL");
+      source.nodes.stopNode(0);
+      source.selectEndpoint(1);
+      Files.delete(obstacle);
+      assertThat(source.awaitResult(jobId).byteCount()).isBetween(1L, fullByteCount / 10);
+      while (source
+              .getClient()
+              .sendRequest("GET", "/changes?after=" + timestamp + "&snapshot=" + timestamp)
+              .statusCode()
+          != 410) {
+        Thread.sleep(50);
+      }
+    }
+    try (JobCluster target = new JobCluster(directory, 2, settings)) {
+      assertThat(target.runJob("restore" + query).statementCount()).isEqualTo(60_001);
+      assertThat(target.exportLines("")).isEqualTo(expectedLines);
+      target.assertConsistent();
+      assertThat(target.getClient().sendRequest("POST", "/jobs/restore" + query).body())
+          .contains("has statements");
+
+      target.commitUpdate("DROP DEFAULT");
+      target.runJob("restore" + query + "&default");
+      assertThat(target.runJob("export?location=" + mount + "/export").statementCount())
+          .isEqualTo(60_001);
+      assertThat(readExport(mount.resolve("export"))).isEqualTo(expectedLines);
+      assertThat(target.awaitEnd(target.startJob("export?location=" + mount + "/export")).problem())
+          .contains("not empty");
+      assertThat(target.runJob("export?default&location=" + mount + "/default").statementCount())
+          .isOne();
+
+      assertThat(target.runJob("verify" + query).backupNumber()).isEqualTo(3);
+      Path dataFile = listFiles(mount.resolve("backups/1"), ".data").getFirst();
+      Files.write(dataFile, new byte[(int) Files.size(dataFile)]);
+      assertThat(target.awaitEnd(target.startJob("verify" + query)).problem())
+          .contains(dataFile.getFileName().toString());
+    }
+  }
+
+  @Test
+  void refusesLocationsOutsideTheRoots() throws Exception {
+    Files.createSymbolicLink(root.resolve("link"), directory);
+    try (JobCluster cluster =
+        new JobCluster(directory, 1, Map.of("backup-roots", root.toString()))) {
+      for (String location :
+          List.of(
+              directory.toString(),
+              root + "-sibling",
+              root + "/../" + directory.getFileName(),
+              root + "/link/backups",
+              root + "/" + directory,
+              "backups",
+              "s3://bucket/backups")) {
+        assertThat(
+                cluster
+                    .getClient()
+                    .sendRequest("POST", "/jobs/backup?location=" + location)
+                    .statusCode())
+            .as(location)
+            .isEqualTo(400);
+      }
+    }
+  }
+
+  private static List<String> readExport(Path location) throws IOException {
+    assertThat(location.resolve("_SUCCESS")).exists();
+    List<String> lines = new ArrayList<>();
+    for (Path file : listFiles(location, ".nq.gz")) {
+      try (InputStream input = new GZIPInputStream(Files.newInputStream(file))) {
+        lines.addAll(new String(input.readAllBytes(), StandardCharsets.UTF_8).lines().toList());
+      }
+    }
+    return lines.stream().sorted().toList();
+  }
+
+  private static List<Path> listFiles(Path location, String suffix) throws IOException {
+    return MoreFiles.listFiles(location).stream()
+        .filter(file -> file.toString().endsWith(suffix))
+        .toList();
+  }
+}

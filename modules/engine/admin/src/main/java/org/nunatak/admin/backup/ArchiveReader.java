@@ -1,0 +1,191 @@
+package org.nunatak.admin.backup;
+
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.nunatak.admin.job.JobRequest;
+import org.nunatak.admin.storage.ObjectStore;
+import org.nunatak.lexicon.ShardDigest;
+import org.nunatak.protocol.Timeline;
+import org.nunatak.runtime.StoreException;
+
+/** Finds the backup and the archive records that restore a point in time. Methods block. */
+final class ArchiveReader {
+  private static final Pattern RECORD_NAME = Pattern.compile("([0-9]{16})-([0-9]{10})");
+
+  private final ObjectStore store;
+  private final BackupChain chain;
+
+  /** The records of all archives in the location, oldest first. */
+  private final List<ArchiveRecord.Id> ids;
+
+  ArchiveReader(ObjectStore store) {
+    this.store = store;
+    chain = new BackupChain(store);
+    ids =
+        store.listNames(ArchiveRecord.DIRECTORY).stream()
+            .sorted()
+            .map(RECORD_NAME::matcher)
+            .filter(Matcher::matches)
+            .map(name ->
+                new ArchiveRecord.Id(Long.parseLong(name.group(1)), Long.parseLong(name.group(2))))
+            .toList();
+  }
+
+  List<String> listObjectNames() {
+    return ids.stream().map(ArchiveRecord.Id::getObjectName).toList();
+  }
+
+  /** Fails if an archive lacks a record before its last one. */
+  void checkComplete() {
+    for (int index = 0; index < ids.size(); index++) {
+      ArchiveRecord.Id previous =
+          new ArchiveRecord.Id(ids.get(index).archiveId(), ids.get(index).sequence() - 1);
+      if (previous.sequence() >= 0 && (index == 0 || !ids.get(index - 1).equals(previous))) {
+        throw createGapError(index);
+      }
+    }
+  }
+
+  /** Plans the restore of everything that the location holds. */
+  JobRequest.Restore planLatest(String location) {
+    long backupTimestamp = chain.readManifest(chain.getBackupCount()).snapshot();
+    return planTimestamp(
+        location, Math.max(backupTimestamp, readLastRecord().getThroughTimestamp()));
+  }
+
+  JobRequest.Restore planTimestamp(String location, long timestamp) {
+    int backupNumber = findBackup(timestamp);
+    if (chain.readManifest(backupNumber).snapshot() == timestamp) {
+      return new JobRequest.Restore(location, backupNumber, null);
+    }
+    int lastIndex = findFirstRecord(record -> record.getThroughTimestamp() >= timestamp);
+    long position = readRecord(lastIndex).timeline().toPosition(timestamp);
+    return planReplay(location, lastIndex, position, position);
+  }
+
+  /** Plans the restore of exactly the commits up to {@code epochMillis}. */
+  JobRequest.Restore planTime(String location, long epochMillis) {
+    int lastIndex = findFirstRecord(record -> record.times().getEndMillis() > epochMillis);
+    ArchiveRecord last = readRecord(lastIndex);
+    ArchiveRecord.Times times = last.times();
+    if (epochMillis < times.startMillis()) {
+      throw createGapError(lastIndex);
+    }
+    int earlierCount =
+        (int) Arrays.stream(times.epochMillis()).takeWhile(millis -> millis <= epochMillis).count();
+    return planReplay(
+        location,
+        lastIndex,
+        times.positions()[earlierCount] - 1,
+        earlierCount == 0 ? last.afterPosition() : times.positions()[earlierCount - 1]);
+  }
+
+  private JobRequest.Restore planReplay(
+      String location, int lastIndex, long position, long lastTimedPosition) {
+    Timeline timeline = readRecord(lastIndex).timeline();
+    int backupNumber = findBackup(timeline.toTimestamp(position));
+    Manifest backup = chain.readManifest(backupNumber);
+    long backupTimestamp = backup.snapshot();
+    int firstIndex =
+        findFirstRecord(record ->
+            record.getThroughTimestamp() > backupTimestamp
+                || hasLaterTerms(record, backup.getTermDigests()));
+    if (readRecord(firstIndex).getAfterTimestamp() > backupTimestamp) {
+      throw createGapError(firstIndex);
+    }
+    ArchiveRecord.Id first = ids.get(firstIndex);
+    for (int index = firstIndex; index <= lastIndex; index++) {
+      if (!ids.get(index)
+          .equals(new ArchiveRecord.Id(first.archiveId(), first.sequence() + index - firstIndex))) {
+        throw createGapError(index);
+      }
+    }
+    return new JobRequest.Restore(
+        location,
+        backupNumber,
+        new JobRequest.Replay(
+            first.archiveId(),
+            first.sequence(),
+            ids.get(lastIndex).sequence(),
+            timeline.toPosition(backupTimestamp),
+            position,
+            lastTimedPosition));
+  }
+
+  /**
+   * Terms are counted after the snapshot is taken, so an earlier record may have more than a
+   * backup.
+   */
+  private static boolean hasLaterTerms(ArchiveRecord record, List<ShardDigest> digests) {
+    return IntStream.range(0, digests.size())
+        .anyMatch(
+            shard -> record.termDigests().get(shard).termCount() > digests.get(shard).termCount());
+  }
+
+  /** Returns the last backup up to {@code timestamp}. */
+  private int findBackup(long timestamp) {
+    for (int number = chain.getBackupCount(); number > 0; number--) {
+      Manifest manifest = chain.findManifest(number);
+      if (manifest != null && manifest.snapshot() <= timestamp) {
+        return number;
+      }
+    }
+    throw createInputError(
+        "%s has no backup at or before timestamp %d".formatted(store, timestamp));
+  }
+
+  /** Returns the index from which {@code isReached} holds, or fails if the archive ends before. */
+  private int findFirstRecord(Predicate<ArchiveRecord> isReached) {
+    ArchiveRecord last = readLastRecord();
+    if (!isReached.test(last)) {
+      throw createInputError(
+          "the archive ends at timestamp %d, at %s; restore an earlier point, or 'latest'"
+              .formatted(
+                  last.getThroughTimestamp(), Instant.ofEpochMilli(last.times().getEndMillis())));
+    }
+    int low = 0;
+    for (int high = ids.size() - 1; low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (isReached.test(readRecord(middle))) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return low;
+  }
+
+  private ArchiveRecord readLastRecord() {
+    if (ids.isEmpty()) {
+      throw createInputError(store + " holds no archive");
+    }
+    return readRecord(ids.size() - 1);
+  }
+
+  private ArchiveRecord readRecord(int index) {
+    return ids.get(index).readRecord(store);
+  }
+
+  private StoreException createGapError(int nextIndex) {
+    ArchiveRecord next = readRecord(nextIndex);
+    return createInputError(
+        "the archive has a gap %sbefore %s, which starts at timestamp %d, at %s"
+            .formatted(
+                nextIndex == 0
+                    ? ""
+                    : "after timestamp %d and "
+                        .formatted(readRecord(nextIndex - 1).getThroughTimestamp()),
+                ids.get(nextIndex).getObjectName(),
+                next.getAfterTimestamp(),
+                Instant.ofEpochMilli(next.times().startMillis())));
+  }
+
+  private static StoreException createInputError(String message) {
+    return new StoreException(StoreException.Code.INVALID_INPUT, message);
+  }
+}

@@ -1,0 +1,205 @@
+package org.nunatak.admin.backup;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.nunatak.admin.job.JobRequest;
+import org.nunatak.admin.storage.ObjectStore;
+import org.nunatak.gateway.Gateway;
+import org.nunatak.protocol.AccessRules;
+import org.nunatak.protocol.Timeline;
+import org.nunatak.runtime.CorruptDataException;
+import org.nunatak.runtime.memory.MemoryAccount;
+import org.nunatak.runtime.memory.NodeMemory;
+import org.nunatak.storage.key.Key;
+import org.nunatak.term.TermBatch;
+import org.nunatak.term.TermBatchBuilder;
+
+/**
+ * Replays archive records. It combines small ones in memory into few commits, and leaves the frames
+ * of a large one to all nodes.
+ */
+final class ArchiveReplayer {
+  private static final int BYTES_PER_ROW = 128;
+  private static final int HEAP_BYTES_PER_BUFFER_BYTE = 64;
+
+  private record PendingTerms(long firstIndex, TermBatchBuilder terms) {}
+
+  private final RestoreAttempt attempt;
+  private final Gateway gateway;
+  private final ObjectStore store;
+  private final JobRequest.Replay replay;
+  private final long bufferByteLimit;
+  private final ArchiveRecord lastRecord;
+  private final NavigableMap<Long, List<SnapshotName>> namesByPosition;
+  private final Map<Integer, PendingTerms> termsByShard = new TreeMap<>();
+
+  /** Whether the last buffered change of each statement is a retraction. */
+  private final Map<Key, Boolean> changesByQuad = new HashMap<>();
+
+  private long termByteCount;
+
+  ArchiveReplayer(
+      RestoreAttempt attempt, Gateway gateway, ObjectStore store, JobRequest.Replay replay) {
+    this.attempt = attempt;
+    this.gateway = gateway;
+    this.store = store;
+    this.replay = replay;
+    bufferByteLimit = gateway.getMemory().getHeapBytes() / HEAP_BYTES_PER_BUFFER_BYTE;
+    lastRecord = readRecord(replay.lastSequence());
+    Timeline timeline = lastRecord.timeline();
+    TreeMap<Long, List<SnapshotName>> allNames =
+        lastRecord.names().stream()
+            .collect(
+                Collectors.groupingBy(
+                    name -> timeline.toPosition(name.timestamp()),
+                    TreeMap::new,
+                    Collectors.toList()));
+    namesByPosition = allNames.subMap(replay.afterPosition(), true, replay.throughPosition(), true);
+  }
+
+  long getLastTimestamp() {
+    return lastRecord.getThroughTimestamp();
+  }
+
+  /** Returns the rules of the last record that is replayed whole. */
+  Optional<AccessRules> findAccessRules() {
+    long sequence =
+        replay.lastSequence() - (lastRecord.throughPosition() > replay.throughPosition() ? 1 : 0);
+    return sequence < replay.firstSequence()
+        ? Optional.empty()
+        : Optional.of(readRecord(sequence).accessRules());
+  }
+
+  /** Returns whether a name of the backup was dropped, and given to a replayed snapshot. */
+  boolean reusesName(SnapshotName name) {
+    return namesByPosition.values().stream()
+        .flatMap(List::stream)
+        .anyMatch(
+            other -> other.name().equals(name.name()) && other.timestamp() != name.timestamp());
+  }
+
+  /**
+   * Continues with the changes after {@code firstPosition}, which start in record {@code
+   * firstSequence}.
+   */
+  void replayRecords(long firstSequence, long firstPosition) {
+    try (MemoryAccount account = gateway.getMemory().openRequest(NodeMemory.INTERNAL_USER)) {
+      account.forceSetBytes(2L * bufferByteLimit);
+      long position = firstPosition;
+      commitChanges(List.of(), firstSequence, position);
+      for (long sequence = firstSequence; sequence <= replay.lastSequence(); sequence++) {
+        ArchiveRecord record = readRecord(sequence);
+        if (record.afterPosition() > position || record.clusterId() != lastRecord.clusterId()) {
+          throw new CorruptDataException("the archive has a gap before record " + sequence);
+        }
+        List<BackupFrame> frames =
+            record.frames().stream()
+                .map(encoded ->
+                    BackupStream.decodeFrame(ByteBuffer.wrap(encoded), getFrameByteLimit()))
+                .toList();
+        addTerms(record, frames);
+        long endPosition = Math.min(record.throughPosition(), replay.throughPosition());
+        while (position < endPosition) {
+          long through =
+              Math.min(
+                  endPosition,
+                  Objects.requireNonNullElse(namesByPosition.higherKey(position), endPosition));
+          addVersions(
+              record,
+              frames,
+              sequence,
+              new ReplayWindow(position, through, replay.lastTimedPosition()));
+          position = through;
+        }
+      }
+    }
+  }
+
+  private void addTerms(ArchiveRecord record, List<BackupFrame> frames) {
+    for (BackupFrame frame : frames) {
+      if (frame instanceof BackupFrame.Terms(int shard, long firstIndex, TermBatch terms)) {
+        termsByShard
+            .computeIfAbsent(shard, _ -> new PendingTerms(firstIndex, new TermBatchBuilder()))
+            .terms()
+            .addTerms(terms);
+        termByteCount += terms.getByteCount();
+      }
+    }
+    if (!record.indexes().isEmpty()) {
+      mintBufferedTerms();
+    }
+    attempt.mintTerms(record.indexes());
+  }
+
+  private void addVersions(
+      ArchiveRecord record, List<BackupFrame> frames, long sequence, ReplayWindow window) {
+    Consumer<BackupFrame> bufferVersions =
+        frame -> {
+          if (frame instanceof BackupFrame.Versions versions) {
+            window.selectLastVersions(versions, changesByQuad::put);
+          }
+        };
+    List<RowSelection> selections = RowSelection.listDifference(List.of(), record.indexes());
+    if (record.indexes().stream().mapToLong(IndexReference::rowCount).sum() * BYTES_PER_ROW
+        > bufferByteLimit) {
+      // Within one commit, an earlier add would win over a retraction of this record.
+      commitChanges(List.of(), sequence, window.after());
+      frames.forEach(bufferVersions);
+      commitChanges(
+          selections.stream()
+              .<RestoreLoader.Rows>map(
+                  selection -> new RestoreLoader.Rows.Stored(selection, window))
+              .toList(),
+          sequence,
+          window.through());
+      return;
+    }
+    frames.forEach(bufferVersions);
+    selections.forEach(selection ->
+        new FrameReader(store)
+            .readFrames(selection.listFrames(store), getFrameByteLimit(), bufferVersions));
+    if (window.through() == replay.throughPosition()
+        || namesByPosition.containsKey(window.through())
+        || (long) changesByQuad.size() * BYTES_PER_ROW + termByteCount > bufferByteLimit) {
+      commitChanges(List.of(), sequence, window.through());
+    }
+  }
+
+  private void commitChanges(List<RestoreLoader.Rows> storedRows, long sequence, long position) {
+    mintBufferedTerms();
+    List<RestoreLoader.Rows> rows = new ArrayList<>(storedRows);
+    RowBatcher batcher = new RowBatcher(rows::add);
+    changesByQuad.forEach(batcher::addRow);
+    batcher.flushRows();
+    changesByQuad.clear();
+    attempt.commitChanges(
+        rows, namesByPosition.getOrDefault(position, List.of()), sequence, position);
+  }
+
+  private void mintBufferedTerms() {
+    TermRestorer restorer = new TermRestorer(gateway);
+    termsByShard.forEach((shard, pending) ->
+        restorer.mintTerms(
+            new BackupFrame.Terms(shard, pending.firstIndex(), pending.terms().build())));
+    restorer.awaitMints();
+    termsByShard.clear();
+    termByteCount = 0;
+  }
+
+  private int getFrameByteLimit() {
+    return RestoreStream.getFrameByteLimit(gateway.getClusterState().getNodes().size());
+  }
+
+  private ArchiveRecord readRecord(long sequence) {
+    return new ArchiveRecord.Id(replay.archiveId(), sequence).readRecord(store);
+  }
+}

@@ -1,0 +1,177 @@
+package org.nunatak.admin.backup;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Stopwatch;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import org.nunatak.admin.AdminReads;
+import org.nunatak.admin.job.JobCheckpoint;
+import org.nunatak.admin.job.JobRequest;
+import org.nunatak.admin.job.JobResult;
+import org.nunatak.admin.job.RunningJob;
+import org.nunatak.admin.storage.ObjectStore;
+import org.nunatak.admin.storage.SharedLocation;
+import org.nunatak.admin.storage.StorageRoots;
+import org.nunatak.gateway.snapshot.Snapshot;
+import org.nunatak.protocol.LeaderMethods;
+import org.nunatak.protocol.Timeline;
+import org.nunatak.runtime.StoreException;
+
+/**
+ * One attempt at an archive job: it appends an {@link ArchiveRecord} in each round that has
+ * changes.
+ */
+final class ArchiveWriter {
+  private static final Duration ROUND_INTERVAL = Duration.ofSeconds(2);
+
+  private final RunningJob job;
+  private final AdminReads reads;
+  private final StorageRoots roots;
+  private final BackupWriter backupWriter;
+  private final ChangeCollector collector;
+  private final int backupNumber;
+  private final long archiveId;
+  private final SharedLocation location;
+  private long recordCount;
+
+  /** The last record, or one without changes that ends at the backup. */
+  private ArchiveRecord last;
+
+  ArchiveWriter(
+      RunningJob job,
+      JobRequest.Archive request,
+      StorageRoots roots,
+      BackupWriter backupWriter,
+      ChangeCollector collector) {
+    this.job = job;
+    this.roots = roots;
+    this.backupWriter = backupWriter;
+    this.collector = collector;
+    reads = backupWriter.reads();
+    JobCheckpoint.Archive checkpoint =
+        (JobCheckpoint.Archive) requireNonNull(job.getState().checkpoint());
+    backupNumber = checkpoint.backupNumber();
+    recordCount = checkpoint.recordCount();
+    location = new SharedLocation(request.location(), BackupChain.getManifestName(backupNumber));
+    ObjectStore store = roots.openStore(location);
+    Manifest backup = new BackupChain(store).readManifest(backupNumber);
+    archiveId = backup.snapshot();
+    last =
+        recordCount > 0
+            ? new ArchiveRecord.Id(archiveId, recordCount - 1).readRecord(store)
+            : new ArchiveRecord(
+                backup.clusterId(),
+                getTimeline(),
+                request.position(),
+                request.position(),
+                new ArchiveRecord.Times(request.epochMillis(), new long[0], new long[0]),
+                backup.getTermDigests(),
+                List.of(),
+                List.of(),
+                List.of(),
+                backup.accessRules());
+  }
+
+  /** Ends only by a failure. */
+  JobResult archiveChanges() {
+    checkHistory(last);
+    while (true) {
+      Stopwatch stopwatch = Stopwatch.createStarted();
+      long startMillis = System.currentTimeMillis();
+      long position = runRound();
+      job.saveCheckpoint(
+          new JobCheckpoint.Archive(
+              backupNumber, recordCount, last.getThroughTimestamp(), startMillis),
+          position);
+      job.sleepFor(ROUND_INTERVAL.minus(stopwatch.elapsed()));
+    }
+  }
+
+  /**
+   * Archives all changes up to the current snapshot, and returns the position that it has reached.
+   */
+  private long runRound() {
+    ObjectStore store = roots.openStore(location);
+    long position = job.getHeldPosition();
+    while (true) {
+      ArchiveRecord record = createRecord(position);
+      ArchiveRecord.Id id = new ArchiveRecord.Id(archiveId, recordCount);
+      if (recordCount > 0 && !hasChanges(record)) {
+        return record.throughPosition();
+      }
+      if (ArchiveRecord.FORMAT.createValue(store, id.getObjectName(), record)) {
+        last = record;
+        recordCount++;
+        return record.throughPosition();
+      }
+      // An earlier attempt wrote this record, and then failed to save its checkpoint.
+      last = id.readRecord(store);
+      checkHistory(last);
+      recordCount++;
+      position = Math.max(position, last.throughPosition());
+    }
+  }
+
+  private ArchiveRecord createRecord(long afterPosition) {
+    try (Snapshot snapshot = reads.openSnapshot(OptionalLong.empty())) {
+      ChangeCollector.Window window =
+          new ChangeCollector.Window(afterPosition, snapshot.getTimestamp());
+      ChangeCollector.Changes changes =
+          collector.collectChanges(job, location, window, last.termDigests());
+      ClusterCatalog catalog = new ClusterCatalog(reads.getGateway());
+      return new ArchiveRecord(
+          last.clusterId(),
+          getTimeline(),
+          last.throughPosition(),
+          window.through(),
+          readTimes(window),
+          changes.termDigests(),
+          changes.frames(),
+          changes.indexes(),
+          catalog.listNames(window.through()),
+          catalog.readAccessRules());
+    }
+  }
+
+  private boolean hasChanges(ArchiveRecord record) {
+    return record.times().positions().length > 0
+        || !record.frames().isEmpty()
+        || !record.indexes().isEmpty()
+        || !record.names().equals(last.names())
+        || !record.accessRules().equals(last.accessRules());
+  }
+
+  private ArchiveRecord.Times readTimes(ChangeCollector.Window window) {
+    LongArrayList positions = new LongArrayList();
+    LongArrayList epochMillis = new LongArrayList();
+    for (long position = window.after(); position < window.through(); ) {
+      LeaderMethods.HistoryPage page =
+          AdminReads.waitFor(
+              reads.getGateway().getCommitHistory().readPage(position, window.through()));
+      for (LeaderMethods.HistoryEntry entry : page.entries()) {
+        positions.add(entry.position());
+        epochMillis.add(entry.attribution().epochMillis());
+      }
+      position = page.lastPosition();
+    }
+    return new ArchiveRecord.Times(
+        last.times().getEndMillis(), positions.toLongArray(), epochMillis.toLongArray());
+  }
+
+  /** Fails if the cluster has abandoned the history that {@code record} ends in. */
+  private void checkHistory(ArchiveRecord record) {
+    backupWriter.checkHistory(record.clusterId(), record.termDigests());
+    if (getTimeline().toTimestamp(record.throughPosition()) != record.getThroughTimestamp()) {
+      throw new StoreException(
+          StoreException.Code.INVALID_INPUT,
+          "the archive has commits that this cluster lacks, as after a start from older data directories; use another directory");
+    }
+  }
+
+  private Timeline getTimeline() {
+    return reads.getGateway().getTimelines().getTimeline();
+  }
+}

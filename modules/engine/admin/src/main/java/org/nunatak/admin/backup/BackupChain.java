@@ -1,0 +1,77 @@
+package org.nunatak.admin.backup;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.admin.storage.ObjectStore;
+import org.nunatak.runtime.CorruptDataException;
+import org.nunatak.runtime.StoreException;
+
+/**
+ * The backups in one location. Backup N, from 1, is {@code N.manifest} and the objects in {@code
+ * N/}. It may need those of all earlier backups. The first ones may be a {@link LegacyChain}.
+ */
+record BackupChain(ObjectStore store) {
+  static String getManifestName(int number) {
+    return number + ".manifest";
+  }
+
+  /** Returns the number of the last complete backup, or 0. */
+  int getBackupCount() {
+    return store.listNames("").stream()
+        .filter(name -> name.matches("[0-9]{1,9}\\.manifest"))
+        .mapToInt(name -> Integer.parseInt(name, 0, name.indexOf('.'), 10))
+        .max()
+        .orElse(0);
+  }
+
+  /** Returns null for number 0, and for a backup of a {@link LegacyChain}. */
+  @Nullable Manifest findManifest(int number) {
+    if (number == 0) {
+      return null;
+    }
+    String name = getManifestName(number);
+    byte[] contents = number < 0 ? null : store.readObject(name);
+    if (contents == null) {
+      throw new CorruptDataException("backup %d is missing from %s".formatted(number, store));
+    }
+    return LegacyChain.isManifest(contents) ? null : Manifest.FORMAT.decodeValue(contents, name);
+  }
+
+  Manifest readManifest(int number) {
+    Manifest manifest = findManifest(number);
+    if (manifest == null) {
+      throw new StoreException(
+          StoreException.Code.INVALID_INPUT,
+          number == 0
+              ? store + " holds no backup"
+              : "a release before 0.4.0 wrote backup %d; use it from a directory, without --shared"
+                  .formatted(number));
+    }
+    return manifest;
+  }
+
+  BackupSummary readSummary(int number) {
+    Manifest manifest = readManifest(number);
+    return BackupSummary.createSummary(
+        number, manifest.snapshot(), manifest.byteCount(), manifest.attribution());
+  }
+
+  /** Returns the indexes of all backups but those of a {@link LegacyChain}. */
+  List<String> listIndexNames() {
+    return IntStream.rangeClosed(1, getBackupCount())
+        .mapToObj(this::findManifest)
+        .filter(Objects::nonNull)
+        .flatMap(manifest -> manifest.listIndexNames().stream())
+        .distinct()
+        .toList();
+  }
+
+  static CorruptDataException createExtensionError(CorruptDataException cause) {
+    return new CorruptDataException(
+        cause.getMessage()
+            + "; a backup that extends this chain could not be restored, so use another directory",
+        cause);
+  }
+}

@@ -1,0 +1,91 @@
+package org.nunatak.admin.backup;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.nunatak.admin.job.JobResult;
+import org.nunatak.admin.job.RunningJob;
+import org.nunatak.admin.job.TaskDispatcher;
+import org.nunatak.admin.job.Workers;
+import org.nunatak.admin.storage.ObjectStore;
+import org.nunatak.admin.storage.SharedLocation;
+import org.nunatak.admin.storage.StorageRoots;
+import org.nunatak.rpc.RpcMethod;
+
+/** Writes and verifies backups on the nodes. Methods block. */
+final class BackupJobs {
+  record WriteTask(SharedLocation location, IndexWriter.Task task) {}
+
+  /** Verifies an index, or an archive record and its indexes. */
+  record VerifyTask(SharedLocation location, String objectName) {}
+
+  private static final RpcMethod<WriteTask, IndexWriter.Result> WRITE_INDEX =
+      RpcMethod.ofBulk("admin.writeIndex", WriteTask.class, IndexWriter.Result.class);
+  private static final RpcMethod<VerifyTask, Long> VERIFY_OBJECT =
+      RpcMethod.ofBulk("admin.verifyObject", VerifyTask.class, Long.class);
+
+  private final StorageRoots roots;
+  private final TaskDispatcher dispatcher;
+  private final BackupWriter writer;
+
+  BackupJobs(
+      StorageRoots roots, TaskDispatcher dispatcher, BackupWriter writer, IndexWriter indexWriter) {
+    this.roots = roots;
+    this.dispatcher = dispatcher;
+    this.writer = writer;
+    dispatcher.registerTask(
+        WRITE_INDEX,
+        request -> indexWriter.writeIndex(roots.openStore(request.location()), request.task()));
+    dispatcher.registerTask(VERIFY_OBJECT, this::verifyObject);
+  }
+
+  JobResult writeBackup(RunningJob job, String location, long position) {
+    ObjectStore store = roots.openStore(location);
+    SharedLocation shared = new SharedLocation(location, "jobs/" + job.getId() + ".plan");
+    BackupWriter.Plan plan =
+        BackupWriter.Plan.FORMAT.computeIfAbsent(
+            store,
+            shared.markerName(),
+            () -> writer.planBackup(store, job.getId(), position, job.getState().start()));
+    Workers workers = new Workers(writer.reads().getGateway());
+    Manifest manifest =
+        writer.writeBackup(
+            store,
+            plan,
+            tasks ->
+                dispatcher.runTasks(
+                    job,
+                    WRITE_INDEX,
+                    tasks.stream().map(task -> new WriteTask(shared, task)).toList(),
+                    request -> workers.listReplicas(request.task().span())));
+    return new JobResult(
+        plan.number(), manifest.snapshot(), manifest.getStatementCount(), manifest.byteCount());
+  }
+
+  JobResult verifyLocation(RunningJob job, String location) {
+    BackupChain chain = new BackupChain(roots.openStore(location));
+    int number = chain.getBackupCount();
+    Manifest manifest = chain.readManifest(number);
+    SharedLocation shared = new SharedLocation(location, BackupChain.getManifestName(number));
+    ArchiveReader archive = new ArchiveReader(chain.store());
+    archive.checkComplete();
+    List<VerifyTask> tasks =
+        Stream.concat(chain.listIndexNames().stream(), archive.listObjectNames().stream())
+            .map(name -> new VerifyTask(shared, name))
+            .toList();
+    long byteCount =
+        dispatcher.runTasks(job, VERIFY_OBJECT, tasks, _ -> List.of()).stream()
+            .mapToLong(Long::longValue)
+            .sum();
+    return new JobResult(number, manifest.snapshot(), manifest.getStatementCount(), byteCount);
+  }
+
+  private long verifyObject(VerifyTask task) {
+    ObjectStore store = roots.openStore(task.location());
+    Stream<String> indexNames =
+        task.objectName().startsWith(ArchiveRecord.DIRECTORY)
+            ? ArchiveRecord.FORMAT.readValue(store, task.objectName()).indexes().stream()
+                .map(IndexReference::objectName)
+            : Stream.of(task.objectName());
+    return indexNames.mapToLong(new FrameReader(store)::verifyIndex).sum();
+  }
+}

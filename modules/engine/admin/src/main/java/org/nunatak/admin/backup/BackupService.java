@@ -1,0 +1,262 @@
+package org.nunatak.admin.backup;
+
+import com.google.common.primitives.Ints;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.admin.AdminReads;
+import org.nunatak.admin.AdminService;
+import org.nunatak.admin.GraphSelection;
+import org.nunatak.admin.job.JobCheckpoint;
+import org.nunatak.admin.job.JobRequest;
+import org.nunatak.admin.job.JobResult;
+import org.nunatak.admin.job.JobService;
+import org.nunatak.admin.job.RunningJob;
+import org.nunatak.admin.job.TaskDispatcher;
+import org.nunatak.admin.storage.ObjectStore;
+import org.nunatak.admin.storage.StorageRoots;
+import org.nunatak.gateway.Gateway;
+import org.nunatak.gateway.snapshot.Snapshot;
+import org.nunatak.load.write.BulkWriter;
+import org.nunatak.load.write.BulkWriters;
+import org.nunatak.load.write.GraphScanner;
+import org.nunatak.protocol.Attribution;
+import org.nunatak.runtime.Deadline;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.runtime.WorkClass;
+
+/**
+ * The backups, restores and jobs of a node. Every node creates one, because it also runs the tasks
+ * of the others. Methods block and are thread-safe.
+ */
+public final class BackupService implements AutoCloseable {
+  /** A data object, its frames and the client's copy, and the response of one read. */
+  private static final long TASK_BYTES = 3L * FrameWriter.OBJECT_BYTE_LIMIT + (4 << 20);
+
+  private static final int MAX_STREAMED_TASK_COUNT = 4;
+
+  private final AdminService admin;
+  private final AdminReads reads;
+  private final BulkWriters bulkWriters;
+  private final GraphScanner scanner;
+  private final StorageRoots roots;
+  private final TaskDispatcher dispatcher;
+  private final IndexWriter indexWriter;
+  private final BackupWriter backupWriter;
+  private final BackupJobs backupJobs;
+  private final ExportJobs exportJobs;
+  private final ChangeCollector changeCollector;
+  private final RestoreLoader restoreLoader;
+  private final JobService jobs;
+
+  public BackupService(
+      AdminService admin, BulkWriters bulkWriters, GraphScanner scanner, StorageRoots roots) {
+    this.admin = admin;
+    this.bulkWriters = bulkWriters;
+    this.scanner = scanner;
+    this.roots = roots;
+    reads = admin.getReads();
+    Gateway gateway = reads.getGateway();
+    dispatcher = new TaskDispatcher(gateway, TASK_BYTES);
+    indexWriter =
+        new IndexWriter(
+            admin.getStatementReader(),
+            admin.getTermReader(),
+            gateway.getBackgroundScheduler().getAccount(WorkClass.BACKUP));
+    backupWriter = new BackupWriter(reads, admin.getTermReader());
+    backupJobs = new BackupJobs(roots, dispatcher, backupWriter, indexWriter);
+    exportJobs = new ExportJobs(admin, roots, dispatcher);
+    changeCollector = new ChangeCollector(reads, roots, dispatcher, indexWriter);
+    restoreLoader = new RestoreLoader(reads, bulkWriters, roots, dispatcher);
+    jobs = new JobService(gateway, this::runJob, restoreLoader::discardRows);
+  }
+
+  public JobService getJobs() {
+    return jobs;
+  }
+
+  /** Returns the backups in {@code location}, but for those of releases before 0.4.0. */
+  public List<BackupSummary> listBackups(String location) {
+    BackupChain chain = new BackupChain(roots.openStore(location));
+    return IntStream.rangeClosed(1, chain.getBackupCount())
+        .filter(number -> chain.findManifest(number) != null)
+        .mapToObj(chain::readSummary)
+        .toList();
+  }
+
+  /** Fails unless this node may use {@code location}, and reaches it. */
+  public void checkLocation(String location) {
+    var _ = roots.openStore(location).listNames("");
+  }
+
+  /** Plans the restore of a backup, by default the last one. A null {@code graphs} selects all. */
+  public JobRequest planRestore(
+      String location, OptionalLong backupNumber, @Nullable GraphSelection graphs) {
+    BackupChain chain = new BackupChain(roots.openStore(location));
+    int number = Ints.saturatedCast(backupNumber.orElseGet(chain::getBackupCount));
+    var _ = chain.readManifest(number);
+    return graphs == null
+        ? new JobRequest.Restore(location, number, null)
+        : new JobRequest.RestoreGraphs(location, number, graphs);
+  }
+
+  /** Plans a restore from the archive, to its end if {@code timestamp} is empty. */
+  public JobRequest planRestoreToTimestamp(String location, OptionalLong timestamp) {
+    ArchiveReader archive = new ArchiveReader(roots.openStore(location));
+    return timestamp.isEmpty()
+        ? archive.planLatest(location)
+        : archive.planTimestamp(location, timestamp.getAsLong());
+  }
+
+  public JobRequest planRestoreToTime(String location, long epochMillis) {
+    return new ArchiveReader(roots.openStore(location)).planTime(location, epochMillis);
+  }
+
+  /**
+   * Answers the request of {@link BackupDirectory#addBackup}, and returns the size of the new data.
+   */
+  public long streamBackup(
+      Snapshot snapshot,
+      Attribution attribution,
+      InputStream request,
+      Supplier<OutputStream> response,
+      Deadline deadline)
+      throws IOException {
+    StreamedStore store = new StreamedStore(request, response);
+    BackupWriter.Plan plan =
+        backupWriter.planBackup(
+            store,
+            ThreadLocalRandom.current().nextLong(Long.MAX_VALUE),
+            snapshot.getTimestamp(),
+            attribution);
+    Manifest manifest =
+        backupWriter.writeBackup(
+            store,
+            plan,
+            tasks -> {
+              IndexWriter.Result[] results = new IndexWriter.Result[tasks.size()];
+              AdminReads.runInParallel(
+                  IntStream.range(0, results.length).boxed().toList(),
+                  Math.min(reads.getParallelism(), MAX_STREAMED_TASK_COUNT),
+                  index -> {
+                    deadline.checkActive();
+                    snapshot.renewPin();
+                    results[index] = indexWriter.writeIndex(store, tasks.get(index));
+                  });
+              return List.of(results);
+            });
+    store.endResponse();
+    return manifest.byteCount();
+  }
+
+  /**
+   * Fails if the cluster has statements, or has never had one of {@code graphs}, as a restore
+   * would.
+   */
+  public void checkRestorable(@Nullable GraphSelection graphs) {
+    if (graphs == null) {
+      admin.checkRestorable();
+    } else {
+      var _ = findGraphIds(graphs);
+    }
+  }
+
+  /**
+   * Restores a stream of {@link BackupDirectory#writeRestoreStream}.
+   *
+   * @param graphs the graphs to replace, or null to fill an empty cluster
+   */
+  public RestoreReport restoreStream(
+      InputStream input,
+      long backupTimestamp,
+      @Nullable GraphSelection graphs,
+      String user,
+      Deadline deadline)
+      throws IOException {
+    if (graphs == null) {
+      try (StreamRestorer restorer = new StreamRestorer(admin, bulkWriters, user, deadline)) {
+        return restorer.restoreBackup(input, backupTimestamp);
+      }
+    }
+    try (BulkWriter writer = bulkWriters.createWriter()) {
+      GraphRestorer restorer = createGraphRestorer(graphs, writer);
+      return restorer.replaceGraphs(
+          RestoreStream.readFrames(input, reads.getNodeCount(), restorer::addFrame),
+          scanner,
+          user,
+          deadline);
+    } catch (StoreException refusal) {
+      // The client reads the response only after it has sent the whole backup.
+      input.transferTo(OutputStream.nullOutputStream());
+      throw refusal;
+    }
+  }
+
+  @Override
+  public void close() {
+    jobs.close();
+    dispatcher.close();
+    roots.close();
+  }
+
+  private JobResult runJob(RunningJob job) {
+    return switch (job.getState().request()) {
+      case JobRequest.Backup(String location, long position) ->
+          backupJobs.writeBackup(job, location, position);
+      case JobRequest.Verify(String location) -> backupJobs.verifyLocation(job, location);
+      case JobRequest.Export request -> exportJobs.exportStatements(job, request);
+      case JobRequest.Archive request -> runArchive(job, request);
+      case JobRequest.Restore request ->
+          new RestoreAttempt(job, request, admin, roots, restoreLoader).restoreBackup();
+      case JobRequest.RestoreGraphs request -> restoreGraphs(job, request);
+    };
+  }
+
+  private JobResult runArchive(RunningJob job, JobRequest.Archive request) {
+    if (job.getState().checkpoint() == null) {
+      JobResult backup = backupJobs.writeBackup(job, request.location(), request.position());
+      job.saveCheckpoint(
+          new JobCheckpoint.Archive(
+              backup.backupNumber(), 0, backup.timestamp(), request.epochMillis()),
+          request.position());
+    }
+    return new ArchiveWriter(job, request, roots, backupWriter, changeCollector).archiveChanges();
+  }
+
+  private JobResult restoreGraphs(RunningJob job, JobRequest.RestoreGraphs request) {
+    ObjectStore store = roots.openStore(request.location());
+    Manifest manifest = new BackupChain(store).readManifest(request.backupNumber());
+    try (BulkWriter writer = bulkWriters.createWriter()) {
+      GraphRestorer restorer = createGraphRestorer(request.graphs(), writer);
+      for (IndexReference index : manifest.statementIndexes()) {
+        new FrameReader(store)
+            .readFrames(index.readFrames(store), BackupStream.FRAME_BYTE_LIMIT, restorer::addFrame);
+        job.recordProgress();
+        job.checkOwned();
+      }
+      RestoreReport report =
+          restorer.replaceGraphs(
+              new BackupFrame.EndRestore(manifest.getTermDigests()),
+              scanner,
+              job.getState().start().user(),
+              Deadline.createUnlimited());
+      return new JobResult(request.backupNumber(), report.timestamp(), report.statementCount(), 0);
+    }
+  }
+
+  private GraphRestorer createGraphRestorer(GraphSelection graphs, BulkWriter writer) {
+    return new GraphRestorer(reads, admin.getTermReader(), graphs, writer, findGraphIds(graphs));
+  }
+
+  private long[] findGraphIds(GraphSelection graphs) {
+    try (Snapshot snapshot = reads.openSnapshot(OptionalLong.empty())) {
+      return graphs.findGraphIds(reads.getGateway().getDictionary(), snapshot.getTimestamp());
+    }
+  }
+}

@@ -1,0 +1,230 @@
+package org.nunatak.admin.backup;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.admin.AdminReads;
+import org.nunatak.admin.TermReader;
+import org.nunatak.admin.storage.ObjectFormat;
+import org.nunatak.admin.storage.ObjectStore;
+import org.nunatak.lexicon.ShardDigest;
+import org.nunatak.protocol.AccessRules;
+import org.nunatak.protocol.Attribution;
+import org.nunatak.protocol.Keyspace;
+import org.nunatak.protocol.Span;
+import org.nunatak.runtime.Codecs;
+import org.nunatak.runtime.FileFormat;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.term.TermIds;
+
+/** Divides a backup into the tasks of {@link IndexWriter}, and completes it. Methods block. */
+record BackupWriter(AdminReads reads, TermReader termReader) {
+  private static final int SHARDS_PER_TASK = 4;
+
+  /** Everything that all attempts at one backup must agree on. */
+  record Plan(
+      int number,
+      long jobId,
+      long position,
+      Attribution attribution,
+      long[] termCounts,
+      List<Span> spans,
+      List<SnapshotName> names,
+      AccessRules accessRules) {
+    static final ObjectFormat<Plan> FORMAT =
+        new ObjectFormat<>(new FileFormat("backup-plan", 1), Codecs.of(Plan.class));
+  }
+
+  /** Returns the results of tasks, in their order. */
+  @FunctionalInterface
+  interface TaskRunner {
+    List<IndexWriter.Result> runTasks(List<IndexWriter.Task> tasks);
+  }
+
+  /**
+   * Fails unless a backup of this cluster at {@code position} can extend the chain in {@code
+   * store}.
+   */
+  Plan planBackup(ObjectStore store, long jobId, long position, Attribution attribution) {
+    BackupChain chain = new BackupChain(store);
+    int baseNumber = chain.getBackupCount();
+    Manifest base = chain.findManifest(baseNumber);
+    if (base != null) {
+      checkHistory(base.clusterId(), base.getTermDigests());
+      if (base.snapshot() > reads.toTimestamp(position)) {
+        throw createRefusal("the earlier backup has the later snapshot " + base.snapshot());
+      }
+    }
+    ClusterCatalog catalog = new ClusterCatalog(reads.getGateway());
+    return new Plan(
+        baseNumber + 1,
+        jobId,
+        position,
+        attribution,
+        termReader.countTerms(position),
+        reads.getRangeSpans(Keyspace.SPO),
+        catalog.listNames(position),
+        catalog.readAccessRules());
+  }
+
+  /** Fails unless stored data with this origin and these terms is of this cluster. */
+  void checkHistory(long storedClusterId, List<ShardDigest> termDigests) {
+    long clusterId = reads.getGateway().getClusterId();
+    if (storedClusterId != clusterId) {
+      throw createRefusal(
+          "the earlier backup is of cluster %d, but this is cluster %d"
+              .formatted(storedClusterId, clusterId));
+    }
+    if (!termReader.hasPrefixes(termDigests)) {
+      throw createRefusal(
+          "the earlier backup has terms that this cluster lacks or stores under other IDs, as after a recovery or a start from copied data directories");
+    }
+  }
+
+  Manifest writeBackup(ObjectStore store, Plan plan, TaskRunner runner) {
+    Manifest manifest =
+        Manifest.FORMAT.computeIfAbsent(
+            store,
+            BackupChain.getManifestName(plan.number()),
+            () ->
+                new Attempt(plan, new BackupChain(store).findManifest(plan.number() - 1), runner)
+                    .writeIndexes());
+    if (manifest.jobId() != plan.jobId()) {
+      throw new StoreException(
+          StoreException.Code.CONFLICT,
+          "another backup has become number %d of %s; start this one again"
+              .formatted(plan.number(), store));
+    }
+    return manifest;
+  }
+
+  private static StoreException createRefusal(String reason) {
+    return new StoreException(
+        StoreException.Code.INVALID_INPUT, reason + "; use another directory");
+  }
+
+  private final class Attempt {
+    private final Plan plan;
+    private final @Nullable Manifest base;
+    private final TaskRunner runner;
+    private long byteCount;
+
+    Attempt(Plan plan, @Nullable Manifest base, TaskRunner runner) {
+      this.plan = plan;
+      this.base = base;
+      this.runner = runner;
+    }
+
+    Manifest writeIndexes() {
+      List<IndexWriter.Task> tasks =
+          new ArrayList<>(createStatementTasks(plan.position(), List.of()));
+      for (int shard = 0; shard < TermIds.SHARD_COUNT; shard += SHARDS_PER_TASK) {
+        Span span =
+            Span.of(
+                Keyspace.LEXICON,
+                Span.ofShard(shard).getStart(),
+                Span.ofShard(shard + SHARDS_PER_TASK - 1).getEnd());
+        tasks.add(
+            new IndexWriter.Task(
+                plan.position(),
+                span,
+                formatIndexName("terms", shard),
+                base == null
+                    ? List.of()
+                    : IndexReference.selectOverlapping(base.termIndexes(), span),
+                Arrays.copyOfRange(plan.termCounts(), shard, shard + SHARDS_PER_TASK)));
+      }
+      List<IndexReference> indexes = runTasks(tasks);
+      List<IndexReference> statementIndexes = indexes.subList(0, plan.spans().size());
+      List<Manifest.NamedContents> namedSnapshots = writeNamedSnapshots(statementIndexes);
+      return new Manifest(
+          reads.getGateway().getClusterId(),
+          plan.jobId(),
+          reads.toTimestamp(plan.position()),
+          plan.attribution(),
+          byteCount,
+          indexes.subList(plan.spans().size(), indexes.size()),
+          statementIndexes,
+          namedSnapshots,
+          plan.accessRules());
+    }
+
+    /** Each snapshot shares the unchanged segments of the next later one. */
+    private List<Manifest.NamedContents> writeNamedSnapshots(
+        List<IndexReference> statementIndexes) {
+      List<Manifest.NamedContents> contents = new ArrayList<>();
+      for (SnapshotName name : plan.names().reversed()) {
+        try {
+          contents.add(
+              new Manifest.NamedContents(
+                  name,
+                  runTasks(
+                      createNamedTasks(
+                          name,
+                          contents.isEmpty()
+                              ? statementIndexes
+                              : contents.getLast().statementIndexes()))));
+        } catch (StoreException failure) {
+          // A snapshot whose name has been dropped meanwhile is omitted.
+          if (new ClusterCatalog(reads.getGateway()).listNames(plan.position()).contains(name)) {
+            throw failure;
+          }
+        }
+      }
+      return contents.reversed();
+    }
+
+    private List<IndexWriter.Task> createNamedTasks(
+        SnapshotName name, List<IndexReference> laterIndexes) {
+      for (Manifest.NamedContents stored :
+          base == null ? List.<Manifest.NamedContents>of() : base.namedSnapshots()) {
+        if (stored.name().equals(name)) {
+          return stored.statementIndexes().stream()
+              .map(index ->
+                  new IndexWriter.Task(
+                      IndexWriter.Task.UNCHANGED,
+                      index.span(),
+                      formatIndexName("unchanged", 0),
+                      List.of(index),
+                      new long[0]))
+              .toList();
+        }
+      }
+      return createStatementTasks(
+          reads.getGateway().getTimelines().getTimeline().toPosition(name.timestamp()),
+          laterIndexes);
+    }
+
+    private List<IndexWriter.Task> createStatementTasks(
+        long position, List<IndexReference> laterIndexes) {
+      List<IndexReference> bases =
+          Stream.concat(
+                  laterIndexes.stream(),
+                  base == null ? Stream.empty() : base.statementIndexes().stream())
+              .distinct()
+              .toList();
+      return IntStream.range(0, plan.spans().size())
+          .mapToObj(index ->
+              new IndexWriter.Task(
+                  position,
+                  plan.spans().get(index),
+                  formatIndexName(Long.toString(position), index),
+                  IndexReference.selectOverlapping(bases, plan.spans().get(index)),
+                  new long[0]))
+          .toList();
+    }
+
+    private String formatIndexName(String group, long index) {
+      return plan.number() + "/" + plan.jobId() + "-" + group + "-" + index + ".index";
+    }
+
+    private List<IndexReference> runTasks(List<IndexWriter.Task> tasks) {
+      List<IndexWriter.Result> results = runner.runTasks(tasks);
+      byteCount += results.stream().mapToLong(IndexWriter.Result::addedByteCount).sum();
+      return results.stream().map(IndexWriter.Result::index).toList();
+    }
+  }
+}

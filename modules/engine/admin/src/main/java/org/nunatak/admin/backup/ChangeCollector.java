@@ -1,0 +1,174 @@
+package org.nunatak.admin.backup;
+
+import com.google.common.collect.Streams;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.Function;
+import org.nunatak.admin.AdminReads;
+import org.nunatak.admin.StatementReader;
+import org.nunatak.admin.job.RunningJob;
+import org.nunatak.admin.job.TaskDispatcher;
+import org.nunatak.admin.storage.ObjectStore;
+import org.nunatak.admin.storage.SharedLocation;
+import org.nunatak.admin.storage.StorageRoots;
+import org.nunatak.gateway.read.RangeReader;
+import org.nunatak.lexicon.ShardDigest;
+import org.nunatak.protocol.Keyspace;
+import org.nunatak.protocol.Range;
+import org.nunatak.protocol.RangeMap;
+import org.nunatak.protocol.Span;
+import org.nunatak.rpc.RpcMethod;
+import org.nunatak.storage.key.IndexOrder;
+import org.nunatak.storage.read.StoreView;
+
+/**
+ * Collects the new terms and statement versions of an interval of the log from their replicas.
+ * Methods block.
+ */
+final class ChangeCollector {
+  private static final String DATA_DIRECTORY = "archive-data/";
+  private static final int READ_BYTE_LIMIT = 1 << 20;
+
+  /** The positions (after, through]. */
+  record Window(long after, long through) {}
+
+  /**
+   * The work of one node, which returns its frames if they take less than {@code inlineByteLimit},
+   * and else stores them.
+   */
+  record Task(
+      SharedLocation location,
+      long nodeId,
+      Window window,
+      List<Span> spans,
+      List<IndexWriter.TermInterval> termIntervals,
+      int inlineByteLimit) {}
+
+  /** The changes of a task or of a window, and the digests of its shards. */
+  record Changes(
+      List<byte[]> frames, List<IndexReference> indexes, List<ShardDigest> termDigests) {}
+
+  private static final RpcMethod<Task, Changes> COLLECT_CHANGES =
+      RpcMethod.ofBulk("admin.collectChanges", Task.class, Changes.class);
+
+  private final AdminReads reads;
+  private final StorageRoots roots;
+  private final TaskDispatcher dispatcher;
+  private final IndexWriter indexWriter;
+  private final RangeReader.Operation<Window, StoreView.VersionChunk> versionRead;
+
+  ChangeCollector(
+      AdminReads reads, StorageRoots roots, TaskDispatcher dispatcher, IndexWriter indexWriter) {
+    this.reads = reads;
+    this.roots = roots;
+    this.dispatcher = dispatcher;
+    this.indexWriter = indexWriter;
+    versionRead =
+        reads.registerScan(
+            RpcMethod.ofBulk("admin.readVersions", Window.class, StoreView.VersionChunk.class),
+            (read, spans, window) ->
+                read.getView()
+                    .exportVersions(
+                        IndexOrder.SPO,
+                        spans.getFirst().interval(),
+                        window.after(),
+                        window.through(),
+                        READ_BYTE_LIMIT));
+    dispatcher.registerTask(COLLECT_CHANGES, this::runTask);
+  }
+
+  /**
+   * Returns the versions in {@code window}, whose start must be held, and the terms after {@code
+   * startDigests}.
+   */
+  Changes collectChanges(
+      RunningJob job, SharedLocation location, Window window, List<ShardDigest> startDigests) {
+    RangeMap rangeMap = reads.getGateway().getClusterState().getRangeMap();
+    int inlineByteLimit = FrameWriter.OBJECT_BYTE_LIMIT / Math.max(2, reads.getNodeCount());
+    Map<Long, Task> tasksByNode = new TreeMap<>();
+    Function<Range, Task> findTask =
+        range ->
+            tasksByNode.computeIfAbsent(
+                range
+                    .voters()
+                    .get(Math.floorMod(range.span().getStart().hashCode(), range.voters().size())),
+                nodeId ->
+                    new Task(
+                        location,
+                        nodeId,
+                        window,
+                        new ArrayList<>(),
+                        new ArrayList<>(),
+                        inlineByteLimit));
+    if (window.through() > window.after()) {
+      rangeMap
+          .getRanges(Keyspace.SPO)
+          .forEach(range -> findTask.apply(range).spans().add(range.span()));
+    }
+    long[] termCounts = indexWriter.termReader().countTerms(window.through());
+    for (int shard = 0; shard < termCounts.length; shard++) {
+      if (termCounts[shard] > startDigests.get(shard).termCount()) {
+        findTask
+            .apply(rangeMap.findRange(Keyspace.LEXICON, Span.getShardKey(shard)))
+            .termIntervals()
+            .add(new IndexWriter.TermInterval(shard, startDigests.get(shard), termCounts[shard]));
+      }
+    }
+    List<Task> tasks = List.copyOf(tasksByNode.values());
+    List<Changes> results =
+        dispatcher.runTasks(job, COLLECT_CHANGES, tasks, task -> List.of(task.nodeId()));
+    List<ShardDigest> digests = new ArrayList<>(startDigests);
+    Streams.forEachPair(
+        tasks.stream().flatMap(task -> task.termIntervals().stream()),
+        results.stream().flatMap(result -> result.termDigests().stream()),
+        (interval, digest) -> digests.set(interval.shard(), digest));
+    return new Changes(
+        results.stream().flatMap(result -> result.frames().stream()).toList(),
+        results.stream().flatMap(result -> result.indexes().stream()).toList(),
+        digests);
+  }
+
+  private Changes runTask(Task task) {
+    ObjectStore store = roots.openStore(task.location());
+    FrameWriter writer = new FrameWriter(store, DATA_DIRECTORY);
+    List<FrameReference> frames = new ArrayList<>();
+    List<ShardDigest> digests =
+        task.termIntervals().stream()
+            .map(interval ->
+                indexWriter.writeTerms(task.window().through(), interval, writer, frames::add))
+            .toList();
+    for (Span span : task.spans()) {
+      AdminReads.scanSpan(
+          span,
+          remainder -> {
+            StoreView.VersionChunk chunk =
+                reads.readFirstRange(
+                    versionRead, task.window().through(), remainder, task.window());
+            int rowCount = StatementReader.countRows(chunk.data());
+            if (rowCount > 0) {
+              frames.add(
+                  writer.addFrame(
+                      BackupStream.encodeFrame(new BackupFrame.Versions(chunk.data())),
+                      FrameReference.NO_SHARD,
+                      rowCount));
+            }
+            return chunk.end();
+          });
+    }
+    // Waiting for the scheduler would delay durability, so only backups and exports make up for it.
+    indexWriter.workAccount().chargeBytes(writer.getByteCount());
+    if (writer.getByteCount() < task.inlineByteLimit()
+        && writer.getPendingFrames().size() == frames.size()) {
+      return new Changes(writer.getPendingFrames(), List.of(), digests);
+    }
+    writer.flushObject();
+    String indexName = DATA_DIRECTORY + UUID.randomUUID() + ".index";
+    FrameIndex index = new FrameIndex(frames, digests, writer.getByteCount());
+    FrameIndex.FORMAT.createValue(store, indexName, index);
+    return new Changes(
+        List.of(), List.of(index.createReference(Span.ofAll(Keyspace.SPO), indexName)), digests);
+  }
+}

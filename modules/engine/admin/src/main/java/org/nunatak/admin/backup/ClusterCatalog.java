@@ -1,0 +1,50 @@
+package org.nunatak.admin.backup;
+
+import java.util.Comparator;
+import java.util.List;
+import org.nunatak.admin.AdminReads;
+import org.nunatak.gateway.Gateway;
+import org.nunatak.gateway.snapshot.NamedSnapshotService;
+import org.nunatak.gateway.snapshot.Snapshot;
+import org.nunatak.protocol.AccessRules;
+import org.nunatak.protocol.Futures;
+import org.nunatak.protocol.NamedSnapshot;
+import org.nunatak.runtime.Deadline;
+
+/** Reads and restores what a backup holds besides terms and statements. Methods block. */
+record ClusterCatalog(Gateway gateway) {
+  /** Returns the named snapshots up to {@code position}, oldest first. */
+  List<SnapshotName> listNames(long position) {
+    return Futures.await(gateway.getNamedSnapshots().listSnapshots(AdminReads.READ_TIMEOUT))
+        .stream()
+        .filter(named -> named.position() <= position)
+        .sorted(Comparator.comparingLong(NamedSnapshot::position))
+        .map(named ->
+            new SnapshotName(
+                named.name(),
+                gateway.getTimelines().toTimestamp(named.position()),
+                named.createdEpochMillis()))
+        .toList();
+  }
+
+  /** Gives {@code name} to the current snapshot, unless an earlier attempt has created it. */
+  void restoreName(SnapshotName name) {
+    NamedSnapshotService names = gateway.getNamedSnapshots();
+    if (Futures.await(names.findSnapshot(name.name(), AdminReads.READ_TIMEOUT)).isEmpty()) {
+      try (Snapshot snapshot = Futures.await(gateway.openSnapshot(AdminReads.READ_TIMEOUT))) {
+        Futures.await(
+            names.createSnapshot(
+                new NamedSnapshot(name.name(), snapshot.getTimestamp(), name.createdEpochMillis()),
+                AdminReads.READ_TIMEOUT));
+      }
+    }
+  }
+
+  AccessRules readAccessRules() {
+    return gateway.getAccess().fetchRules(AdminReads.READ_TIMEOUT);
+  }
+
+  void restoreAccessRules(AccessRules accessRules) {
+    gateway.getAccess().restoreRules(accessRules, new Deadline(AdminReads.READ_TIMEOUT));
+  }
+}

@@ -1,0 +1,83 @@
+package org.nunatak.admin.backup;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.nunatak.admin.storage.ObjectStore;
+import org.nunatak.runtime.CorruptDataException;
+
+/**
+ * Reads frames from data objects. Throws {@link CorruptDataException} for one that is damaged or
+ * absent.
+ */
+record FrameReader(ObjectStore store) {
+  /**
+   * Passes {@code frames} to {@code consumer} in order, and refuses one that decodes to more than
+   * {@code byteLimit}.
+   */
+  void readFrames(List<FrameReference> frames, int byteLimit, Consumer<BackupFrame> consumer) {
+    frames.forEach(
+        frame -> BackupStream.checkFrameSize(frame.length(), byteLimit, frame.objectName()));
+    readEncodedFrames(
+        frames, encoded -> consumer.accept(BackupStream.decodeFrame(encoded, byteLimit)));
+  }
+
+  /** Like {@link #readFrames}, without decoding. Adjacent frames share a request. */
+  void readEncodedFrames(List<FrameReference> frames, Consumer<ByteBuffer> consumer) {
+    for (int start = 0, end; start < frames.size(); start = end) {
+      FrameReference first = frames.get(start);
+      end = start + 1;
+      while (end < frames.size()
+          && frames.get(end).objectName().equals(first.objectName())
+          && frames.get(end).offset() == frames.get(end - 1).getEnd()
+          && frames.get(end).getEnd() - first.offset() <= FrameWriter.OBJECT_BYTE_LIMIT) {
+        end++;
+      }
+      int length = frames.get(end - 1).getEnd() - first.offset();
+      byte[] bytes = store.readRange(first.objectName(), first.offset(), length);
+      if (bytes.length < length) {
+        throw createTruncationError(first.objectName());
+      }
+      for (FrameReference frame : frames.subList(start, end)) {
+        int offset = frame.offset() - first.offset();
+        if (!FrameReference.Hash.computeHash(bytes, offset, frame.length()).equals(frame.hash())) {
+          throw new CorruptDataException(
+              "the frame at offset %d of %s in %s fails its checksum"
+                  .formatted(frame.offset(), frame.objectName(), store));
+        }
+        consumer.accept(ByteBuffer.wrap(bytes, offset, frame.length()));
+      }
+    }
+  }
+
+  /** Checks that the objects of {@code frames} exist and are long enough, without reading them. */
+  void checkSizes(List<FrameReference> frames) {
+    frames.stream()
+        .collect(Collectors.toMap(FrameReference::objectName, FrameReference::getEnd, Math::max))
+        .forEach((objectName, end) -> {
+          if (store.getSize(objectName) < end) {
+            throw createTruncationError(objectName);
+          }
+        });
+  }
+
+  /**
+   * Reads the frames that an index has in its own directory, and returns their size. It checks only
+   * the sizes of the others, which an index of an earlier backup lists too.
+   */
+  long verifyIndex(String indexName) {
+    List<FrameReference> frames = FrameIndex.FORMAT.readValue(store, indexName).frames();
+    checkSizes(frames);
+    String directory = indexName.substring(0, indexName.indexOf('/') + 1);
+    List<FrameReference> ownFrames =
+        frames.stream().filter(frame -> frame.objectName().startsWith(directory)).toList();
+    readEncodedFrames(ownFrames, _ -> {});
+    return ownFrames.stream().mapToLong(FrameReference::length).sum();
+  }
+
+  private CorruptDataException createTruncationError(String objectName) {
+    return new CorruptDataException(
+        "%s is truncated or missing in %s".formatted(objectName, store));
+  }
+}

@@ -1,0 +1,56 @@
+package org.nunatak.admin.backup;
+
+import com.google.common.collect.Streams;
+import java.util.List;
+import org.nunatak.admin.storage.ObjectFormat;
+import org.nunatak.lexicon.ShardDigest;
+import org.nunatak.protocol.AccessRules;
+import org.nunatak.protocol.Attribution;
+import org.nunatak.runtime.Codecs;
+import org.nunatak.runtime.FileFormat;
+
+/**
+ * The root of one backup, which is written last.
+ *
+ * @param jobId identifies the writer
+ * @param snapshot the timestamp as clients see it
+ * @param byteCount the size of the data that this backup added
+ * @param termIndexes cover all lexicon shards in order
+ * @param namedSnapshots oldest first
+ */
+record Manifest(
+    long clusterId,
+    long jobId,
+    long snapshot,
+    Attribution attribution,
+    long byteCount,
+    List<IndexReference> termIndexes,
+    List<IndexReference> statementIndexes,
+    List<NamedContents> namedSnapshots,
+    AccessRules accessRules) {
+  static final ObjectFormat<Manifest> FORMAT =
+      new ObjectFormat<>(new FileFormat("backup-manifest", 2), Codecs.of(Manifest.class));
+
+  /** The statements of a named snapshot. */
+  record NamedContents(SnapshotName name, List<IndexReference> statementIndexes) {}
+
+  List<ShardDigest> getTermDigests() {
+    return termIndexes.stream().flatMap(index -> index.termDigests().stream()).toList();
+  }
+
+  long getStatementCount() {
+    return statementIndexes.stream().mapToLong(IndexReference::rowCount).sum();
+  }
+
+  /** Returns the names of all stored indexes. */
+  List<String> listIndexNames() {
+    return Streams.concat(
+            termIndexes.stream(),
+            statementIndexes.stream(),
+            namedSnapshots.stream().flatMap(named -> named.statementIndexes().stream()))
+        .filter(index -> !index.isEmpty())
+        .map(IndexReference::objectName)
+        .distinct()
+        .toList();
+  }
+}

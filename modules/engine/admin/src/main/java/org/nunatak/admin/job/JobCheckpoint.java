@@ -1,0 +1,28 @@
+package org.nunatak.admin.job;
+
+import org.nunatak.runtime.Tag;
+
+/** The point from which another node continues a job. */
+public sealed interface JobCheckpoint {
+  /**
+   * A restore whose backup's terms are minted.
+   *
+   * @param snapshotCount the number of the backup's snapshots that are committed
+   * @param sequence the first archive record that may have changes after {@code position}
+   * @param position the source's position through which changes are committed
+   * @param loadId the last load that the job may have asked to publish, or 0
+   */
+  @Tag(0xB111)
+  record Restore(int snapshotCount, long sequence, long position, long loadId)
+      implements JobCheckpoint {}
+
+  /**
+   * An archive that has every commit acknowledged before {@code epochMillis}.
+   *
+   * @param backupNumber the backup at which it starts
+   * @param timestamp the last snapshot that can be restored
+   */
+  @Tag(0xB112)
+  record Archive(int backupNumber, long recordCount, long timestamp, long epochMillis)
+      implements JobCheckpoint {}
+}

@@ -1,0 +1,52 @@
+package org.nunatak.admin.job;
+
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.protocol.ClusterJob;
+
+/**
+ * A job as clients see it.
+ *
+ * @param status {@code running}, {@code succeeded}, {@code failed} or {@code cancelled}
+ * @param problem the failure that ended the job, or that it is retrying; else empty
+ * @param archivedTimestamp the last snapshot that can be restored from an archive
+ * @param archiveLagSeconds the age of the oldest commit that an archive may lack
+ */
+public record JobReport(
+    long id,
+    String kind,
+    String location,
+    String user,
+    String startTime,
+    String status,
+    String problem,
+    long completedTaskCount,
+    long taskCount,
+    @Nullable JobResult result,
+    @Nullable Long archivedTimestamp,
+    @Nullable Double archiveLagSeconds) {
+  static JobReport describeJob(ClusterJob job) {
+    JobState state = JobState.decodeState(job);
+    JobCheckpoint.Archive archive =
+        state.checkpoint() instanceof JobCheckpoint.Archive checkpoint ? checkpoint : null;
+    long lagMillis =
+        System.currentTimeMillis()
+            - (archive == null ? state.start().epochMillis() : archive.epochMillis());
+    boolean hasLag =
+        state.request() instanceof JobRequest.Archive
+            && state.status() != JobState.Status.CANCELLED;
+    return new JobReport(
+        job.id(),
+        state.request().getKind(),
+        state.request().location(),
+        state.start().user(),
+        state.start().formatTime(),
+        state.status().name().toLowerCase(Locale.ROOT),
+        state.problem(),
+        state.tasks().completedCount(),
+        state.tasks().plannedCount(),
+        state.result(),
+        archive == null ? null : archive.timestamp(),
+        hasLag ? Math.max(0, lagMillis) / 1e3 : null);
+  }
+}

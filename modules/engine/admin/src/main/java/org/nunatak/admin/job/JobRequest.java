@@ -1,0 +1,63 @@
+package org.nunatak.admin.job;
+
+import org.jspecify.annotations.Nullable;
+import org.nunatak.admin.GraphSelection;
+import org.nunatak.runtime.Tag;
+
+/** What a job does. Each {@code position} is that of a snapshot, which the job holds at first. */
+public sealed interface JobRequest {
+  String location();
+
+  default String getKind() {
+    return switch (this) {
+      case Backup _ -> "backup";
+      case Verify _ -> "verify";
+      case Export _ -> "export";
+      case Archive _ -> "archive";
+      case Restore _, RestoreGraphs _ -> "restore";
+    };
+  }
+
+  /** Adds a backup. */
+  @Tag(0xB101)
+  record Backup(String location, long position) implements JobRequest {}
+
+  /** Reads all backups and the archive. */
+  @Tag(0xB102)
+  record Verify(String location) implements JobRequest {}
+
+  /** Writes N-Quads. A null {@code graphs} selects all. */
+  @Tag(0xB103)
+  record Export(String location, long position, @Nullable GraphSelection graphs)
+      implements JobRequest {}
+
+  /**
+   * Adds a backup, which has the commits through {@code epochMillis}, and then all later changes.
+   */
+  @Tag(0xB104)
+  record Archive(String location, long position, long epochMillis) implements JobRequest {}
+
+  /** Restores a backup into an empty cluster, and then replays {@code replay}. */
+  @Tag(0xB105)
+  record Restore(String location, int backupNumber, @Nullable Replay replay)
+      implements JobRequest {}
+
+  /** Replaces graphs by their contents in a backup. */
+  @Tag(0xB106)
+  record RestoreGraphs(String location, int backupNumber, GraphSelection graphs)
+      implements JobRequest {}
+
+  /**
+   * The changes at the source's positions (afterPosition, throughPosition], which the records
+   * [firstSequence, lastSequence] of one archive hold.
+   *
+   * @param lastTimedPosition a change after this position has no time, and so fails the restore
+   */
+  record Replay(
+      long archiveId,
+      long firstSequence,
+      long lastSequence,
+      long afterPosition,
+      long throughPosition,
+      long lastTimedPosition) {}
+}

@@ -1,0 +1,66 @@
+package org.nunatak.admin.job;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.gateway.Gateway;
+import org.nunatak.protocol.ClusterJob;
+import org.nunatak.protocol.Futures;
+import org.nunatak.protocol.LeaderMethods;
+import org.nunatak.protocol.RetryPolicy;
+import org.nunatak.runtime.StoreException;
+
+/** Reads and changes the jobs in the cluster's metadata. Methods block and are thread-safe. */
+record JobTable(Gateway gateway) {
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  /** Returns the jobs that this node has applied, oldest first. */
+  List<ClusterJob> listJobs() {
+    return gateway.getClusterState().getMetadata().jobs();
+  }
+
+  @Nullable ClusterJob findJob(long jobId) {
+    return gateway.getClusterState().getMetadata().findJob(jobId);
+  }
+
+  /**
+   * Stores the job with this node as its owner. Fails with {@code CONFLICT} unless {@code version}
+   * is the next one.
+   */
+  ClusterJob putJob(long jobId, long version, long heldPosition, JobState state) {
+    ClusterJob job =
+        new ClusterJob(
+            jobId,
+            version,
+            gateway.getNodeId(),
+            state.status() == JobState.Status.RUNNING ? heldPosition : ClusterJob.NO_HOLD,
+            JobState.CODEC.encode(state));
+    Futures.await(gateway.getLeaderClient().call(LeaderMethods.PUT_JOB, job, TIMEOUT));
+    return job;
+  }
+
+  void removeJob(long jobId) {
+    Futures.await(gateway.getLeaderClient().call(LeaderMethods.REMOVE_JOB, jobId, TIMEOUT));
+  }
+
+  /**
+   * Waits until this node has applied {@code version} of the job, and returns that or a later one.
+   */
+  ClusterJob awaitVersion(long jobId, long version) {
+    return Futures.await(
+        gateway
+            .getRetrier()
+            .retryAsync(
+                RetryPolicy.INTERACTIVE.withOutageTimeout(TIMEOUT),
+                () -> {
+                  ClusterJob job = findJob(jobId);
+                  return job != null && job.version() >= version
+                      ? CompletableFuture.completedFuture(job)
+                      : CompletableFuture.failedFuture(
+                          new StoreException(
+                              StoreException.Code.TIMEOUT,
+                              "this node has not applied the last change of job " + jobId));
+                }));
+  }
+}

@@ -1,0 +1,223 @@
+package org.nunatak.admin.job;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.nunatak.gateway.Gateway;
+import org.nunatak.protocol.NodeInfo;
+import org.nunatak.rpc.RpcMethod;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.runtime.ThreadClass;
+import org.nunatak.runtime.memory.MemoryAccount;
+import org.nunatak.runtime.memory.NodeMemory;
+
+/**
+ * Runs the tasks of jobs on the nodes, a few at a time on each. Methods block and are thread-safe.
+ */
+public final class TaskDispatcher implements AutoCloseable {
+  private static final Duration TASK_TIMEOUT = Duration.ofHours(1);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+  /** The silence after which a node's repeatable tasks go to other nodes. */
+  private static final Duration FAILOVER_TIMEOUT = Duration.ofSeconds(2);
+
+  /** The same for the other tasks, whose loss costs the results of all nodes. */
+  private static final Duration STATEFUL_TIMEOUT = Duration.ofSeconds(15);
+
+  /** Assumes that the other nodes have as many cores as this one. */
+  private static final int TASKS_PER_NODE =
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 4);
+
+  /** A result, and the node that computed it. */
+  public record Completion<R>(long nodeId, R result) {}
+
+  private final Gateway gateway;
+  private final Workers workers;
+  private final long taskBytes;
+  private final ExecutorService executor =
+      Executors.newCachedThreadPool(ThreadClass.BACKGROUND.createDaemonFactory("admin-task-"));
+
+  /** Each running task counts as {@code taskBytes} of its node's memory. */
+  public TaskDispatcher(Gateway gateway, long taskBytes) {
+    this.gateway = gateway;
+    this.taskBytes = taskBytes;
+    workers = new Workers(gateway);
+  }
+
+  /** Registers a kind of task; every node must do so at startup. */
+  public <Q, R> void registerTask(RpcMethod<Q, R> method, Function<Q, R> handler) {
+    gateway
+        .getTransport()
+        .register(
+            method,
+            Runnable::run,
+            request ->
+                CompletableFuture.supplyAsync(
+                    () -> {
+                      try (MemoryAccount account =
+                          gateway.getMemory().openRequest(NodeMemory.INTERNAL_USER)) {
+                        account.forceSetBytes(taskBytes);
+                        return handler.apply(request);
+                      } catch (RuntimeException failure) {
+                        throw JobService.classifyFailure(failure);
+                      }
+                    },
+                    executor));
+  }
+
+  /**
+   * Runs tasks that are harmless to repeat, and returns their results in order.
+   *
+   * @param preferredNodes the nodes of which one runs a task, if any of them is available
+   */
+  public <Q, R> List<R> runTasks(
+      RunningJob job,
+      RpcMethod<Q, R> method,
+      List<Q> tasks,
+      Function<Q, List<Long>> preferredNodes) {
+    return new Batch<>(job, method, tasks, preferredNodes, /* isRepeatable= */ true)
+        .runTasks().stream().map(Completion::result).toList();
+  }
+
+  /** Runs tasks that leave state on their nodes, so that the failure of one node fails all. */
+  public <Q, R> List<Completion<R>> runStatefulTasks(
+      RunningJob job,
+      RpcMethod<Q, R> method,
+      List<Q> tasks,
+      Function<Q, List<Long>> preferredNodes) {
+    return new Batch<>(job, method, tasks, preferredNodes, /* isRepeatable= */ false).runTasks();
+  }
+
+  @Override
+  public void close() {
+    executor.shutdown();
+  }
+
+  private record Call<R>(int taskIndex, long nodeId, CompletableFuture<R> response) {}
+
+  private final class Batch<Q, R> {
+    private final RunningJob job;
+    private final RpcMethod<Q, R> method;
+    private final List<Q> tasks;
+    private final Function<Q, List<Long>> preferredNodes;
+    private final boolean isRepeatable;
+    private final Set<Integer> pendingIndexes = new LinkedHashSet<>();
+    private final List<Call<R>> calls = new ArrayList<>();
+    private final Multiset<Long> runningCounts = HashMultiset.create();
+    private final Set<Long> failedNodeIds = new HashSet<>();
+    private final Map<Integer, Completion<R>> completionsByIndex = new TreeMap<>();
+    private final Thread thread = Thread.currentThread();
+
+    Batch(
+        RunningJob job,
+        RpcMethod<Q, R> method,
+        List<Q> tasks,
+        Function<Q, List<Long>> preferredNodes,
+        boolean isRepeatable) {
+      this.job = job;
+      this.method = method;
+      this.tasks = tasks;
+      this.preferredNodes = preferredNodes;
+      this.isRepeatable = isRepeatable;
+    }
+
+    List<Completion<R>> runTasks() {
+      job.addPlannedTasks(tasks.size());
+      IntStream.range(0, tasks.size()).forEach(pendingIndexes::add);
+      while (completionsByIndex.size() < tasks.size()) {
+        job.checkOwned();
+        startCalls();
+        if (calls.stream().noneMatch(call -> call.response().isDone())) {
+          LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+        }
+        calls.removeIf(this::tryEndCall);
+      }
+      return List.copyOf(completionsByIndex.values());
+    }
+
+    private void startCalls() {
+      List<Long> availableIds =
+          workers.listAvailableNodeIds().stream()
+              .filter(nodeId -> !failedNodeIds.contains(nodeId))
+              .toList();
+      if (availableIds.isEmpty() && !failedNodeIds.isEmpty()) {
+        throw new StoreException(
+            StoreException.Code.UNAVAILABLE, "no node can run the job's tasks");
+      }
+      for (Iterator<Integer> indexes = pendingIndexes.iterator();
+          indexes.hasNext() && calls.size() < availableIds.size() * TASKS_PER_NODE; ) {
+        int taskIndex = indexes.next();
+        List<Long> preferredIds =
+            preferredNodes.apply(tasks.get(taskIndex)).stream()
+                .filter(nodeId -> !isRepeatable || availableIds.contains(nodeId))
+                .toList();
+        long nodeId =
+            Collections.min(
+                preferredIds.isEmpty() ? availableIds : preferredIds,
+                Comparator.comparingInt(runningCounts::count));
+        if (runningCounts.count(nodeId) < TASKS_PER_NODE) {
+          indexes.remove();
+          startCall(taskIndex, nodeId);
+        }
+      }
+    }
+
+    private void startCall(int taskIndex, long nodeId) {
+      NodeInfo node = gateway.getClusterState().findNode(nodeId);
+      CompletableFuture<R> response =
+          node == null
+              ? CompletableFuture.failedFuture(
+                  new StoreException(StoreException.Code.WRONG_NODE, "it has left"))
+              : gateway
+                  .getTransport()
+                  .call(node.peer(), method, tasks.get(taskIndex), TASK_TIMEOUT);
+      response.whenComplete((_, _) -> LockSupport.unpark(thread));
+      calls.add(new Call<>(taskIndex, nodeId, response));
+      runningCounts.add(nodeId);
+    }
+
+    private boolean tryEndCall(Call<R> call) {
+      if (call.response().isCompletedExceptionally()) {
+        handleFailure(call, StoreException.from(call.response().exceptionNow()));
+      } else if (call.response().isDone()) {
+        completionsByIndex.put(
+            call.taskIndex(), new Completion<>(call.nodeId(), call.response().resultNow()));
+        job.recordCompletedTask();
+      } else if (workers.hasFailed(
+          call.nodeId(), isRepeatable ? FAILOVER_TIMEOUT : STATEFUL_TIMEOUT)) {
+        handleFailure(call, new StoreException(StoreException.Code.TIMEOUT, "it does not answer"));
+      } else {
+        return false;
+      }
+      runningCounts.remove(call.nodeId());
+      return true;
+    }
+
+    private void handleFailure(Call<R> call, StoreException failure) {
+      boolean isNodeFailure =
+          failure.isTransient() && failure.getCode() != StoreException.Code.UNAVAILABLE;
+      if (!isRepeatable || !isNodeFailure) {
+        throw new StoreException(
+            failure.getCode(), "node %d: %s".formatted(call.nodeId(), failure.getMessage()));
+      }
+      failedNodeIds.add(call.nodeId());
+      pendingIndexes.add(call.taskIndex());
+    }
+  }
+}

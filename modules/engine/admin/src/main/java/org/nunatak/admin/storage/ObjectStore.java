@@ -1,0 +1,44 @@
+package org.nunatak.admin.storage;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.StoreException;
+
+/**
+ * Immutable objects under relative names, whose components {@code /} separates. Methods block, are
+ * thread-safe, and fail with {@code UNAVAILABLE} if the storage does. {@code toString} is the
+ * location.
+ */
+public interface ObjectStore {
+  long ABSENT = -1;
+
+  /** Stores an object atomically and durably. Returns false, without effect, if it exists. */
+  boolean createObject(String name, byte[] contents);
+
+  /** Returns null if the object is absent. */
+  byte @Nullable [] readObject(String name);
+
+  /** Returns up to {@code length} bytes, and none if the object is absent. */
+  byte[] readRange(String name, long offset, int length);
+
+  /** Returns the object's size, or {@link #ABSENT}. */
+  long getSize(String name);
+
+  /**
+   * Lists the last components of the objects directly in {@code directory}, which is empty or ends
+   * in {@code /}.
+   */
+  List<String> listNames(String directory);
+
+  /**
+   * Returns {@code name}, which may come from a stored object, unless it could leave the location.
+   */
+  static String checkName(String name) {
+    if (!name.matches("(\\w[\\w.-]*+/?)*+")) {
+      throw new StoreException(
+          StoreException.Code.INVALID_INPUT,
+          "'%s' is not a relative path of letters, digits, '_', '-' and '.'".formatted(name));
+    }
+    return name;
+  }
+}

@@ -1,0 +1,104 @@
+package org.nunatak.admin.storage;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.StoreException;
+import software.amazon.awssdk.services.s3.S3Client;
+
+/** Opens the locations within the roots of this node's settings, and no others. Thread-safe. */
+public final class StorageRoots implements AutoCloseable {
+  public static final String S3_SCHEME = "s3://";
+
+  private final List<String> roots;
+  private final @Nullable S3Settings s3Settings;
+  private @Nullable S3Client s3Client;
+
+  /** Takes absolute paths and {@code s3://BUCKET[/PREFIX]}, and accesses none of them. */
+  public StorageRoots(List<String> roots, @Nullable S3Settings s3Settings) {
+    for (String root : roots) {
+      checkArgument(
+          root.startsWith("/") || root.matches("s3://[^/]+(/.*)?"),
+          "backup-roots has '%s', expected an absolute path or s3://BUCKET[/PREFIX]",
+          root);
+      checkArgument(
+          root.startsWith("/") || s3Settings != null,
+          "backup-roots has '%s', which needs s3-endpoint and s3-credentials",
+          root);
+    }
+    this.roots = roots.stream().map(StorageRoots::appendSlash).toList();
+    this.s3Settings = s3Settings;
+  }
+
+  public ObjectStore openStore(String location) {
+    String path = appendSlash(location);
+    String root =
+        roots.stream()
+            .filter(path::startsWith)
+            .findFirst()
+            .orElseThrow(() -> createRefusal(location));
+    ObjectStore.checkName(path.substring(root.length()));
+    if (path.startsWith(S3_SCHEME)) {
+      int bucketEnd = path.indexOf('/', S3_SCHEME.length());
+      return new S3Store(
+          getS3Client(),
+          path.substring(S3_SCHEME.length(), bucketEnd),
+          path.substring(bucketEnd + 1));
+    }
+    Path ancestor = Path.of(path);
+    while (!Files.exists(ancestor, LinkOption.NOFOLLOW_LINKS)) {
+      ancestor = requireNonNull(ancestor.getParent());
+    }
+    try {
+      if (!ancestor.toRealPath().startsWith(Path.of(root).toRealPath())) {
+        throw createRefusal(location);
+      }
+    } catch (IOException failure) {
+      throw new StoreException(
+          StoreException.Code.UNAVAILABLE, "cannot access %s: %s".formatted(location, failure));
+    }
+    return new DirectoryStore(Path.of(path), /* isShared= */ true);
+  }
+
+  /** Fails with {@code UNAVAILABLE} unless this node sees the marker. */
+  public ObjectStore openStore(SharedLocation shared) {
+    ObjectStore store = openStore(shared.location());
+    if (store.getSize(shared.markerName()) == ObjectStore.ABSENT) {
+      throw new StoreException(
+          StoreException.Code.UNAVAILABLE,
+          "%s lacks %s; every node must have the same storage there"
+              .formatted(store, shared.markerName()));
+    }
+    return store;
+  }
+
+  @Override
+  public synchronized void close() {
+    if (s3Client != null) {
+      s3Client.close();
+    }
+  }
+
+  private synchronized S3Client getS3Client() {
+    if (s3Client == null) {
+      s3Client = requireNonNull(s3Settings).createClient();
+    }
+    return s3Client;
+  }
+
+  private StoreException createRefusal(String location) {
+    return new StoreException(
+        StoreException.Code.INVALID_INPUT,
+        "%s is not within the node's backup-roots %s".formatted(location, roots));
+  }
+
+  private static String appendSlash(String path) {
+    return path.endsWith("/") ? path : path + "/";
+  }
+}
