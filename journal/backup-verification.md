@@ -29,3 +29,7 @@ holds the manifest's hash, so one that an interrupted backup left behind vouches
 ## Cost
 
 A script that restores an incremental backup of an earlier release fails until the next `backup` has run, or it has the option.
+
+## Later
+
+[Backups per range](backup-jobs.md) needed a new manifest version anyway, and every backup in it is verified. So `N.verification` and the header were deleted before any release wrote them.

@@ -93,6 +93,14 @@ class SecurityTest {
                   "POST /upgrade/finalize",
                   "POST /check",
                   "POST /backup",
+                  "GET /jobs",
+                  "DELETE /jobs",
+                  "GET /backups",
+                  "POST /jobs/archive",
+                  "POST /jobs/backup",
+                  "POST /jobs/export",
+                  "POST /jobs/restore",
+                  "POST /jobs/verify",
                   "GET /restore",
                   "POST /restore"));
 

@@ -7,6 +7,7 @@ import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.load.write.GraphScanner;
 import org.nunatak.protocol.GraphScope;
 import org.nunatak.storage.key.IndexOrder;
+import org.nunatak.term.TermIds;
 
 /** Exports selected graphs as N-Quads. Blocks. Thread-safe. */
 public record GraphExporter(Gateway gateway, GraphScanner scanner) {
@@ -28,16 +29,15 @@ public record GraphExporter(Gateway gateway, GraphScanner scanner) {
       }
     }
     QuadWriter writer = new QuadWriter(gateway, output, /* bracketsBlankNodes= */ false);
-    long[] graphIds =
-        graphs.findGraphIds(gateway.getDictionary(), snapshot.getTimestamp(), errorFactory);
-    for (int index = 0; index < graphIds.length; index++) {
-      if (graphIds[index] == IndexOrder.DEFAULT_GRAPH && !readableGraphs.includesDefaultGraph()) {
-        continue;
-      }
-      if (!writeGraph(snapshot, graphIds[index], writer)
-          && graphIds[index] != IndexOrder.DEFAULT_GRAPH) {
+    long[] graphIds = graphs.findNamedGraphIds(gateway.getDictionary(), snapshot.getTimestamp());
+    for (int index = 0; index < graphs.graphIris().size(); index++) {
+      // An earlier failure for an IRI without an ID would tell that no hidden graph mentions it.
+      if (graphIds[index] == TermIds.UNBOUND || !writeGraph(snapshot, graphIds[index], writer)) {
         throw errorFactory.apply(graphs.describeEmptyGraph(index));
       }
+    }
+    if (graphs.includesDefaultGraph() && readableGraphs.includesDefaultGraph()) {
+      writeGraph(snapshot, IndexOrder.DEFAULT_GRAPH, writer);
     }
     writer.flush();
   }

@@ -1,7 +1,6 @@
 package org.nunatak.admin;
 
 import java.util.List;
-import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.apache.jena.graph.NodeFactory;
 import org.nunatak.gateway.access.GraphAccess;
@@ -31,15 +30,10 @@ public record GraphSelection(boolean includesDefaultGraph, List<String> graphIri
 
   /** Returns the IDs in the order of {@link #describeGraph}. Fails for a name that has none. */
   public long[] findGraphIds(TermDictionary dictionary, long snapshot) {
-    return findGraphIds(dictionary, snapshot, GraphSelection::createInputError);
-  }
-
-  long[] findGraphIds(
-      TermDictionary dictionary, long snapshot, Function<String, RuntimeException> errorFactory) {
     long[] ids = findNamedGraphIds(dictionary, snapshot);
     for (int index = 0; index < ids.length; index++) {
       if (ids[index] == TermIds.UNBOUND) {
-        throw errorFactory.apply(describeEmptyGraph(index));
+        throw createInputError(describeEmptyGraph(index));
       }
     }
     return appendDefaultGraph(ids);
@@ -54,7 +48,8 @@ public record GraphSelection(boolean includesDefaultGraph, List<String> graphIri
     return LongStream.of(appendDefaultGraph(ids)).sorted().toArray();
   }
 
-  private long[] findNamedGraphIds(TermDictionary dictionary, long snapshot) {
+  /** Returns {@link TermIds#UNBOUND} for a name that has no ID. */
+  long[] findNamedGraphIds(TermDictionary dictionary, long snapshot) {
     return dictionary.findIds(
         TermBatch.fromNodes(graphIris.stream().map(NodeFactory::createURI).toList()), snapshot);
   }

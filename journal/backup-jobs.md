@@ -1,0 +1,49 @@
+# Jobs on shared storage, and the archive
+
+## Problem
+
+With 30 million triples on six nodes, the endpoint spent 10.6 CPU s on a backup, 49 on a restore and 53 on an export; the other nodes 0.9, 13 and 3.8 each.
+At 12 billion that is 73 minutes, 3.7 hours and 6.2 hours. A backup without changes took as long as a full one, because the client verified the whole chain.
+And losing the cluster lost everything since the last backup.
+
+Of each table below, only the chosen option was built.
+
+## Where a job lives
+
+| Option | Assessment |
+|---|---|
+| In the client, which calls every node | Dies with the client, and its snapshot 30 s later |
+| In the storage, with leases | Needs clocks, and cannot hold a snapshot across a restart or an outage of that storage |
+| **In the cluster's metadata** | One record gives the hold on the watermark, the progress on every node, and fencing: the leader accepts only a job's next version |
+
+The metadata holds only the request and a checkpoint. The plan and each finished range are objects in the storage. Objects are created only if absent, so a node
+that was wrongly thought dead can go on writing: both attempts adopt the first index, manifest or archive record. A restore stores its load's ID before it publishes, and the next owner aborts that load.
+The timeout runs on another thread than the job, since a hard NFS mount blocks for good.
+
+## One format
+
+A manifest lists one index per range and per four shards, and an index lists frames by object, offset and hash. At 12 billion triples the coordinator holds some hundred references, where it held 1.5 million hashes.
+The [content-defined segments](backup.md) stay, so an increment writes what changed, but every replica still scans its range. Skipping the scan needs a per-range record of the last change that survives the collection of retractions.
+
+A backup into a local directory runs the same tasks on the endpoint, against a store whose reads come from the request and whose writes go to the response. For a restore, the client turns either
+generation of files into one stream, so nodes know nothing of the old format. The price is that 0.3.0 cannot restore a new backup.
+
+A named snapshot is stored as a scan of its own, which shares equal segments with the next later one, and is reused by later backups. A restore commits the oldest, and then
+retracts and adds the segments that differ; an add wins within a commit. Exact differences would be smaller after scattered changes, but would need a third kind of frame, and a base that changes whenever the oldest name is dropped.
+
+## What the archive holds
+
+| Option | Assessment |
+|---|---|
+| The log | It only references loads and staged terms, and its replay needs the old range map |
+| The change feed as RDF Patch | Text, through one node, with new term IDs |
+| **Every 2 s, the SPO versions and shard suffixes since the last round** | Loads need no special case, and each replica exports its own. The job's hold keeps the versions during an outage |
+
+A node returns its frames if they are few, so a round is one object instead of 48. Records are numbered, so a listing shows a gap before anything is restored;
+naming them by their first timestamp, the first plan, needed all of them read. Term counts are taken after the snapshot, so a record that precedes a backup can hold terms that the backup lacks. The replay therefore starts at the first record with later versions *or terms*.
+
+## Limits
+
+- One node combines small commits during a replay. A day of 2,000 commits/s has not been timed.
+- A node that fails during a restore costs the sorting of all nodes for that commit, since its rows were on its own disk.
+- A restore mints terms through the leader, as a load does. At 12 billion triples that probably bounds it.
