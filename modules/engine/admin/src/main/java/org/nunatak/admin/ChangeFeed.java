@@ -51,6 +51,8 @@ final class ChangeFeed {
       ChangeSelector selector,
       Consumer<Change> consumer,
       LongPredicate memoryReserver) {
+    // A name keeps its snapshot, but not the commits after it.
+    reads.getGateway().getClusterState().checkReadable(window.after());
     WindowBuffer buffer = new WindowBuffer(window, memoryReserver);
     for (long after = window.after(); after < window.through(); ) {
       buffer.changes.clear();
