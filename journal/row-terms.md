@@ -60,3 +60,21 @@ repeated in each page that uses it. Leaving out the IRIs of objects was not trie
 - **The old mistake again.** The builder first ran at background priority. With 24 nodes in one process on a saturated machine, all event loops
   stalled for up to 2.8 s during the build, and queries got 503. We suspect locks and safepoints that waited for starved builders. At the
   priority of requests, one such run had no stall. The lexicon's side still runs in the background, so a build is slow without idle CPU.
+
+## A disk budget
+
+At 12 billion triples on 48 machines, replicas take 13 to 18 GB of a disk of 23. One file for all SPO rows would have grown until 5% were free, and it could not shrink:
+a mapped file cannot be truncated under readers without a lock.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Returning space | One immutable file per extent. Unmapping frees it, and a concurrent reader gets an empty page | Punching holes needs a native call and support by the file system |
+| Budget | Half of the spare space, checked twice a second. The fewest reads per page go first | A fixed share of the disk ignores loads and repairs |
+| What to build | The extent of one random missed key per reply, so in the order of demand, and nothing unread | Everything: at that size about 5,700 extents per node |
+| With a full budget | One replacement per 1,024 replies that found no extent, for extents of full size | One per miss would rebuild without end under uniform keys |
+| Size | Symbol tables per extent, whose subjects are mostly of one kind | Narrower IDs might save a tenth; not built |
+| Restart | Built again, by demand | Keeping the files: a restart must discard [term IDs of lost commits](lineage.md) |
+
+On 24 nodes with 5 million triples and three replicas, the files fell from 394 to 233 MiB, at the same 0.15 calls and 0.04 rounds to decode per query. That is one run each, and the shares
+of the tables and of unread extents were not separated. Replacement under a full budget was not measured. The second build ran at a load average of 100 on 32 cores, and the event loops
+again stalled for up to 2.9 s. Safepoints do not explain that: reaching all of them took 1.4 s together.

@@ -1,7 +1,5 @@
 package org.nunatak.lexicon;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -20,6 +18,11 @@ public final class TermCompressor {
 
   /** The first byte of a term that is stored as it is. */
   private static final byte UNCOMPRESSED = -1;
+
+  /** See {@link TermCompressor#decodeTerm}. */
+  public interface Decoder {
+    int decodeTerm(byte[] encoded, TermBatchBuilder target);
+  }
 
   /** All tables so far, and the encoders of the last ones. */
   private record State(
@@ -40,9 +43,7 @@ public final class TermCompressor {
       }
       long sampleIndex = random.nextLong(++termCount);
       if (sampleIndex < SAMPLE_COUNT) {
-        int start = terms.getStart(index);
-        int end = Math.min(terms.getEnd(index), start + MAX_SAMPLE_LENGTH);
-        byte[] sample = Arrays.copyOfRange(terms.data(), start, end);
+        byte[] sample = copySample(terms, index);
         if (samples.size() < SAMPLE_COUNT) {
           samples.add((int) sampleIndex, sample);
         } else {
@@ -53,6 +54,25 @@ public final class TermCompressor {
         trainTables();
       }
     }
+  }
+
+  /** Returns a compressor with tables for exactly {@code terms}, which must all be bound. */
+  public static TermCompressor createTrained(TermBatch terms) {
+    TermCompressor compressor = new TermCompressor();
+    int stride = Math.ceilDiv(terms.getCount(), SAMPLE_COUNT / 2);
+    for (int index = 0; index < terms.getCount(); index += stride) {
+      // Rows repeat their kinds of terms with a period, which a fixed stride could match.
+      int offset = compressor.random.nextInt(Math.min(stride, terms.getCount() - index));
+      compressor.samples.add(copySample(terms, index + offset));
+    }
+    compressor.trainTables();
+    return compressor;
+  }
+
+  private static byte[] copySample(TermBatch terms, int index) {
+    int start = terms.getStart(index);
+    return Arrays.copyOfRange(
+        terms.data(), start, Math.min(terms.getEnd(index), start + MAX_SAMPLE_LENGTH));
   }
 
   /** Returns the encoded form of the bound term at {@code index}. */
@@ -78,13 +98,28 @@ public final class TermCompressor {
 
   /** Appends a result of {@link #encodeTerm} to the unfinished term, and returns its length. */
   public int decodeTerm(byte[] encoded, TermBatchBuilder target) {
+    return decodeWithTables(listTables(), encoded, target);
+  }
+
+  /** Returns {@link #decodeTerm} for the terms encoded so far. It retains only their tables. */
+  public Decoder createDecoder() {
+    List<SymbolTables> tables = listTables();
+    return (encoded, target) -> decodeWithTables(tables, encoded, target);
+  }
+
+  private List<SymbolTables> listTables() {
+    State current = state;
+    return current == null ? List.of() : current.tables();
+  }
+
+  private static int decodeWithTables(
+      List<SymbolTables> tables, byte[] encoded, TermBatchBuilder target) {
     if (encoded[0] == UNCOMPRESSED) {
       target.appendBytes(encoded, 1, encoded.length);
       return encoded.length - 1;
     }
     ByteSink output = new ByteSink(SymbolTable.MAX_SYMBOL_LENGTH * encoded.length);
-    requireNonNull(state)
-        .tables()
+    tables
         .get(encoded[0] / 2)
         .getTable(encoded[0] % 2 == 1)
         .decode(Arrays.copyOfRange(encoded, 1, encoded.length), encoded.length - 1, output);
@@ -93,8 +128,7 @@ public final class TermCompressor {
   }
 
   private void trainTables() {
-    State current = state;
-    List<SymbolTables> tables = new ArrayList<>(current == null ? List.of() : current.tables());
+    List<SymbolTables> tables = new ArrayList<>(listTables());
     SymbolTables trained =
         (tables.isEmpty() ? SymbolTables.EMPTY : tables.getLast()).adaptTo(samples);
     tables.add(trained);

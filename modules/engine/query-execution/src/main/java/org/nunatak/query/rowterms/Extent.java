@@ -1,6 +1,7 @@
 package org.nunatak.query.rowterms;
 
 import java.util.concurrent.atomic.AtomicLong;
+import org.nunatak.lexicon.TermCompressor;
 import org.nunatak.storage.key.Key;
 import org.nunatak.storage.key.KeyInterval;
 
@@ -10,23 +11,37 @@ import org.nunatak.storage.key.KeyInterval;
  * @param firstTriples the subject, predicate and object of the first row of each page
  * @param rowCount the store's estimate for the interval when the pages were built
  * @param missCount the terms that replies have lacked since then
+ * @param readCount the pages that replies have read since the last ranking for eviction
  */
 record Extent(
     KeyInterval interval,
     long[] firstTriples,
-    int[] pageNumbers,
+    PageFile file,
+    TermCompressor.Decoder decoder,
     long rowCount,
-    AtomicLong missCount) {
+    AtomicLong missCount,
+    AtomicLong readCount) {
   static final int TRIPLE_LENGTH = 3;
-  static final int HEAP_BYTES_PER_PAGE = TRIPLE_LENGTH * Long.BYTES + Integer.BYTES;
+
+  /** Mostly the decoder's tables. */
+  private static final int FIXED_HEAP_BYTES = 6 << 10;
 
   /** Rebuilding after this share of the rows has changed bounds the bytes written per change. */
   private static final int STALE_ROW_DIVISOR = 64;
 
-  /** Returns the number of the page for {@code key}, which must be in the interval. */
-  int findPageNumber(Key key) {
+  Extent(
+      KeyInterval interval,
+      long[] firstTriples,
+      PageFile file,
+      TermCompressor.Decoder decoder,
+      long rowCount) {
+    this(interval, firstTriples, file, decoder, rowCount, new AtomicLong(), new AtomicLong());
+  }
+
+  /** Returns the index of the page for {@code key}, which must be in the interval. */
+  int findPageIndex(Key key) {
     int low = 0;
-    int high = pageNumbers.length - 1;
+    int high = file.getPageCount() - 1;
     while (low < high) {
       int middle = (low + high + 1) >>> 1;
       int offset = TRIPLE_LENGTH * middle;
@@ -38,16 +53,18 @@ record Extent(
         high = middle - 1;
       }
     }
-    return pageNumbers[low];
+    return low;
   }
 
   boolean isStale(long currentRowCount) {
     return Math.abs(currentRowCount - rowCount) + missCount.get() > rowCount / STALE_ROW_DIVISOR;
   }
 
-  /** Returns a stale extent with the same pages, for the keys from {@code start} on. */
-  Extent createRemainder(Key start) {
-    return new Extent(
-        new KeyInterval(start, interval.end()), firstTriples, pageNumbers, 0, new AtomicLong(1));
+  long getDiskBytes() {
+    return (long) TermPage.PAGE_BYTES * file.getPageCount();
+  }
+
+  long getHeapBytes() {
+    return FIXED_HEAP_BYTES + (long) Long.BYTES * firstTriples.length;
   }
 }

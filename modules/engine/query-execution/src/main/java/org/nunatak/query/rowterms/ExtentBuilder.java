@@ -6,9 +6,9 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.dictionary.RowTerms;
@@ -19,6 +19,8 @@ import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
 import org.nunatak.storage.key.KeyInterval;
 import org.nunatak.storage.read.StatementCursor;
+import org.nunatak.term.TermBatch;
+import org.nunatak.term.TermBatchBuilder;
 import org.nunatak.term.TermIds;
 
 /** Scans SPO rows, fetches their terms and writes them in pages. Used by one thread. */
@@ -28,17 +30,12 @@ final class ExtentBuilder {
   /** Stands for a term that no page can hold, so that it does not count as missing. */
   private static final byte[] TOO_LONG = new byte[0];
 
-  private final PageFile file;
-  private final TermCompressor compressor;
+  private final Path directory;
   private final Function<long[], List<RowTerms.Attachment>> fetchTerms;
 
   /** {@code fetchTerms} is a blocking form of {@link RowTerms#fetchTerms}. */
-  ExtentBuilder(
-      PageFile file,
-      TermCompressor compressor,
-      Function<long[], List<RowTerms.Attachment>> fetchTerms) {
-    this.file = file;
-    this.compressor = compressor;
+  ExtentBuilder(Path directory, Function<long[], List<RowTerms.Attachment>> fetchTerms) {
+    this.directory = directory;
     this.fetchTerms = fetchTerms;
   }
 
@@ -52,6 +49,7 @@ final class ExtentBuilder {
     Long2ObjectMap<byte[]> termsById =
         previous == null ? new Long2ObjectOpenHashMap<>() : readTerms(previous);
     addMissingTerms(triples, termsById);
+    TermCompressor.Decoder decoder = compressTerms(termsById);
 
     List<ByteBuffer> pages = new ArrayList<>();
     LongArrayList firstTriples = LongArrayList.of(0, 0, 0);
@@ -88,9 +86,9 @@ final class ExtentBuilder {
     return new Extent(
         built,
         firstTriples.toLongArray(),
-        file.writePages(pages),
-        estimatedRowCount,
-        new AtomicLong());
+        new PageFile(directory, pages),
+        decoder,
+        estimatedRowCount);
   }
 
   private static int countNewBytes(
@@ -126,16 +124,46 @@ final class ExtentBuilder {
     return triples;
   }
 
-  private Long2ObjectMap<byte[]> readTerms(Extent extent) {
+  /** Replaces each term by its encoded form, with tables that are trained on these terms. */
+  private static TermCompressor.Decoder compressTerms(Long2ObjectMap<byte[]> termsById) {
+    TermBatchBuilder builder = new TermBatchBuilder();
+    LongArrayList ids = new LongArrayList();
+    for (Long2ObjectMap.Entry<byte[]> entry : termsById.long2ObjectEntrySet()) {
+      if (entry.getValue().length > 0) {
+        ids.add(entry.getLongKey());
+        builder.addTerm(entry.getValue(), 0, entry.getValue().length);
+      }
+    }
+    TermBatch terms = builder.buildView();
+    TermCompressor compressor = TermCompressor.createTrained(terms);
+    for (int index = 0; index < ids.size(); index++) {
+      byte[] encoded = compressor.encodeTerm(terms, index);
+      termsById.put(
+          ids.getLong(index), encoded.length > TermPage.MAX_ENCODED_BYTES ? TOO_LONG : encoded);
+    }
+    return compressor.createDecoder();
+  }
+
+  private static Long2ObjectMap<byte[]> readTerms(Extent extent) {
     Long2ObjectMap<byte[]> termsById = new Long2ObjectOpenHashMap<>();
     TermPage page = new TermPage();
-    for (int pageNumber : extent.pageNumbers()) {
-      file.readPage(pageNumber, page);
+    for (int pageIndex = 0; pageIndex < extent.file().getPageCount(); pageIndex++) {
+      extent.file().readPage(pageIndex, page);
       for (int index = 0; index < page.getCount(); index++) {
-        termsById.put(page.getId(index), page.copyTerm(index));
+        termsById.put(page.getId(index), decodeTerm(extent, page.copyTerm(index)));
       }
     }
     return termsById;
+  }
+
+  private static byte[] decodeTerm(Extent extent, byte[] encoded) {
+    if (encoded.length == 0) {
+      return TOO_LONG;
+    }
+    TermBatchBuilder term = new TermBatchBuilder(1, 4 * encoded.length);
+    extent.decoder().decodeTerm(encoded, term);
+    term.finishTerm();
+    return term.buildView().copyTerm(0);
   }
 
   private void addMissingTerms(List<Key> triples, Long2ObjectMap<byte[]> termsById) {
@@ -148,12 +176,11 @@ final class ExtentBuilder {
       }
     }
     for (RowTerms.Attachment part : fetchTerms.apply(missingIds.toLongArray())) {
-      compressor.sampleTerms(part.terms());
+
       for (int index = 0; index < part.ids().length; index++) {
-        byte[] encoded =
-            part.terms().isUnbound(index) ? TOO_LONG : compressor.encodeTerm(part.terms(), index);
         termsById.put(
-            part.ids()[index], encoded.length > TermPage.MAX_ENCODED_BYTES ? TOO_LONG : encoded);
+            part.ids()[index],
+            part.terms().isUnbound(index) ? TOO_LONG : part.terms().copyTerm(index));
       }
     }
   }

@@ -1,17 +1,19 @@
 package org.nunatak.query.rowterms;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.dictionary.RowTerms;
 import org.nunatak.gateway.snapshot.Snapshot;
-import org.nunatak.lexicon.TermCompressor;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.RangeMap;
 import org.nunatak.protocol.Span;
 import org.nunatak.protocol.SpanSet;
+import org.nunatak.query.table.DerivedFiles;
 import org.nunatak.replica.LocalRead;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.memory.MemoryAccount;
@@ -20,8 +22,8 @@ import org.nunatak.storage.key.Key;
 import org.nunatak.storage.key.KeyInterval;
 
 /**
- * Keeps extents for all SPO keys that the node serves, while queries ask for terms. It starts where
- * they read. Used by one thread.
+ * Builds extents where replies have lacked terms, and evicts those that exceed the disk budget.
+ * Used by one thread.
  */
 final class ExtentMaintainer {
   private static final int CHECKED_EXTENTS_PER_STEP = 64;
@@ -34,25 +36,33 @@ final class ExtentMaintainer {
   private static final long BUILD_BYTES_PER_ROW = 512;
   private static final int FETCHED_BYTES_PER_ROW = 64;
 
+  /** With a full budget, each reply without terms pays for building this many rows. */
+  private static final int ROWS_PER_UNCOVERED_REPLY = 128;
+
+  /** Building stops this share below the budget, so that its small changes evict nothing. */
+  private static final int BUDGET_MARGIN_DIVISOR = 8;
+
   private final Gateway gateway;
-  private final PageFile file;
+  private final LongSupplier spareDiskBytes;
   private final ExtentTable extents;
   private final TermDemand demand;
   private final ExtentBuilder builder;
   private final MemoryAccount memory;
   private final int rowLimit;
   private Key nextCheckedKey = Key.MIN;
+  private long replacementReplyCount;
 
+  /** {@code spareDiskBytes} supplies {@link DerivedFiles#getSpareBytes} of {@code directory}. */
   ExtentMaintainer(
       Gateway gateway,
-      PageFile file,
+      Path directory,
+      LongSupplier spareDiskBytes,
       ExtentTable extents,
-      TermCompressor compressor,
       TermDemand demand,
       MemoryAccount memory,
       Deadline lifetime) {
     this.gateway = gateway;
-    this.file = file;
+    this.spareDiskBytes = spareDiskBytes;
     this.extents = extents;
     this.demand = demand;
     this.memory = memory;
@@ -64,74 +74,98 @@ final class ExtentMaintainer {
     RowTerms terms = gateway.getTermResolver().getRowTerms();
     builder =
         new ExtentBuilder(
-            file,
-            compressor,
+            directory,
             ids ->
                 Futures.await(terms.fetchTerms(ids, FETCHED_BYTES_PER_ROW * rowLimit), lifetime));
   }
 
-  /** Builds one extent that is missing or stale, and returns whether it has found one. */
-  boolean buildNextExtent() throws IOException {
-    try (Snapshot snapshot = Futures.await(gateway.openPeerSnapshot(gateway.getKnownTimestamp()))) {
-      LocalRead read = snapshot.getLocalRead();
-      KeyInterval gap = findGap(read.getServedSpans());
-      KeyInterval interval = gap != null ? gap : findStaleInterval(read);
-      if (interval == null) {
-        return false;
-      }
-      memory.forceSetBytes(getIndexBytes() + BUILD_BYTES_PER_ROW * rowLimit);
-      // An extent may double before it is split, so that growth leaves no tiny remainders.
-      boolean isKeptWhole =
-          gap == null && read.getView().estimateRowCount(IndexOrder.SPO, interval) < 2L * rowLimit;
-      extents.addExtent(
-          builder.buildExtent(
-              read,
-              interval,
-              isKeptWhole ? 2 * rowLimit : rowLimit,
-              extents.findExtent(interval.start())));
-      return true;
-    } finally {
-      memory.forceSetBytes(getIndexBytes());
-    }
-  }
-
-  private long getIndexBytes() {
-    return (long) Extent.HEAP_BYTES_PER_PAGE * file.getUsedPageCount();
-  }
-
-  private @Nullable KeyInterval findGap(SpanSet served) {
-    SpanSet gaps = served.subtract(extents.getCoveredSpans());
-    for (Key key = demand.pollUncoveredKey(); key != null; key = demand.pollUncoveredKey()) {
-      if (gaps.contains(Keyspace.SPO, key)) {
-        return gaps.intersect(Span.of(Keyspace.SPO, new Key(key.first(), 0, 0, 0), Key.MAX))
-            .getFirst()
-            .interval();
-      }
-    }
-    List<Span> spans = gaps.intersect(Span.ofAll(Keyspace.SPO));
-    return spans.isEmpty() ? null : spans.getFirst().interval();
-  }
-
-  /** Checks the next few extents, and removes those whose first key has moved to other nodes. */
-  private @Nullable KeyInterval findStaleInterval(LocalRead read) {
+  /** Removes the extents that exceed the budget, and some of those whose keys have moved away. */
+  void removeExtents() {
+    extents.evictExtents(computeBudgetBytes());
     List<Extent> checked = extents.listExtents(nextCheckedKey, CHECKED_EXTENTS_PER_STEP);
-    RangeMap rangeMap = gateway.getClusterState().getRangeMap();
+    nextCheckedKey = Key.MIN;
     for (Extent extent : checked) {
       Key start = extent.interval().start();
       nextCheckedKey = start.getSuccessor();
+      RangeMap rangeMap = gateway.getClusterState().getRangeMap();
       if (!rangeMap.findRange(Keyspace.SPO, start).isStoredOn(gateway.getNodeId())) {
         extents.removeExtent(extent);
-      } else if (read.getServedSpans().contains(Keyspace.SPO, start)
-          && extent.isStale(read.getView().estimateRowCount(IndexOrder.SPO, extent.interval()))) {
-        return read.getServedSpans()
-            .intersect(new Span(Keyspace.SPO, extent.interval()))
-            .getFirst()
-            .interval();
       }
     }
-    if (checked.size() < CHECKED_EXTENTS_PER_STEP) {
-      nextCheckedKey = Key.MIN;
+    memory.forceSetBytes(extents.getHeapBytes());
+  }
+
+  /** Returns half of the space that would be spare without the extents. */
+  private long computeBudgetBytes() {
+    return (spareDiskBytes.getAsLong() + extents.getDiskBytes()) / 2;
+  }
+
+  /** Builds one extent that is missing or stale, and returns whether it has found one. */
+  boolean buildNextExtent() throws IOException {
+    long budgetBytes = computeBudgetBytes();
+    if (budgetBytes <= 0 || !demand.hasMissedKey()) {
+      return false;
+    }
+    boolean isFull = extents.isFull(budgetBytes - budgetBytes / BUDGET_MARGIN_DIVISOR);
+    try (Snapshot snapshot = Futures.await(gateway.openPeerSnapshot(gateway.getKnownTimestamp()))) {
+      LocalRead read = snapshot.getLocalRead();
+      KeyInterval interval =
+          findMissedInterval(
+              read, !isFull || demand.getUncoveredReplyCount() >= replacementReplyCount);
+      if (interval == null) {
+        return false;
+      }
+      Extent previous = extents.findExtent(interval.start());
+      if (previous == null && isFull) {
+        replacementReplyCount =
+            demand.getUncoveredReplyCount() + rowLimit / ROWS_PER_UNCOVERED_REPLY;
+        extents.evictExtents(extents.getDiskBytes() - 1);
+      }
+      memory.forceSetBytes(extents.getHeapBytes() + BUILD_BYTES_PER_ROW * rowLimit);
+      // An extent may double before it is split, so that growth leaves no tiny remainders.
+      boolean isKeptWhole =
+          read.getView().estimateRowCount(IndexOrder.SPO, interval) < 2L * rowLimit;
+      extents.addExtent(
+          builder.buildExtent(read, interval, isKeptWhole ? 2 * rowLimit : rowLimit, previous));
+      return true;
+    } finally {
+      memory.forceSetBytes(extents.getHeapBytes());
+    }
+  }
+
+  /**
+   * Returns the keys of a stale extent, or with {@code includesGaps} of a gap, that a reply has
+   * read.
+   */
+  private @Nullable KeyInterval findMissedInterval(LocalRead read, boolean includesGaps) {
+    SpanSet served = read.getServedSpans();
+    List<Span> gaps =
+        includesGaps
+            ? served.subtract(extents.getCoveredSpans()).intersect(Span.ofAll(Keyspace.SPO))
+            : List.of();
+    for (Key key = demand.pollMissedKey(); key != null; key = demand.pollMissedKey()) {
+      Extent extent = extents.findExtent(key);
+      if (extent != null
+          && served.contains(Keyspace.SPO, extent.interval().start())
+          && extent.isStale(read.getView().estimateRowCount(IndexOrder.SPO, extent.interval()))) {
+        return served.intersect(new Span(Keyspace.SPO, extent.interval())).getFirst().interval();
+      }
+      for (Span gap : gaps) {
+        if (gap.interval().contains(key)) {
+          return selectSuffix(read, gap.interval(), key);
+        }
+      }
     }
     return null;
+  }
+
+  /** Starts at the subject of {@code key}, unless that would leave a small gap before it. */
+  private KeyInterval selectSuffix(LocalRead read, KeyInterval gap, Key key) {
+    Key start = new Key(key.first(), 0, 0, 0);
+    return start.compareTo(gap.start()) > 0
+            && read.getView().estimateRowCount(IndexOrder.SPO, new KeyInterval(gap.start(), start))
+                > rowLimit / 2
+        ? new KeyInterval(start, gap.end())
+        : gap;
   }
 }

@@ -2,9 +2,13 @@ package org.nunatak.query.rowterms;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.Keyspace;
@@ -14,13 +18,19 @@ import org.nunatak.storage.key.Key;
 
 /** The disjoint {@link Extent}s of a node. One thread changes them, and any thread reads. */
 final class ExtentTable {
-  private final PageFile file;
+  /** Each extent is one of the process's memory mappings. */
+  private static final int MAX_EXTENT_COUNT = 1 << 13;
+
+  private static final int READ_AVERAGE_LENGTH = 8;
+
   private final NavigableMap<Key, Extent> extentsByStart = new ConcurrentSkipListMap<>();
   private SpanSet coveredSpans = SpanSet.EMPTY;
 
-  ExtentTable(PageFile file) {
-    this.file = file;
-  }
+  /** A moving average of the reads per page between two rankings. */
+  private final Map<Key, Double> readRatesByStart = new HashMap<>();
+
+  private long diskBytes;
+  private long heapBytes;
 
   @Nullable Extent findExtent(Key key) {
     Map.Entry<Key, Extent> entry = extentsByStart.floorEntry(key);
@@ -36,24 +46,59 @@ final class ExtentTable {
     return coveredSpans;
   }
 
-  /** Adds {@code extent}, which overlaps no other or is a prefix of one. */
+  long getDiskBytes() {
+    return diskBytes;
+  }
+
+  long getHeapBytes() {
+    return heapBytes;
+  }
+
+  boolean isFull(long limitBytes) {
+    return diskBytes >= limitBytes || extentsByStart.size() >= MAX_EXTENT_COUNT;
+  }
+
+  /** Adds {@code extent}, which overlaps no other, or is a prefix of one that it replaces. */
   void addExtent(Extent extent) {
-    Key end = extent.interval().end();
-    Extent replaced = extentsByStart.get(extent.interval().start());
-    boolean hasRemainder = replaced != null && replaced.interval().contains(end);
-    if (replaced != null && hasRemainder) {
-      extentsByStart.put(end, replaced.createRemainder(end));
+    Extent replaced = extentsByStart.put(extent.interval().start(), extent);
+    if (replaced != null) {
+      releaseExtent(replaced);
     }
-    extentsByStart.put(extent.interval().start(), extent);
-    if (replaced != null && !hasRemainder) {
-      file.freePages(replaced.pageNumbers());
-    }
+    diskBytes += extent.getDiskBytes();
+    heapBytes += extent.getHeapBytes();
     coveredSpans = coveredSpans.add(List.of(new Span(Keyspace.SPO, extent.interval())));
+  }
+
+  /** Removes the extents with the fewest reads per page until {@code limitBytes} remain at most. */
+  void evictExtents(long limitBytes) {
+    if (diskBytes <= limitBytes) {
+      return;
+    }
+    extentsByStart.forEach((start, extent) ->
+        readRatesByStart.merge(
+            start,
+            (double) extent.readCount().getAndSet(0) / extent.file().getPageCount(),
+            (average, rate) -> average + (rate - average) / READ_AVERAGE_LENGTH));
+    Queue<Extent> victims =
+        new PriorityQueue<>(
+            Comparator.comparingDouble(
+                extent -> readRatesByStart.getOrDefault(extent.interval().start(), 0.0)));
+    victims.addAll(extentsByStart.values());
+    while (diskBytes > limitBytes && !victims.isEmpty()) {
+      removeExtent(victims.remove());
+    }
   }
 
   void removeExtent(Extent extent) {
     extentsByStart.remove(extent.interval().start());
-    file.freePages(extent.pageNumbers());
+    readRatesByStart.remove(extent.interval().start());
+    releaseExtent(extent);
+  }
+
+  private void releaseExtent(Extent extent) {
+    extent.file().close();
+    diskBytes -= extent.getDiskBytes();
+    heapBytes -= extent.getHeapBytes();
     coveredSpans =
         coveredSpans.subtract(SpanSet.of(List.of(new Span(Keyspace.SPO, extent.interval()))));
   }

@@ -6,10 +6,12 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.dictionary.RowTerms;
-import org.nunatak.lexicon.TermCompressor;
+import org.nunatak.query.table.DerivedFiles;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.ThreadClass;
 import org.nunatak.runtime.WorkAccount;
@@ -24,8 +26,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The terms of this node's SPO rows, on disk in the order of those rows, so that the terms of a
- * subject cost one page. They are derived from the lexicon in the background, and again after each
- * start. A reply leaves out what they lack. See journal/row-terms.md. Thread-safe.
+ * subject cost one page. They are derived from the lexicon where queries read, within a share of
+ * the free disk, and again after each start. A reply leaves out what they lack. See
+ * journal/row-terms.md. Thread-safe.
  */
 public final class RowTermStore implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(RowTermStore.class);
@@ -40,25 +43,27 @@ public final class RowTermStore implements AutoCloseable {
   private static final int COMMON_TEMPLATE_COUNT = 256;
 
   private final RowTerms rowTerms;
-  private final PageFile file;
-  private final ExtentTable extents;
-  private final TermCompressor compressor = new TermCompressor();
+  private final ExtentTable extents = new ExtentTable();
   private final TermDemand demand = new TermDemand();
   private final Deadline lifetime = Deadline.createUnlimited();
   private final WorkAccount workAccount;
   private final Thread thread;
 
-  /** Keeps the terms in a temporary file in {@code directory}. */
+  /** Keeps the terms in temporary files in {@code directory}. */
   public RowTermStore(Gateway gateway, Path directory) {
+    this(gateway, directory, () -> DerivedFiles.getSpareBytes(directory));
+  }
+
+  /** Like the other form, with another source of {@link DerivedFiles#getSpareBytes}. */
+  public RowTermStore(Gateway gateway, Path directory, LongSupplier spareDiskBytes) {
     rowTerms = gateway.getTermResolver().getRowTerms();
     workAccount = gateway.getBackgroundScheduler().getAccount(WorkClass.ROW_TERMS);
-    file = new PageFile(directory);
-    extents = new ExtentTable(file);
+
     // A background thread could be preempted for long while it holds a lock that replies need.
     thread =
         ThreadClass.REQUEST
             .createDaemonFactory("row-terms-")
-            .newThread(() -> maintainUntilClosed(gateway));
+            .newThread(() -> maintainUntilClosed(gateway, directory, spareDiskBytes));
     thread.start();
   }
 
@@ -81,11 +86,11 @@ public final class RowTermStore implements AutoCloseable {
     Uninterruptibles.joinUninterruptibly(thread);
   }
 
-  private void maintainUntilClosed(Gateway gateway) {
-    try (file;
-        MemoryAccount memory = gateway.getMemory().getSystemAccount().openChild("row terms")) {
+  private void maintainUntilClosed(Gateway gateway, Path directory, LongSupplier spareDiskBytes) {
+    try (MemoryAccount memory = gateway.getMemory().getSystemAccount().openChild("row terms")) {
       ExtentMaintainer maintainer =
-          new ExtentMaintainer(gateway, file, extents, compressor, demand, memory, lifetime);
+          new ExtentMaintainer(
+              gateway, directory, spareDiskBytes, extents, demand, memory, lifetime);
       for (long stepCount = 0; ; stepCount++) {
         if (stepCount % STEPS_PER_FETCH == 0) {
           rowTerms.loadRecentTerms(demand.takeMissingIds());
@@ -94,8 +99,8 @@ public final class RowTermStore implements AutoCloseable {
       }
     } catch (InterruptedException closed) {
       Thread.currentThread().interrupt();
-    } catch (IOException failure) {
-      LOGGER.debug("cannot close the file of row terms", failure);
+    } finally {
+      extents.evictExtents(0);
     }
   }
 
@@ -103,7 +108,8 @@ public final class RowTermStore implements AutoCloseable {
   private Duration buildExtents(ExtentMaintainer maintainer) throws InterruptedException {
     try {
       long endNanos = System.nanoTime() + INTERVAL.toNanos();
-      boolean hasWork = demand.hasRecentRequest();
+      maintainer.removeExtents();
+      boolean hasWork = demand.hasMissedKey();
       while (hasWork) {
         long startNanos = System.nanoTime();
         long delayNanos = workAccount.getDelayNanos();
@@ -131,7 +137,10 @@ public final class RowTermStore implements AutoCloseable {
     private final LongArrayList ids = new LongArrayList();
     private final TermBatchBuilder terms = new TermBatchBuilder(8, 256);
     private @Nullable TermPage page;
-    private int pageNumber = -1;
+    private int pageIndex = -1;
+    private @Nullable Extent lastExtent;
+    private @Nullable Key missedKey;
+    private int missCount;
 
     /** Adds the term of {@code rowId}, which is the subject or object of the row {@code key}. */
     public void addTerm(Key key, long rowId) {
@@ -141,38 +150,56 @@ public final class RowTermStore implements AutoCloseable {
           || !requestedIds.add(id)) {
         return;
       }
-      Extent extent = extents.findExtent(key);
+      Extent extent = findExtent(key);
       if (extent == null) {
-        demand.addUncoveredKey(key);
+        sampleMiss(key);
         return;
       }
-      byte[] encoded = readPage(extent.findPageNumber(key)).findTerm(id);
+      byte[] encoded = readPage(extent, key).findTerm(id);
       int length =
           encoded == null
               ? rowTerms.copyRecentTerm(id, terms)
-              : encoded.length == 0 ? 0 : compressor.decodeTerm(encoded, terms);
+              : encoded.length == 0 ? 0 : extent.decoder().decodeTerm(encoded, terms);
       if (length > 0) {
         ids.add(id);
         terms.finishTerm();
       } else if (length < 0 && demand.addMissingId(id)) {
         extent.missCount().incrementAndGet();
+        sampleMiss(key);
       }
     }
 
     public RowTerms.Attachment buildAttachment() {
-      if (!requestedIds.isEmpty()) {
-        demand.recordRequest();
+      if (missedKey != null) {
+        demand.addMissedKey(missedKey, findExtent(missedKey) != null);
       }
       return ids.isEmpty()
           ? RowTerms.Attachment.EMPTY
           : new RowTerms.Attachment(ids.toLongArray(), terms.build());
     }
 
-    private TermPage readPage(int newPageNumber) {
+    /** Keeps each missed key of the reply with the same probability. */
+    private void sampleMiss(Key key) {
+      if (ThreadLocalRandom.current().nextInt(++missCount) == 0) {
+        missedKey = key;
+      }
+    }
+
+    private @Nullable Extent findExtent(Key key) {
+      if (lastExtent == null || !lastExtent.interval().contains(key)) {
+        lastExtent = extents.findExtent(key);
+        pageIndex = -1;
+      }
+      return lastExtent;
+    }
+
+    private TermPage readPage(Extent extent, Key key) {
       page = page == null ? new TermPage() : page;
-      if (newPageNumber != pageNumber) {
-        pageNumber = newPageNumber;
-        file.readPage(pageNumber, page);
+      int newPageIndex = extent.findPageIndex(key);
+      if (newPageIndex != pageIndex) {
+        pageIndex = newPageIndex;
+        extent.readCount().incrementAndGet();
+        extent.file().readPage(pageIndex, page);
       }
       return page;
     }

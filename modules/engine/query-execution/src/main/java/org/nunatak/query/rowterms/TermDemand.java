@@ -2,30 +2,20 @@ package org.nunatak.query.rowterms;
 
 import com.google.common.collect.EvictingQueue;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import java.time.Duration;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.storage.key.Key;
 
-/** What recent replies have asked of the row terms, and lacked. Thread-safe. */
+/** The row terms that recent replies have lacked. Thread-safe. */
 final class TermDemand {
-  private static final long LIFETIME_NANOS = Duration.ofMinutes(1).toNanos();
-  private static final int MAX_MISSING_ID_COUNT = 4096;
-  private static final int MAX_UNCOVERED_KEY_COUNT = 64;
 
-  private volatile long expiryNanos = System.nanoTime();
+  private static final int MAX_MISSING_ID_COUNT = 4096;
+  private static final int MAX_MISSED_KEY_COUNT = 256;
 
   // Guarded by this.
   private final LongOpenHashSet missingIds = new LongOpenHashSet();
-  private final Queue<Key> uncoveredKeys = EvictingQueue.create(MAX_UNCOVERED_KEY_COUNT);
-
-  void recordRequest() {
-    expiryNanos = System.nanoTime() + LIFETIME_NANOS;
-  }
-
-  boolean hasRecentRequest() {
-    return System.nanoTime() - expiryNanos < 0;
-  }
+  private final Queue<Key> missedKeys = EvictingQueue.create(MAX_MISSED_KEY_COUNT);
+  private long uncoveredReplyCount;
 
   /** Records a term that its page lacks, and returns false if it is already to be fetched. */
   synchronized boolean addMissingId(long id) {
@@ -38,12 +28,21 @@ final class TermDemand {
     return ids;
   }
 
-  /** Records the key of a row that has no page. */
-  synchronized void addUncoveredKey(Key key) {
-    uncoveredKeys.add(key);
+  /** Records the key of a row whose term a reply lacks, and whether an extent covers it. */
+  synchronized void addMissedKey(Key key, boolean isCovered) {
+    missedKeys.add(key);
+    uncoveredReplyCount += isCovered ? 0 : 1;
   }
 
-  synchronized @Nullable Key pollUncoveredKey() {
-    return uncoveredKeys.poll();
+  synchronized @Nullable Key pollMissedKey() {
+    return missedKeys.poll();
+  }
+
+  synchronized boolean hasMissedKey() {
+    return !missedKeys.isEmpty();
+  }
+
+  synchronized long getUncoveredReplyCount() {
+    return uncoveredReplyCount;
   }
 }

@@ -40,12 +40,16 @@ final class TermPage {
     return page.putInt(0, computeChecksum(page)).clear();
   }
 
-  /** Copies the page at {@code offset}. One that is damaged or being overwritten reads as empty. */
+  /** Copies the page at {@code offset}. A damaged one reads as empty. */
   void copyFrom(MemorySegment memory, long offset) {
     MemorySegment.copy(memory, ValueLayout.JAVA_BYTE, offset, buffer.array(), 0, PAGE_BYTES);
     if (buffer.getInt(0) != computeChecksum(buffer)) {
-      buffer.putChar(Integer.BYTES, (char) 0);
+      removeTerms();
     }
+  }
+
+  void removeTerms() {
+    buffer.putChar(Integer.BYTES, (char) 0);
   }
 
   int getCount() {

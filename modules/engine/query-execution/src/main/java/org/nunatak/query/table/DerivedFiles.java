@@ -1,5 +1,6 @@
 package org.nunatak.query.table;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -17,12 +18,20 @@ public final class DerivedFiles {
 
   /** Throws if the disk of {@code directory} has no room for derived data. */
   public static void checkFreeSpace(Path directory) throws IOException {
-    Files.createDirectories(directory);
-    if (directory.toFile().getUsableSpace()
-        < Math.min(
-            MAX_RESERVED_BYTES, directory.toFile().getTotalSpace() / RESERVED_DISK_DIVISOR)) {
+    if (getSpareBytes(directory) < 0) {
       throw new IOException("the disk of %s is nearly full".formatted(directory));
     }
+  }
+
+  /**
+   * Returns the free bytes on the disk of {@code directory} less the reserve, which may be
+   * negative.
+   */
+  public static long getSpareBytes(Path directory) {
+    File file = directory.toFile();
+    var _ = file.mkdirs();
+    return file.getUsableSpace()
+        - Math.min(MAX_RESERVED_BYTES, file.getTotalSpace() / RESERVED_DISK_DIVISOR);
   }
 
   /** Creates a file that exists until it is closed and unmapped. */

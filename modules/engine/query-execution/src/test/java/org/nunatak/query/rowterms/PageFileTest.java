@@ -10,27 +10,31 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class PageFileTest {
   @Test
-  void pagesRoundTripAndFreedOnesAreReused(@TempDir Path directory) throws IOException {
+  void pagesRoundTripUntilTheFileIsClosed(@TempDir Path directory) throws IOException {
     Random random = new Random(1);
-    try (PageFile file = new PageFile(directory)) {
-      for (int iteration = 0; iteration < 200; iteration++) {
-        Long2ObjectMap<byte[]> expected = generateTerms(random);
-        int[] pageNumbers = file.writePages(List.of(TermPage.encodeTerms(expected)));
-        assertThat(pageNumbers).containsExactly(0);
-        TermPage page = new TermPage();
-        file.readPage(0, page);
-        assertThat(page.getCount()).isEqualTo(expected.size());
-        for (long id = 0; id <= 500; id++) {
-          assertThat(page.findTerm(id)).isEqualTo(expected.get(id));
-        }
-        file.freePages(pageNumbers);
+    List<Long2ObjectMap<byte[]>> pages =
+        Stream.generate(() -> generateTerms(random)).limit(200).toList();
+    PageFile file = new PageFile(directory, pages.stream().map(TermPage::encodeTerms).toList());
+    TermPage page = new TermPage();
+    for (int index = 0; index < pages.size(); index++) {
+      Long2ObjectMap<byte[]> expected = pages.get(index);
+      file.readPage(index, page);
+      assertThat(page.getCount()).isEqualTo(expected.size());
+      for (long id = 0; id <= 500; id++) {
+        assertThat(page.findTerm(id)).isEqualTo(expected.get(id));
       }
     }
+
+    file.close();
+
+    file.readPage(0, page);
+    assertThat(page.getCount()).isZero();
   }
 
   @Test
