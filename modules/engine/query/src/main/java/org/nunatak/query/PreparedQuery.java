@@ -24,6 +24,8 @@ public final class PreparedQuery {
   /** The IDs of the constants, once all are in the store. An ID never changes; absence can. */
   private volatile long @Nullable [] fixedIds;
 
+  private volatile boolean hasLookedUpFixedTerms;
+
   PreparedQuery(
       QueryAlgebra algebra,
       Statistics statistics,
@@ -66,10 +68,16 @@ public final class PreparedQuery {
     long[] ids = fixedIds;
     if (ids == null) {
       ids = terms.resolveTerms(fixedTerms);
+      hasLookedUpFixedTerms = true;
       if (Arrays.stream(ids).noneMatch(TermIds::isLocal)) {
         fixedIds = ids;
       }
     }
     return Longs.concat(parameterIds, ids);
+  }
+
+  /** Returns the constants that are no parameters, until a run has looked them up. */
+  public TermBatch getUnresolvedTerms() {
+    return hasLookedUpFixedTerms ? TermBatch.EMPTY : fixedTerms;
   }
 }

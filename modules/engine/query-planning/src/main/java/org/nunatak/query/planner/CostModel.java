@@ -84,7 +84,7 @@ final class CostModel {
   }
 
   double estimateGraphCount() {
-    return measurements.getValue(Statistics::getGraphCount);
+    return measurements.getGraphCount();
   }
 
   /** Estimates the matches of {@code quad} for one row of {@code input}. */

@@ -19,7 +19,7 @@ final class GraphCounter {
   private static final int MAX_SAMPLE_COUNT = 4;
 
   /** The estimate if the samples do not find all graphs. */
-  private static final int ASSUMED_GRAPH_COUNT = 1000;
+  static final int ASSUMED_GRAPH_COUNT = 1000;
 
   private GraphCounter() {}
 

@@ -52,6 +52,17 @@ final class Measurements {
     return values.get(nextIndex++);
   }
 
+  /** Returns the number of named graphs. A guess is high, so that no plan visits each of many. */
+  double getGraphCount() {
+    return getValue((_, measured) -> {
+      if (deferred == null || statistics.hasGraphCount()) {
+        return statistics.getGraphCount(measured);
+      }
+      deferred.add(statistics::getGraphCount);
+      return GraphCounter.ASSUMED_GRAPH_COUNT;
+    });
+  }
+
   /**
    * Returns the share of the rows of {@code target} that match a value of {@code origin}, or any.
    */

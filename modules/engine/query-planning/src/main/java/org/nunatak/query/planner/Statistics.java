@@ -40,6 +40,7 @@ public final class Statistics {
 
   private static final Duration MIN_LIFETIME = Duration.ofMinutes(10);
   private static final int LIFETIME_SPREAD = 6;
+  private static final TriplePattern ALL_STATEMENTS = new TriplePattern(0, 0, 0);
 
   /** The matches assumed in a sample that has none. */
   private static final double MIN_SAMPLE_MATCH_COUNT = 0.3;
@@ -342,12 +343,18 @@ public final class Statistics {
         });
   }
 
+  boolean hasGraphCount() {
+    long rowCount = rowCounts.findRowCount(getKeys(ALL_STATEMENTS));
+    return rowCount >= 0
+        && distinctCounts.findValue(
+                new Column(ALL_STATEMENTS, getSizeClass(rowCount), AccessPath.NO_POSITION))
+            != null;
+  }
+
   /** Estimates the number of named graphs; at least 1. */
   double getGraphCount(StatementSource source) {
-    TriplePattern everything = new TriplePattern(0, 0, 0);
     return distinctCounts.getValue(
-        new Column(
-            everything, getSizeClass(getRowCount(source, everything)), AccessPath.NO_POSITION),
+        createColumn(source, ALL_STATEMENTS, AccessPath.NO_POSITION),
         () -> (double) GraphCounter.estimateGraphCount(source));
   }
 

@@ -10,7 +10,6 @@ import org.apache.jena.query.Query;
 import org.apache.jena.sparql.algebra.Op;
 import org.apache.jena.sparql.algebra.op.OpSlice;
 import org.apache.jena.sparql.core.Var;
-import org.nunatak.protocol.TermShards;
 import org.nunatak.query.PreparedQuery;
 import org.nunatak.query.QueryEngine;
 import org.nunatak.query.ResultSink;
@@ -23,6 +22,7 @@ import org.nunatak.sparql.results.ResultWriters;
 import org.nunatak.sparql.results.RowWriter;
 import org.nunatak.sparql.syntax.QuerySyntax;
 import org.nunatak.term.TermBatch;
+import org.nunatak.term.TermBatchBuilder;
 
 /** A compiled query, shared by all queries that differ only in their parameters. Thread-safe. */
 public final class QueryShape {
@@ -87,9 +87,20 @@ public final class QueryShape {
     return form;
   }
 
-  /** Returns those of {@code parameters} that {@link #bindParameters} looks up in the store. */
+  /**
+   * Returns those of {@code parameters} that a run looks up, and before the first run the other
+   * constants.
+   */
   public TermBatch selectResolvedParameters(TermBatch parameters) {
-    return TermShards.select(parameters, resolvedParameterIndexes);
+    TermBatchBuilder terms = new TermBatchBuilder(parameters.getCount(), parameters.getByteCount());
+    for (int index : resolvedParameterIndexes) {
+      terms.addTerm(parameters, index);
+    }
+    TermBatch fixedTerms = plan.getUnresolvedTerms();
+    for (int index = 0; index < fixedTerms.getCount(); index++) {
+      terms.addTerm(fixedTerms, index);
+    }
+    return terms.buildView();
   }
 
   public Evaluation bindParameters(Evaluation evaluation, TermBatch parameters) {
