@@ -65,6 +65,25 @@ That taxonomy lay in one replica group. For one that does not, each node remembe
 ancestors at once. These hints only select keys to read at the snapshot, so they need no invalidation. A test shows one round for a
 repeated walk across three groups; their gain was not measured alone.
 
+## Other shapes
+
+We then counted 21 shapes that `bench` lacks, on 24 nodes with a taxonomy of 31 levels in one replica group. Rounds for statements; calls, as means of 10 queries with new keys:
+
+| Shape | Before | After | Cause |
+|---|---|---|---|
+| Ancestors over `(p\|q)+` | 33; 34 | 2; 2 | Only an edge of one lookup had a star. Replicas now follow all of its predicates |
+| Lowest common ancestor | 16; 17 | 3.4; 3.4 | Only the preferred direction of a search had a star |
+| Ancestors under `GRAPH ?g` | 3; 6 | 2; 3 | Listing graphs read whole pages. Replicas now send one row per graph |
+| `DESCRIBE <s>` | 2; 4 | 1; 1 | The default and the named graphs read the same keys, and literals were looked up as subjects |
+| `<s> ?p ?o . ?o ?q ?v` | 2; 4 | 2; 2.7 | Literals likewise. The keys differed between these two runs |
+| Ancestors with labels; `<s> ?p ?o`; `?s ?p <o>` | 1; 1 | 1; 1 | The last also takes 0.6 rounds to decode |
+
+The first plan with `GRAPH ?g` spent two rounds on counting graphs, which is now deferred like a join size. The predicates of a new query are looked up with its other constants, during the snapshot's round.
+Branches of a `UNION` still read one after another, and a variable predicate forwards nothing.
+
+After a late forwarded reply, the coordinator would mostly ask the same replica again, since both choose by zone, and wait a second hedge delay. Announcements now name their replica, which
+then counts as lagging for half a second. That follows from the code, and was not timed.
+
 ## Roofline
 
 A query with k dependent steps on other nodes needs at least (k + 1) / 2 rounds. With k = 2.96 that is 1.98, against 2.07 measured.

@@ -83,7 +83,7 @@ public final class PeerHealth {
     return peer.getPendingRequestCount()
         + (isSparedAfterStart(nodeId, peer.getUptime()) ? SLOW_START_PENALTY : 0)
         + SLOWNESS_PENALTY * Math.max(0, latencyRatio - SLOW_READ_RATIO)
-        + (laggingNodeIds.contains(nodeId) ? LAG_PENALTY : 0)
+        + (laggingNodeIds.contains(nodeId) || peer.hasRecentLateReply(nowNanos) ? LAG_PENALTY : 0)
         + (peer.hasRecentFailure(nowNanos) || !peer.isConnected() ? FAILURE_PENALTY : 0)
         + (isUnresponsive(nodeId) ? UNRESPONSIVENESS_PENALTY : 0);
   }

@@ -22,6 +22,7 @@ public final class PeerState {
   private long readLatencyTimeNanos;
   private long lastAnswerNanos;
   private long failureExpiryNanos;
+  private long latenessExpiryNanos;
   private boolean isPingUnanswered;
   private long firstPingNanos;
   private long lastPingNanos;
@@ -35,6 +36,7 @@ public final class PeerState {
     readLatencyTimeNanos = nowNanos;
     lastAnswerNanos = nowNanos;
     failureExpiryNanos = nowNanos;
+    latenessExpiryNanos = nowNanos;
     lastPingNanos = nowNanos;
     startNanos = nowNanos - Long.MAX_VALUE / 2;
   }
@@ -54,6 +56,15 @@ public final class PeerState {
     if (isCausedByPeer) {
       failureExpiryNanos = nanoClock.getAsLong() + FAILURE_MEMORY_NANOS;
     }
+  }
+
+  /** Records that a reply to a one-way request has not arrived within the hedge delay. */
+  public synchronized void recordLateReply() {
+    latenessExpiryNanos = nanoClock.getAsLong() + FAILURE_MEMORY_NANOS;
+  }
+
+  synchronized boolean hasRecentLateReply(long nowNanos) {
+    return nowNanos - latenessExpiryNanos < 0;
   }
 
   public synchronized boolean hasAnsweredSince(long timeNanos) {

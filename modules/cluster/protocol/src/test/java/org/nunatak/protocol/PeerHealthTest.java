@@ -36,6 +36,16 @@ class PeerHealthTest {
   }
 
   @Test
+  void aLateReplyCostsLessThanAFailureAndIsForgotten() {
+    peer.recordLateReply();
+    health.getPeer(2).recordRequest();
+    health.getPeer(2).recordFailure(true);
+    assertThat(health.getReadCost(1)).isPositive().isLessThan(health.getReadCost(2));
+    advanceMillis(500);
+    assertThat(health.getReadCost(1)).isZero();
+  }
+
+  @Test
   void aRestartedPeerIsSparedForAFallingShareOfTheTime() {
     peer.recordUptime(0);
     for (int expectedPercent : new int[] {100, 66, 33, 0}) {

@@ -9,8 +9,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.apache.jena.graph.Node;
 import org.apache.jena.graph.NodeFactory;
 import org.apache.jena.query.Query;
@@ -24,7 +26,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.read.RoundTrace;
+import org.nunatak.query.rowterms.RowTermStore;
+import org.nunatak.storage.key.Key;
+import org.nunatak.term.TermBatch;
 
 /** Short queries on a cluster of three replica groups, whose paths cross many ranges. */
 class RemoteReadTest {
@@ -75,6 +81,11 @@ class RemoteReadTest {
         "SELECT * { %s :parent* ?a OPTIONAL { ?a :next ?b . ?b :label ?label } }",
         "SELECT * { %s :next ?b . ?b :parent+ ?a . ?a :parent ?c }",
         "SELECT * { ?a :parent* %s . ?a :label ?label }",
+        "SELECT * { %s (:parent|:type)+ ?a . ?a :label ?label }",
+        "SELECT * { %s (:parent|:label|:absent)* ?a }",
+        "SELECT * { %s (:parent/:next)+ ?a . ?a :parent ?b }",
+        "SELECT * { %s (:parent/^:next)* ?a }",
+        "SELECT * { %s :parent* ?a . :item9000 :parent* ?a }",
         "SELECT * { %s ^:next* ?a . ?a :label ?label }",
         "SELECT * { ?a ^:parent+ %s . ?a :label ?label }",
         "SELECT * { %1$s :next* ?a . ?a :parent+ :item2 . %1$s :label ?label }",
@@ -105,6 +116,8 @@ class RemoteReadTest {
         "SELECT DISTINCT ?c { GRAPH ?g { ?s :class ?c } }",
         "SELECT DISTINCT ?c { GRAPH :item1 { ?s :class ?c } }",
         "SELECT DISTINCT ?p { ?s ?p ?o }",
+        "SELECT * { GRAPH ?g {} }",
+        "SELECT * { VALUES ?g { :item1 :item7 } GRAPH ?g {} }",
         "SELECT (COUNT(DISTINCT ?p) AS ?n) { ?s ?p ?o }",
         "SELECT (COUNT(DISTINCT ?o) AS ?n) { ?s ?p ?o }",
         "SELECT DISTINCT ?o { ?s :parent ?o }",
@@ -152,6 +165,8 @@ class RemoteReadTest {
         "SELECT * { :item%d :parent ?a . GRAPH ?g { ?a :class ?c } ?c :label ?label }",
         "SELECT * { :item%d :parent ?a . GRAPH :item1 { ?a :class+ ?c } }",
         "SELECT * { :item%d :type ?c . GRAPH :item1 { ?a :class ?c } }",
+        "SELECT * { { :item%1$d ?p ?a } UNION { GRAPH ?g { :item%1$d ?p ?a } } UNION { :item5 ?p ?a } }",
+        "SELECT * { :item%d ?p ?a OPTIONAL { ?a :label ?b } }",
         "SELECT * { :item%d ?p ?a . ?a ?q ?b }"
       })
   void chainsOfLookupsAgreeWithJena(String template) {
@@ -173,11 +188,73 @@ class RemoteReadTest {
         .isLessThanOrEqualTo(forwarded.callCount() / 2.0);
   }
 
-  @Test
-  void aRepeatedWalkUpAHierarchyTakesOneRound() {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"SELECT * { :item%d :parent+ ?a }", "SELECT * { :item%d (:parent|:class)+ ?a }"})
+  void aRepeatedWalkUpAHierarchyTakesOneRound(String template) {
     for (int index = ITEM_COUNT - 1; index > 0; index -= 1_500) {
-      assertThat(countStatementRounds("SELECT * { :item%d :parent+ ?a }".formatted(index)))
-          .isLessThanOrEqualTo(1);
+      assertThat(countStatementRounds(template.formatted(index))).isLessThanOrEqualTo(1);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT * { { :item%1$d ?p ?a } UNION { GRAPH ?g { :item%1$d ?p ?a } } }",
+        "SELECT * { :item%d :label ?a OPTIONAL { ?a ?p ?b } }",
+        "SELECT * { GRAPH ?g {} }"
+      })
+  void takesNoSecondRound(String template) {
+    for (int index = ITEM_COUNT - 1; index > 0; index -= 3_000) {
+      assertThat(countStatementRounds(template.formatted(index))).isLessThanOrEqualTo(1);
+    }
+  }
+
+  @Test
+  void rowTermsAreBuiltWhereTheyAreReadAndYieldToAFullDisk(@TempDir Path directory)
+      throws InterruptedException {
+    Gateway first = cluster.getNodes().getGateway(0);
+    long[] ids =
+        first
+            .getDictionary()
+            .internTerms(
+                TermBatch.fromNodes(
+                    List.of(createItem(7), SocialGraph.createIri("comment"), createComment(7))));
+    Key key = new Key(ids[0], ids[1], ids[2], 0);
+    AtomicLong spareBytes = new AtomicLong(1L << 30);
+    List<RowTermStore> stores =
+        IntStream.range(0, cluster.getEngines().size())
+            .mapToObj(index ->
+                new RowTermStore(cluster.getNodes().getGateway(index), directory, spareBytes::get))
+            .toList();
+    try {
+      assertThat(waitForAttachedTerms(stores, key, 1)).containsExactly(createComment(7));
+      spareBytes.set(-1L << 30);
+      assertThat(waitForAttachedTerms(stores, key, 0)).isEmpty();
+    } finally {
+      stores.forEach(RowTermStore::close);
+    }
+  }
+
+  /** Returns the distinct terms that {@code stores} attach for the object of {@code key}. */
+  private static List<Node> waitForAttachedTerms(
+      List<RowTermStore> stores, Key key, int expectedCount) throws InterruptedException {
+    for (int attempt = 0; ; attempt++) {
+      List<Node> terms =
+          stores.stream()
+              .map(store -> {
+                RowTermStore.AttachmentBuilder attachment = store.startAttachment();
+                attachment.addTerm(key, key.third());
+                return attachment.buildAttachment().terms();
+              })
+              .filter(batch -> batch.getCount() > 0)
+              .map(batch -> batch.getNode(0))
+              .distinct()
+              .toList();
+      if (terms.size() == expectedCount || attempt == 600) {
+        return terms;
+      }
+      Thread.sleep(100);
     }
   }
 

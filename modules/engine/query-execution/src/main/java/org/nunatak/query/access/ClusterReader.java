@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.read.RoundTrace;
 import org.nunatak.protocol.Keyspace;
@@ -149,8 +150,7 @@ final class ClusterReader implements RowReader {
     for (int column = 0; column < columns.length; column++) {
       columnMask |= columns[column] == null ? 0 : 1 << column;
     }
-    List<SpanResult<Page>> results =
-        requestPages(prefixes, selectSpans(), columnMask, star.withoutSuccessors(), false);
+    List<SpanResult<Page>> results = readOrReusePages(selectSpans(), columnMask);
     ArrayDeque<Piece> newPieces = new ArrayDeque<>();
     int next = 0;
     for (Piece piece : pieces) {
@@ -166,6 +166,19 @@ final class ClusterReader implements RowReader {
       }
     }
     pieces = newPieces;
+  }
+
+  /** Patterns that describe the same subjects in different graphs read the same keys. */
+  private List<SpanResult<Page>> readOrReusePages(List<Span> spans, int columnMask) {
+    Supplier<List<SpanResult<Page>>> read =
+        () -> requestPages(prefixes, spans, columnMask, star.withoutSuccessors(), false);
+    return order == IndexOrder.SPO
+            && prefixes.length() == 1
+            && prefixes.count() <= MAX_PAGED_LOCAL_PREFIX_COUNT
+            && runFilter == null
+            && pageRowLimit == FIRST_PAGE_ROW_COUNT
+        ? source.getLastSubjectRead().getPages(prefixes, spans, columnMask, read)
+        : read.get();
   }
 
   /** Returns whether a read of {@code probes} would use a local cursor, and no pages. */

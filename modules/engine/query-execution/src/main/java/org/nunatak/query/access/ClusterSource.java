@@ -42,6 +42,7 @@ public final class ClusterSource implements StatementSource {
   private final RangeMap rangeMap;
   private final Deadline deadline;
   private final Supplier<QueryStars> stars;
+  private final LastSubjectRead lastSubjectRead = new LastSubjectRead();
   private final AtomicLong messageCount = new AtomicLong();
 
   /** The answer for one span. */
@@ -100,6 +101,10 @@ public final class ClusterSource implements StatementSource {
   private RowReader openRemoteStarReader(IndexOrder order, Star star) {
     ClusterReader reader = new ClusterReader(this, order, star);
     return new StarReader(this, reader, order, star);
+  }
+
+  LastSubjectRead getLastSubjectRead() {
+    return lastSubjectRead;
   }
 
   QueryStars getStars() {
@@ -213,12 +218,19 @@ public final class ClusterSource implements StatementSource {
   }
 
   /**
-   * Returns the keys of the prefixes from {@code firstIndex} on, as one span per range and copy.
+   * Returns the keys of the prefixes from {@code firstIndex} on, as one span per range and copy. It
+   * may omit prefixes that no statement can have.
    */
   List<Span> coverPrefixes(Keyspace keyspace, Prefixes prefixes, int firstIndex) {
     List<Span> spans = new ArrayList<>();
     Key position = Key.MIN;
     for (int index = firstIndex; index < prefixes.count(); ) {
+      if (keyspace == Keyspace.SPO
+          && prefixes.length() > 0
+          && !Star.canBeSubject(prefixes.columns()[0][index])) {
+        index++;
+        continue;
+      }
       Key start = Comparators.max(position, prefixes.getStart(index));
       position =
           Comparators.min(

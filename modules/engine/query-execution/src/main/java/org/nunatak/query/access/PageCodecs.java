@@ -168,7 +168,7 @@ final class PageCodecs {
 
   private static void writeStar(Star star, ByteWriter output) {
     output.writeLongs(star.predicates());
-    output.writeVarLong(star.followedPredicate());
+    output.writeLongs(star.followedPredicates());
     output.writeByte(star.decodesNodes() ? 1 : 0);
     output.writeLongs(star.decodedPredicates());
     output.writeVarLong(star.links().size());
@@ -182,7 +182,7 @@ final class PageCodecs {
   private static Star readStar(ByteReader input) {
     return new Star(
         input.readLongs(),
-        input.readVarLong(),
+        input.readLongs(),
         input.readByte() != 0,
         input.readLongs(),
         readList(
@@ -215,6 +215,7 @@ final class PageCodecs {
     output.writeVarLong(pages.announcements().size());
     for (Announcement announcement : pages.announcements()) {
       output.writeSignedVarLong(announcement.ticket());
+      output.writeSignedVarLong(announcement.replicaId());
       output.writeByte(announcement.order().ordinal());
       output.writeLongs(announcement.predicates());
       output.writeLongs(announcement.nodes());
@@ -242,6 +243,7 @@ final class PageCodecs {
             input,
             () ->
                 new Announcement(
+                    input.readSignedVarLong(),
                     input.readSignedVarLong(),
                     ORDERS.get(input.readByte()),
                     input.readLongs(),

@@ -114,7 +114,7 @@ final class PageRead {
   /** {@code hasAllTargets} is false if other replicas have a part of the same step. */
   private void readSuccessors(
       StarTargets targets, LongOpenHashSet visitedNodes, boolean hasAllTargets) {
-    if (targets.star.followedPredicate() != Star.NO_PREDICATE) {
+    if (targets.star.isPath()) {
       LongArrayList remoteNodes = new LongArrayList();
       for (long[] nodes = targets.takePathNodes(visitedNodes);
           nodes.length > 0;

@@ -22,7 +22,11 @@ final class PathHints {
   private static final int MAX_HINTED_NODE_COUNT = 128;
   private static final long ENTRY_BYTES = 48;
 
-  private record Source(long node, long predicate) {}
+  private record Source(long node, int predicateHash) {
+    Source(long node, Star star) {
+      this(node, Arrays.hashCode(star.followedPredicates()));
+    }
+  }
 
   private final AccountedCache<Source, long[]> targetsBySource;
 
@@ -36,13 +40,11 @@ final class PathHints {
   }
 
   static boolean isApplicable(IndexOrder order, Star star, int nodeCount) {
-    return order == IndexOrder.SPO
-        && star.followedPredicate() != Star.NO_PREDICATE
-        && nodeCount <= MAX_HINTED_NODE_COUNT;
+    return order == IndexOrder.SPO && star.isPath() && nodeCount <= MAX_HINTED_NODE_COUNT;
   }
 
-  void recordEdges(long node, long predicate, long[] targets) {
-    Source source = new Source(node, predicate);
+  void recordEdges(long node, Star star, long[] targets) {
+    Source source = new Source(node, star);
     if (targets.length == 0 || targets.length > MAX_TARGET_COUNT) {
       targetsBySource.removeValue(source);
     } else if (!Arrays.equals(targetsBySource.findValue(source), targets)) {
@@ -58,8 +60,7 @@ final class PathHints {
     LongOpenHashSet visitedNodes = new LongOpenHashSet(nodes);
     LongArrayList queue = new LongArrayList(nodes);
     for (int index = 0; index < queue.size() && queue.size() < MAX_HINTED_NODE_COUNT; index++) {
-      long[] targets =
-          targetsBySource.findValue(new Source(queue.getLong(index), star.followedPredicate()));
+      long[] targets = targetsBySource.findValue(new Source(queue.getLong(index), star));
       for (long target : targets == null ? Buffers.NO_LONGS : targets) {
         if (visitedNodes.add(target)) {
           queue.add(target);

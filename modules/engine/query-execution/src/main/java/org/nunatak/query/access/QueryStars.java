@@ -108,15 +108,21 @@ final class QueryStars implements ForwardedReads.Mailbox<Pages> {
 
   /** Waits briefly for the announced rows of the sorted {@code nodes}; false if there are none. */
   boolean awaitAnnouncedRows(IndexOrder order, long predicate, long[] nodes) {
-    List<CountDownLatch> arrivals = findArrivals(order, predicate, nodes);
-    if (arrivals.isEmpty()) {
+    List<Announcement> awaited = findAnnouncements(order, predicate);
+    awaited.removeIf(announcement ->
+        Arrays.stream(announcement.nodes()).allMatch(node -> Arrays.binarySearch(nodes, node) < 0));
+    if (awaited.isEmpty()) {
       return false;
     }
-    long endNanos = System.nanoTime() + operations.forwarder.getReads().getReplyTimeout().toNanos();
-    for (CountDownLatch arrival : arrivals) {
-      if (!hasTimedOut
-          && !Uninterruptibles.awaitUninterruptibly(
-              arrival, Duration.ofNanos(endNanos - System.nanoTime()))) {
+    long endNanos =
+        System.nanoTime()
+            + (hasTimedOut ? 0 : operations.forwarder.getReads().getReplyTimeout().toNanos());
+    for (Announcement announcement : awaited) {
+      if (!Uninterruptibles.awaitUninterruptibly(
+          getArrival(announcement.ticket()), Duration.ofNanos(endNanos - System.nanoTime()))) {
+        if (!hasTimedOut) {
+          operations.forwarder.recordLateReply(announcement.replicaId());
+        }
         hasTimedOut = true;
       }
     }
@@ -130,17 +136,6 @@ final class QueryStars implements ForwardedReads.Mailbox<Pages> {
     RoundTrace.recordArrival(
         StarForwarder.METHOD_NAME, arrivalHop, announcements.size() - tracedCallCount);
     tracedCallCount = announcements.size();
-  }
-
-  private List<CountDownLatch> findArrivals(IndexOrder order, long predicate, long[] nodes) {
-    List<CountDownLatch> arrivals = new ArrayList<>();
-    for (Announcement announcement : findAnnouncements(order, predicate)) {
-      if (Arrays.stream(announcement.nodes())
-          .anyMatch(node -> Arrays.binarySearch(nodes, node) >= 0)) {
-        arrivals.add(getArrival(announcement.ticket()));
-      }
-    }
-    return arrivals;
   }
 
   private synchronized List<Announcement> findAnnouncements(IndexOrder order, long predicate) {

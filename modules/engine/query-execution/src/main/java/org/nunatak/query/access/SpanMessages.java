@@ -114,7 +114,8 @@ final class SpanMessages {
   record Level(IndexOrder order, long[] predicates, long[] nodes, Page page) {}
 
   /** Says that the reply with {@code ticket} is expected to hold such a {@link Level}. */
-  record Announcement(long ticket, IndexOrder order, long[] predicates, long[] nodes) {}
+  record Announcement(
+      long ticket, long replicaId, IndexOrder order, long[] predicates, long[] nodes) {}
 
   /**
    * One page per span, the rows of later lookups that the replica has read or forwarded, and terms.

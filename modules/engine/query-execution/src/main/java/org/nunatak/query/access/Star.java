@@ -9,14 +9,15 @@ import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.Span;
 import org.nunatak.query.table.Buffers;
 import org.nunatak.storage.key.IndexOrder;
+import org.nunatak.term.TermIds;
 
 /**
  * What a plan reads about the nodes that one lookup starts from, so that one reply can hold it all.
  * In a plan the predicates are operands, and in a request they are IDs.
  *
  * @param predicates the sorted, distinct predicates that this lookup and later ones read
- * @param followedPredicate a predicate whose targets are looked up in turn, as in a property path,
- *     or {@link #NO_PREDICATE}
+ * @param followedPredicates the predicates whose targets are looked up in turn, as in a property
+ *     path
  * @param decodesNodes whether the result holds the nodes
  * @param decodedPredicates the sorted predicates whose targets the result holds. Literals are
  *     assumed to be decoded in any case
@@ -24,7 +25,7 @@ import org.nunatak.storage.key.IndexOrder;
  */
 public record Star(
     long[] predicates,
-    long followedPredicate,
+    long[] followedPredicates,
     boolean decodesNodes,
     long[] decodedPredicates,
     List<Link> links) {
@@ -35,7 +36,7 @@ public record Star(
 
   /** A read with no knowledge of later steps. */
   static final Star NONE =
-      new Star(Buffers.NO_LONGS, NO_PREDICATE, false, Buffers.NO_LONGS, List.of());
+      new Star(Buffers.NO_LONGS, Buffers.NO_LONGS, false, Buffers.NO_LONGS, List.of());
 
   /** The key column of the other end of a statement, in both the SPO and the POS order. */
   static final int TARGET_COLUMN = 2;
@@ -55,9 +56,7 @@ public record Star(
     }
     return new Star(
         resolveAll(predicates, getConstant),
-        followedPredicate == NO_PREDICATE
-            ? NO_PREDICATE
-            : getConstant.applyAsLong((int) followedPredicate),
+        resolveAll(followedPredicates, getConstant),
         decodesNodes,
         resolveAll(decodedPredicates, getConstant),
         resolvedLinks);
@@ -71,7 +70,7 @@ public record Star(
         retained.add(new Link(link.predicate, link.order, link.star.retainLinks(filter)));
       }
     }
-    return new Star(predicates, followedPredicate, decodesNodes, decodedPredicates, retained);
+    return new Star(predicates, followedPredicates, decodesNodes, decodedPredicates, retained);
   }
 
   /** Returns the number of links at all depths. */
@@ -81,11 +80,20 @@ public record Star(
 
   /** Returns whether later lookups start from the targets of this star. */
   boolean hasSuccessors() {
-    return followedPredicate != NO_PREDICATE || !links.isEmpty();
+    return isPath() || !links.isEmpty();
+  }
+
+  boolean isPath() {
+    return followedPredicates.length > 0;
   }
 
   Star withoutSuccessors() {
-    return new Star(predicates, NO_PREDICATE, decodesNodes, decodedPredicates, List.of());
+    return new Star(predicates, Buffers.NO_LONGS, decodesNodes, decodedPredicates, List.of());
+  }
+
+  /** Returns false for a literal, and for a term that the store lacks. */
+  static boolean canBeSubject(long id) {
+    return !TermIds.isLocal(id) && !TermIds.isLiteral(id);
   }
 
   static int getNodeColumn(IndexOrder order) {

@@ -46,6 +46,11 @@ final class StarForwarder {
     return reads;
   }
 
+  /** Makes this node prefer other replicas, starting with the read that replaces the late reply. */
+  void recordLateReply(long replicaId) {
+    gateway.getPeerMonitor().getHealth().getPeer(replicaId).recordLateReply();
+  }
+
   /** Requests the stars of those {@code nodes} that the coordinator does not store itself. */
   List<Announcement> forwardStars(
       IndexOrder order, Star star, long[] nodes, LongSet visitedNodes, ReadAhead readAhead) {
@@ -56,7 +61,9 @@ final class StarForwarder {
     RangeMap rangeMap = gateway.getClusterState().getRangeMap();
     List<Span> spans = new ArrayList<>(nodes.length);
     for (long node : hints.addLikelyNodes(order, star, nodes)) {
-      spans.add(star.createSpan(order, node));
+      if (order != IndexOrder.SPO || Star.canBeSubject(node)) {
+        spans.add(star.createSpan(order, node));
+      }
     }
     spans.removeIf(
         span -> rangeMap.findRange(span.keyspace(), span.getStart()).isStoredOn(address.nodeId()));
@@ -79,7 +86,8 @@ final class StarForwarder {
               mayForward,
               readAhead.hopCount() + 1);
       long ticket = reads.sendRead(peer, address, group.getFirst(), request);
-      announcements.add(new Announcement(ticket, order, star.predicates(), groupNodes));
+      announcements.add(
+          new Announcement(ticket, peer.nodeId(), order, star.predicates(), groupNodes));
     });
     return List.copyOf(announcements);
   }

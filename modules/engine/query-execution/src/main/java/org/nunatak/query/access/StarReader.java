@@ -157,7 +157,7 @@ final class StarReader implements RowReader {
             .pathHints
             .recordEdges(
                 prefixes.columns()[nodeColumn][i],
-                star.followedPredicate(),
+                star,
                 targets.takePathNodes(new LongOpenHashSet(1)));
       }
     }

@@ -1,5 +1,6 @@
 package org.nunatak.query.access;
 
+import com.google.common.primitives.Longs;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -28,22 +29,23 @@ final class StarTargets {
 
   /** Returns the sorted nodes of the star of {@code link}, or none if they are too many. */
   long[] getLinkedNodes(Star.Link link) {
-    long[] nodes = selectTargets(link.predicate(), new LongOpenHashSet());
+    long[] nodes = selectTargets(new long[] {link.predicate()}, new LongOpenHashSet());
     return nodes.length <= MAX_LINKED_NODE_COUNT ? nodes : Buffers.NO_LONGS;
   }
 
   /** Removes all targets, and returns the sorted ones that it adds to the visited path nodes. */
   long[] takePathNodes(LongSet visitedNodes) {
-    long[] nodes = selectTargets(star.followedPredicate(), visitedNodes);
+    long[] nodes = selectTargets(star.followedPredicates(), visitedNodes);
     predicates.clear();
     targets.clear();
     return nodes;
   }
 
-  private long[] selectTargets(long predicate, LongSet visitedNodes) {
+  private long[] selectTargets(long[] selectedPredicates, LongSet visitedNodes) {
     LongArrayList nodes = new LongArrayList();
     for (int index = 0; index < targets.size(); index++) {
-      if (predicates.getLong(index) == predicate && visitedNodes.add(targets.getLong(index))) {
+      if (Longs.contains(selectedPredicates, predicates.getLong(index))
+          && visitedNodes.add(targets.getLong(index))) {
         nodes.add(targets.getLong(index));
       }
     }

@@ -46,14 +46,13 @@ public final class ClosureStep extends Step {
     return closure.allowsRepetition();
   }
 
-  /** Returns the end at which the preferred search arrives. */
-  int getReachedOperand() {
-    return prefersForward ? closure.end() : closure.start();
-  }
+  /** A direction of the search, from one end of the path to the other. */
+  record Direction(Pipeline edges, int sourceOperand, int reachedOperand) {}
 
-  /** Returns the end from which the preferred search starts. */
-  int getSourceOperand() {
-    return prefersForward ? closure.start() : closure.end();
+  Direction getDirection(boolean isPreferred) {
+    return isPreferred == prefersForward
+        ? new Direction(forwardEdges, closure.start(), closure.end())
+        : new Direction(backwardEdges, closure.end(), closure.start());
   }
 
   /** Returns the variables that every output row binds. */

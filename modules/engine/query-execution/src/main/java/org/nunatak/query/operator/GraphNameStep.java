@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import org.nunatak.query.access.GraphSet;
 import org.nunatak.query.access.Prefixes;
 import org.nunatak.query.access.RowReader;
+import org.nunatak.query.access.RunFilter;
 import org.nunatak.query.algebra.Operands;
 import org.nunatak.query.execution.BatchWriter;
 import org.nunatak.query.execution.Demand;
@@ -25,6 +26,7 @@ import org.nunatak.storage.key.IndexOrder;
 /** Joins rows with the names of the dataset's named graphs. */
 public final class GraphNameStep extends Step {
   private static final int PAGE_ROW_COUNT = 256;
+  private static final RunFilter FIRST_OF_EACH_GRAPH = new RunFilter(1, GraphSet.of(null, true));
 
   private final int operand;
 
@@ -46,6 +48,7 @@ public final class GraphNameStep extends Step {
   protected Operator createOperator(PipelineDriver driver, Operator next) {
     BatchWriter writer = new BatchWriter(driver, getLiveSlots(), next);
     RowReader reader = driver.getBindings().source().openReader(IndexOrder.GSPO);
+    reader.setRunFilter(FIRST_OF_EACH_GRAPH);
     return input ->
         BoundMasks.splitBatch(
             input,
@@ -84,25 +87,29 @@ public final class GraphNameStep extends Step {
             ? listedIds
             : readGraphs(driver, reader, 1, Long.MAX_VALUE, PAGE_ROW_COUNT);
     while (ids.length > 0) {
-      names.setColumn(operand, ids);
-      if (!pairs.appendProduct(batch, names, ids.length)) {
+      long[] distinctIds = Arrays.stream(ids).distinct().toArray();
+      names.setColumn(operand, distinctIds);
+      if (!pairs.appendProduct(batch, names, distinctIds.length)) {
         return false;
       }
       ids =
-          listedIds != null
+          listedIds != null || ids.length < PAGE_ROW_COUNT
               ? Buffers.NO_LONGS
               : readGraphs(driver, reader, ids[ids.length - 1] + 1, Long.MAX_VALUE, PAGE_ROW_COUNT);
     }
     return writer.flushRows();
   }
 
-  /** Returns the graphs of the first {@code limit} statements in graphs from start to end. */
+  /**
+   * Returns the graph of each of the first {@code limit} rows of {@code reader} in graphs from
+   * start to end.
+   */
   private static long[] readGraphs(
       PipelineDriver driver, RowReader reader, long start, long end, int limit) {
     long[][] columns = {new long[limit], null, null, null};
     reader.seekIntervals(List.of(Prefixes.EMPTY_PREFIX.getInterval(start, end)));
     int rowCount = reader.readRows(columns, new int[limit], limit);
     driver.getWorker().addWork(PAGE_ROW_COUNT);
-    return Arrays.stream(columns[0], 0, rowCount).distinct().toArray();
+    return Arrays.copyOf(columns[0], rowCount);
   }
 }

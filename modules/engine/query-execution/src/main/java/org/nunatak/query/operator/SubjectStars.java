@@ -95,11 +95,9 @@ public final class SubjectStars {
       usesBySlot = outerUses;
       if (step instanceof LookupStep lookup) {
         visitLookup(lookup);
-      } else if (step instanceof ClosureStep closure
-          && closure.allowsRepetition()
-          && closure.getChildren().getFirst().steps().size() == 1
-          && closure.getChildren().getFirst().steps().getFirst() instanceof LookupStep edge) {
-        visitEdge(edge, closure);
+      } else if (step instanceof ClosureStep closure && closure.allowsRepetition()) {
+        visitEdges(closure, false);
+        visitEdges(closure, true);
       }
     }
   }
@@ -115,7 +113,7 @@ public final class SubjectStars {
           subject,
           IndexOrder.SPO,
           createStar(
-              predicates, subject, Star.NO_PREDICATE, selectLinks(lookup, predicates.successors)));
+              predicates, subject, Buffers.NO_LONGS, selectLinks(lookup, predicates.successors)));
     } else if (lookup.hasPrefix(Pattern.Quad.OBJECT)) {
       long[] predicates = {operands[Pattern.Quad.PREDICATE]};
       setStar(
@@ -124,30 +122,61 @@ public final class SubjectStars {
           IndexOrder.POS,
           new Star(
               predicates,
-              Star.NO_PREDICATE,
+              Buffers.NO_LONGS,
               false,
               Buffers.NO_LONGS,
               selectLinks(lookup, listSuccessors(lookup, subject))));
     }
   }
 
-  /** Every node that the path reaches is looked up, so later steps on those share the messages. */
-  private void visitEdge(LookupStep edge, ClosureStep closure) {
-    long predicate = edge.getQuad().operands()[Pattern.Quad.PREDICATE];
-    int reached = closure.getReachedOperand();
-    if (edge.hasPrefix(Pattern.Quad.SUBJECT)) {
-      setStar(
-          edge,
-          closure.getSourceOperand(),
-          IndexOrder.SPO,
-          createStar(addLookup(edge, reached), reached, predicate, List.of()));
-    } else if (edge.hasPrefix(Pattern.Quad.OBJECT)) {
-      setStar(
-          edge,
-          closure.getSourceOperand(),
-          IndexOrder.POS,
-          new Star(new long[] {predicate}, predicate, false, Buffers.NO_LONGS, List.of()));
+  /**
+   * Every node that the path reaches is looked up, so later steps on those share the messages. For
+   * an edge of several lookups, replicas follow all predicates in any order.
+   */
+  private void visitEdges(ClosureStep closure, boolean isPreferred) {
+    ClosureStep.Direction direction = closure.getDirection(isPreferred);
+    int reached = direction.reachedOperand();
+    // The other direction starts only in a long search, so nothing is read ahead for its source.
+    int source = isPreferred ? direction.sourceOperand() : Operands.NONE;
+    List<LookupStep> subjectLookups = new ArrayList<>();
+    Predicates predicates = null;
+    for (LookupStep edge : listLookups(direction.edges())) {
+      if (edge.hasPrefix(Pattern.Quad.SUBJECT)) {
+        subjectLookups.add(edge);
+        predicates = addLookup(edge, reached);
+      } else if (edge.hasPrefix(Pattern.Quad.OBJECT)) {
+        long[] followed = {getPredicate(edge)};
+        setStar(
+            edge,
+            source,
+            IndexOrder.POS,
+            new Star(followed, followed, false, Buffers.NO_LONGS, List.of()));
+      }
     }
+    long[] followed = subjectLookups.stream().mapToLong(SubjectStars::getPredicate).toArray();
+    for (LookupStep edge : subjectLookups) {
+      setStar(
+          edge,
+          source,
+          IndexOrder.SPO,
+          createStar(requireNonNull(predicates), reached, followed, List.of()));
+    }
+  }
+
+  private static List<LookupStep> listLookups(Pipeline pipeline) {
+    List<LookupStep> lookups = new ArrayList<>();
+    for (Step step : pipeline.steps()) {
+      if (step instanceof LookupStep lookup) {
+        lookups.add(lookup);
+      } else if (step instanceof UnionStep) {
+        step.getChildren().forEach(branch -> lookups.addAll(listLookups(branch)));
+      }
+    }
+    return lookups;
+  }
+
+  private static long getPredicate(LookupStep lookup) {
+    return lookup.getQuad().operands()[Pattern.Quad.PREDICATE];
   }
 
   private void setStar(LookupStep lookup, int nodeOperand, IndexOrder order, Star star) {
@@ -201,10 +230,10 @@ public final class SubjectStars {
   }
 
   private Star createStar(
-      Predicates predicates, int subject, long followedPredicate, List<Star.Link> links) {
+      Predicates predicates, int subject, long[] followedPredicates, List<Star.Link> links) {
     return new Star(
         predicates.all.toLongArray(),
-        followedPredicate,
+        followedPredicates,
         resultSlots.contains(subject),
         predicates.decoded.toLongArray(),
         links);
