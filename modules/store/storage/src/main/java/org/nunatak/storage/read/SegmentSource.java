@@ -4,6 +4,7 @@ import static org.nunatak.storage.segment.SegmentFormat.BLOCK_MASK;
 import static org.nunatak.storage.segment.SegmentFormat.BLOCK_ROW_COUNT;
 import static org.nunatak.storage.segment.SegmentFormat.BLOCK_SHIFT;
 
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.storage.row.KeyRange;
 import org.nunatak.storage.row.Rows;
@@ -16,6 +17,8 @@ import org.nunatak.storage.state.Slice;
 
 /** The versions in a key range of some consecutive rows of a segment. */
 final class SegmentSource extends RowSource {
+  private static final int SELECTED_COLUMN = 1;
+
   /** The read-ahead window of a scan doubles from the first size to the second, about 0.5 MB. */
   private static final int MIN_PREFETCH_BLOCK_COUNT = 32;
 
@@ -199,7 +202,9 @@ final class SegmentSource extends RowSource {
     int rowCount = Math.min(matchCount, maxRowCount);
     for (int column = 0; column < columns.length && rowCount > 0; column++) {
       long[] target = columns[column];
-      if (target != null) {
+      if (target != null && column == SELECTED_COLUMN) {
+        Arrays.fill(target, columnOffset, columnOffset + rowCount, selectedValue);
+      } else if (target != null) {
         block.gatherColumn(column, values, rowCount, target, columnOffset);
       }
     }
@@ -211,7 +216,8 @@ final class SegmentSource extends RowSource {
    * Stores the unread rows of the loaded block that have the selected value; returns their count.
    */
   int selectBlockRows(long[] blockRows) {
-    return block.selectRows(1, selectedValue, getBlockRow(), getBlockRowCount(), blockRows);
+    return block.selectRows(
+        SELECTED_COLUMN, selectedValue, getBlockRow(), getBlockRowCount(), blockRows);
   }
 
   private int readSelected(long[] @Nullable [] columns, int columnOffset, int maxRowCount) {

@@ -63,10 +63,7 @@ public final class Block {
   }
 
   public void gatherColumn(int column, long[] rows, int count, long[] target, int offset) {
-    int descriptor = readDescriptor(column);
-    for (int i = 0; i < count; i++) {
-      target[offset + i] = PackedColumn.readValue(data, descriptor, (int) rows[i]);
-    }
+    PackedColumn.gatherValues(data, readDescriptor(column), rows, count, target, offset);
   }
 
   /** Returns whether the key of {@code row} is less than the one at {@code keys[offset]}. */

@@ -4,6 +4,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * Reads one column of a block without unpacking the rest.
@@ -21,6 +22,13 @@ final class PackedColumn {
 
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  /** For each code width, the lowest bit of each code that one unaligned read contains. */
+  private static final long[] LOW_BITS_BY_WIDTH =
+      IntStream.rangeClosed(0, MAX_UNALIGNED_WIDTH)
+          .mapToLong(width ->
+              width == 0 ? 0 : getMask(MAX_UNALIGNED_WIDTH / width * width) / getMask(width))
+          .toArray();
 
   private PackedColumn() {}
 
@@ -95,9 +103,11 @@ final class PackedColumn {
     int codesOffset = descriptor >>> 16;
     int codeWidth = getCodeWidth(descriptor);
     int deltaWidth = descriptor & 0xff;
-    if (codeWidth == deltaWidth
-        && codeWidth < Long.SIZE
-        && (value - readBase(data, codesOffset, 0)) >>> codeWidth != 0) {
+    if (codeWidth > 0 && codeWidth <= MAX_UNALIGNED_WIDTH) {
+      long code = findCode(data, codesOffset, codeWidth, deltaWidth, value);
+      return code < 0 ? 0 : selectCodes(data, codesOffset, codeWidth, code, firstRow, count, rows);
+    }
+    if (codeWidth == 0 && readBase(data, codesOffset, 0) != value) {
       return 0;
     }
     decodeValues(data, descriptor, firstRow, count, rows, 0);
@@ -108,6 +118,71 @@ final class PackedColumn {
       matchCount += difference == 0 ? 1 : 0;
     }
     return matchCount;
+  }
+
+  /**
+   * Returns the code of {@code value}, or -1. The number of bases is not stored, so the search may
+   * pass the last one. It can then only find a selector that no row has.
+   */
+  private static long findCode(
+      byte[] data, int codesOffset, int codeWidth, int deltaWidth, long value) {
+    int selectorLimit = Math.min(1 << (codeWidth - deltaWidth), codesOffset / Long.BYTES);
+    for (int selector = 0; selector < selectorLimit; selector++) {
+      long delta = value - readBase(data, codesOffset, selector);
+      if (delta >>> deltaWidth == 0) {
+        return (long) selector << deltaWidth | delta;
+      }
+    }
+    return -1;
+  }
+
+  /** Compares all codes of one read with {@code code} at once, without unpacking them. */
+  private static int selectCodes(
+      byte[] data, int codesOffset, int width, long code, int firstRow, int count, long[] rows) {
+    long lowBits = LOW_BITS_BY_WIDTH[width];
+    long highBits = lowBits << (width - 1);
+    long otherBits = highBits - lowBits;
+    int codesPerRead = Long.bitCount(lowBits);
+    int endRow = firstRow + count;
+    int matchCount = 0;
+    for (int row = firstRow; row < endRow; ) {
+      int startRow = row;
+      long matches = 0;
+      for (; row < endRow && row - startRow + codesPerRead <= Long.SIZE; row += codesPerRead) {
+        long differences = readBits(data, codesOffset, row * width) ^ (code * lowBits);
+        // The sum carries into the high bit of each code that differs in another bit.
+        long equalBits = ~(((differences & otherBits) + otherBits) | differences);
+        matches |= Long.compress(equalBits, highBits) << (row - startRow);
+      }
+      for (matches &= getMask(Math.min(row, endRow) - startRow);
+          matches != 0;
+          matches &= matches - 1) {
+        rows[matchCount++] = (long) startRow + Long.numberOfTrailingZeros(matches);
+      }
+    }
+    return matchCount;
+  }
+
+  /** Decodes {@code rows[0..count)} to {@code target[offset...]}. */
+  static void gatherValues(
+      byte[] data, int descriptor, long[] rows, int count, long[] target, int offset) {
+    int codesOffset = descriptor >>> 16;
+    int codeWidth = getCodeWidth(descriptor);
+    int deltaWidth = descriptor & 0xff;
+    long base = readBase(data, codesOffset, 0);
+    long mask = getMask(codeWidth);
+    if (codeWidth == 0) {
+      Arrays.fill(target, offset, offset + count, base);
+    } else if (codeWidth == deltaWidth) {
+      for (int i = 0; i < count; i++) {
+        target[offset + i] = base + (readBits(data, codesOffset, (int) rows[i] * codeWidth) & mask);
+      }
+    } else {
+      for (int i = 0; i < count; i++) {
+        long code = readBits(data, codesOffset, (int) rows[i] * codeWidth) & mask;
+        target[offset + i] = decodeCode(data, codesOffset, code, deltaWidth);
+      }
+    }
   }
 
   /** Writes {@code base} plus each code, taking as many codes from one read as it contains. */
