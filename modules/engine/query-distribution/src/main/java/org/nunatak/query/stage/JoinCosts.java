@@ -13,8 +13,9 @@ import org.nunatak.query.operator.LookupStep;
  * measurements.
  *
  * @param hashNodeCount the nodes over which a hash exchange spreads rows
+ * @param heapByteLimit the memory of one task
  */
-record JoinCosts(ClusterShape shape, int hashNodeCount) {
+record JoinCosts(ClusterShape shape, int hashNodeCount, long heapByteLimit) {
   /** Two round trips, during which four cores are idle. */
   static final double STAGE_COST = 15e6;
 
@@ -54,6 +55,11 @@ record JoinCosts(ClusterShape shape, int hashNodeCount) {
   private static final double MIN_REPLICA_COUNT = 3;
 
   private static final double REMOTE_BATCH_ROW_COUNT = 4096;
+
+  /** The heap of a row, times the four tables that one task should have room for. */
+  private static final double WHOLE_TABLE_BYTES_PER_ROW = 4 * 64;
+
+  private static final double SPILL_FACTOR = 8;
 
   /** The rows on the two sides of a join, and its matches. */
   record Sizes(double inputRowCount, double tableRowCount, double outputRowCount) {}
@@ -215,18 +221,26 @@ record JoinCosts(ClusterShape shape, int hashNodeCount) {
         0);
   }
 
-  /** {@code buildsWholeTable} is false if the table is divided as the input is. */
-  static Work estimateHashJoin(Sizes sizes, boolean buildsWholeTable) {
-    double buildNanos = sizes.tableRowCount * Costs.HASH_BUILD;
-    double probeNanos = sizes.inputRowCount * Costs.HASH_PROBE + sizes.outputRowCount * OUTPUT_COST;
-    return buildsWholeTable
-        ? new Work(probeNanos, buildNanos)
-        : new Work(probeNanos + buildNanos, 0);
+  /** The table is divided as the input is. */
+  static Work estimateHashJoin(Sizes sizes) {
+    return new Work(estimateProbes(sizes) + sizes.tableRowCount * Costs.HASH_BUILD, 0);
+  }
+
+  /** Every node builds the whole table. A stage may have several, which spill if they are large. */
+  Work estimateWholeTable(Sizes sizes) {
+    boolean maySpill = sizes.tableRowCount * WHOLE_TABLE_BYTES_PER_ROW > heapByteLimit;
+    return new Work(
+        estimateProbes(sizes),
+        sizes.tableRowCount * Costs.HASH_BUILD * (maySpill ? SPILL_FACTOR : 1));
+  }
+
+  private static double estimateProbes(Sizes sizes) {
+    return sizes.inputRowCount * Costs.HASH_PROBE + sizes.outputRowCount * OUTPUT_COST;
   }
 
   /** Each node computes the whole table, whose steps have {@code tableWork} rows. */
-  static Work estimatePrivateTable(Sizes sizes, double tableWork) {
-    return estimateHashJoin(sizes, true).addWork(new Work(0, tableWork * TABLE_WORK_COST));
+  Work estimatePrivateTable(Sizes sizes, double tableWork) {
+    return estimateWholeTable(sizes).addWork(new Work(0, tableWork * TABLE_WORK_COST));
   }
 
   /** {@code isScattered} is false if the input is divided by intervals of the lookup's key. */

@@ -332,7 +332,7 @@ final class JoinPlacer {
                 * inputRowCount
                 / Math.max(1, site.inputRowCount()));
     double nodeCount = costs.countNodes(builder);
-    Work wholeTable = JoinCosts.estimateHashJoin(sizes, true);
+    Work wholeTable = costs.estimateWholeTable(sizes);
     List<Method> methods = new ArrayList<>();
     methods.add(
         new Method(
@@ -377,7 +377,7 @@ final class JoinPlacer {
               costs.countNodes(
                   exchange,
                   Math.max(getOwnedRowCount(builder, exchange), getOwnedRowCount(table, exchange)));
-          Work divided = JoinCosts.estimateHashJoin(sizes, false).multiplyBy(skewFactor);
+          Work divided = JoinCosts.estimateHashJoin(sizes).multiplyBy(skewFactor);
           methods.add(
               new Method(
                   table.getCost()
@@ -420,7 +420,7 @@ final class JoinPlacer {
           exchange == null ? 0 : estimateMove(builder, exchange, costs.hashNodeCount());
       double nodeCount = exchange == null ? costs.countNodes(builder) : costs.hashNodeCount();
       if (Steps.isRepeatable(join)) {
-        Work work = JoinCosts.estimatePrivateTable(sizes, estimateTableWork(join));
+        Work work = costs.estimatePrivateTable(sizes, estimateTableWork(join));
         methods.add(new Method(moveCost + work.estimateTime(nodeCount), work, exchange, null));
       }
       if (site.step() instanceof LookupStep lookup) {

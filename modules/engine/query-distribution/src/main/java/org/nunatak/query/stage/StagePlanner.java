@@ -53,6 +53,7 @@ public final class StagePlanner {
 
   private final QueryTraits traits;
   private final ClusterShape shape;
+  private final long heapByteLimit;
   private final List<Root> roots = new ArrayList<>();
   private final Map<Step, Double> measuredRowCounts = new ConcurrentHashMap<>();
   private final Map<Integer, FragmentPass.Result> resultsByRoot = new ConcurrentHashMap<>();
@@ -60,6 +61,7 @@ public final class StagePlanner {
   public StagePlanner(LogicalQuery query, Plan plan, ClusterShape shape) {
     this.traits = new QueryTraits(query, plan.inputs());
     this.shape = shape;
+    this.heapByteLimit = plan.inputs().heapByteLimit();
     roots.add(
         Root.fromPipeline(plan.pipeline(), LongMath.saturatedAdd(plan.offset(), plan.limit())));
     for (int index = 0; index < roots.size(); index++) {
@@ -181,7 +183,7 @@ public final class StagePlanner {
             : shape.nodeCount();
     return new FragmentPass(
             traits,
-            new JoinCosts(shape, hashNodeCount),
+            new JoinCosts(shape, hashNodeCount, heapByteLimit),
             measuredRowCounts,
             new FragmentSpec(index, options))
         .planFragment(root.stepSequence, root.rowLimit);
