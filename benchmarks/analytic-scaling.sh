@@ -3,12 +3,15 @@
 # own, so that more nodes mean more cores, as on separate machines. Linux only.
 # Usage: benchmarks/analytic-scaling.sh TRIPLES NODES WORK_DIRECTORY [BENCH_OPTION...]
 # The first run loads the graph, and later runs with the same WORK_DIRECTORY reuse it.
+# SERVER_OPTIONS has further options for every node.
 set -euo pipefail
 
 readonly triple_count=$1 node_count=$2 work_directory=$3
 root=$(realpath "$(dirname "$0")/..")
 readonly nunatak=${SERVER_PROGRAM:-$root/dist/bin/nunatak} port=${PORT:-7070}
 readonly endpoint=http://127.0.0.1:$port
+
+read -ra server_options <<<"${SERVER_OPTIONS:-}"
 
 is_new=true
 [[ ! -e $work_directory/node-1/identity ]] || is_new=false
@@ -18,7 +21,8 @@ trap 'kill -9 "${process_ids[@]}"; wait 2>/dev/null' EXIT
 for ((node = 1; node <= node_count; node++)); do
   "$nunatak" server --data-dir "$work_directory/node-$node" --host "127.0.0.$node" --port "$port" \
     --join "127.0.0.1:$port" --memory "${NODE_MEMORY:-2g}" --cores 1 --added-round-trip 2ms \
-    --max-range-size $((triple_count / 2)) --max-copy-rate 0 >"$work_directory/node-$node.log" 2>&1 &
+    --max-range-size $((triple_count / 2)) --max-copy-rate 0 "${server_options[@]}" \
+    >"$work_directory/node-$node.log" 2>&1 &
   process_ids+=($!)
 done
 if $is_new; then

@@ -141,6 +141,46 @@ class DistributedQueryTest {
         .allMatch(row -> row.getLast().getLiteralValue().equals(1));
   }
 
+  @Test
+  void severalDistinctCountsOfFewGroupsAreDividedByTheirArguments() {
+    assertThat(
+            explainQuery(
+                "SELECT (COUNT(DISTINCT ?a) AS ?n) (COUNT(DISTINCT ?b) AS ?m) { ?a :knows ?b }"))
+        .containsSubsequence("PartialGroup", "Unpivot", "Exchange by hash", "Pivot", "Gather");
+  }
+
+  @Test
+  void branchesOfALargeUnionHaveStagesOfTheirOwn() {
+    coordinator.setMode(DistributionMode.AUTO);
+
+    assertThat(
+            explainQuery(
+                "SELECT * { { ?a :knows/:knows/:livesIn ?c } UNION { ?a :livesIn/^:livesIn ?c } } ORDER BY ?a ?c LIMIT 1"))
+        .containsSubsequence(
+            "Union", "Exchange within each node", "Exchange within each node", "Gather");
+  }
+
+  @Test
+  void largeJoinAfterALimitedSubqueryRunsInStages() {
+    coordinator.setMode(DistributionMode.AUTO);
+
+    assertThat(
+            explainQuery(
+                "SELECT * { { SELECT ?a { ?a :name ?n } ORDER BY ?n LIMIT 200 } ?b :knows ?c FILTER (?a != ?b) } ORDER BY ?a ?c LIMIT 1"))
+        .containsSubsequence("limit 200", "Gather", "Broadcast", "Filter", "Gather");
+  }
+
+  @Test
+  void measuredRowsReplaceTheEstimateOfAPath() {
+    PreparedQuery query =
+        cluster.prepareQuery(
+            "SELECT (COUNT(*) AS ?n) { ?c :partOf+ :city0 . ?a :livesIn ?c ; :knows/:age ?x }");
+    String plan =
+        cluster.runRequest(List.of(), request -> cluster.getEngine().analyzeQuery(query, request));
+
+    assertThat(plan).containsPattern("Path.*estimated rows \\d\\d, rows 299,").contains("estimated rows 299,");
+  }
+
   private static String explainQuery(String text) {
     PreparedQuery query = cluster.prepareQuery(text);
     return cluster.runRequest(

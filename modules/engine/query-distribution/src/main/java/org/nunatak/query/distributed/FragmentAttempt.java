@@ -316,7 +316,7 @@ final class FragmentAttempt {
             stage.hasSource()
                 ? run.inputs.getFirst().placement.outputRouting().withoutDestinations()
                 : Routing.fromNodes(0),
-            stage.outputRouting(),
+            run.getOutputRouting(task),
             getInlineWordLimit(stage.output(), run.getTasks().getPartitionCount()),
             allRuns.stream().filter(StageRun::isReleased).map(released -> released.id).toList(),
             allRuns.size() == 1,

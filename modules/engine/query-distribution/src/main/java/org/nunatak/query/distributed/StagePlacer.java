@@ -108,7 +108,7 @@ final class StagePlacer {
           new StagePlacement(
               stage.key(),
               stage.listInputs().stream().map(fragment::findProducer).toList(),
-              stage.source() != null,
+              stage.source() != null && stage.partitioning() != null,
               stage.isUndivided() ? chooseOnlyNode(stage) : StagePlacement.DIVIDED,
               slicer.sliceScans(
                   stage.scans(),
@@ -154,7 +154,7 @@ final class StagePlacer {
     }
     layout.routing =
         switch (partitioning) {
-          case Exchange.Gather _, Exchange.Broadcast _ -> SINGLE_DESTINATION;
+          case Exchange.Gather _, Exchange.Broadcast _, Exchange.Local _ -> SINGLE_DESTINATION;
           case Exchange.ByHash _ ->
               Routing.fromNodes(selector.selectHashBuckets(stage.estimate().hashNodeCount()));
           case Exchange.ByTerm _ ->
@@ -277,7 +277,9 @@ final class StagePlacer {
     if (shape.isFullyReplicated()) {
       return NodeSelector.roundShares(selector.selectHashBuckets(stage.estimate().hashNodeCount()));
     }
-    int[] nodes = selector.selectReplicas(keyHolders, rowCount);
+    // Exchanged rows may be far more than estimated, and a replica without rows gets no task.
+    double minRowCount = stage.source() == null ? 0 : (double) keyHolders.cardinality() * NodeSelector.ROWS_PER_NODE;
+    int[] nodes = selector.selectReplicas(keyHolders, Math.max(minRowCount, rowCount));
     layout.addReaders(nodes, keyHolders);
     return selector.createBuckets(nodes);
   }

@@ -25,6 +25,7 @@ import org.nunatak.query.distributed.StageMessages.TaskResult;
 import org.nunatak.query.distributed.StageTasks.Output;
 import org.nunatak.query.distributed.StageTasks.Task;
 import org.nunatak.query.exchange.Exchange;
+import org.nunatak.query.exchange.Routing;
 import org.nunatak.rpc.Peer;
 
 /** The coordinator's state of one stage within an attempt. Performs no I/O. */
@@ -110,9 +111,12 @@ final class StageRun {
       return List.of(new PartitionSplitter.Part(placement.onlyNode(), 0, null));
     }
     int nodeCount = placement.slicesByNode().size();
-    if (!placement.hasSource()) {
+    if (!placement.hasSource() || inputs.getFirst().isLocal()) {
       return IntStream.range(0, nodeCount)
-          .filter(node -> placement.slicesByNode().get(node).stream().anyMatch(ScanSlice::hasKeys))
+          .filter(node ->
+              placement.slicesByNode().get(node).stream().anyMatch(ScanSlice::hasKeys)
+                  || inputs.stream()
+                      .anyMatch(input -> input.isLocal() && input.countRowsFor(node) > 0))
           .mapToObj(node -> new PartitionSplitter.Part(node, node, null))
           .toList();
     }
@@ -127,6 +131,17 @@ final class StageRun {
             placement.replicasByNode(), placement.minSplitRowCount(), rowCounts)
         .splitPartitions(
             node -> inputs.stream().skip(1).mapToLong(table -> table.countRowsFor(node)).sum());
+  }
+
+  /** Every task of a partition routes its rows alike, wherever it runs. */
+  Routing getOutputRouting(Task task) {
+    return isLocal()
+        ? Routing.fromNodes(parts.get(task.partition()).node())
+        : placement.outputRouting();
+  }
+
+  private boolean isLocal() {
+    return placement.output() instanceof Exchange.Local;
   }
 
   private boolean isBroadcast() {

@@ -18,13 +18,16 @@ public sealed interface Exchange {
     return false;
   }
 
-  /** All rows go to the node that received the query. */
+  /** All rows go to one node; after the last stage, to the one that received the query. */
   record Gather() implements Exchange {}
+
+  /** Rows stay on their node, where those of other branches of a union join them. */
+  record Local() implements Exchange {}
 
   /** Every node of the next stage gets all rows. */
   record Broadcast() implements Exchange {}
 
-  /** Rows are spread evenly, over the same nodes for all such exchanges of a fragment. */
+  /** Rows are spread evenly, over the same nodes for all such inputs of a stage. */
   record ByHash(int slot) implements Exchange {}
 
   /**

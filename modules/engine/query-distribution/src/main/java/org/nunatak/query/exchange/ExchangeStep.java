@@ -61,6 +61,7 @@ public final class ExchangeStep extends Step {
     return switch (exchange) {
       case Exchange.Gather _ -> "Gather";
       case Exchange.Broadcast _ -> "Broadcast";
+      case Exchange.Local _ -> "Exchange within each node";
       case Exchange.ByHash byHash -> "Exchange by hash of " + formatOperand.apply(byHash.slot());
       case Exchange.ByInterval byInterval ->
           "Exchange by interval of " + formatOperand.apply(byInterval.slot());

@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.query.exchange.Exchange;
 import org.nunatak.query.execution.Pipeline;
 import org.nunatak.query.execution.Step;
+import org.nunatak.query.operator.LookupStep;
+import org.nunatak.query.operator.UnionStep;
+import org.nunatak.query.operator.sort.SliceStep;
 
 /** Divides one pipeline into stages, with one sequence of {@link Choices}. */
 final class FragmentPass {
@@ -44,6 +47,10 @@ final class FragmentPass {
     ModifierPlacer modifiers = new ModifierPlacer(costs, choices, builder);
     List<StepSequence.Position> divisible = stepSequence.listDivisiblePositions();
     int length = addPositions(divisible, 0, builder, modifiers);
+    while (length < divisible.size() && continuesAfter(divisible, length, builder)) {
+      finishOnOneNode(positions.get(length).getStep(), builder, modifiers);
+      length = addPositions(divisible, length + 1, builder, modifiers);
+    }
     builder.addExchange(
         new Exchange.Gather(), length == positions.size() ? rowLimit : Long.MAX_VALUE);
     double remainderNanos = JoinCosts.estimateRemainder(builder);
@@ -72,12 +79,41 @@ final class FragmentPass {
     for (int index = addPositions(positions, 0, builder, modifiers);
         index < positions.size();
         index = addPositions(positions, index + 1, builder, modifiers)) {
-      if (!builder.isUndivided()) {
-        builder.addExchange(new Exchange.Gather(), Long.MAX_VALUE);
-      }
-      modifiers.finishModifier(positions.get(index).getStep());
+      finishOnOneNode(positions.get(index).getStep(), builder, modifiers);
     }
     return builder;
+  }
+
+  private static void finishOnOneNode(
+      Step modifier, StageBuilder builder, ModifierPlacer modifiers) {
+    if (!builder.isUndivided()) {
+      builder.addExchange(new Exchange.Gather(), Long.MAX_VALUE);
+    }
+    modifiers.finishModifier(modifier);
+  }
+
+  /** Returns whether the joins after the modifier at {@code index} are too large for one node. */
+  private boolean continuesAfter(
+      List<StepSequence.Position> positions, int index, StageBuilder builder) {
+    if (positions.get(index).getStep() instanceof SliceStep slice && slice.preservesOrder()) {
+      return false;
+    }
+    StepSequence joinsAfter =
+        new StepSequence(
+            positions.stream()
+                .skip(index + 1L)
+                .filter(position ->
+                    !position.isModifier()
+                        && Steps.streamSteps(position.getStep(), Map.of())
+                            .anyMatch(LookupStep.class::isInstance))
+                .toList());
+    StepSequence remainder = new StepSequence(positions.subList(index + 1, positions.size()));
+    return !joinsAfter.positions().isEmpty()
+        && choices.chooseByRule(
+            costs.shape().isForced()
+                ? (long) builder.getRowCount() % 2 == 0
+                : joinsAfter.estimateWork() >= JoinCosts.ROWS_PER_STAGE
+                    && remainder.estimateBlockingWork() > 0);
   }
 
   /**
@@ -90,6 +126,12 @@ final class FragmentPass {
       StageBuilder builder,
       ModifierPlacer modifiers) {
     int index = start;
+    if (start == 0
+        && !positions.isEmpty()
+        && positions.getFirst().getStep() instanceof UnionStep union
+        && joins.tryDivideUnion(builder, union)) {
+      index++;
+    }
     while (index < positions.size()) {
       StepSequence.Position position = positions.get(index);
       if (position.isModifier() && !modifiers.startModifier(position.getStep())) {

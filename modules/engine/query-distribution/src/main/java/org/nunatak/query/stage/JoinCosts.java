@@ -28,6 +28,9 @@ record JoinCosts(ClusterShape shape, int hashNodeCount, long heapByteLimit) {
   /** The cost of a processed row, on average. */
   static final double ROW_COST = 16;
 
+  /** The processed rows that take as long as a further stage. */
+  static final double ROWS_PER_STAGE = STAGE_COST / ROW_COST;
+
   private static final double MAX_INLINE_VALUE_COUNT = 300_000;
 
   /** Per statement of any predicate, in a scan by subject. */
@@ -75,7 +78,9 @@ record JoinCosts(ClusterShape shape, int hashNodeCount, long heapByteLimit) {
           ? hashNodeCount
           : countReplicas(builder.getScannedRowCount());
     }
-    return countNodes(partitioning, builder.getOwnedRowCount());
+    return partitioning instanceof Exchange.Local
+        ? builder.getLocalNodeCount()
+        : countNodes(partitioning, builder.getOwnedRowCount());
   }
 
   /**

@@ -30,6 +30,9 @@ final class JoinPlacer {
   private static final double MAX_FILTERED_ROW_FACTOR = 2;
   private static final double SKEW_FACTOR = 2;
 
+  /** Each branch takes at least one task on each of its nodes at once. */
+  private static final int MAX_DIVIDED_BRANCH_COUNT = 8;
+
   /**
    * A batch of remote terms calls a third of the nodes, and an exchange there and back calls each
    * node twice. So the exchange saves calls from six batches on. See journal/remote-terms.md.
@@ -110,6 +113,12 @@ final class JoinPlacer {
    * @return whether that filter has been added too
    */
   boolean addStep(StageBuilder builder, Step step, @Nullable FilterStep nextFilter) {
+    if (step instanceof LookupStep scan
+        && !scan.hasKeys()
+        && builder.canDivideScan()
+        && choices.chooseByRule(shape.isForced() || isLarge(scan))) {
+      builder.divideScan(scan);
+    }
     List<Site> sites = new ArrayList<>();
     collectSites(builder, step, null, builder.getRowCount(), sites);
     FilterStep tableFilter =
@@ -143,6 +152,32 @@ final class JoinPlacer {
     }
     builder.skipFilter(tableFilter);
     return true;
+  }
+
+  /**
+   * Starts {@code builder} with {@code union} and returns true, if its branches should have stages
+   * of their own. Within one step they cannot exchange their rows.
+   */
+  boolean tryDivideUnion(StageBuilder builder, UnionStep union) {
+    boolean hasNoScans = Steps.findScans(union).isEmpty();
+    if (union.getChildren().size() > MAX_DIVIDED_BRANCH_COUNT
+        || union.getChildren().isEmpty()
+        || !choices.chooseByRule(
+            shape.isForced()
+                ? (long) union.getEstimatedRowCount() % 2 == 0
+                : isLarge(union)
+                    && (hasNoScans
+                        || (!shape.isFullyReplicated() && Steps.needsOtherNodes(union))))) {
+      return false;
+    }
+    builder.startWithUnion(
+        union,
+        union.getChildren().stream().map(branch -> tablePlanner.planTable(branch, null)).toList());
+    return true;
+  }
+
+  private static boolean isLarge(Step step) {
+    return Steps.estimateWork(step) >= JoinCosts.ROWS_PER_STAGE;
   }
 
   /** A search can reach the whole graph from each of a few rows, which one node may have. */
@@ -249,8 +284,7 @@ final class JoinPlacer {
             filter.copyStep(
                 SlotSet.of(table.getOutputSlots())
                     .intersect(join.getSharedSlots().add(outputSlots)));
-        tableFilter.setEstimatedRowCount(table.getRowCount());
-        table.addTableFilter(filter, tableFilter);
+        table.addDerivedStep(filter, tableFilter, table.getRowCount());
       }
       if (method.tableExchange() instanceof Exchange.Broadcast) {
         broadcastRows(table, receiverCount);

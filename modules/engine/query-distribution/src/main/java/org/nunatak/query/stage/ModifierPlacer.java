@@ -1,5 +1,6 @@
 package org.nunatak.query.stage;
 
+import org.jspecify.annotations.Nullable;
 import org.nunatak.query.algebra.Pattern;
 import org.nunatak.query.exchange.Exchange;
 import org.nunatak.query.execution.Step;
@@ -7,6 +8,7 @@ import org.nunatak.query.operator.DistinctStep;
 import org.nunatak.query.operator.group.GroupPhase;
 import org.nunatak.query.operator.group.GroupStep;
 import org.nunatak.query.operator.sort.SliceStep;
+import org.nunatak.query.table.Batch;
 import org.nunatak.query.table.SlotSet;
 
 /** Divides groupings, DISTINCT and top-k among the nodes. */
@@ -77,7 +79,7 @@ final class ModifierPlacer {
         modifier.getLiveSlots(),
         keyCount);
     builder.setRowCount(modifier, keyCount);
-    if (modifier instanceof SliceStep) {
+    if (modifier instanceof SliceStep slice && slice.preservesOrder()) {
       builder.preserveOrder();
     }
   }
@@ -85,23 +87,22 @@ final class ModifierPlacer {
   private boolean startGroup(GroupStep group) {
     if (!builder.isPartitionedBy(group.getKeySlots())) {
       int keySlot = hasManyKeys() ? builder.findRoutingSlot(group.getKeySlots()) : -1;
-      if (keySlot < 0) {
-        routeDistinctArguments(group);
-      }
+      GroupStep partial =
+          keySlot < 0 ? routeDistinctArguments(group) : allowsPartialGroups(group) ? group : null;
       // Without partial groups, even a few keys spread the rows better than gathering does.
       boolean isDivided =
           hasManyKeys()
-              || (!allowsPartialGroups(group)
+              || (partial == null
                   && hasAtLeast(builder.getRowCount(), MIN_HASHED_PARTIAL_ROW_COUNT));
-      hasPartialGroups = allowsPartialGroups(group) && (keySlot < 0 || reducesRows());
-      if (hasPartialGroups) {
+      if (partial != null && (keySlot < 0 || reducesRows())) {
+        hasPartialGroups = true;
         if (group.getCalls().stream().anyMatch(Pattern.AggregateCall::isDistinct)) {
           builder.requireWholeKeys();
         }
         builder.addModifier(
             group,
             GroupPhase.PARTIAL,
-            input -> group.copyStep(input, GroupPhase.PARTIAL),
+            input -> partial.copyStep(input, GroupPhase.PARTIAL),
             group.getPartialSlots(),
             estimatePartialRowCount());
       }
@@ -113,10 +114,16 @@ final class ModifierPlacer {
     return true;
   }
 
-  /** Brings equal arguments of DISTINCT counts together, so that partial counts can be added. */
-  private void routeDistinctArguments(GroupStep group) {
-    if (allowsPartialGroups(group) || !hasAtLeast(builder.getRowCount(), MIN_HASHED_ROW_COUNT)) {
-      return;
+  /**
+   * Brings equal arguments of DISTINCT counts together, so that partial counts can be added.
+   * Returns the grouping whose partial phase does that, or null.
+   */
+  private @Nullable GroupStep routeDistinctArguments(GroupStep group) {
+    if (allowsPartialGroups(group)) {
+      return group;
+    }
+    if (!hasAtLeast(builder.getRowCount(), MIN_HASHED_ROW_COUNT)) {
+      return null;
     }
     int slot =
         builder.findRoutingSlot(
@@ -127,9 +134,40 @@ final class ModifierPlacer {
                 .reduce(SlotSet::intersect)
                 .orElseThrow()
                 .toArray());
-    if (slot >= 0) {
-      builder.addExchange(new Exchange.ByHash(slot), Long.MAX_VALUE);
+    if (slot < 0) {
+      return routeSeveralArguments(group);
     }
+    builder.addExchange(new Exchange.ByHash(slot), Long.MAX_VALUE);
+    return group;
+  }
+
+  private @Nullable GroupStep routeSeveralArguments(GroupStep group) {
+    SlotSet keySlots = SlotSet.of(group.getKeySlots());
+    SlotSet arguments = SlotSet.EMPTY;
+    for (Pattern.AggregateCall call : group.getCalls()) {
+      if (call.function() != null
+          || (call.countsRows()
+              ? call.isDistinct()
+              : !builder.canRouteBy(call.argumentSlots()[0]))) {
+        return null;
+      }
+      arguments = call.isDistinct() ? arguments.add(call.argumentSlots()) : arguments;
+    }
+    if (arguments.intersects(keySlots)) {
+      return null;
+    }
+    int[] slots = arguments.toArray();
+    SlotSet keptSlots =
+        SlotSet.of(builder.getOutputSlots()).intersect(keySlots.add(Batch.WEIGHT_SLOT));
+    double rowCount = builder.getRowCount() * slots.length;
+    builder.addDerivedStep(
+        group,
+        Steps.finishStep(new PivotStep(slots, true), keptSlots.add(slots[0], slots[1])),
+        rowCount);
+    builder.addExchange(new Exchange.ByHash(slots[0]), Long.MAX_VALUE);
+    builder.addDerivedStep(
+        group, Steps.finishStep(new PivotStep(slots, false), keptSlots.union(arguments)), rowCount);
+    return group.restrictCounts(slots[0]);
   }
 
   private boolean allowsPartialGroups(GroupStep group) {

@@ -11,13 +11,14 @@ import org.nunatak.query.exchange.ExchangeStep;
 import org.nunatak.query.execution.Step;
 import org.nunatak.query.operator.FilterStep;
 import org.nunatak.query.operator.LookupStep;
+import org.nunatak.query.table.Batch;
 
 /**
  * A pipeline that runs on several nodes at once, each on its own part of the input.
  *
  * @param source the exchange that the pipeline starts with, if any
  * @param scans the divided scans; without these and a source, the stage runs on one node
- * @param tableInputs the exchanges that fill its hash tables
+ * @param tableInputs the exchanges that fill its hash tables, and the further branches of a union
  * @param replacements for some joins of the plan, the hash join that runs instead
  * @param ownerLookups the lookups whose keys are local, and which never switch to a hash table
  * @param output holds the pipeline, and receives its rows in a later stage
@@ -88,7 +89,7 @@ public record Stage(
   /** Returns whether several tasks may share one partition of the source, each with its tables. */
   public boolean isSplittable() {
     return source != null
-        && !isUndivided()
+        && source.getExchange().slot() != Batch.ROW_NUMBER_SLOT
         && !needsWholeKeys
         && replacements.values().stream().allMatch(Steps::isRepeatable);
   }

@@ -1,5 +1,7 @@
 package org.nunatak.query.stage;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,13 +20,13 @@ import org.nunatak.query.algebra.Pattern;
 import org.nunatak.query.exchange.Exchange;
 import org.nunatak.query.exchange.ExchangeStep;
 import org.nunatak.query.exchange.RowFormat;
-import org.nunatak.query.execution.Demand;
 import org.nunatak.query.execution.Pipeline;
 import org.nunatak.query.execution.Step;
 import org.nunatak.query.operator.ClosureStep;
 import org.nunatak.query.operator.EqualityStep;
 import org.nunatak.query.operator.FilterStep;
 import org.nunatak.query.operator.LookupStep;
+import org.nunatak.query.operator.UnionStep;
 import org.nunatak.query.operator.group.GroupPhase;
 import org.nunatak.query.operator.group.GroupStep;
 import org.nunatak.query.table.Buffers;
@@ -57,6 +59,7 @@ final class StageBuilder {
   /** The factor by which measurements of earlier steps correct the plan's estimates. */
   private double correction = 1;
 
+  private double localNodeCount;
   private boolean needsWholeKeys;
   private @Nullable ExchangeStep source;
   private @Nullable Exchange partitioning;
@@ -324,8 +327,7 @@ final class StageBuilder {
     operations.add(List.of(modifier, phase));
     addWork(new Work(rowCount * Costs.HASH_PROBE + newRowCount * Costs.HASH_BUILD, 0));
     outputStep = null;
-    Step step = factory.apply(createSegment());
-    new Pipeline(List.of(step)).applyDemand(Demand.of(SlotSet.of(slots), false));
+    Step step = Steps.finishStep(factory.apply(createSegment()), SlotSet.of(slots));
     step.setEstimatedRowCount(newRowCount);
     steps.clear();
     steps.add(step);
@@ -347,11 +349,52 @@ final class StageBuilder {
     operations.add(List.of(lookup));
   }
 
-  /** Adds {@code copy}, which applies the plan's {@code filter} to the rows of a table. */
-  void addTableFilter(FilterStep filter, FilterStep copy) {
-    addStep(copy);
-    operations.set(operations.size() - 1, filter);
+  /** Adds a {@code step} that the plan lacks, and that does a part of its step {@code planned}. */
+  void addDerivedStep(Step planned, Step step, double newRowCount) {
+    double inputCorrection = correction;
+    step.setEstimatedRowCount(newRowCount);
+    correction = 1;
+    addStep(step);
+    correction = inputCorrection;
+    operations.set(operations.size() - 1, planned);
     outputStep = null;
+  }
+
+  /** Starts with the rows of {@code branches}, which stay on the nodes that have computed them. */
+  void startWithUnion(UnionStep union, List<StageBuilder> branches) {
+    List<Pipeline> pipelines = new ArrayList<>();
+    for (StageBuilder branch : branches) {
+      localNodeCount += branch.countStageNodes();
+      branch.addExchange(new Exchange.Local(), Long.MAX_VALUE);
+      tableInputs.add(requireNonNull(branch.source));
+      operations.addAll(branch.operations);
+      pipelines.add(branch.buildPipeline(List.of()));
+    }
+    source = tableInputs.removeFirst();
+    partitioning = source.getExchange();
+    scans.clear();
+    steps.add(Steps.finishStep(new UnionStep(pipelines), SlotSet.of(union.getLiveSlots())));
+    steps.getLast().setEstimatedRowCount(union.getEstimatedRowCount());
+    setOutputStep(union);
+    setRowCount(union, branches.stream().mapToDouble(StageBuilder::getRowCount).sum());
+    storedSlots = Steps.findStoredSlots(union);
+  }
+
+  /** Returns the nodes of a stage that starts with a union. */
+  double getLocalNodeCount() {
+    return Math.min(localNodeCount, costs.shape().nodeCount());
+  }
+
+  /** Returns whether {@link #divideScan} is possible. */
+  boolean canDivideScan() {
+    return isUndivided() && !isOrdered;
+  }
+
+  /** Sends all rows to each node that will read a part of the next step, {@code scan}. */
+  void divideScan(LookupStep scan) {
+    addBroadcast(costs.hashNodeCount());
+    partitioning = null;
+    scans.add(new Stage.Scan(scan, AccessPath.NO_POSITION));
   }
 
   /** The matches of an inner join grow with its {@code table}. */

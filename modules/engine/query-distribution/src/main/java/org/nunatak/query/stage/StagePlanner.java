@@ -35,6 +35,8 @@ public final class StagePlanner {
   /** Larger results are not gathered first, but stream from the coordinator to the client. */
   private static final double MAX_GATHERED_ROW_COUNT = 20_000_000;
 
+  private static final double MAX_STREAMED_WORK_PER_ROW = 4;
+
   /**
    * An estimate is wrong if it differs from the rows by this factor, and by {@link
    * #MIN_ERROR_ROW_COUNT}.
@@ -206,7 +208,7 @@ public final class StagePlanner {
       return false;
     }
     double gatheredRowCount = stages.getLast().output().getEstimatedRowCount();
-    return gatheredRowCount <= getGatheredRowLimit(root.stepSequence)
+    return gatheredRowCount <= getGatheredRowLimit(root)
         && (shape.basis() == ClusterShape.Basis.OVERRUN
             || (shape.isFullyReplicated()
                 ? root.work - GATHER_COST * gatheredRowCount >= MIN_LOCAL_WORK
@@ -214,13 +216,15 @@ public final class StagePlanner {
   }
 
   /**
-   * Streaming gains nothing if the coordinator must first read a larger input alone, or has already
-   * processed many rows without a result. Even then, a product larger than the store streams.
+   * Streaming gains nothing if the coordinator must first read a larger input alone, processes many
+   * rows for each that it returns, or has already processed many rows without a result. Even then,
+   * a product larger than the store streams.
    */
-  private double getGatheredRowLimit(StepSequence stepSequence) {
+  private double getGatheredRowLimit(Root root) {
     return Doubles.max(
         MAX_GATHERED_ROW_COUNT,
-        stepSequence.estimateBlockingWork(),
+        root.stepSequence.estimateBlockingWork(),
+        Math.min(root.work / MAX_STREAMED_WORK_PER_ROW, (double) shape.statementCount()),
         shape.basis() == ClusterShape.Basis.OVERRUN ? (double) shape.statementCount() : 0);
   }
 }

@@ -10,6 +10,7 @@ import org.nunatak.query.algebra.Operands;
 import org.nunatak.query.algebra.Pattern;
 import org.nunatak.query.algebra.Repeatability;
 import org.nunatak.query.exchange.Exchange;
+import org.nunatak.query.execution.Demand;
 import org.nunatak.query.execution.Pipeline;
 import org.nunatak.query.execution.Step;
 import org.nunatak.query.operator.ClosureStep;
@@ -43,6 +44,22 @@ final class Steps {
         step.getChildren().stream()
             .flatMap(child -> child.steps().stream())
             .flatMap(inner -> streamSteps(inner, replacements)));
+  }
+
+  /** Returns the new {@code step}, which now produces {@code slots}. */
+  static Step finishStep(Step step, SlotSet slots) {
+    new Pipeline(List.of(step)).applyDemand(Demand.of(slots, false));
+    return step;
+  }
+
+  /** Returns whether {@code step} or a step below it joins rows or decodes their terms. */
+  static boolean needsOtherNodes(Step step) {
+    return streamSteps(step, Map.of())
+        .anyMatch(inner ->
+            inner instanceof HashJoinStep
+                || isModifier(inner)
+                || (inner instanceof LookupStep lookup && lookup.hasKeys())
+                || findDecodedColumn(inner) != null);
   }
 
   /** Returns the estimated rows of {@code step} and of the steps below it. */

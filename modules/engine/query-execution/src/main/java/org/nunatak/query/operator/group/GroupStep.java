@@ -82,6 +82,19 @@ public final class GroupStep extends Step {
     return new GroupStep(input, keySlots, phaseCalls, needsStoreIds, newPhase);
   }
 
+  /** Returns a step whose counts without DISTINCT count the rows that bind {@code slot}. */
+  public GroupStep restrictCounts(int slot) {
+    List<Pattern.AggregateCall> restrictedCalls =
+        calls.stream()
+            .map(call ->
+                call.isDistinct() || call.function() != null
+                    ? call
+                    : new Pattern.AggregateCall(
+                        call.resultSlot(), null, new int[] {slot}, false, false))
+            .toList();
+    return new GroupStep(pipeline, keySlots, restrictedCalls, needsStoreIds, phase);
+  }
+
   /** Unless all calls are counts, a last one counts the rows, by which an average divides. */
   private List<Pattern.AggregateCall> listPartialCalls() {
     Pattern.AggregateCall rowCount =

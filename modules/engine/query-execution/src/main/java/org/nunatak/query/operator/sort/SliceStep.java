@@ -42,6 +42,11 @@ public final class SliceStep extends Step {
     return slice;
   }
 
+  /** Returns whether later steps must keep the rows in order. */
+  public boolean preservesOrder() {
+    return preservesOrder;
+  }
+
   /** Lets earlier steps drop the rows beyond the limit. The step must run once per execution. */
   public SliceStep enableCutoff() {
     if (!slice.keys().isEmpty() && getEndIndex() <= Sorter.MAX_TOP_ROW_COUNT) {
