@@ -106,8 +106,6 @@ Only read, or not tried:
 Most suspected crashes and hangs of the first tests are untried. The testers of this release's fixes added these, from reading the code or from single runs:
 
 - `LocalCluster.startNode` once timed out in about 230 starts.
-- Three random queries with `*` or `+` paths, on 300,000 statements and five nodes, take 1 to 3 s with `distributed-queries never`, and 16 to over 100 s with `always`. With the default they exceed 25 s, as on 0.2.0.
-  This was reproduced, and is no hang: a thread dump shows a stage busy in `FrontierSearch`, and the timeout holds. The plans were not compared.
 - Two overlapping `PUT`s to an absent graph left both documents. Neither retracts anything, so promise 5 requires that both succeed.
 - A member that bypasses a failed relay fetches large entries on the heartbeats' connection. Three uploads at 100 Mbit/s showed gaps of 5 s and one handover, without isolating that cause.
 - `LoadRowSource` and `TermMinter` have fixed timeouts of 10 s. Minting succeeded at 1 Mbit/s. At 2 Mbit/s, one load sent 37 MB instead of 22, and another was unfinished after 130 s; the cause was not isolated.

@@ -178,7 +178,9 @@ class DistributedQueryTest {
     String plan =
         cluster.runRequest(List.of(), request -> cluster.getEngine().analyzeQuery(query, request));
 
-    assertThat(plan).containsPattern("Path.*estimated rows \\d\\d, rows 299,").contains("estimated rows 299,");
+    assertThat(plan)
+        .containsPattern("Path.*estimated rows \\d\\d, rows 299,")
+        .containsPattern("Exchange .* [?]a .*estimated rows 8538, rows 8538,");
   }
 
   private static String explainQuery(String text) {

@@ -278,7 +278,8 @@ final class StagePlacer {
       return NodeSelector.roundShares(selector.selectHashBuckets(stage.estimate().hashNodeCount()));
     }
     // Exchanged rows may be far more than estimated, and a replica without rows gets no task.
-    double minRowCount = stage.source() == null ? 0 : (double) keyHolders.cardinality() * NodeSelector.ROWS_PER_NODE;
+    double minRowCount =
+        stage.source() == null ? 0 : (double) keyHolders.cardinality() * NodeSelector.ROWS_PER_NODE;
     int[] nodes = selector.selectReplicas(keyHolders, Math.max(minRowCount, rowCount));
     layout.addReaders(nodes, keyHolders);
     return selector.createBuckets(nodes);

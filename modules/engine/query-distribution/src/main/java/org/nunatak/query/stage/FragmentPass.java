@@ -21,6 +21,12 @@ final class FragmentPass {
    */
   record Result(Fragment fragment, Choices choices, int positionCount, double remainderNanos) {}
 
+  /**
+   * The top groups of a subquery have far more matches than the average that the plan assumes, and
+   * only a stage would notice that.
+   */
+  private static final double MIN_CONTINUED_ROW_COUNT = JoinCosts.ROWS_PER_STAGE / 100;
+
   private final QueryTraits traits;
   private final JoinCosts costs;
   private final Map<Step, Double> measuredRowCounts;
@@ -112,7 +118,7 @@ final class FragmentPass {
         && choices.chooseByRule(
             costs.shape().isForced()
                 ? (long) builder.getRowCount() % 2 == 0
-                : joinsAfter.estimateWork() >= JoinCosts.ROWS_PER_STAGE
+                : joinsAfter.estimateWork() >= MIN_CONTINUED_ROW_COUNT
                     && remainder.estimateBlockingWork() > 0);
   }
 

@@ -593,6 +593,8 @@ final class JoinPlacer {
       side.scanBy(exchange);
     } else {
       chooseSenders(side, exchangeCost);
+    }
+    if (movesInput(side, exchange)) {
       side.addExchange(exchange, Long.MAX_VALUE);
     }
   }
