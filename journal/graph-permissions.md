@@ -28,10 +28,11 @@ All were found by reading the code.
 | Undo | A later hidden commit would be named, with its user | A first pass finds the commit's readable graphs |
 | Loads | Any node resumes the load ID that a client reports, and counts the retractions of any commit | Sessions and groups belong to their user, load IDs are signed, and only the own commits are counted |
 | Refusals | Naming the graph of an ID that the client sent would decode any term | That refusal has no name |
+| Export | An IRI that the lexicon lacks failed before an empty graph did | Graphs fail in their order |
 | Revert | "No such graph" depends on the lexicon, which has the IRIs of hidden statements | A restricted user gets an empty revert |
 
 Open: the shared lexicon reveals whether a guessed term exists. A writer sees it in the order of unsorted rows, which follows the
-IDs, and in the IDs that a loader receives. A reader sees it for the IRIs under a granted prefix, in which of two empty graphs an export names.
+IDs, and in the IDs that a loader receives.
 
 ## Revocation
 
