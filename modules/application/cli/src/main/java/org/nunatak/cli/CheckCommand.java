@@ -19,7 +19,7 @@ final class CheckCommand implements Callable<Integer> {
   @Option(
       names = "--snapshot",
       paramLabel = "T",
-      description = "The timestamp or time to check (default: the current one).")
+      description = "The name, timestamp or time to check (default: the current one).")
   private @Nullable String snapshot;
 
   @Option(

@@ -50,6 +50,8 @@ final class Commands {
     // Reading and writing
     commands.put("query", QueryCommand.class);
     commands.put("update", UpdateCommand.class);
+    commands.put("snapshot", SnapshotCommand.class);
+    commands.put("diff", DiffCommand.class);
 
     // Loading
     commands.put("load", LoadCommand.class);

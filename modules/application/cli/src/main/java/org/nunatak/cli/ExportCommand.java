@@ -30,7 +30,7 @@ final class ExportCommand implements Callable<Integer> {
       names = "--snapshot",
       paramLabel = "T",
       description =
-          "The snapshot to export: a timestamp, or a time such as 2027-01-31T09:30:00Z (default: the current one).")
+          "The snapshot to export: a name, a timestamp, or a time such as 2027-01-31T09:30:00Z (default: the current one).")
   private @Nullable String snapshot;
 
   @Option(

@@ -19,7 +19,7 @@ final class RevertCommand implements Callable<Integer> {
       paramLabel = "T",
       required = true,
       description =
-          "The snapshot to return to: a timestamp, or a time such as 2027-01-31T09:30:00Z.")
+          "The snapshot to return to: a name, a timestamp, or a time such as 2027-01-31T09:30:00Z.")
   private String targetSnapshot = "";
 
   @Option(names = "--all", description = "All graphs.")

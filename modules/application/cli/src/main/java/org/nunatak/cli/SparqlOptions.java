@@ -24,7 +24,7 @@ final class SparqlOptions {
       names = "--snapshot",
       paramLabel = "T",
       description =
-          "The snapshot that a query reads, or that an update is based on. A query also takes a time such as 2027-01-31T09:30:00Z.")
+          "The snapshot that a query reads, or that an update is based on. A query also takes a name, or a time such as 2027-01-31T09:30:00Z.")
   private @Nullable String snapshot;
 
   @Option(

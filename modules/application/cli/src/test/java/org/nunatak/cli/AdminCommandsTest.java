@@ -55,6 +55,21 @@ class AdminCommandsTest {
         .hasMessageContaining("/restore takes no Idempotency-Key");
     assertThat(program.runFailing("bin/nunatak restore backups --backup 3"))
         .contains("backup 3 is missing");
+    assertThat(
+            program.runSuccessfully(
+                """
+                bin/nunatak snapshot create first --snapshot $(grep -o '[0-9]*$' message)
+                bin/nunatak snapshot list
+                bin/nunatak diff first --default-graph
+                bin/nunatak snapshot drop first
+                """))
+        .contains(
+            "Created first",
+            "SIZE\nfirst ",
+            "TX .\nA <urn:s> <urn:p> \"b\" .\nTC .\n",
+            "Dropped first");
+    assertThat(program.runFailing("bin/nunatak diff first"))
+        .contains("no snapshot is named 'first'");
     assertThat(program.runFailing("bin/nunatak restore absent")).contains("holds no backup");
 
     program.runSuccessfully(

@@ -36,7 +36,8 @@ record AdminRoutes(
     SnapshotTimeResolver timeResolver,
     TimelineService timelines,
     RunningRequests runningRequests) {
-  private static final List<String> SNAPSHOT_PARAMETERS = List.of("after", "to", "snapshot");
+  private static final List<String> SNAPSHOT_PARAMETERS =
+      List.of("after", "from", "to", "snapshot");
   private static final Duration DEFAULT_REPLICA_TIMEOUT = Duration.ofSeconds(30);
 
   /** The segments of one read, one of them decoded, and the terms of a batch. */
@@ -97,6 +98,17 @@ record AdminRoutes(
         "predicate",
         "user",
         "net");
+    routes.add(
+        "GET",
+        "/diff",
+        Role.READ,
+        createHandler("diff", SCAN_BYTES, this::sendDifference),
+        "from",
+        "to",
+        "graph",
+        "default",
+        "subject",
+        "predicate");
   }
 
   Routes.Handler createExportHandler(int emptyGraphStatus) {
@@ -245,6 +257,29 @@ record AdminRoutes(
     }
   }
 
+  private void sendDifference(HttpExchange exchange, Deadline deadline) {
+    Parameters parameters = exchange.getParameters();
+    ChangeFilter filter =
+        new ChangeFilter(
+            findGraphSelection(exchange),
+            parameters.get("subject"),
+            parameters.get("predicate"),
+            null,
+            true);
+    try (Snapshot from =
+            service.openSnapshot(
+                OptionalLong.of(findPosition(parameters.getRequiredLong("from"))));
+        Snapshot to = openSnapshot(exchange, "to")) {
+      service.writeDifference(
+          from,
+          to,
+          filter,
+          exchange.getAccess().readable(),
+          deadline,
+          exchange.openResponseBody(PatchParser.MEDIA_TYPE));
+    }
+  }
+
   static LoggingEventBuilder startAuditEvent(HttpExchange exchange, String action, long snapshot) {
     return AuditLog.startEvent(action, exchange.getPrincipal().name())
         .addKeyValue("snapshot", snapshot);
@@ -262,7 +297,11 @@ record AdminRoutes(
   }
 
   Snapshot openSnapshot(HttpExchange exchange) {
-    OptionalLong timestamp = exchange.getParameters().getLong("snapshot");
+    return openSnapshot(exchange, "snapshot");
+  }
+
+  private Snapshot openSnapshot(HttpExchange exchange, String parameterName) {
+    OptionalLong timestamp = exchange.getParameters().getLong(parameterName);
     Snapshot snapshot = service.openSnapshot(timestamp.stream().map(this::findPosition).findAny());
     exchange.setSnapshot(timelines.toTimestamp(snapshot.getTimestamp()));
     exchange.setHeader("Cache-Control", "no-store");

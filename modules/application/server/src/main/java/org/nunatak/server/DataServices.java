@@ -114,7 +114,9 @@ final class DataServices implements AutoCloseable {
                 settings.maximumRequestBytes,
                 gateway.getMemory().getHeapBytes() / HEAP_BYTES_PER_BODY_BYTE);
     SnapshotTimeResolver timeResolver =
-        new SnapshotTimeResolver(gateway.getCommitHistory(), gateway.getTimelines());
+        new SnapshotTimeResolver(
+            gateway.getCommitHistory(), gateway.getTimelines(), gateway.getNamedSnapshots());
+    new SnapshotRoutes(gateway, timeResolver).addTo(routes);
     routes.setGrantAuthorizer(new GrantAuthorizer(gateway.getAccess()));
     routes.setTicketSource(gateway::getSnapshotTicket);
     routes.setKeyWatcher(

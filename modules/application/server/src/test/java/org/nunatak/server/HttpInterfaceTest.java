@@ -122,7 +122,8 @@ class HttpInterfaceTest {
     assertThat(first.withHeaders("Accept", "image/png").sendQuery("ASK {}").statusCode())
         .isEqualTo(406);
     assertThat(first.sendQuery("ASK {}" + " ".repeat(1 << 20)).statusCode()).isEqualTo(413);
-    assertThat(first.sendQuery("ASK {}", "snapshot=x").statusCode()).isEqualTo(400);
+    assertThat(first.sendQuery("ASK {}", "snapshot=1x").statusCode()).isEqualTo(400);
+    assertThat(first.sendQuery("ASK {}", "snapshot=x").statusCode()).isEqualTo(404);
     assertThat(first.sendText("PUT", "/data?default", "image/png", "").statusCode()).isEqualTo(415);
     assertThat(first.sendText("PUT", "/data?graph=relative", "text/turtle", "").statusCode())
         .isEqualTo(400);

@@ -112,6 +112,31 @@ class WebPageTest {
   }
 
   @Test
+  void createsQueriesAndDropsANamedSnapshot() throws Exception {
+    client.sendUpdate("INSERT DATA { <urn:s> <urn:p> <urn:old> }");
+    openPage();
+    browser.findElement(By.linkText("Snapshots")).click();
+    awaitText("#snapshot-table", "None");
+    browser.findElement(By.id("new-snapshot-name")).sendKeys("paper", Keys.ENTER);
+    awaitText("#snapshot-table", "paper");
+    client.sendUpdate("CLEAR ALL");
+
+    browser.findElement(By.linkText("paper")).click();
+    awaitText("#tabs", "Shared query");
+    clickElement("#run");
+    awaitText("#results", "urn:old");
+    runText("CLEAR ALL");
+    awaitText("#request-error", "Clear the Snapshot field");
+
+    browser.findElement(By.linkText("Snapshots")).click();
+    awaitText("#snapshot-table", "until now");
+    finishTest("snapshots");
+    browser.executeScript(
+        "window.confirm = () => true; document.querySelector('#snapshot-table button').click()");
+    awaitText("#snapshot-table", "None");
+  }
+
+  @Test
   void capsALargeResultAndDownloadsAllOfIt() throws Exception {
     String values = joinNumbers(500, "%d");
     openPage();

@@ -22,6 +22,7 @@ import org.nunatak.sequencer.coordination.JobCoordinator;
 import org.nunatak.sequencer.coordination.LineageCoordinator;
 import org.nunatak.sequencer.coordination.LoadCoordinator;
 import org.nunatak.sequencer.coordination.MembershipCoordinator;
+import org.nunatak.sequencer.coordination.NamedSnapshotCoordinator;
 import org.nunatak.sequencer.coordination.PlacementRunner;
 import org.nunatak.sequencer.coordination.RangeReconfigurer;
 import org.nunatak.sequencer.coordination.RetentionCoordinator;
@@ -122,6 +123,10 @@ final class Leadership {
 
   AccessCoordinator getAccess() {
     return new AccessCoordinator(context);
+  }
+
+  NamedSnapshotCoordinator getNamedSnapshots() {
+    return new NamedSnapshotCoordinator(context, acknowledgements);
   }
 
   MembershipCoordinator getMembership() {

@@ -27,6 +27,7 @@ import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.protocol.LogFetch;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.LogStream;
+import org.nunatak.protocol.NamedSnapshotMethods;
 import org.nunatak.protocol.NodeInfo;
 import org.nunatak.protocol.PeerHealth;
 import org.nunatak.protocol.Submission;
@@ -262,6 +263,15 @@ public final class Sequencer implements AutoCloseable {
     register(
         LeaderMethods.GET_ACCESS_RULES,
         (leader, snapshot) -> leader.getAccess().getRules(snapshot));
+    register(
+        NamedSnapshotMethods.CREATE,
+        (leader, named) -> leader.getNamedSnapshots().createSnapshot(named));
+    register(
+        NamedSnapshotMethods.DROP,
+        (leader, named) -> leader.getNamedSnapshots().dropSnapshot(named));
+    register(
+        NamedSnapshotMethods.LIST,
+        (leader, position) -> leader.getNamedSnapshots().listSnapshots(position));
     register(LeaderMethods.BEGIN_LOAD, (leader, _) -> leader.getLoads().beginLoad());
     register(LeaderMethods.KEEP_LOAD_ALIVE, (leader, id) -> leader.getLoads().keepLoadAlive(id));
     register(LeaderMethods.PREPARE_LOAD, (leader, load) -> leader.getLoads().prepareLoad(load));

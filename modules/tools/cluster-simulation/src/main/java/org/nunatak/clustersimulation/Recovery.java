@@ -12,10 +12,12 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.ClusterStatus;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.Keyspace;
+import org.nunatak.protocol.NamedSnapshot;
 import org.nunatak.protocol.Range;
 import org.nunatak.protocol.Span;
 import org.nunatak.rpc.Peer;
@@ -77,7 +79,21 @@ final class Recovery {
     }
     Member member = Choices.pick(context.getRandom(), cluster.listMembers());
     awaitSuccess("a load", member, session -> workload.getLoaders().runLoad(session, 0, true));
-    awaitSuccess("a read of every replica", member, this::readAllReplicas);
+    awaitSuccess(
+        "a read of every replica",
+        member,
+        session -> readAllReplicas(session, workload.getReaders().openSnapshot(session)));
+    for (NamedSnapshot named : workload.getNames().listLiveSnapshots()) {
+      awaitSuccess(
+          "a read of every replica at " + named,
+          member,
+          session ->
+              readAllReplicas(
+                  session,
+                  session.call(
+                      "named snapshot",
+                      gateway -> gateway.openSnapshotAt(named.position(), Readers.TIMEOUT))));
+    }
     waitUntil(
         () -> !context.history().hasWaitingTasks(),
         () ->
@@ -103,40 +119,36 @@ final class Recovery {
                 .thenRun(snapshot::close));
   }
 
-  private CompletableFuture<?> readAllReplicas(Session session) {
-    return workload
-        .getReaders()
-        .openSnapshot(session)
-        .thenCompose(snapshot -> {
-          ClusterState state = session.getNode().getGateway().getClusterState();
-          List<CompletableFuture<Void>> reads = new ArrayList<>();
-          for (Range range : state.getRangeMap().getRanges()) {
-            for (long nodeId :
-                range.span().isLexicon() ? List.<Long>of() : range.getFilledReplicas()) {
-              Peer peer = requireNonNull(state.findNode(nodeId)).peer();
-              List<Span> spans = List.of(range.span());
-              reads.add(
-                  session
-                      .call(
-                          "replica read",
-                          _ ->
-                              session
-                                  .getScan()
-                                  .readFrom(
-                                      peer,
-                                      snapshot.getTimestamp(),
-                                      spans,
-                                      Empty.INSTANCE,
-                                      Readers.TIMEOUT))
-                      .thenAccept(keys ->
-                          checkers
-                              .snapshotContents()
-                              .checkKeys(
-                                  "a read on " + peer, snapshot.getTimestamp(), spans, keys)));
-            }
-          }
-          return Futures.collect(reads).whenComplete((_, _) -> snapshot.close());
-        });
+  private CompletableFuture<?> readAllReplicas(
+      Session session, CompletableFuture<Snapshot> opening) {
+    return opening.thenCompose(snapshot -> {
+      ClusterState state = session.getNode().getGateway().getClusterState();
+      List<CompletableFuture<Void>> reads = new ArrayList<>();
+      for (Range range : state.getRangeMap().getRanges()) {
+        for (long nodeId : range.span().isLexicon() ? List.<Long>of() : range.getFilledReplicas()) {
+          Peer peer = requireNonNull(state.findNode(nodeId)).peer();
+          List<Span> spans = List.of(range.span());
+          reads.add(
+              session
+                  .call(
+                      "replica read",
+                      _ ->
+                          session
+                              .getScan()
+                              .readFrom(
+                                  peer,
+                                  snapshot.getTimestamp(),
+                                  spans,
+                                  Empty.INSTANCE,
+                                  Readers.TIMEOUT))
+                  .thenAccept(keys ->
+                      checkers
+                          .snapshotContents()
+                          .checkKeys("a read on " + peer, snapshot.getTimestamp(), spans, keys)));
+        }
+      }
+      return Futures.collect(reads).whenComplete((_, _) -> snapshot.close());
+    });
   }
 
   /** Repeats a request that fails, since the balancer may still be moving ranges. */

@@ -13,6 +13,7 @@ final class Workload {
   private final Readers readers;
   private final Writers writers;
   private final Loaders loaders;
+  private final LastingNames names;
   private int runningRequestCount;
   private boolean isStopped;
 
@@ -23,6 +24,7 @@ final class Workload {
     readers = new Readers(context, checkers, vocabulary);
     writers = new Writers(context, checkers, vocabulary, readers);
     loaders = new Loaders(context, writers);
+    names = new LastingNames(context, readers);
   }
 
   TermGenerator getTermGenerator() {
@@ -41,6 +43,10 @@ final class Workload {
     return loaders;
   }
 
+  LastingNames getNames() {
+    return names;
+  }
+
   void start() {
     RandomGenerator random = context.getRandom();
     Duration interval = context.scenario().requestInterval();
@@ -54,6 +60,8 @@ final class Workload {
     repeatRequest("snapshot burst", interval.multipliedBy(8), readers::requestTimestampBurst);
     repeatRequest(
         "time", interval.multipliedBy(4), new TimeReaders(context, checkers)::resolveRandomTime);
+    repeatRequest("change of names", interval.multipliedBy(16), names::changeNames);
+    repeatRequest("named read", interval.multipliedBy(8), names::readRandomName);
     repeatRequest("term batch", interval.multipliedBy(40), vocabulary::internLargeBatch);
     repeatRequest(
         "load",

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -21,6 +22,7 @@ import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.ClusterStatus;
 import org.nunatak.protocol.Gap;
 import org.nunatak.protocol.Keyspace;
+import org.nunatak.protocol.NamedSnapshot;
 import org.nunatak.protocol.Range;
 import org.nunatak.protocol.Span;
 import org.nunatak.protocol.Timeline;
@@ -240,6 +242,13 @@ final class RandomRecoveryTest {
     Recovery recovery = new Recovery(newContext, newCheckers, workload);
     ClusterStatus status = recovery.awaitSettled();
     long position = plan.commitPosition();
+    List<NamedSnapshot> expectedNames =
+        new ArrayList<>(context.history().getState().getMetadata().namedSnapshots());
+    context
+        .history()
+        .listStates(position, position)
+        .forEach(state -> expectedNames.retainAll(state.getMetadata().namedSnapshots()));
+    assertThat(expectedNames).isSubsetOf(status.metadata().namedSnapshots());
     checkKeptSnapshot(status, position);
     if (plan.lastPosition() == position) {
       checkReplicas(status, status.committedPosition(), position);
@@ -308,6 +317,11 @@ final class RandomRecoveryTest {
   }
 
   private void checkKeptSnapshot(ClusterStatus status, long position) {
+    for (NamedSnapshot named : status.metadata().namedSnapshots()) {
+      if (named.position() <= position) {
+        checkReplicas(status, named.position(), named.position());
+      }
+    }
     if (!collectsVersions()) {
       checkReplicas(status, position, position);
     }

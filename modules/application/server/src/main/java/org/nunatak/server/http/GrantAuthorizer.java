@@ -22,8 +22,8 @@ public final class GrantAuthorizer {
    */
   private static final ImmutableSetMultimap<String, String> SCOPED_PATHS_BY_METHOD =
       ImmutableSetMultimap.<String, String>builder()
-          .putAll("GET", "/sparql", "/data", "/data/*", "/export", "/changes")
-          .putAll("GET", "/status", "/session", "/running")
+          .putAll("GET", "/sparql", "/data", "/data/*", "/export", "/changes", "/diff")
+          .putAll("GET", "/status", "/session", "/running", "/snapshots")
           .putAll("PUT", "/data", "/data/*")
           .putAll("DELETE", "/data", "/data/*")
           .putAll("POST", "/sparql", "/update", "/data", "/data/*", "/patch")

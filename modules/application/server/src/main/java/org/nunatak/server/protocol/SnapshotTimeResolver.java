@@ -1,22 +1,44 @@
 package org.nunatak.server.protocol;
 
+import com.google.common.base.Ascii;
 import com.google.common.primitives.Longs;
 import java.time.DateTimeException;
+import java.time.Duration;
 import java.time.OffsetDateTime;
 import org.nunatak.gateway.snapshot.CommitHistory;
+import org.nunatak.gateway.snapshot.NamedSnapshotService;
 import org.nunatak.gateway.snapshot.TimelineService;
 import org.nunatak.protocol.Futures;
+import org.nunatak.protocol.NamedSnapshot;
+import org.nunatak.server.http.HttpException;
 import org.nunatak.server.http.Parameters;
 
-/** Lets a request name a snapshot by a wall-clock time. */
-public record SnapshotTimeResolver(CommitHistory history, TimelineService timelines) {
-  /** Replaces a time in the parameter {@code name} by the timestamp of its snapshot. Blocks. */
+/** Lets a request identify a snapshot by a wall-clock time or by its name. */
+public record SnapshotTimeResolver(
+    CommitHistory history, TimelineService timelines, NamedSnapshotService namedSnapshots) {
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  /** Returns the snapshot that has {@code name}, or throws a 404. Blocks. */
+  public NamedSnapshot findNamedSnapshot(String name) {
+    return Futures.await(namedSnapshots.findSnapshot(name, TIMEOUT))
+        .orElseThrow(() ->
+            new HttpException(
+                404, "no snapshot is named '%s'".formatted(Ascii.truncate(name, 80, "..."))));
+  }
+
+  /**
+   * Replaces a time or a name in the parameter {@code name} by the timestamp of its snapshot.
+   * Blocks.
+   */
   public void resolveParameter(Parameters parameters, String name) {
     String value = parameters.get(name);
     if (value == null || Longs.tryParse(value) != null) {
       return;
     }
-    long position = Futures.await(history.findSnapshot(parseTime(name, value)));
+    long position =
+        NamedSnapshot.isValidName(value)
+            ? findNamedSnapshot(value).position()
+            : Futures.await(history.findSnapshot(parseTime(name, value)));
     parameters.setValue(name, Long.toString(timelines.toTimestamp(position)));
   }
 
@@ -31,7 +53,7 @@ public record SnapshotTimeResolver(CommitHistory history, TimelineService timeli
       throw Parameters.createInvalidValueException(
           name,
           value,
-          "a non-negative integer, or a time with its zone such as 2027-01-31T09:30:00Z");
+          "a non-negative integer, a snapshot name, or a time with its zone such as 2027-01-31T09:30:00Z");
     }
   }
 }

@@ -24,7 +24,7 @@ function formatCount(count) {
   return Math.round(count).toLocaleString("en");
 }
 
-function formatSize(byteCount) {
+export function formatSize(byteCount) {
   const exponent = Math.min(4, Math.floor(Math.log2(Math.max(1, byteCount)) / 10));
   const unit = ["B", "KiB", "MiB", "GiB", "TiB"][exponent];
   return `${(byteCount / 1024 ** exponent).toFixed(exponent ? 1 : 0)} ${unit}`;
@@ -47,7 +47,7 @@ function showError(message) {
 }
 
 /** Fills a table; `columns` maps each heading to the function that makes its cell. */
-function showTable(selector, items, columns) {
+export function showTable(selector, items, columns) {
   const createRow = (tag, cells) => createElement("tr", {}, ...cells.map((cell) => createElement(tag, {}, cell)));
   const rows = items.map((item) => createRow("td", Object.values(columns).map((getCell) => getCell(item))));
   const headings = createRow("th", items.length ? Object.keys(columns) : ["None"]);

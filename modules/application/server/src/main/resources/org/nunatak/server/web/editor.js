@@ -29,6 +29,7 @@ const UPDATE_START =
   /^(\s|#[^\r\n]*[\r\n]|<[^>]*>|BASE|PREFIX(\s|#[^\r\n]*[\r\n])+[^\s:#]*:)*(INSERT|DELETE|WITH|LOAD|CLEAR|CREATE|DROP|COPY|MOVE|ADD)/i;
 
 const unionCheckbox = document.querySelector("#union-graph");
+const snapshotField = document.querySelector("#query-snapshot");
 let yasqe;
 let tabs;
 let shownTab;
@@ -42,12 +43,13 @@ let planController;
 let runningUpdateCount = 0;
 
 function createParameters(values) {
-  return new URLSearchParams({ ...values, "union-graph": unionCheckbox.checked });
+  const { snapshot } = tabs.getActiveTab();
+  return new URLSearchParams({ ...values, "union-graph": unionCheckbox.checked, ...(snapshot && { snapshot }) });
 }
 
 /** Returns the address of a page that opens `query` in a new tab. It never runs the query. */
-function createLink(query, unionGraph) {
-  return `#${new URLSearchParams({ query, "union-graph": unionGraph })}`;
+function createLink(query, unionGraph, snapshot) {
+  return `#${new URLSearchParams({ query, "union-graph": unionGraph, ...(snapshot && { snapshot }) })}`;
 }
 
 /**
@@ -70,14 +72,15 @@ SELECT ?subject ?predicate ?object ?graph WHERE {
 
 function createIriLink(iri, text) {
   const query = createStatementsQuery(iri);
-  const link = createElement("a", { href: createLink(query, false), title: "Show its statements", draggable: false }, text);
+  const { snapshot } = tabs.getActiveTab();
+  const link = createElement("a", { href: createLink(query, false, snapshot), title: "Show its statements", draggable: false }, text);
   link.addEventListener("click", (event) => {
     if (event.ctrlKey || event.metaKey || event.shiftKey) return;
     event.preventDefault();
     // The click ends a selection of the IRI.
     if (!getSelection().isCollapsed && getSelection().containsNode(link, true)) return;
     history.replaceState({ tabKey: tabs.getActiveTab().key }, "");
-    tabs.addTab({ name: text.replace(/.*[/#](?=.)/, ""), text: query, unionGraph: false });
+    tabs.addTab({ name: text.replace(/.*[/#](?=.)/, ""), text: query, unionGraph: false, snapshot });
     history.pushState({ tabKey: tabs.getActiveTab().key }, "");
     runRequest();
   });
@@ -188,6 +191,9 @@ async function sendQuery(text, signal) {
  * `unknownUpdate` is the tab's previous request if its outcome is unknown; a retry keeps its key.
  */
 async function sendUpdate(text, signal, unknownUpdate) {
+  if (tabs.getActiveTab().snapshot) {
+    return { error: "An update changes the current data. Clear the Snapshot field to run it.", unknownUpdate };
+  }
   const body = createParameters({ update: text });
   const earlierUpdate = findPendingUpdate(text, unknownUpdate);
   const isRetry = Boolean(earlierUpdate);
@@ -296,7 +302,7 @@ function hideLink() {
 
 function showLink() {
   const field = document.querySelector("#link");
-  field.value = new URL(createLink(yasqe.getValue(), unionCheckbox.checked), location.href).href;
+  field.value = new URL(createLink(yasqe.getValue(), unionCheckbox.checked, tabs.getActiveTab().snapshot), location.href).href;
   field.hidden = false;
   field.select();
 }
@@ -305,6 +311,7 @@ function showTab(tab) {
   hideLink();
   closePlan();
   unionCheckbox.checked = tab.unionGraph ?? getSession().unionGraph;
+  snapshotField.value = tab.snapshot ?? "";
   if (tab !== shownTab) {
     if (shownTab) undoHistories.set(shownTab, yasqe.getHistory());
     shownTab = tab;
@@ -357,6 +364,10 @@ function startEditor() {
     tabs.updateActiveTab({ unionGraph: unionCheckbox.checked });
     refreshStoreHint();
   });
+  snapshotField.addEventListener("input", () => {
+    hideLink();
+    tabs.updateActiveTab({ snapshot: snapshotField.value.trim() });
+  });
   const actions = {
     "#run": runRequest,
     "#stop": stopRequests,
@@ -377,7 +388,7 @@ export function showEditor() {
   const link = new URLSearchParams(location.hash.slice(1));
   if (link.get("query")) {
     const unionGraph = link.has("union-graph") ? link.get("union-graph") === "true" : undefined;
-    tabs.addTab({ name: "Shared query", text: link.get("query"), unionGraph });
+    tabs.addTab({ name: "Shared query", text: link.get("query"), unionGraph, snapshot: link.get("snapshot") });
     history.replaceState(null, "", "#query");
   }
   yasqe.refresh();

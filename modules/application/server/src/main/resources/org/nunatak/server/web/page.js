@@ -1,11 +1,12 @@
 import { needsCredentials, refreshDashboard } from "./dashboard.js";
 import { showEditor } from "./editor.js";
 import { refreshSession } from "./session.js";
+import { fetchSnapshots, refreshSnapshots } from "./snapshots.js";
 
 const REFRESH_INTERVAL_MILLIS = 2000;
 
 function getViewName() {
-  return location.hash === "#dashboard" ? "dashboard" : "query";
+  return ["#dashboard", "#snapshots"].includes(location.hash) ? location.hash.slice(1) : "query";
 }
 
 function showView() {
@@ -16,11 +17,15 @@ function showView() {
   }
   if (getViewName() === "dashboard") {
     refreshDashboard();
+  } else if (getViewName() === "snapshots") {
+    refreshSnapshots();
   } else {
     showEditor();
   }
 }
 
+// The field also works without its suggestions.
+document.querySelector("#query-snapshot").addEventListener("focus", () => fetchSnapshots().catch(() => {}));
 await refreshSession();
 addEventListener("hashchange", showView);
 showView();
