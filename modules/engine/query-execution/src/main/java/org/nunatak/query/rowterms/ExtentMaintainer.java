@@ -1,6 +1,7 @@
 package org.nunatak.query.rowterms;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -43,6 +44,7 @@ final class ExtentMaintainer {
   private static final int BUDGET_MARGIN_DIVISOR = 8;
 
   private final Gateway gateway;
+  private final Path directory;
   private final LongSupplier spareDiskBytes;
   private final ExtentTable extents;
   private final TermDemand demand;
@@ -62,6 +64,7 @@ final class ExtentMaintainer {
       MemoryAccount memory,
       Deadline lifetime) {
     this.gateway = gateway;
+    this.directory = directory;
     this.spareDiskBytes = spareDiskBytes;
     this.extents = extents;
     this.demand = demand;
@@ -81,7 +84,9 @@ final class ExtentMaintainer {
 
   /** Removes the extents that exceed the budget, and some of those whose keys have moved away. */
   void removeExtents() {
-    extents.evictExtents(computeBudgetBytes());
+    if (extents.getDiskBytes() > 0) {
+      evictExtents(computeBudgetBytes());
+    }
     List<Extent> checked = extents.listExtents(nextCheckedKey, CHECKED_EXTENTS_PER_STEP);
     nextCheckedKey = Key.MIN;
     for (Extent extent : checked) {
@@ -95,6 +100,14 @@ final class ExtentMaintainer {
     memory.forceSetBytes(extents.getHeapBytes());
   }
 
+  /** After an eviction, the next gap is filled only once misses have paid for that. */
+  private void evictExtents(long limitBytes) {
+    if (extents.getDiskBytes() > limitBytes) {
+      extents.evictExtents(limitBytes);
+      replacementReplyCount = demand.getUncoveredReplyCount() + rowLimit / ROWS_PER_UNCOVERED_REPLY;
+    }
+  }
+
   /** Returns half of the space that would be spare without the extents. */
   private long computeBudgetBytes() {
     return (spareDiskBytes.getAsLong() + extents.getDiskBytes()) / 2;
@@ -102,24 +115,25 @@ final class ExtentMaintainer {
 
   /** Builds one extent that is missing or stale, and returns whether it has found one. */
   boolean buildNextExtent() throws IOException {
+    if (!demand.hasMissedKey()) {
+      return false;
+    }
+    Files.createDirectories(directory);
     long budgetBytes = computeBudgetBytes();
-    if (budgetBytes <= 0 || !demand.hasMissedKey()) {
+    if (budgetBytes <= 0) {
       return false;
     }
     boolean isFull = extents.isFull(budgetBytes - budgetBytes / BUDGET_MARGIN_DIVISOR);
     try (Snapshot snapshot = Futures.await(gateway.openPeerSnapshot(gateway.getKnownTimestamp()))) {
       LocalRead read = snapshot.getLocalRead();
       KeyInterval interval =
-          findMissedInterval(
-              read, !isFull || demand.getUncoveredReplyCount() >= replacementReplyCount);
+          findMissedInterval(read, demand.getUncoveredReplyCount() >= replacementReplyCount);
       if (interval == null) {
         return false;
       }
       Extent previous = extents.findExtent(interval.start());
       if (previous == null && isFull) {
-        replacementReplyCount =
-            demand.getUncoveredReplyCount() + rowLimit / ROWS_PER_UNCOVERED_REPLY;
-        extents.evictExtents(extents.getDiskBytes() - 1);
+        evictExtents(extents.getDiskBytes() - 1);
       }
       memory.forceSetBytes(extents.getHeapBytes() + BUILD_BYTES_PER_ROW * rowLimit);
       // An extent may double before it is split, so that growth leaves no tiny remainders.

@@ -18,18 +18,18 @@ public final class DerivedFiles {
 
   /** Throws if the disk of {@code directory} has no room for derived data. */
   public static void checkFreeSpace(Path directory) throws IOException {
-    if (getSpareBytes(directory) < 0) {
+    if (getSpareBytes(Files.createDirectories(directory)) < 0) {
       throw new IOException("the disk of %s is nearly full".formatted(directory));
     }
   }
 
   /**
-   * Returns the free bytes on the disk of {@code directory} less the reserve, which may be
-   * negative.
+   * Returns the free bytes on the disk of the existing {@code directory} less the reserve, which
+   * may be negative.
    */
   public static long getSpareBytes(Path directory) {
     File file = directory.toFile();
-    var _ = file.mkdirs();
+
     return file.getUsableSpace()
         - Math.min(MAX_RESERVED_BYTES, file.getTotalSpace() / RESERVED_DISK_DIVISOR);
   }
