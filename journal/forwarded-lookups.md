@@ -82,7 +82,8 @@ The first plan with `GRAPH ?g` spent two rounds on counting graphs, which is now
 Branches of a `UNION` still read one after another, and a variable predicate forwards nothing.
 
 After a late forwarded reply, the coordinator would mostly ask the same replica again, since both choose by zone, and wait a second hedge delay. Announcements now name their replica, which
-then counts as lagging for half a second. That follows from the code, and was not timed.
+then counts as lagging for half a second. That follows from the code, and its gain alone was not timed. With it, nine processes in one zone answered 300 queries/s at a round trip of 3 ms,
+in runs of 10 s on a busy machine. The p99 was 26, 29 and 27 ms when healthy, 28 and 26 ms while one replica was stopped for 80 of every 100 ms, and 26 ms when it was stopped for good during the run.
 
 ## Roofline
 

@@ -79,3 +79,16 @@ One node each, three alternating or simultaneous runs, CPU per query in us:
 
 Pinning each of three nodes to its own cores saved 5 to 12%. That applies only to nodes that share a machine and have equal load, and was not built.
 A node of a 6-node cluster that read from its copies had nearly the profile of a replica.
+
+## Against 0.3.0, and without copies
+
+Two clusters of 3 nodes with 2 million triples ran at the same time on the same busy cores, each at 2,500 queries/s and without TLS. CPU per query in us, without the compiler, in four consecutive intervals of 15 s:
+
+| 54b82345 | a3c30630 |
+|---|---|
+| 567, 579, 501, 516 | 591, 600, 514, 535 |
+
+So a query still costs 3 to 4% more. Request threads have 8 us of the 19, HTTP loops 3, and other threads the rest. Profiles showed no single cause.
+
+On 24 nodes in one process without copies, at 1,200 queries/s, a profile had 0.67 ms per query. Socket writes took 17%, reads 3%, polling 7% and waking threads 7%; the replicas' seeks took 4% and their row terms 3%.
+Parsing, memory accounts, admission and metrics were each below 1%. Only fewer messages would lower that much.

@@ -109,3 +109,6 @@ in every protocol; delaying acknowledgements with `TCP_QUICKACK` risks stalls at
 
 On 11 local nodes with relays at 600 commits/s, segments without data fell from 14.6 to 4.6 per commit, by the
 sockets' own counters, in one run each. Segments with data fell from 33.1 to 24.0, through [other changes](relays.md#one-pace-from-the-leader).
+
+The same for forwarded lookups showed no gain, and was not kept. On 24 nodes at 2,400 queries/s, a query had 17.3 segments with data and 5.9 without before, and 14.1 and 5.4 after. That is one overloaded run each,
+with other changes between them. We suppose that Linux acknowledges every second small segment at once, and that these messages alternate directions too rarely.
