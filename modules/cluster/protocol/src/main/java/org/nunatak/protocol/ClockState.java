@@ -11,9 +11,11 @@ import org.jspecify.annotations.Nullable;
  * @param jumps the last forward jumps of the cluster's clock, in ascending order
  * @param isConfirmed whether the log's times have been compared with the median of three or more
  *     clocks; until then, they may come from one wrong clock, such as the founder's
+ * @param isUnknown whether the following records repeat an earlier time, because two clocks
+ *     disagree and nothing breaks the tie
  */
-public record ClockState(long closedMillis, List<Jump> jumps, boolean isConfirmed) {
-  public static final ClockState INITIAL = new ClockState(0, List.of(), false);
+public record ClockState(long closedMillis, List<Jump> jumps, boolean isConfirmed, boolean isUnknown) {
+  public static final ClockState INITIAL = new ClockState(0, List.of(), false, false);
 
   private static final int JUMP_COUNT_LIMIT = 8;
 
@@ -23,11 +25,15 @@ public record ClockState(long closedMillis, List<Jump> jumps, boolean isConfirme
   public record Jump(long fromMillis, long toMillis) {}
 
   public ClockState withClosedTime(long epochMillis) {
-    return new ClockState(Math.max(closedMillis, epochMillis), jumps, isConfirmed);
+    return new ClockState(Math.max(closedMillis, epochMillis), jumps, isConfirmed, isUnknown);
   }
 
   public ClockState withConfirmation() {
-    return new ClockState(closedMillis, jumps, true);
+    return new ClockState(closedMillis, jumps, true, isUnknown);
+  }
+
+  public ClockState withUnknownTime(boolean isNowUnknown) {
+    return new ClockState(closedMillis, jumps, isConfirmed, isNowUnknown);
   }
 
   /** Returns this state with {@code jump} as the last one. */
@@ -37,7 +43,7 @@ public record ClockState(long closedMillis, List<Jump> jumps, boolean isConfirme
     if (extended.size() > JUMP_COUNT_LIMIT) {
       extended.removeFirst();
     }
-    return new ClockState(closedMillis, List.copyOf(extended), isConfirmed);
+    return new ClockState(closedMillis, List.copyOf(extended), isConfirmed, isUnknown);
   }
 
   /** Returns this state with only the jumps that end at or before {@code epochMillis}. */
@@ -45,7 +51,7 @@ public record ClockState(long closedMillis, List<Jump> jumps, boolean isConfirme
     return new ClockState(
         closedMillis,
         jumps.stream().filter(jump -> jump.toMillis() <= epochMillis).toList(),
-        isConfirmed);
+        isConfirmed, isUnknown);
   }
 
   /** Returns the jump that skipped {@code epochMillis}, or null. */

@@ -148,7 +148,7 @@ final class Leadership {
               context.timer().recordPhase(CommitTimer.Phase.LEADER_QUEUE, delayNanos);
               tick();
             });
-    context.voterClocks().requestSamples(context.log().getLatestVoters());
+    context.voterClocks().requestSamples(context.log().getLatestVoters(), context.appender().getClock());
     context.nodes().refresh();
     slowNodes.setStolenFractions(context.nodes().getStolenFractions());
     acknowledgements.expirePending();

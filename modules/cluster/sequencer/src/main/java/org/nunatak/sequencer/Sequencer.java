@@ -1,5 +1,6 @@
 package org.nunatak.sequencer;
 
+import org.nunatak.sequencer.time.ClockReference;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -95,6 +96,7 @@ public final class Sequencer implements AutoCloseable {
   private final BackgroundScheduler scheduler;
   private final HistoryServer historyServer;
   private final LongSupplier wallClock;
+  private final ClockReference clockReference;
   private final BooleanSupplier isDiskStalled;
   private final RandomGenerator random;
 
@@ -140,6 +142,7 @@ public final class Sequencer implements AutoCloseable {
     snapshotDelegate = new SnapshotDelegate(environment.getRandom());
     random = environment.getRandom();
     wallClock = environment::getEpochMillis;
+    clockReference = new ClockReference(loop::getNanoTime);
     isDiskStalled = environment::isDiskStalled;
     keyExpiry = new KeyExpiry(settings, committedLog.getOutcomes(), loop.getNanoTime());
     history = new SnapshotHistory(settings.retention());
@@ -280,10 +283,7 @@ public final class Sequencer implements AutoCloseable {
     register(
         LeaderMethods.FIND_SNAPSHOT,
         (leader, epochMillis) -> leader.getTimes().findSnapshot(epochMillis, historyServer));
-    transport.register(
-        VoterClocks.READ_CLOCK,
-        Runnable::run,
-        _ -> CompletableFuture.completedFuture(wallClock.getAsLong()));
+    VoterClocks.registerHandler(transport, wallClock, clockReference);
     transport.register(LeaderMethods.JOIN, loop, this::join);
     register(LeaderMethods.DECOMMISSION, (leader, id) -> leader.getMembership().decommission(id));
     register(
@@ -407,7 +407,7 @@ public final class Sequencer implements AutoCloseable {
       TimeIndex times = committedLog.getTimes();
       ClusterClock clock =
           new ClusterClock(
-              voterClocks::estimateTimes, times.getClockState(), times.getLastEpochMillis());
+              voterClocks::estimateTimes, clockReference, times.getClockState(), times.getLastEpochMillis());
       LogAppender appender = new LogAppender(log, committedLog, clock);
       if (appender.getState().getNodes().isEmpty()) {
         int version = transport.getClusterVersion().getProgram().newestClusterVersion();

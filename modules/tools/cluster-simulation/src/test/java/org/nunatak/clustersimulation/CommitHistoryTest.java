@@ -1,5 +1,7 @@
 package org.nunatak.clustersimulation;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -32,9 +34,7 @@ final class CommitHistoryTest {
   @ParameterizedTest
   @CsvSource({"0, 0", "0, 365", "1, 365", "2, 365", "0, -365", "1, -365", "2, -365"})
   void oneWrongClockDoesNotSetTheTimeOfACommit(int nodeIndex, int errorDays) {
-    startCluster(1);
-    sessions.forEach(session -> setClock(session, getTrueMillis()));
-    simulation.runFor(Duration.ofSeconds(1));
+    startClusterWithTrueClocks();
     setClock(sessions.get(nodeIndex), getTrueMillis() + Duration.ofDays(errorDays).toMillis());
 
     for (int count = 1; count <= 40; count++) {
@@ -48,6 +48,55 @@ final class CommitHistoryTest {
       }
     }
     checkSnapshots(readEntries());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 365", "0, -365", "1, 365", "1, -365"})
+  void oneWrongClockOfTwoDoesNotSetTheTimeOfACommit(int nodeIndex, int errorDays) {
+    startClusterWithTrueClocks();
+    sessions.getLast().getMember().getMachine().crash();
+    simulation.runFor(Duration.ofSeconds(3));
+    // Small steps, each of which leaves this clock the closer one to the previous reading.
+    for (int count = 1; count <= 60; count++) {
+      sessions.get(nodeIndex).getMember().getMachine().shiftWallClock(Duration.ofMillis(-90));
+      simulation.runFor(Duration.ofMillis(100));
+    }
+    for (int count = 1; count <= 4; count++) {
+      commitChange();
+      assertThat(getTime(readEntries().getLast())).isCloseTo(getTrueMillis(), within(1500L));
+      setClock(sessions.get(nodeIndex), getTrueMillis() + Duration.ofDays(errorDays).toMillis());
+      sessions.subList(0, 2).forEach(session -> session.getNode().prepareShutdown());
+      simulation.runFor(Duration.ofSeconds(20));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aCommitUnderTwoDisagreeingClocksIsInNoEarlierSnapshot(int nodeIndex) {
+    startClusterWithTrueClocks();
+    commitChange();
+    long earlierMillis = getTrueMillis();
+    long expectedSnapshot = simulation.await(getHistory().findSnapshot(earlierMillis));
+    List<Member> members = settled.context().cluster().listMembers();
+    members.forEach(member -> member.getMachine().crash());
+    simulation.runFor(Duration.ofMinutes(5));
+    long outageMillis = getTrueMillis() - Duration.ofMinutes(1).toMillis();
+    restartMember(members.get(nodeIndex), Duration.ofMinutes(-4));
+    restartMember(members.get(1 - nodeIndex), Duration.ZERO);
+    simulation.runFor(Duration.ofSeconds(5));
+    sessions = settled.context().cluster().listSessions();
+    commitChange();
+    assertThatThrownBy(() -> simulation.await(getHistory().findSnapshot(outageMillis)))
+        .hasMessageContaining("the cluster's time is unknown");
+
+    restartMember(members.getLast(), Duration.ZERO);
+    simulation.runFor(Duration.ofSeconds(5));
+    assertThatThrownBy(() -> simulation.await(getHistory().findSnapshot(outageMillis)))
+        .hasMessageContaining("names no snapshot");
+    assertThat(simulation.await(getHistory().findSnapshot(earlierMillis)))
+        .isEqualTo(expectedSnapshot);
+    assertThat(simulation.await(getHistory().findSnapshot(getTrueMillis())))
+        .isGreaterThanOrEqualTo(selectCommits(readEntries()).getLast().position());
   }
 
   @ParameterizedTest
@@ -138,6 +187,19 @@ final class CommitHistoryTest {
   private void startCluster(long seed) {
     useCluster(
         SettledCluster.startCluster(Scenario.createLarge(seed, 3, ClusterSettings.DEFAULTS)));
+  }
+
+  private void startClusterWithTrueClocks() {
+    startCluster(1);
+    sessions.forEach(session -> setClock(session, getTrueMillis()));
+    simulation.runFor(Duration.ofSeconds(1));
+  }
+
+  private void restartMember(Member member, Duration clockError) {
+    settled.context().cluster().startMember(member);
+    SimulatedNode machine = member.getMachine();
+    machine.shiftWallClock(
+        clockError.plusMillis(getTrueMillis() - machine.getEnvironment().getEpochMillis()));
   }
 
   private void useCluster(SettledCluster cluster) {

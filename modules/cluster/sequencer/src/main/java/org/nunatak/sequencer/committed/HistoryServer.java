@@ -1,5 +1,6 @@
 package org.nunatak.sequencer.committed;
 
+import com.google.common.collect.ImmutableRangeSet;
 import static com.google.common.base.Preconditions.checkState;
 
 import java.time.Instant;
@@ -69,8 +70,20 @@ public final class HistoryServer {
                     Instant.ofEpochMilli(correction.toMillis())));
       }
     }
+    ImmutableRangeSet<Long> untimedSnapshots = times.getUntimedSnapshots();
     return CompletableFuture.supplyAsync(
-        () -> findRecordAfter(epochMillis, blockStart).orElseThrow(collectedFailure) - 1,
+        () -> {
+          long snapshot = findRecordAfter(epochMillis, blockStart).orElseThrow(collectedFailure) - 1;
+          if (untimedSnapshots.contains(snapshot)) {
+            throw new StoreException(
+                StoreException.Code.INVALID_INPUT,
+                ("the time %s names no snapshot, because the cluster's clocks disagreed then, or a"
+                        + " recovery or a restore has abandoned that part of the history. Name an"
+                        + " earlier time, or the snapshot's timestamp")
+                    .formatted(Instant.ofEpochMilli(epochMillis)));
+          }
+          return snapshot;
+        },
         environment.getIoExecutor());
   }
 

@@ -1,5 +1,9 @@
 package org.nunatak.sequencer.committed;
 
+import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.TreeRangeSet;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.Range;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -48,6 +52,12 @@ public final class TimeIndex {
     }
   }
 
+  /**
+   * The snapshots that no time names: the commits that follow them have no true time, or a recovery
+   * or a restore may have dropped some.
+   */
+  private final RangeSet<Long> untimedSnapshots = TreeRangeSet.create();
+
   private final Deque<Block> blocks = new ArrayDeque<>();
   private final Deque<Correction> corrections = new ArrayDeque<>();
   private ClockState clockState = ClockState.INITIAL;
@@ -76,7 +86,26 @@ public final class TimeIndex {
     if (attributed.record() instanceof LogRecord.SetClock(ClockState state)) {
       clockState = state;
     }
+    if (clockState.isUnknown()) {
+      openInterval(position - 1);
+    } else if (hasOpenInterval()) {
+      untimedSnapshots.remove(Range.atLeast(position));
+    }
     lastEpochMillis = epochMillis;
+  }
+
+  /** Lets no time name the snapshots from {@code position} to the next record with a true time. */
+  void openInterval(long position) {
+    untimedSnapshots.add(Range.atLeast(position));
+  }
+
+  /** Returns whether no record with a true time has followed {@link #openInterval}. */
+  public boolean hasOpenInterval() {
+    return untimedSnapshots.contains(Long.MAX_VALUE);
+  }
+
+  ImmutableRangeSet<Long> getUntimedSnapshots() {
+    return ImmutableRangeSet.copyOf(untimedSnapshots);
   }
 
   /** Returns the time of the last attributed record, or 0. */
@@ -96,6 +125,7 @@ public final class TimeIndex {
   void releaseBefore(long position) {
     blocks.removeIf(block -> block.firstPosition() < position);
     corrections.removeIf(correction -> correction.position() <= position);
+    untimedSnapshots.remove(Range.lessThan(position));
   }
 
   List<Correction> listCorrections() {

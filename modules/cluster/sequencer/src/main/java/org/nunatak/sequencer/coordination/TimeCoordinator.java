@@ -1,5 +1,6 @@
 package org.nunatak.sequencer.coordination;
 
+import static org.nunatak.sequencer.time.ClusterClock.SKEW_LIMIT_MILLIS;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -22,9 +23,6 @@ import org.slf4j.LoggerFactory;
 public final class TimeCoordinator {
   private static final Logger LOGGER = LoggerFactory.getLogger(TimeCoordinator.class);
 
-  /** How far the clock of a client, or the last record, may be ahead of the voters' median. */
-  private static final long SKEW_LIMIT_MILLIS = 1000;
-
   private final LeaderContext context;
   private final AcknowledgementTracker acknowledgements;
   private final ClusterClock clock;
@@ -35,11 +33,25 @@ public final class TimeCoordinator {
     clock = context.appender().getClock();
   }
 
-  /** Records a jump of the voters' median, or its correction. */
+  /** Records a jump of the voters' median, its correction, or the end of unknown times. */
   public void tick() {
-    clock.readMedianMillis();
+    boolean isKnown = clock.readTime().isPresent();
     clock.checkRecordedTime().ifPresent(this::correctTime);
-    context.appender().appendClockChange();
+    if (isKnown && context.committedLog().getTimes().hasOpenInterval()) {
+      context.appender().appendClockState();
+    } else {
+      context.appender().appendClockChange();
+    }
+  }
+
+  private long readKnownTime() {
+    return clock
+        .readTime()
+        .orElseThrow(() ->
+            new StoreException(
+                StoreException.Code.INVALID_INPUT,
+                "the cluster's time is unknown, because only two log voters answer and their clocks"
+                    + " disagree. Name the snapshot by its timestamp"));
   }
 
   private void correctTime(long nowMillis) {
@@ -68,7 +80,7 @@ public final class TimeCoordinator {
 
   /** Completes once the median has passed {@code epochMillis}, or at once if that is far ahead. */
   private CompletableFuture<Empty> waitForTime(long epochMillis) {
-    long nowMillis = clock.readMedianMillis();
+    long nowMillis = readKnownTime();
     if (epochMillis < nowMillis || epochMillis > nowMillis + SKEW_LIMIT_MILLIS) {
       return CompletableFuture.completedFuture(Empty.INSTANCE);
     }
@@ -81,7 +93,7 @@ public final class TimeCoordinator {
   }
 
   private CompletableFuture<Empty> closeTime(long epochMillis) {
-    long nowMillis = clock.readMedianMillis();
+    long nowMillis = readKnownTime();
     boolean isClosed =
         epochMillis <= context.committedLog().getTimes().getClockState().closedMillis();
     // Such a time is closed only because a later one is, and precedes commits that are now past.

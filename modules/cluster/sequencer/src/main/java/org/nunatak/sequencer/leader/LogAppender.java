@@ -67,6 +67,13 @@ public final class LogAppender {
     // A checkpoint may release the previous record of the clock. The founding one comes first.
     if (record instanceof LogRecord.Checkpoint && !state.getNodes().isEmpty()) {
       appendClockState();
+    } else if (record instanceof LogRecord.Checkpoint) {
+      clock.assignTime();
+    } else if (record instanceof LogRecord.Commit || record instanceof LogRecord.Publish) {
+      clock.assignTime();
+      if (clock.getState().isUnknown() != appendedClockState.isUnknown()) {
+        appendClockState();
+      }
     }
     LogPayload content =
         switch (record) {
@@ -75,7 +82,7 @@ public final class LogAppender {
               LogRecord.Checkpoint _,
               LogRecord.SetClock _ ->
               new LogPayload.AttributedRecord(
-                  record, binding, new Attribution(clock.assignTime(), user));
+                  record, binding, new Attribution(clock.getLastRecordMillis(), user));
           case LogRecord.Outcome outcome when binding != null ->
               new LogPayload.BoundOutcome(outcome, binding);
           default -> record;
@@ -111,6 +118,7 @@ public final class LogAppender {
   }
 
   public void appendClockState() {
+    clock.assignTime();
     appendedClockState = clock.getState();
     append(new LogRecord.SetClock(appendedClockState));
   }

@@ -13,7 +13,11 @@ public final class ClusterClock {
   /** A smaller error is not corrected: the times of records stand still until it has elapsed. */
   private static final long MINIMUM_JUMP_MILLIS = Duration.ofMinutes(1).toMillis();
 
+  /** Clocks that differ by no more than this agree. */
+  public static final long SKEW_LIMIT_MILLIS = 1000;
+
   private final Supplier<long[]> voterTimes;
+  private final ClockReference reference;
   private ClockState state;
   private long lastRecordMillis;
   private long lastReadMillis;
@@ -24,32 +28,53 @@ public final class ClusterClock {
    * @param voterTimes see {@link VoterClocks#estimateTimes}
    * @param lastRecordMillis the time of that record, or 0 if no record has one
    */
-  public ClusterClock(Supplier<long[]> voterTimes, ClockState state, long lastRecordMillis) {
+  public ClusterClock(Supplier<long[]> voterTimes, ClockReference reference, ClockState state, long lastRecordMillis) {
     this.voterTimes = voterTimes;
+    this.reference = reference;
     this.state = state;
     this.lastRecordMillis = lastRecordMillis;
     lastReadMillis = lastRecordMillis;
   }
 
-  /** Returns the median of the voters' clocks: of two, the one closer to the previous result. */
-  public long readMedianMillis() {
+  /** Returns the cluster's time, unless two clocks disagree and nothing breaks the tie. */
+  public OptionalLong readTime() {
+    OptionalLong time = estimateTime();
+    if (time.isPresent()) {
+      long nowMillis = time.getAsLong();
+      long reachedMillis = Math.max(lastReadMillis, lastRecordMillis);
+      if (lastRecordMillis != 0 && nowMillis - reachedMillis > MINIMUM_JUMP_MILLIS) {
+        state = state.withJump(new ClockState.Jump(reachedMillis, nowMillis));
+      }
+      if (state.isUnknown()) {
+        state = state.withUnknownTime(false);
+      }
+      lastReadMillis = nowMillis;
+    }
+    return time;
+  }
+
+  private OptionalLong estimateTime() {
     long[] times = voterTimes.get();
     long lowerMillis = times[(times.length - 1) / 2];
     long upperMillis = times[times.length / 2];
+    if (times.length == 2 && upperMillis - lowerMillis > SKEW_LIMIT_MILLIS) {
+      // One of the two is right, so the true time is not outside them.
+      return reference.advanceTime().stream()
+          .map(epochMillis -> Math.clamp(epochMillis, lowerMillis, upperMillis))
+          .findFirst();
+    }
     long medianMillis =
         lastReadMillis - lowerMillis <= upperMillis - lastReadMillis ? lowerMillis : upperMillis;
-    long reachedMillis = Math.max(lastReadMillis, lastRecordMillis);
-    if (lastRecordMillis != 0 && medianMillis - reachedMillis > MINIMUM_JUMP_MILLIS) {
-      state = state.withJump(new ClockState.Jump(reachedMillis, medianMillis));
-    }
-    lastReadMillis = medianMillis;
-    return medianMillis;
+    reference.setTime(medianMillis);
+    return OptionalLong.of(medianMillis);
   }
 
-  /** Returns the time of a new record. */
-  public long assignTime() {
-    lastRecordMillis = Math.max(lastRecordMillis, readMedianMillis());
-    return lastRecordMillis;
+  /** Advances {@link #getLastRecordMillis} to the time of a new record, or marks that unknown. */
+  public void assignTime() {
+    readTime()
+        .ifPresentOrElse(
+            nowMillis -> lastRecordMillis = Math.max(lastRecordMillis, nowMillis),
+            () -> state = state.withUnknownTime(true));
   }
 
   public long getLastRecordMillis() {

@@ -1,5 +1,6 @@
 package org.nunatak.sequencer.time;
 
+import java.util.concurrent.CompletableFuture;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -15,9 +16,14 @@ import org.nunatak.runtime.EventLoop;
 
 /** The leader's estimates of the log voters' wall clocks. Confined to the log's event loop. */
 public final class VoterClocks {
-  /** Returns the node's wall-clock time, in milliseconds since the epoch. */
-  public static final RpcMethod<Empty, Long> READ_CLOCK =
-      RpcMethod.ofControl("log.readClock", Empty.class, Long.class);
+  /**
+   * Announces the cluster's time, or {@link #UNKNOWN_TIME}, and returns the node's wall-clock time.
+   * Both are in milliseconds since the epoch.
+   */
+  private static final RpcMethod<Long, Long> READ_CLOCK =
+      RpcMethod.ofControl("log.readClock", Long.class, Long.class);
+
+  private static final long UNKNOWN_TIME = Long.MIN_VALUE;
 
   private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(250);
 
@@ -49,8 +55,22 @@ public final class VoterClocks {
     return hasSampledMajority;
   }
 
-  /** Reads the clocks of {@code voters}, if that is due. */
-  public void requestSamples(List<Peer> voters) {
+  /** Answers the leader's requests, and passes the times that it announces to {@code reference}. */
+  public static void registerHandler(
+      Transport transport, LongSupplier localClock, ClockReference reference) {
+    transport.register(
+        READ_CLOCK,
+        Runnable::run,
+        clusterMillis -> {
+          if (clusterMillis != UNKNOWN_TIME) {
+            reference.setTime(clusterMillis);
+          }
+          return CompletableFuture.completedFuture(localClock.getAsLong());
+        });
+  }
+
+  /** Reads the clocks of {@code voters} and tells them the time of {@code clock}, if that is due. */
+  public void requestSamples(List<Peer> voters, ClusterClock clock) {
     long requestNanos = loop.getNanoTime();
     if (hasSampledMajority && requestNanos - lastRequestNanos < SAMPLE_INTERVAL.toNanos()) {
       return;
@@ -59,10 +79,11 @@ public final class VoterClocks {
     voterCount = voters.size();
     samplesByNodeId.keySet().retainAll(voters.stream().map(Peer::nodeId).toList());
     hasSampledMajority |= isMajority(samplesByNodeId.size());
+    long clusterMillis = hasSampledMajority ? clock.readTime().orElse(UNKNOWN_TIME) : UNKNOWN_TIME;
     for (Peer voter : voters) {
       if (voter.nodeId() != localNodeId) {
         transport
-            .call(voter, READ_CLOCK, Empty.INSTANCE, SAMPLE_TIMEOUT)
+            .call(voter, READ_CLOCK, clusterMillis, SAMPLE_TIMEOUT)
             .whenCompleteAsync(
                 (epochMillis, failure) -> {
                   if (failure == null) {
