@@ -19,6 +19,7 @@ import org.nunatak.runtime.StoreException;
  * @param lowDiskSpaceNodeIds the nodes that last reported less than {@link #RESERVED_DISK_BYTES}
  * @param laggingNodeIds the nodes that usually report the log later than most, which reads avoid
  * @param relayCount the number of relays, which is 0 in a small cluster
+ * @param relaysLog whether the log and the reports of it pass through the relays
  * @param relaysCommits whether commits are so frequent that relays should batch them
  * @param relay the relay of the receiving node; log voters have none
  * @param relayBootId identifies the run of that relay which forwarded this message, or is {@link
@@ -37,6 +38,7 @@ public record Heartbeat(
     List<Long> lowDiskSpaceNodeIds,
     List<Long> laggingNodeIds,
     int relayCount,
+    boolean relaysLog,
     boolean relaysCommits,
     @Nullable Peer relay,
     long relayBootId) {
@@ -79,6 +81,7 @@ public record Heartbeat(
         lowDiskSpaceNodeIds,
         laggingNodeIds,
         relayCount,
+        relaysLog,
         relaysCommits,
         newRelay,
         newRelayBootId);

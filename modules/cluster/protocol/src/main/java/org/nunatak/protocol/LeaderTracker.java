@@ -180,6 +180,17 @@ public final class LeaderTracker {
     return heartbeat == null || isPartitioned() ? null : heartbeat.relay();
   }
 
+  /** Like {@link #getRelay}, but null while the leader delivers the log itself. */
+  public @Nullable Peer getLogRelay() {
+    return relaysLog() ? getRelay() : null;
+  }
+
+  /** Returns {@link Heartbeat#relaysLog} of the last heartbeat. */
+  public boolean relaysLog() {
+    Heartbeat heartbeat = lastHeartbeat;
+    return heartbeat != null && heartbeat.relaysLog();
+  }
+
   /** Returns the relay of this node if it forwarded the last heartbeat and none is overdue. */
   public @Nullable RelayProcess getResponsiveRelay() {
     Heartbeat heartbeat = lastHeartbeat;

@@ -180,12 +180,12 @@ public final class LogSubscription {
     return isBypass(source) || (isReplica && !source.isRelay() && source.peer().equals(self));
   }
 
-  /** Returns whether a replica addresses a remote voter although the cluster has relays. */
+  /** Returns whether a replica addresses a remote voter although relays deliver the log. */
   private boolean isBypass(Source source) {
     return isReplica
         && !source.isRelay()
         && !source.peer().equals(self)
-        && leaderTracker.getRelayCount() > 0;
+        && leaderTracker.relaysLog();
   }
 
   private void handlePush(LogStream.Part part) {
@@ -290,7 +290,7 @@ public final class LogSubscription {
       failureNanosBySource.put(new Source(lastLeader, false), nowNanos);
     }
     lastLeader = leader;
-    Peer relay = isReplica ? leaderTracker.getRelay() : null;
+    Peer relay = isReplica ? leaderTracker.getLogRelay() : null;
     if (relay != null && !failureNanosBySource.containsKey(new Source(relay, true))) {
       return new Source(relay, true);
     }
@@ -319,7 +319,7 @@ public final class LogSubscription {
     voters.sort(Comparator.comparing(voter -> !isInOwnZone(voter, cluster)));
     if (leader != null) {
       // The leader has each entry earlier, but cannot serve all nodes of a large cluster.
-      voters.add(!isReplica || leaderTracker.getRelayCount() == 0 ? 0 : voters.size(), leader);
+      voters.add(!isReplica || !leaderTracker.relaysLog() ? 0 : voters.size(), leader);
     }
     if (cluster.getLogVoters().contains(self.nodeId())) {
       voters.addFirst(self);

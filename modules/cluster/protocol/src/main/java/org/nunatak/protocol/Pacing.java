@@ -34,14 +34,18 @@ public final class Pacing {
   /** About the interval of the smallest cluster with relays. */
   private static final Duration MAX_DIRECT_ROUND_INTERVAL = Duration.ofMillis(3);
 
+  /** Bounds the batches and reports at a leader that serves each node to 10,000 per second. */
+  private static final Duration MIN_DIRECT_ROUND_INTERVAL_PER_NODE = Duration.ofNanos(180_000);
+
   private Pacing() {}
 
   /** Returns the interval between the leader's rounds in a cluster without relays. */
   public static Duration getDirectRoundInterval(int nodeCount) {
     return nodeCount <= MAX_UNPACED_NODE_COUNT
         ? Duration.ZERO
-        : Comparators.min(
-            DIRECT_ROUND_INTERVAL_PER_NODE.multipliedBy(nodeCount), MAX_DIRECT_ROUND_INTERVAL);
+        : Comparators.max(Comparators.min(
+            DIRECT_ROUND_INTERVAL_PER_NODE.multipliedBy(nodeCount), MAX_DIRECT_ROUND_INTERVAL),
+            MIN_DIRECT_ROUND_INTERVAL_PER_NODE.multipliedBy(nodeCount));
   }
 
   /**

@@ -114,9 +114,14 @@ public final class Replica {
     reclaimableBytes = byteCount;
   }
 
-  /** Tells the leader if more has become durable since the last report. */
+  /**
+   * Tells the leader if more has become durable since the last report. No commit waits for a
+   * dedicated voter's report, so that only answers heartbeats.
+   */
   public void reportNewProgress() {
+    if (!getClusterState().isDedicatedVoter(context.self().nodeId())) {
     sendProgress(follower.getRelay(), false);
+    }
   }
 
   public long getAppliedPosition() {
@@ -245,7 +250,7 @@ public final class Replica {
    */
   private void handleProgress() {
     int relayCount = context.leaderTracker().getRelayCount();
-    if (relayCount > 0 && getClusterState().getLogVoters().contains(context.self().nodeId())) {
+    if (context.leaderTracker().relaysLog() && getClusterState().getLogVoters().contains(context.self().nodeId())) {
       context.loop().schedule(Pacing.getInterval(relayCount), this::reportNewProgress);
     } else {
       reportNewProgress();

@@ -33,6 +33,15 @@ public final class HeartbeatSender {
   /** How often the groups follow changes of the range map. */
   private static final Duration REGROUPING_INTERVAL = Duration.ofSeconds(2);
 
+  /**
+   * Up to this multiple of the relay threshold, the leader delivers the log itself unless commits
+   * are frequent, which saves each commit two hops (journal/commit-hops.md).
+   */
+  private static final int DIRECT_DELIVERY_FACTOR = 2;
+
+  /** How long the relays of such a cluster keep delivering after the commits have been frequent. */
+  private static final Duration RELAYED_DELIVERY_DURATION = Duration.ofSeconds(2);
+
   private final Peer self;
   private final Transport transport;
   private final LeaderContext context;
@@ -49,6 +58,9 @@ public final class HeartbeatSender {
   private long lastPosition;
   private long roundCount;
 
+  /** The time from which the leader may deliver the log itself again. */
+  private long directDeliveryNanos;
+
   public HeartbeatSender(
       Peer self,
       Transport transport,
@@ -61,6 +73,7 @@ public final class HeartbeatSender {
     this.transport = transport;
     this.context = context;
     startNanos = context.loop().getNanoTime();
+    directDeliveryNanos = startNanos;
     lastPosition = context.committedLog().getHead().position();
   }
 
@@ -88,6 +101,20 @@ public final class HeartbeatSender {
                 * Pacing.scaleRoundSize(context.settings().directRoundSize(), groups.size());
     lastPosition = position;
     roundCount = 0;
+    if (relaysCommits) {
+      directDeliveryNanos = nowNanos + RELAYED_DELIVERY_DURATION.toNanos();
+    }
+    int nodeCount = context.getState().getNodes().size();
+    boolean relaysLog =
+        !groups.isEmpty()
+            && (nodeCount > DIRECT_DELIVERY_FACTOR * (long) context.settings().relayThreshold()
+                || nowNanos - directDeliveryNanos < 0);
+    context
+        .log()
+        .setRoundInterval(
+            relaysLog
+                ? Pacing.getRoundInterval(groups.size())
+                : Pacing.getDirectRoundInterval(nodeCount));
     Heartbeat heartbeat =
         new Heartbeat(
             self,
@@ -106,6 +133,7 @@ public final class HeartbeatSender {
             context.nodes().findLowDiskSpaceNodeIds(),
             updateLaggingNodes(),
             groups.size(),
+            relaysLog,
             relaysCommits,
             null,
             Heartbeat.NOT_RELAYED);
@@ -166,12 +194,6 @@ public final class HeartbeatSender {
       LOGGER.info("relays: {}", newRelays.stream().map(NodeInfo::httpUrl).toList());
     }
     relays = newRelays;
-    context
-        .log()
-        .setRoundInterval(
-            relays.isEmpty()
-                ? Pacing.getDirectRoundInterval(state.getNodes().size())
-                : Pacing.getRoundInterval(relays.size()));
     groupedState = state;
     groupingNanos = nowNanos;
     groups =

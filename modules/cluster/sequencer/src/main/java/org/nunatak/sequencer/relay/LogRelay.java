@@ -76,7 +76,7 @@ final class LogRelay {
   }
 
   private boolean isAssigned() {
-    Peer relay = leaderTracker.getRelay();
+    Peer relay = leaderTracker.getLogRelay();
     // Without a range map, records cannot be indexed.
     return relay != null && relay.nodeId() == self.nodeId() && !log.getState().getNodes().isEmpty();
   }
