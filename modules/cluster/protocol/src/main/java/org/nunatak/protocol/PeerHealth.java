@@ -141,10 +141,19 @@ public final class PeerHealth {
    * its own traffic does not explain that.
    */
   public boolean isSlowerThanVoters(Collection<Long> voterIds) {
+    return exceedsVoterRoundTrips(voterIds, 1);
+  }
+
+  /** Like {@link #isSlowerThanVoters}, by twice the ratio. */
+  public boolean isMuchSlowerThanVoters(Collection<Long> voterIds) {
+    return exceedsVoterRoundTrips(voterIds, 2);
+  }
+
+  private boolean exceedsVoterRoundTrips(Collection<Long> voterIds, int factor) {
     return !isCongested
         && isSlow(
             getMedianRoundTripNanos(voterIds),
-            findMedianNanos(voterIds, PeerState::getVoterRoundTripNanos));
+            factor * findMedianNanos(voterIds, PeerState::getVoterRoundTripNanos));
   }
 
   long getMedianRoundTripNanos(Collection<Long> nodeIds) {

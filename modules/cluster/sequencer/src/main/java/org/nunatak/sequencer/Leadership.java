@@ -168,7 +168,7 @@ final class Leadership {
         times.tick();
         retention.tick();
       }
-      handover.checkLeader(slowNodes.isLeaderSlow(context.getState()), slowNodes::isSlow);
+      handover.checkLeader(slowNodes.checkLeaderSlowness(context.getState().getLogVoters()), slowNodes::isSlow);
     }
     if (service.isActive()) {
       snapshots.tick();

@@ -1,5 +1,7 @@
 package org.nunatak.sequencer.coordination;
 
+import org.nunatak.protocol.LeaderTracker;
+import java.time.Duration;
 import com.google.common.math.Quantiles;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -21,7 +23,12 @@ public final class SlowNodeDetector {
   /** A node is contended from this excess over the median until the excess is below half of it. */
   private static final double EXCESS_STOLEN_FRACTION = 0.05;
 
+  /** Hosts often withhold CPU time for some seconds, which costs less than a handover. */
+  private static final long SLOW_LEADER_TICK_LIMIT =
+      Duration.ofSeconds(15).dividedBy(LeaderTracker.HEARTBEAT_INTERVAL);
+
   private final PeerHealth health;
+  private long slowLeaderTickCount;
   private Map<Long, Double> stolenFractionsByNode = Map.of();
   private Set<Long> contendedIds = Set.of();
   private List<Long> slowNodeIds = List.of();
@@ -61,8 +68,10 @@ public final class SlowNodeDetector {
     return contendedIds.contains(nodeId);
   }
 
-  public boolean isLeaderSlow(ClusterState state) {
-    return health.isSlowerThanVoters(state.getLogVoters());
+  /** Returns whether another leader would be worth a handover. Called at each tick. */
+  public boolean checkLeaderSlowness(List<Long> voterIds) {
+    slowLeaderTickCount = health.isSlowerThanVoters(voterIds) ? slowLeaderTickCount + 1 : 0;
+    return slowLeaderTickCount > SLOW_LEADER_TICK_LIMIT || health.isMuchSlowerThanVoters(voterIds);
   }
 
   public boolean isSlow(long nodeId) {
