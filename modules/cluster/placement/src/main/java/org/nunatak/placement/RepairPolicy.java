@@ -15,8 +15,11 @@ import org.jspecify.annotations.Nullable;
  * is only ever replaced, never just dropped.
  */
 final class RepairPolicy {
-  /** The silence after which a copy to a node is abandoned, or a lost majority is repaired. */
-  private static final Duration URGENT_REPAIR_DELAY = Duration.ofSeconds(5);
+  /** The silence after which a copy to a node is abandoned. */
+  private static final Duration COPY_TARGET_TIMEOUT = Duration.ofSeconds(5);
+
+  /** The silence after which a lost majority is repaired. Most commits touch the range and wait. */
+  private static final Duration URGENT_REPAIR_DELAY = Duration.ofSeconds(2);
 
   private final ClusterPlan plan;
   private final List<String> zones;
@@ -89,7 +92,7 @@ final class RepairPolicy {
     boolean lacksMajority = 2 * countReachableVoters(range) <= range.range.voters().size();
     for (NodePlan voter : List.copyOf(range.voters)) {
       boolean isIncoming = !range.range.voters().contains(voter.nodeId);
-      if (voter.role == NodeRole.LEAVING || ((lacksMajority || isIncoming) && isUnusable(voter))) {
+      if (voter.role == NodeRole.LEAVING || (lacksMajority && voter.silenceDuration.compareTo(URGENT_REPAIR_DELAY) > 0) || (isIncoming && isUnusable(voter))) {
         addVoter(range, voter, lacksMajority);
         if (isIncoming && range.voters.contains(voter) && chooseTarget(range, voter) == null) {
           range.setVoters(range.range.voters().stream().map(plan::getNode).toList());
@@ -169,6 +172,6 @@ final class RepairPolicy {
   }
 
   private static boolean isUnusable(NodePlan node) {
-    return node.role == NodeRole.LEAVING || node.silenceDuration.compareTo(URGENT_REPAIR_DELAY) > 0;
+    return node.role == NodeRole.LEAVING || node.silenceDuration.compareTo(COPY_TARGET_TIMEOUT) > 0;
   }
 }

@@ -105,7 +105,7 @@ public final class Sequencer implements AutoCloseable {
 
   private boolean hasSeenServingLeader;
   private Runnable syncListener = () -> {};
-  private List<Heartbeat.Suspect> lastSuspects = List.of();
+  private @Nullable List<Heartbeat.Suspect> lastSuspects;
 
   /**
    * Opens the log. Must be called on {@code loop}.

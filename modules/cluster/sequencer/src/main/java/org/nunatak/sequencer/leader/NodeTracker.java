@@ -1,5 +1,6 @@
 package org.nunatak.sequencer.leader;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.Arrays;
@@ -30,7 +31,11 @@ public final class NodeTracker implements ClusterObservation {
   private static final Duration SUSPICION_TIMEOUT = Duration.ofMillis(350);
   private static final Duration REACHABILITY_TIMEOUT = Duration.ofSeconds(1);
 
+  /** The nodes of a cluster do not all start at once, so this much of their silence is no failure. */
+  private static final Duration START_GRACE_PERIOD = Duration.ofSeconds(3);
+
   private final EventLoop loop;
+  private final boolean isAfterStart;
   private final long leaderId;
   private final LogAppender appender;
   private final long startNanos;
@@ -45,18 +50,21 @@ public final class NodeTracker implements ClusterObservation {
   private boolean isMajorityReachable = true;
   private List<Long> slowDiskNodeIds = List.of();
 
-  /** {@code earlierSuspects} are those of the last heartbeat of an earlier leadership. */
+  /** {@code earlierSuspects} are those of the last heartbeat of an earlier leadership, or null if this process has had none. */
   public NodeTracker(
       EventLoop loop,
       long leaderId,
       LogAppender appender,
-      List<Heartbeat.Suspect> earlierSuspects) {
+      @Nullable List<Heartbeat.Suspect> earlierSuspects) {
     this.loop = loop;
     this.leaderId = leaderId;
     this.appender = appender;
     startNanos = loop.getNanoTime();
-    earlierSuspects.forEach(
+    isAfterStart = earlierSuspects == null;
+    if (earlierSuspects != null) {
+ earlierSuspects.forEach(
         suspect -> earlierSilenceMillisByNode.put(suspect.nodeId(), suspect.silenceMillis()));
+}
   }
 
   public void addProgress(ProgressReport report) {
@@ -216,6 +224,9 @@ public final class NodeTracker implements ClusterObservation {
   @Override
   public Duration getSilenceDuration(long nodeId) {
     Duration silence = getSilenceInLeadership(nodeId);
+    if (isAfterStart && !reportNanosByNode.containsKey(nodeId)) {
+      return Comparators.max(Duration.ZERO, silence.minus(START_GRACE_PERIOD));
+    }
     // The node may have returned since the last heartbeat, so it first gets time to report.
     return reportNanosByNode.containsKey(nodeId) || silence.compareTo(SUSPICION_TIMEOUT) <= 0
         ? silence
