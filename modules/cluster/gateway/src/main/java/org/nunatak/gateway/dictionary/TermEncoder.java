@@ -49,7 +49,7 @@ public final class TermEncoder {
     return encodeTerms(terms, this::internMintedTerms);
   }
 
-  /** Interns {@code terms} only if the unknown ones are too many, or need a template. */
+  /** Interns the IRIs with an unknown template, and the other unknown terms if they are many. */
   public CompletableFuture<PartialEncoding> encodeKnownTerms(TermBatch terms) {
     if (terms.getCount() > KNOWN_TERM_LIMIT || terms.hasLongTerm()) {
       return internCompletely(terms);
@@ -58,17 +58,24 @@ public final class TermEncoder {
             terms,
             minted ->
                 CompletableFuture.completedFuture(hotTerms.findIds(minted, reader::findKnownIds)))
+        .thenCompose(ids -> internTemplatedTerms(terms, ids))
         .thenCompose(ids -> addPlaceholders(terms, ids));
   }
 
-  private CompletableFuture<PartialEncoding> addPlaceholders(TermBatch terms, long[] ids) {
-    for (int index = 0; index < ids.length; index++) {
-      if (ids[index] == TermIds.UNBOUND
+  /** A template nearly always exists, so this takes a lookup and no trip through the log. */
+  private CompletableFuture<long[]> internTemplatedTerms(TermBatch terms, long[] ids) {
+    int[] indexes =
+        IntStream.range(0, ids.length)
+            .filter(index -> ids[index] == TermIds.UNBOUND
           && IriTemplates.findNumberStart(terms.data(), terms.getStart(index), terms.getEnd(index))
-              >= 0) {
-        return internCompletely(terms);
-      }
-    }
+              >= 0)
+            .toArray();
+    return indexes.length == 0
+        ? CompletableFuture.completedFuture(ids)
+        : resolveInto(ids, terms, indexes, this::internTerms);
+  }
+
+  private CompletableFuture<PartialEncoding> addPlaceholders(TermBatch terms, long[] ids) {
     PartialEncoding encoding = PartialEncoding.addPlaceholders(terms, ids);
     TermBatch unknownTerms = encoding.unknownTerms();
     return TermMinter.isSmall(unknownTerms)
