@@ -84,6 +84,7 @@ public record RecoveryPlan(
     // The old cluster may have acknowledged other commits in place of the unconfirmed entries.
     records.add(
         new LogRecord.SetTimeline(metadata.getTimeline().forkAt(commitPosition, randomBits)));
+    records.add(new LogRecord.AbandonTimes(commitPosition));
     // A survivor may have applied other rules or names, and replicas skip the checkpoint.
     records.add(new LogRecord.SetAccessRules(metadata.getAccessRules()));
     records.add(new LogRecord.SetNamedSnapshots(metadata.namedSnapshots()));
@@ -107,7 +108,8 @@ public record RecoveryPlan(
             .map(Range::span)
             .toList(),
         termCountLimitsByShard,
-        replayedLoadIds);
+        replayedLoadIds,
+ metadata.getTimeline().forkAt(commitPosition, clusterId));
   }
 
   /** Returns the plan that is stored in a data directory, or null. */

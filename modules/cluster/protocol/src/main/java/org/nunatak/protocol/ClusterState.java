@@ -88,7 +88,7 @@ public final class ClusterState {
       case LogRecord.Publish publish -> loads = remove(loads, publish.loadId(), OpenLoad::loadId);
       case LogRecord.PutJob(ClusterJob job) -> jobs = put(jobs, job, ClusterJob::id);
       case LogRecord.RemoveJob(long jobId) -> jobs = remove(jobs, jobId, ClusterJob::id);
-      case LogRecord.SetTimeline(Timeline timeline) -> forks = timeline.forks();
+      case LogRecord.SetTimeline(Timeline timeline) -> forks = metadata.getTimeline().replaceBefore(position, timeline).forks();
       case LogRecord.SetAccessRules(AccessRules rules) -> accessRules = rules;
       case LogRecord.SetNamedSnapshots(List<NamedSnapshot> all) -> namedSnapshots = all;
       case LogRecord.SetWatermark(long timestamp) -> watermark = timestamp;

@@ -104,6 +104,14 @@ public sealed interface LogRecord extends LogPayload {
   @Tag(0xC10C)
   record SetClock(ClockState state) implements VoterRecord {}
 
+  /**
+   * Says that the times from the snapshot {@code position} until this record may have named
+   * snapshots of another history, and so name none of this one.
+   */
+  @Since(4)
+  @Tag(0xC10D)
+  record AbandonTimes(long position) implements VoterRecord {}
+
   /** A span, and the nodes that have made all of its staged data durable. */
   record StagedSpan(Span span, List<Long> nodeIds) {}
 

@@ -102,6 +102,18 @@ public record Timeline(List<Fork> forks) {
     return new Timeline(List.of(new Fork(0, predecessor + computeGap(randomBits))));
   }
 
+  /**
+   * Returns {@code replacement}, which a record at {@code position} sets, followed by the forks from
+   * that position on. Only a recovered replica that is still behind its fork has one.
+   */
+  public Timeline replaceBefore(long position, Timeline replacement) {
+    return new Timeline(
+        Stream.concat(
+                replacement.forks.stream(),
+                forks.stream().filter(fork -> fork.basePosition() >= position))
+            .toList());
+  }
+
   /** Returns whether all timestamps follow {@code timestamp} by at least {@link #MINIMUM_GAP}. */
   public boolean isAfter(long timestamp) {
     return toTimestamp(0) - MINIMUM_GAP >= timestamp;

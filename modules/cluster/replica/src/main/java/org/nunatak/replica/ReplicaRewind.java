@@ -1,5 +1,6 @@
 package org.nunatak.replica;
 
+import org.nunatak.protocol.Timeline;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -14,13 +15,16 @@ import org.nunatak.runtime.Disk;
  * @param keptSpans the ranges that remain; the other stored keys become gaps
  * @param termCountLimitsByShard the shards of which only a prefix remains, and its length
  * @param keptLoadIds the loads whose staged segments remain
+ * @param timeline forks at {@code position}. It stands until the log sets one, so that a second
+ *     recovery keeps no old timestamp of an unconfirmed entry that the node has applied by then
  */
 public record ReplicaRewind(
     long position,
     long hash,
     List<Span> keptSpans,
     Map<Integer, Long> termCountLimitsByShard,
-    Set<Long> keptLoadIds) {
+    Set<Long> keptLoadIds,
+ Timeline timeline) {
 
   /**
    * Changes the files in {@code directory}. After a failure, the node must not start until a

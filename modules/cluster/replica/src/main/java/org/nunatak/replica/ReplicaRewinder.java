@@ -103,7 +103,7 @@ final class ReplicaRewinder {
             metadata.loads(),
             Math.min(metadata.watermark(), position),
             metadata.finalizedVersion(),
-            metadata.forks(),
+            rewind.timeline().forks(),
             metadata.jobs(),
             metadata.accessRevision(),
             metadata.roles(),

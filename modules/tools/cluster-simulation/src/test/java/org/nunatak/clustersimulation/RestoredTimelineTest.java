@@ -1,5 +1,6 @@
 package org.nunatak.clustersimulation;
 
+import org.nunatak.gateway.snapshot.CommitHistory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -36,6 +37,23 @@ final class RestoredTimelineTest {
     Timeline restarted = getTimeline(cluster.listSessions().getFirst());
     assertThat(restarted.extendsTimeline(timeline)).isTrue();
     assertThat(cluster.listSessions()).hasSize(7).map(this::getTimeline).containsOnly(restarted);
+  }
+
+  @Test
+  void aTimeBeforeTheRestoreNamesNoSnapshot() {
+    CommitHistory history = cluster.pickSession().getNode().getGateway().getCommitHistory();
+    long position =
+        simulation.await(settled.workload().getWriters().runPlainTransaction(cluster.pickSession()));
+    long epochMillis =
+        simulation.await(history.readPage(position - 1, position)).entries().getLast().attribution().epochMillis();
+    cluster.listMembers().forEach(member -> member.getMachine().shiftWallClock(Duration.ofDays(14)));
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(simulation.await(history.findSnapshot(epochMillis))).isGreaterThanOrEqualTo(position);
+
+    beginTimeline();
+
+    assertThatThrownBy(() -> simulation.await(history.findSnapshot(epochMillis)))
+        .hasMessageContaining("abandoned");
   }
 
   private void beginTimeline() {

@@ -1,5 +1,7 @@
 package org.nunatak.clustersimulation;
 
+import org.nunatak.replica.ReplicaSummary;
+import org.nunatak.protocol.Timeline;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -60,6 +62,60 @@ final class SurvivorHistoryTest {
 
     assertThat(plan.lastPosition()).isGreaterThan(firstLostTimestamp);
     assertThat(plan.commitPosition()).isBetween(lastKeptTimestamp, firstLostTimestamp - 1);
+  }
+
+  @Test
+  void aTimeThatNamedALostSnapshotNamesNoOther() {
+    startCluster(3);
+    Member survivor = findLeader();
+    List<Member> others = listOthers(survivor);
+    cluster.listMembers().forEach(member -> setClock(member, Duration.ofDays(100)));
+    simulation.runFor(Duration.ofSeconds(1));
+    long keptMillis = survivor.getMachine().getEnvironment().getEpochMillis();
+    long keptSnapshot = findSnapshot(survivor, keptMillis);
+    commitChanges(survivor, 1);
+    simulation.runFor(Duration.ofSeconds(1));
+    survivor.getMachine().kill();
+    long lostTimestamp = commitChanges(others.getFirst(), 1);
+    long lostMillis = others.getFirst().getMachine().getEnvironment().getEpochMillis();
+    assertThat(findSnapshot(others.getFirst(), lostMillis)).isGreaterThanOrEqualTo(lostTimestamp);
+
+    stopCluster(List.of(survivor));
+    Survivors.openRecovery(List.of(survivor)).applyPlan(new SplittableRandom(0), _ -> {});
+    cluster.startMember(survivor);
+    setClock(survivor, Duration.ofDays(101));
+    simulation.runFor(Duration.ofSeconds(3));
+
+    assertThatThrownBy(() -> findSnapshot(survivor, lostMillis)).hasMessageContaining("abandoned");
+    assertThat(findSnapshot(survivor, keptMillis)).isEqualTo(keptSnapshot);
+    assertThat(findSnapshot(survivor, survivor.getMachine().getEnvironment().getEpochMillis()))
+        .isGreaterThan(keptSnapshot);
+  }
+
+  @Test
+  void aRecoveredReplicaGivesUnconfirmedEntriesNewTimestampsBeforeItAppliesThem() {
+    startCluster(3);
+    Member oldLeader = findLeader();
+    commitChanges(oldLeader, 1);
+    long lostPosition = replaceEndOfLog(oldLeader);
+    stopCluster(List.of(oldLeader));
+    ForcedRecovery forcedRecovery = Survivors.openRecovery(List.of(oldLeader));
+
+    forcedRecovery.applyPlan(new SplittableRandom(0), _ -> {});
+
+    RecoveryPlan plan = forcedRecovery.getPlan();
+    Timeline oldTimeline = plan.metadata().getTimeline();
+    Timeline secondRecoveryTimeline =
+        ReplicaSummary.read(
+                oldLeader.getMachine().getDisk().openDirectory(oldLeader.getStorePath()),
+                oldLeader.getNodeId())
+            .metadata()
+            .getTimeline()
+            .forkAt(plan.lastPosition(), 1);
+    assertThat(secondRecoveryTimeline.toPosition(oldTimeline.toTimestamp(plan.commitPosition())))
+        .isEqualTo(plan.commitPosition());
+    assertThatThrownBy(() -> secondRecoveryTimeline.toPosition(oldTimeline.toTimestamp(lostPosition)))
+        .hasMessageContaining("history");
   }
 
   @Test
@@ -473,6 +529,16 @@ final class SurvivorHistoryTest {
     commitChanges(cluster.listMembers().getFirst(), 50);
     simulation.runFor(Duration.ofSeconds(10));
     status = recovery.awaitSettled();
+  }
+
+  private static void setClock(Member member, Duration sinceEpoch) {
+    SimulatedNode machine = member.getMachine();
+    machine.shiftWallClock(sinceEpoch.minusMillis(machine.getEnvironment().getEpochMillis()));
+  }
+
+  private long findSnapshot(Member member, long epochMillis) {
+    return simulation.await(
+        member.getSession().getNode().getGateway().getCommitHistory().findSnapshot(epochMillis));
   }
 
   private void createWorkload() {

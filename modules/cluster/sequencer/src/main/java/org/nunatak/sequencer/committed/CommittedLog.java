@@ -59,6 +59,9 @@ public final class CommittedLog {
         times.addRecord(attributed, position, deliveredBytes);
       }
       LogRecord record = payload.getRecord();
+      if (record instanceof LogRecord.AbandonTimes abandoned) {
+        times.openInterval(abandoned.position());
+      }
       state = state.apply(record, position);
       recentRecords.addRecord(entry, new IndexedRecord(record, state.getRangeMap()));
       replacements.applyRecord(record, position);

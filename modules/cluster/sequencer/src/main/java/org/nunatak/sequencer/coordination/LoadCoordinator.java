@@ -102,6 +102,7 @@ public final class LoadCoordinator {
           Timeline.startAfter(
               Math.max(request.backupTimestamp(), lastTimestamp), request.randomBits());
       context.appender().append(new LogRecord.SetTimeline(timeline));
+      context.appender().append(new LogRecord.AbandonTimes(0));
     }
     return context.appender().waitForCommit(context.appender().getLastPosition());
   }
