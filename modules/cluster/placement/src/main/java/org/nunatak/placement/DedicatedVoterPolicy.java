@@ -1,5 +1,6 @@
 package org.nunatak.placement;
 
+import org.nunatak.protocol.RelayCandidates;
 import com.google.common.math.LongMath;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -15,7 +16,7 @@ import org.nunatak.protocol.NodeInfo;
 import org.nunatak.protocol.NodeStatistics;
 
 /**
- * Chooses the log voters that should store no range (journal/dedicated-voters.md). Each condition
+ * Chooses the log voters and the relays that should store no range (journal/dedicated-voters.md). Each condition
  * is stricter for emptying a voter than for keeping it empty, so the choice does not oscillate.
  */
 final class DedicatedVoterPolicy {
@@ -30,7 +31,7 @@ final class DedicatedVoterPolicy {
   private final ClusterObservation observation;
   private final ClusterState state;
   private final List<NodeInfo> storageNodes;
-  private final List<NodeInfo> chosenVoters = new ArrayList<>();
+  private final List<NodeInfo> chosenNodes = new ArrayList<>();
 
   private DedicatedVoterPolicy(ClusterObservation observation, ClusterSettings settings) {
     this.observation = observation;
@@ -48,29 +49,39 @@ final class DedicatedVoterPolicy {
   private Set<Long> chooseVoters(boolean isBalancingEnabled) {
     int nodeCount = state.getNodes().size();
     boolean mayDrain = isBalancingEnabled && nodeCount >= MIN_NODE_COUNT_TO_DRAIN;
+    List<NodeInfo> relays =
+        RelayCandidates.selectNodes(state).stream()
+            .filter(storageNodes::contains)
+            .filter(node -> mayDrain || isDedicated(node))
+            .toList();
     // Two more would leave such a multiple without disjoint replica groups.
     int voterLimit =
-        nodeCount >= MIN_NODE_COUNT_FOR_ALL_VOTERS
-                && (nodeCount - QUORUM_VOTER_COUNT) % state.getReplicationFactor() != 0
+        !relays.isEmpty() || (nodeCount >= MIN_NODE_COUNT_FOR_ALL_VOTERS
+                && (nodeCount - QUORUM_VOTER_COUNT) % state.getReplicationFactor() != 0)
             ? state.getLogVoters().size()
             : QUORUM_VOTER_COUNT;
     List<NodeInfo> candidates = new ArrayList<>(storageNodes);
     candidates.removeIf(node ->
         !state.getLogVoters().contains(node.getNodeId()) || !(mayDrain || isDedicated(node)));
     Comparator<NodeInfo> preference =
-        Comparator.comparingInt((NodeInfo node) -> listZonePeers(chosenVoters, node).size())
+        Comparator.comparingInt((NodeInfo node) -> listZonePeers(chosenNodes, node).size())
             .thenComparing(node -> !isLeader(node) || !isAlmostEmpty(node))
             .thenComparing(node -> !isDedicated(node))
             .thenComparing(node -> !isLeader(node));
-    while (chosenVoters.size() < voterLimit && !candidates.isEmpty()) {
+    while (chosenNodes.size() < voterLimit && !candidates.isEmpty()) {
       NodeInfo candidate = Collections.min(candidates, preference);
       candidates.remove(candidate);
-      if (isStorageRedundant(candidate)) {
-        chosenVoters.add(candidate);
-        storageNodes.remove(candidate);
-      }
+      dedicateIfRedundant(candidate);
     }
-    return chosenVoters.stream().map(NodeInfo::getNodeId).collect(Collectors.toUnmodifiableSet());
+    relays.forEach(this::dedicateIfRedundant);
+    return chosenNodes.stream().map(NodeInfo::getNodeId).collect(Collectors.toUnmodifiableSet());
+  }
+
+  private void dedicateIfRedundant(NodeInfo node) {
+    if (isStorageRedundant(node)) {
+      chosenNodes.add(node);
+      storageNodes.remove(node);
+    }
   }
 
   /**
@@ -115,7 +126,7 @@ final class DedicatedVoterPolicy {
   }
 
   private boolean isDedicated(NodeInfo node) {
-    return state.isDedicatedVoter(node.getNodeId());
+    return state.isDedicatedNode(node.getNodeId());
   }
 
   private static List<NodeInfo> listZonePeers(List<NodeInfo> nodes, NodeInfo member) {

@@ -41,7 +41,7 @@ final class LogVoterPolicy {
             .thenComparing(node -> node.getNodeId() != observation.getLeaderId())
             .thenComparing(node -> !currentVoters.contains(node.getNodeId()))
             .thenComparing(node -> !observation.isReachable(node.getNodeId()))
-            .thenComparing(node -> !observation.getState().isDedicatedVoter(node.getNodeId()));
+            .thenComparing(node -> !observation.getState().isDedicatedNode(node.getNodeId()));
     List<Long> voters = new ArrayList<>();
     while (voters.size() < voterCount && !candidates.isEmpty()) {
       NodeInfo chosen = Collections.min(candidates, preference);

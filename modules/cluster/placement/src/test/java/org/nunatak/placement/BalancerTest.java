@@ -85,7 +85,7 @@ class BalancerTest {
     List<Range> lexicon = cluster.getState().getRangeMap().getRanges(Keyspace.LEXICON);
     assertThat(lexicon).hasSize(64);
     assertThat(cluster.getState().getNodes())
-        .filteredOn(node -> !cluster.getState().isDedicatedVoter(node.getNodeId()))
+        .filteredOn(node -> !cluster.getState().isDedicatedNode(node.getNodeId()))
         .map(node -> lexicon.stream().filter(range -> range.isStoredOn(node.getNodeId())).count())
         .hasSize(45)
         .containsOnly(4L, 5L);

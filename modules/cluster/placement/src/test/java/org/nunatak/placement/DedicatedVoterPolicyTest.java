@@ -57,6 +57,38 @@ final class DedicatedVoterPolicyTest {
     assertThat(cluster.getRelativeBytes().getMin()).isGreaterThan(0.8);
   }
 
+  @ParameterizedTest
+  @CsvSource({"149, 5", "150, 15", "201, 18"})
+  void aVeryLargeClusterDedicatesItsRelaysAndKeepsEqualZones(int nodeCount, int expectedCount) {
+    ModelCluster cluster = new ModelCluster(ClusterSettings.DEFAULTS, nodeCount, 3);
+
+    cluster.runFor(Duration.ofSeconds(15));
+
+    Set<Long> dedicatedIds = cluster.getState().getDedicatedNodes();
+    assertThat(dedicatedIds).hasSize(expectedCount).containsAll(cluster.getState().getLogVoters());
+    for (String zone : List.of("zone0", "zone1", "zone2")) {
+      assertThat(listZoneNodes(cluster, zone))
+          .filteredOn(nodeId -> !dedicatedIds.contains(nodeId))
+          .hasSize((nodeCount - expectedCount) / 3);
+    }
+  }
+
+  @Test
+  void aDedicatedRelayReplacesALeavingStorageNodeOfItsZone() {
+    ModelCluster cluster = new ModelCluster(ClusterSettings.DEFAULTS, 151, 3);
+    cluster.runFor(Duration.ofSeconds(15));
+    Set<Long> initialIds = cluster.getState().getDedicatedNodes();
+
+    cluster.setNodeState(listZoneNodes(cluster, "zone1").getLast(), NodeInfo.State.DECOMMISSIONING);
+    cluster.runFor(Duration.ofSeconds(30));
+    cluster.actionCount = 0;
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(cluster.actionCount).isZero();
+    assertThat(cluster.getState().getDedicatedNodes()).hasSize(15).isSubsetOf(initialIds);
+    assertThat(cluster.countGroups()).isEqualTo(45);
+  }
+
   @Test
   void aFailedDedicatedVoterIsReplaced() {
     ModelCluster cluster = createFilledCluster(24);

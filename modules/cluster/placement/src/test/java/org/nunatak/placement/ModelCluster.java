@@ -193,7 +193,7 @@ final class ModelCluster implements ClusterObservation {
   private DoubleSummaryStatistics summarizeNodes(Function<Range, Double> measure) {
     Map<Long, Double> totals = new HashMap<>();
     state.getNodes().forEach(node -> totals.put(node.getNodeId(), 0.0));
-    totals.keySet().removeAll(state.getDedicatedVoters());
+    totals.keySet().removeAll(state.getDedicatedNodes());
     for (Range range : getRanges()) {
       double value = measure.apply(range);
       range.getFilledReplicas().forEach(nodeId -> totals.merge(nodeId, value, Double::sum));

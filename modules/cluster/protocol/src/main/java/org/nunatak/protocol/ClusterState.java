@@ -1,5 +1,6 @@
 package org.nunatak.protocol;
 
+import java.util.stream.Stream;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Lists;
@@ -32,6 +33,7 @@ public final class ClusterState {
   private final List<NodeInfo> members;
   private final Map<Long, NodeInfo> nodesById = new HashMap<>();
   private final Supplier<Set<Long>> dedicatedVoters = Suppliers.memoize(this::findDedicatedVoters);
+  private final Supplier<Set<Long>> dedicatedNodes = Suppliers.memoize(this::findDedicatedNodes);
 
   private ClusterState(ClusterMetadata metadata, RangeMap rangeMap) {
     this.metadata = metadata;
@@ -154,8 +156,7 @@ public final class ClusterState {
   }
 
   /**
-   * Returns the log voters of a large cluster that store no range. They are preferred as leaders,
-   * and get no work that another node can do (journal/dedicated-voters.md).
+   * Returns the log voters of a large cluster that store no range. They are preferred as leaders (journal/dedicated-voters.md).
    */
   public Set<Long> getDedicatedVoters() {
     return dedicatedVoters.get();
@@ -164,6 +165,19 @@ public final class ClusterState {
   /** See {@link #getDedicatedVoters}. */
   public boolean isDedicatedVoter(long nodeId) {
     return getDedicatedVoters().contains(nodeId);
+  }
+
+  /**
+   * Returns the {@link #getDedicatedVoters} and the {@link RelayCandidates} that store no range.
+   * They get no work that another node can do.
+   */
+  public Set<Long> getDedicatedNodes() {
+    return dedicatedNodes.get();
+  }
+
+  /** See {@link #getDedicatedNodes}. */
+  public boolean isDedicatedNode(long nodeId) {
+    return getDedicatedNodes().contains(nodeId);
   }
 
   public List<OpenLoad> getLoads() {
@@ -207,9 +221,19 @@ public final class ClusterState {
     return members.size() < MIN_LARGE_NODE_COUNT
         ? ImmutableSet.of()
         : getLogVoters().stream()
-            .filter(nodeId ->
-                rangeMap.getRanges().stream().noneMatch(range -> range.isStoredOn(nodeId)))
+            .filter(this::storesNoRange)
             .collect(ImmutableSet.toImmutableSet());
+  }
+
+  private Set<Long> findDedicatedNodes() {
+    return Stream.concat(
+            getDedicatedVoters().stream(),
+            RelayCandidates.selectNodes(this).stream().map(NodeInfo::getNodeId).filter(this::storesNoRange))
+        .collect(ImmutableSet.toImmutableSet());
+  }
+
+  private boolean storesNoRange(long nodeId) {
+    return rangeMap.getRanges().stream().noneMatch(range -> range.isStoredOn(nodeId));
   }
 
   private static <T> List<T> put(List<T> values, T value, ToLongFunction<T> getId) {

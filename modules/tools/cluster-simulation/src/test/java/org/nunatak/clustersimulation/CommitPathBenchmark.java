@@ -1,5 +1,6 @@
 package org.nunatak.clustersimulation;
 
+import org.nunatak.protocol.ClusterState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -22,6 +23,7 @@ import org.nunatak.simulatedruntime.SimulatedNetwork;
  * <p>Arguments: the number of nodes, then steps. {@code COMMITS/SNAPSHOTS} measures those rates per
  * second. {@code slow-members} slows a tenth of the nodes down, {@code slow-in-zone} does so within
  * one zone, so that every range keeps a fast majority, and {@code slow-voter} slows a follower.
+ * {@code busy-storage} halves the speed of all nodes that store ranges, as a working day does.
  */
 final class CommitPathBenchmark {
   private static final int SLOWDOWN_FACTOR = 3;
@@ -55,6 +57,7 @@ final class CommitPathBenchmark {
               member -> hasNoRole(member) && member.getZone().equals(leader.getZone()),
               members.size() / 10);
       case "slow-voter" -> slowMembersDown(this::isFollower, 1);
+      case "busy-storage" -> slowStorageNodesDown();
       default -> {
         String[] rates = step.split("/", 2);
         measureRates(Integer.parseInt(rates[0]), Integer.parseInt(rates[1]));
@@ -69,6 +72,13 @@ final class CommitPathBenchmark {
     }
     traffic.runCommits(1000, Duration.ofSeconds(3));
     System.out.printf("%d more nodes are %d times slower%n", count, SLOWDOWN_FACTOR);
+  }
+
+  private void slowStorageNodesDown() {
+    ClusterState state = leader.getSession().getNode().getGateway().getClusterState();
+    selectMembers(member -> !state.isDedicatedNode(member.getNodeId()))
+        .forEach(member -> member.getMachine().setSlowdownFactor(2));
+    traffic.runCommits(1000, Duration.ofSeconds(1));
   }
 
   private void measureRates(int commitRate, int snapshotRate) {

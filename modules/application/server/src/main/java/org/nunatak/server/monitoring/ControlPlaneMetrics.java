@@ -38,7 +38,7 @@ record ControlPlaneMetrics(Node node) implements MeterBinder {
     Gauge.builder(
             "nunatak.dedicated.voter",
             node.getGateway(),
-            gateway -> gateway.getClusterState().isDedicatedVoter(gateway.getNodeId()) ? 1 : 0)
+            gateway -> gateway.getClusterState().isDedicatedNode(gateway.getNodeId()) ? 1 : 0)
         .description("1 if this node votes in the log of a large cluster and stores no range")
         .register(registry);
   }

@@ -1,5 +1,6 @@
 package org.nunatak.sequencer.relay;
 
+import org.nunatak.protocol.RelayCandidates;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -27,7 +28,7 @@ public final class RelayPlanner {
 
   /**
    * Returns the relays, spread over the zones; none for at most {@code nodeLimit} nodes. Within a
-   * zone, {@code currentRelays} go first, even if they are contended: contention moves between
+   * zone, {@code currentRelays} follow the dedicated ones, even if they are contended: contention moves between
    * hosts, and each change makes a whole group reconnect.
    */
   public static List<NodeInfo> chooseRelays(
@@ -42,8 +43,11 @@ public final class RelayPlanner {
     List<NodeInfo> members = listMembers(state);
     Set<Long> currentIds =
         currentRelays.stream().map(NodeInfo::getNodeId).collect(Collectors.toSet());
+    Comparator<NodeInfo> dedicatedFirst =
+        Comparator.comparing(node -> !state.isDedicatedNode(node.getNodeId()));
     Comparator<NodeInfo> preference =
-        Comparator.comparing((NodeInfo node) -> !currentIds.contains(node.getNodeId()))
+        dedicatedFirst
+            .thenComparing(node -> !currentIds.contains(node.getNodeId()))
             .thenComparing(node -> isContended.test(node.getNodeId()));
     List<NodeInfo> candidates =
         members.stream()
@@ -56,12 +60,11 @@ public final class RelayPlanner {
     for (NodeInfo node : candidates) {
       zoneRanksByNode.put(node.getNodeId(), countsByZone.merge(node.zone(), 1, Integer::sum));
     }
-    int factor = state.getReplicationFactor();
     List<NodeInfo> relays =
         candidates.stream()
             .sorted(
-                Comparator.comparingInt(node -> zoneRanksByNode.getOrDefault(node.getNodeId(), 0)))
-            .limit(factor * Math.max(1, Math.round(Math.sqrt(members.size()) / factor)))
+                dedicatedFirst.thenComparingInt(node -> zoneRanksByNode.getOrDefault(node.getNodeId(), 0)))
+            .limit(countRelays(state, members.size()))
             .toList();
     return members.stream().filter(relays::contains).toList();
   }
@@ -117,6 +120,14 @@ public final class RelayPlanner {
       groupIndexesByNode.put(node.getNodeId(), bestIndex);
     }
     return List.copyOf(groups);
+  }
+
+  private static long countRelays(ClusterState state, int memberCount) {
+    int factor = state.getReplicationFactor();
+    int candidateCount = RelayCandidates.selectNodes(state).size();
+    return candidateCount > 0
+        ? candidateCount
+        : factor * Math.max(1, Math.round(Math.sqrt(memberCount) / factor));
   }
 
   /** A log voter reads its own log and reports directly. */
