@@ -35,6 +35,8 @@ An entry describes the code as it was at the time; [docs/](../README.md#document
 - [Slow machines on the path of a commit](commit-tails.md)
 - [Elections without a fault, and a control plane that rests](elections.md)
 - [Dedicated voters](dedicated-voters.md)
+- [Dedicated relays](dedicated-relays.md)
+- [The hops of a commit](commit-hops.md)
 - [Hot subjects on 12 nodes](hot-subjects.md)
 - [Admission of commits](commit-admission.md)
 - [Snapshots in a large cluster](snapshots.md)

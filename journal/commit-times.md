@@ -20,8 +20,19 @@ A time names the position before the first later record of any kind, so the time
 gives an interval as wide as its round trip. The leader takes the point of it that is closest to its own clock, so synchronized clocks lose no precision.
 A commit needs no message. A new leader takes writes once a majority has answered, in parallel with its poll of the nodes.
 
-**Two clocks.** With one voter of three down, the median is one of two values. The lower one would let a clock that is behind stop the time.
-"The lower unless it is behind the log" would choose a clock that is a year ahead if the missing voter had been two seconds ahead. The one closer to the previous reading has neither fault.
+**Two clocks.** With one voter of three down, the median is one of two values. We first took the one closer to the previous reading. That follows a clock which
+falls behind in small steps, and after a long outage chooses one that is behind. Two clocks cannot show which is wrong, so if they differ by more than a second, neither counts:
+
+| The leader has | The time |
+|---|---|
+| A reading from the last 5 s, its own or one that its predecessor sent with a sample request (`ClockReference`) | Continues by the monotonic clock, within the two wall clocks |
+| None, because it has restarted | Is unknown. A `SetClock` record says so, commits repeat the last time, and no time names the snapshots around them |
+
+Continuing from the last record in the second case would put a commit into the snapshots of the whole outage. Refusing commits would make writes depend on clocks.
+Other members' clocks could break the tie only in a cluster of four, since larger ones have five voters, so that was not built.
+
+**Abandoned histories.** After `recover`, a time that had named a lost commit's snapshot named the last kept one. After a restore, a time since the new cluster's founding named its empty store.
+An `AbandonTimes` record now marks those snapshots like the ones of an unknown time. A plain restart writes none, since times during an outage are valid, so a start from old copies of all directories still has this fault.
 
 **Corrections.** A single node has no majority, and with strict monotonicity its one commit a year ahead would fix all times for a year. Bug 14 argued that a
 corrected clock and one that falls behind leave the same log. They differ once the log records forward jumps: a corrected clock returns into the interval that it skipped,

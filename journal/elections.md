@@ -69,3 +69,13 @@ Longest commit after a power loss, simulated with a round trip of 3 ms, one seed
 
 In the last row only 8 to 25% of commits of one triple keep their majorities, and larger ones almost never would. The others wait 5 s for the urgent repair and then for its copy,
 which fits the 7 s seen on real processes. The 2.2 s on 200 machines were seen by a writer with a timeout of 2 s, and were not reproduced.
+
+On five real processes, with the leader and another node stopped by `SIGSTOP`, 24 writers of single triples all had a gap of 6.7 s. No commit is ordered behind
+another's acknowledgement, and a snapshot may pass an unacknowledged commit. But three tenths of the ranges lose their majority, and a commit needs three indexes and the shards of all its terms.
+Promise 1 forbids acknowledging it earlier, so only the repair can be faster. It now starts after 2 s. One second was not chosen: while a zone is down, every stall of that length
+would start unthrottled copies. Nodes that have not reported since the cluster's start keep 5 s.
+
+## A handover on real machines
+
+The working day on 24 machines had one `slow_leader` handover, from a host that withheld 0.7 cores on average to one that withheld 0.45. It left a backlog of 1 s.
+A leader whose round trips are three to six times the usual one now stays for 15 s, and only a slower one leaves at once. The duration of that slowness was not recorded, so the limit is a guess.

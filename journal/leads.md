@@ -96,9 +96,7 @@ A second tester (a model) took the open leads, the first one's fixes and the lat
 
 Only read, or not tried:
 
-- A new leader that has sampled two clocks takes the one closer to the last record. After a long outage, that can be a clock that is behind. Two clocks cannot show which is wrong.
 - The first seed only ever joins a cluster. After `recover`, an emptied one can join the old cluster if only a removed node calls it.
-- A second `recover` from a survivor that has applied unconfirmed entries, but not the new timeline, may keep their old timestamps.
 - A late node racing the first write; forwarded queries with credentials; a cloned snapshot delegate; the editor in a browser; rolling upgrades.
 
 ## Not tried
@@ -124,5 +122,4 @@ The independent tests of 0.4.0's mechanisms, and their authors, left these:
 
 - The check of term IDs from a peer with lost commits does not cover the results of stages.
 - By the code, a crash can leave a lexicon checkpoint durable before the write-ahead log that it follows. If the cluster then loses those commits, nothing detects their terms.
-- With only two voters' clocks, a wrong one can set commit times.
 - Nobody but their author has aimed faults at undo, patches and forwarded lookups.

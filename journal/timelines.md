@@ -42,7 +42,8 @@ Three details came from looking for a node that converts with the wrong timeline
   would get the same one. Only the source writes the log, so it draws the number when it applies the plan.
 
 A recovery forks at the last *confirmed* position. The unconfirmed entries are kept under new timestamps, since another leader may have
-used the old ones.
+used the old ones. A replica may apply those entries before the record with the fork, and a second recovery from that replica alone would then have kept
+their old timestamps. So the rewind of each replica stores a provisional fork, which the record replaces.
 
 ## Later restores
 

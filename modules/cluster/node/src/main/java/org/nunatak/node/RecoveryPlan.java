@@ -109,7 +109,7 @@ public record RecoveryPlan(
             .toList(),
         termCountLimitsByShard,
         replayedLoadIds,
- metadata.getTimeline().forkAt(commitPosition, clusterId));
+        metadata.getTimeline().forkAt(commitPosition, clusterId));
   }
 
   /** Returns the plan that is stored in a data directory, or null. */

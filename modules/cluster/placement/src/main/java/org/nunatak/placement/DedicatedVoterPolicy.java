@@ -1,6 +1,5 @@
 package org.nunatak.placement;
 
-import org.nunatak.protocol.RelayCandidates;
 import com.google.common.math.LongMath;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -14,10 +13,12 @@ import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.Heartbeat;
 import org.nunatak.protocol.NodeInfo;
 import org.nunatak.protocol.NodeStatistics;
+import org.nunatak.protocol.RelayCandidates;
 
 /**
- * Chooses the log voters and the relays that should store no range (journal/dedicated-voters.md). Each condition
- * is stricter for emptying a voter than for keeping it empty, so the choice does not oscillate.
+ * Chooses the log voters and the relays that should store no range (journal/dedicated-voters.md).
+ * Each condition is stricter for emptying a voter than for keeping it empty, so the choice does not
+ * oscillate.
  */
 final class DedicatedVoterPolicy {
   private static final int MIN_NODE_COUNT_TO_DRAIN = ClusterState.MIN_LARGE_NODE_COUNT + 2;
@@ -56,8 +57,9 @@ final class DedicatedVoterPolicy {
             .toList();
     // Two more would leave such a multiple without disjoint replica groups.
     int voterLimit =
-        !relays.isEmpty() || (nodeCount >= MIN_NODE_COUNT_FOR_ALL_VOTERS
-                && (nodeCount - QUORUM_VOTER_COUNT) % state.getReplicationFactor() != 0)
+        !relays.isEmpty()
+                || (nodeCount >= MIN_NODE_COUNT_FOR_ALL_VOTERS
+                    && (nodeCount - QUORUM_VOTER_COUNT) % state.getReplicationFactor() != 0)
             ? state.getLogVoters().size()
             : QUORUM_VOTER_COUNT;
     List<NodeInfo> candidates = new ArrayList<>(storageNodes);

@@ -92,7 +92,9 @@ final class RepairPolicy {
     boolean lacksMajority = 2 * countReachableVoters(range) <= range.range.voters().size();
     for (NodePlan voter : List.copyOf(range.voters)) {
       boolean isIncoming = !range.range.voters().contains(voter.nodeId);
-      if (voter.role == NodeRole.LEAVING || (lacksMajority && voter.silenceDuration.compareTo(URGENT_REPAIR_DELAY) > 0) || (isIncoming && isUnusable(voter))) {
+      if (voter.role == NodeRole.LEAVING
+          || (lacksMajority && voter.silenceDuration.compareTo(URGENT_REPAIR_DELAY) > 0)
+          || (isIncoming && isUnusable(voter))) {
         addVoter(range, voter, lacksMajority);
         if (isIncoming && range.voters.contains(voter) && chooseTarget(range, voter) == null) {
           range.setVoters(range.range.voters().stream().map(plan::getNode).toList());

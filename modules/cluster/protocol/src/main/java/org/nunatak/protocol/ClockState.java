@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param isUnknown whether the following records repeat an earlier time, because two clocks
  *     disagree and nothing breaks the tie
  */
-public record ClockState(long closedMillis, List<Jump> jumps, boolean isConfirmed, boolean isUnknown) {
+public record ClockState(
+    long closedMillis, List<Jump> jumps, boolean isConfirmed, boolean isUnknown) {
   public static final ClockState INITIAL = new ClockState(0, List.of(), false, false);
 
   private static final int JUMP_COUNT_LIMIT = 8;
@@ -51,7 +52,8 @@ public record ClockState(long closedMillis, List<Jump> jumps, boolean isConfirme
     return new ClockState(
         closedMillis,
         jumps.stream().filter(jump -> jump.toMillis() <= epochMillis).toList(),
-        isConfirmed, isUnknown);
+        isConfirmed,
+        isUnknown);
   }
 
   /** Returns the jump that skipped {@code epochMillis}, or null. */

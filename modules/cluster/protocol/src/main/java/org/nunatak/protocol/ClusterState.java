@@ -1,6 +1,5 @@
 package org.nunatak.protocol;
 
-import java.util.stream.Stream;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Lists;
@@ -11,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.storage.row.Retention;
@@ -90,7 +90,8 @@ public final class ClusterState {
       case LogRecord.Publish publish -> loads = remove(loads, publish.loadId(), OpenLoad::loadId);
       case LogRecord.PutJob(ClusterJob job) -> jobs = put(jobs, job, ClusterJob::id);
       case LogRecord.RemoveJob(long jobId) -> jobs = remove(jobs, jobId, ClusterJob::id);
-      case LogRecord.SetTimeline(Timeline timeline) -> forks = metadata.getTimeline().replaceBefore(position, timeline).forks();
+      case LogRecord.SetTimeline(Timeline timeline) ->
+          forks = metadata.getTimeline().replaceBefore(position, timeline).forks();
       case LogRecord.SetAccessRules(AccessRules rules) -> accessRules = rules;
       case LogRecord.SetNamedSnapshots(List<NamedSnapshot> all) -> namedSnapshots = all;
       case LogRecord.SetWatermark(long timestamp) -> watermark = timestamp;
@@ -156,7 +157,8 @@ public final class ClusterState {
   }
 
   /**
-   * Returns the log voters of a large cluster that store no range. They are preferred as leaders (journal/dedicated-voters.md).
+   * Returns the log voters of a large cluster that store no range. They are preferred as leaders
+   * (journal/dedicated-voters.md).
    */
   public Set<Long> getDedicatedVoters() {
     return dedicatedVoters.get();
@@ -228,7 +230,9 @@ public final class ClusterState {
   private Set<Long> findDedicatedNodes() {
     return Stream.concat(
             getDedicatedVoters().stream(),
-            RelayCandidates.selectNodes(this).stream().map(NodeInfo::getNodeId).filter(this::storesNoRange))
+            RelayCandidates.selectNodes(this).stream()
+                .map(NodeInfo::getNodeId)
+                .filter(this::storesNoRange))
         .collect(ImmutableSet.toImmutableSet());
   }
 

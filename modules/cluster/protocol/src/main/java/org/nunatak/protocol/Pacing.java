@@ -43,8 +43,9 @@ public final class Pacing {
   public static Duration getDirectRoundInterval(int nodeCount) {
     return nodeCount <= MAX_UNPACED_NODE_COUNT
         ? Duration.ZERO
-        : Comparators.max(Comparators.min(
-            DIRECT_ROUND_INTERVAL_PER_NODE.multipliedBy(nodeCount), MAX_DIRECT_ROUND_INTERVAL),
+        : Comparators.max(
+            Comparators.min(
+                DIRECT_ROUND_INTERVAL_PER_NODE.multipliedBy(nodeCount), MAX_DIRECT_ROUND_INTERVAL),
             MIN_DIRECT_ROUND_INTERVAL_PER_NODE.multipliedBy(nodeCount));
   }
 

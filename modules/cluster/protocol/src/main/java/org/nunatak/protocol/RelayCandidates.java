@@ -30,17 +30,20 @@ public final class RelayCandidates {
     Map<String, Deque<NodeInfo>> nodesByZone = new TreeMap<>();
     int nodeCount = 0;
     for (NodeInfo node : state.getNodes()) {
-      if (node.state() == NodeInfo.State.ACTIVE && !state.getLogVoters().contains(node.getNodeId())) {
+      if (node.state() == NodeInfo.State.ACTIVE
+          && !state.getLogVoters().contains(node.getNodeId())) {
         nodesByZone.computeIfAbsent(node.zone(), _ -> new ArrayDeque<>()).add(node);
         nodeCount++;
       }
     }
     int countLimit = (int) Math.sqrt(nodeCount);
-    int relayCount = countLimit - Math.floorMod(countLimit - nodeCount, state.getReplicationFactor());
+    int relayCount =
+        countLimit - Math.floorMod(countLimit - nodeCount, state.getReplicationFactor());
     List<NodeInfo> candidates = new ArrayList<>();
     while (candidates.size() < relayCount) {
       candidates.add(
-          Collections.max(nodesByZone.values(), Comparator.comparingInt(Deque::size)).removeFirst());
+          Collections.max(nodesByZone.values(), Comparator.comparingInt(Deque::size))
+              .removeFirst());
     }
     return List.copyOf(candidates);
   }

@@ -103,8 +103,8 @@ public record Timeline(List<Fork> forks) {
   }
 
   /**
-   * Returns {@code replacement}, which a record at {@code position} sets, followed by the forks from
-   * that position on. Only a recovered replica that is still behind its fork has one.
+   * Returns {@code replacement}, which a record at {@code position} sets, followed by the forks
+   * from that position on. Only a recovered replica that is still behind its fork has one.
    */
   public Timeline replaceBefore(long position, Timeline replacement) {
     return new Timeline(

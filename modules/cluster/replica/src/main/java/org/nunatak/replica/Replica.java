@@ -120,7 +120,7 @@ public final class Replica {
    */
   public void reportNewProgress() {
     if (!getClusterState().isDedicatedVoter(context.self().nodeId())) {
-    sendProgress(follower.getRelay(), false);
+      sendProgress(follower.getRelay(), false);
     }
   }
 
@@ -250,7 +250,8 @@ public final class Replica {
    */
   private void handleProgress() {
     int relayCount = context.leaderTracker().getRelayCount();
-    if (context.leaderTracker().relaysLog() && getClusterState().getLogVoters().contains(context.self().nodeId())) {
+    if (context.leaderTracker().relaysLog()
+        && getClusterState().getLogVoters().contains(context.self().nodeId())) {
       context.loop().schedule(Pacing.getInterval(relayCount), this::reportNewProgress);
     } else {
       reportNewProgress();

@@ -1,10 +1,10 @@
 package org.nunatak.replica;
 
-import org.nunatak.protocol.Timeline;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.nunatak.protocol.Span;
+import org.nunatak.protocol.Timeline;
 import org.nunatak.runtime.Disk;
 
 /**
@@ -24,7 +24,7 @@ public record ReplicaRewind(
     List<Span> keptSpans,
     Map<Integer, Long> termCountLimitsByShard,
     Set<Long> keptLoadIds,
- Timeline timeline) {
+    Timeline timeline) {
 
   /**
    * Changes the files in {@code directory}. After a failure, the node must not start until a

@@ -148,7 +148,9 @@ final class Leadership {
               context.timer().recordPhase(CommitTimer.Phase.LEADER_QUEUE, delayNanos);
               tick();
             });
-    context.voterClocks().requestSamples(context.log().getLatestVoters(), context.appender().getClock());
+    context
+        .voterClocks()
+        .requestSamples(context.log().getLatestVoters(), context.appender().getClock());
     context.nodes().refresh();
     slowNodes.setStolenFractions(context.nodes().getStolenFractions());
     acknowledgements.expirePending();
@@ -168,7 +170,8 @@ final class Leadership {
         times.tick();
         retention.tick();
       }
-      handover.checkLeader(slowNodes.checkLeaderSlowness(context.getState().getLogVoters()), slowNodes::isSlow);
+      handover.checkLeader(
+          slowNodes.checkLeaderSlowness(context.getState().getLogVoters()), slowNodes::isSlow);
     }
     if (service.isActive()) {
       snapshots.tick();

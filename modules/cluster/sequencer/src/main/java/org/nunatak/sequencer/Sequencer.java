@@ -1,6 +1,5 @@
 package org.nunatak.sequencer;
 
-import org.nunatak.sequencer.time.ClockReference;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -61,6 +60,7 @@ import org.nunatak.sequencer.leader.LogAppender;
 import org.nunatak.sequencer.leader.NodeTracker;
 import org.nunatak.sequencer.relay.TailServer;
 import org.nunatak.sequencer.snapshot.SnapshotDelegate;
+import org.nunatak.sequencer.time.ClockReference;
 import org.nunatak.sequencer.time.ClusterClock;
 import org.nunatak.sequencer.time.VoterClocks;
 
@@ -407,7 +407,10 @@ public final class Sequencer implements AutoCloseable {
       TimeIndex times = committedLog.getTimes();
       ClusterClock clock =
           new ClusterClock(
-              voterClocks::estimateTimes, clockReference, times.getClockState(), times.getLastEpochMillis());
+              voterClocks::estimateTimes,
+              clockReference,
+              times.getClockState(),
+              times.getLastEpochMillis());
       LogAppender appender = new LogAppender(log, committedLog, clock);
       if (appender.getState().getNodes().isEmpty()) {
         int version = transport.getClusterVersion().getProgram().newestClusterVersion();

@@ -1,6 +1,5 @@
 package org.nunatak.clustersimulation;
 
-import org.nunatak.protocol.ClusterState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -9,6 +8,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.Predicate;
+import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.protocol.LeaderTracker;
 import org.nunatak.protocol.TermProbe;

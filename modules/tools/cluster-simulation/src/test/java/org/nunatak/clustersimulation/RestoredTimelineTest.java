@@ -1,12 +1,12 @@
 package org.nunatak.clustersimulation;
 
-import org.nunatak.gateway.snapshot.CommitHistory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.nunatak.gateway.snapshot.CommitHistory;
 import org.nunatak.protocol.Timeline;
 import org.nunatak.simulatedruntime.Simulation;
 
@@ -43,12 +43,21 @@ final class RestoredTimelineTest {
   void aTimeBeforeTheRestoreNamesNoSnapshot() {
     CommitHistory history = cluster.pickSession().getNode().getGateway().getCommitHistory();
     long position =
-        simulation.await(settled.workload().getWriters().runPlainTransaction(cluster.pickSession()));
+        simulation.await(
+            settled.workload().getWriters().runPlainTransaction(cluster.pickSession()));
     long epochMillis =
-        simulation.await(history.readPage(position - 1, position)).entries().getLast().attribution().epochMillis();
-    cluster.listMembers().forEach(member -> member.getMachine().shiftWallClock(Duration.ofDays(14)));
+        simulation
+            .await(history.readPage(position - 1, position))
+            .entries()
+            .getLast()
+            .attribution()
+            .epochMillis();
+    cluster
+        .listMembers()
+        .forEach(member -> member.getMachine().shiftWallClock(Duration.ofDays(14)));
     simulation.runFor(Duration.ofSeconds(1));
-    assertThat(simulation.await(history.findSnapshot(epochMillis))).isGreaterThanOrEqualTo(position);
+    assertThat(simulation.await(history.findSnapshot(epochMillis)))
+        .isGreaterThanOrEqualTo(position);
 
     beginTimeline();
 

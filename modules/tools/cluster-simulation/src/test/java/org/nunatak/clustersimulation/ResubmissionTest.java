@@ -100,7 +100,7 @@ final class ResubmissionTest {
                   List.of(),
                   1,
                   true,
- true,
+                  true,
                   peer,
                   relayBootId));
           simulation.runFor(LeaderTracker.HEARTBEAT_INTERVAL);

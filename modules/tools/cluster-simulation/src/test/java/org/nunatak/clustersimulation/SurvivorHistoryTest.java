@@ -1,7 +1,5 @@
 package org.nunatak.clustersimulation;
 
-import org.nunatak.replica.ReplicaSummary;
-import org.nunatak.protocol.Timeline;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -32,6 +30,8 @@ import org.nunatak.protocol.ClusterStatus;
 import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.Placeholders;
 import org.nunatak.protocol.Span;
+import org.nunatak.protocol.Timeline;
+import org.nunatak.replica.ReplicaSummary;
 import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.StoreException;
@@ -114,7 +114,8 @@ final class SurvivorHistoryTest {
             .forkAt(plan.lastPosition(), 1);
     assertThat(secondRecoveryTimeline.toPosition(oldTimeline.toTimestamp(plan.commitPosition())))
         .isEqualTo(plan.commitPosition());
-    assertThatThrownBy(() -> secondRecoveryTimeline.toPosition(oldTimeline.toTimestamp(lostPosition)))
+    assertThatThrownBy(
+            () -> secondRecoveryTimeline.toPosition(oldTimeline.toTimestamp(lostPosition)))
         .hasMessageContaining("history");
   }
 

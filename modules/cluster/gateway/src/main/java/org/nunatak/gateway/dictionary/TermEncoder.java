@@ -66,9 +66,11 @@ public final class TermEncoder {
   private CompletableFuture<long[]> internTemplatedTerms(TermBatch terms, long[] ids) {
     int[] indexes =
         IntStream.range(0, ids.length)
-            .filter(index -> ids[index] == TermIds.UNBOUND
-          && IriTemplates.findNumberStart(terms.data(), terms.getStart(index), terms.getEnd(index))
-              >= 0)
+            .filter(index ->
+                ids[index] == TermIds.UNBOUND
+                    && IriTemplates.findNumberStart(
+                            terms.data(), terms.getStart(index), terms.getEnd(index))
+                        >= 0)
             .toArray();
     return indexes.length == 0
         ? CompletableFuture.completedFuture(ids)

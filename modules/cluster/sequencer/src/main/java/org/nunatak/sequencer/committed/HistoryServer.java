@@ -1,8 +1,8 @@
 package org.nunatak.sequencer.committed;
 
-import com.google.common.collect.ImmutableRangeSet;
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.ImmutableRangeSet;
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -73,7 +73,8 @@ public final class HistoryServer {
     ImmutableRangeSet<Long> untimedSnapshots = times.getUntimedSnapshots();
     return CompletableFuture.supplyAsync(
         () -> {
-          long snapshot = findRecordAfter(epochMillis, blockStart).orElseThrow(collectedFailure) - 1;
+          long snapshot =
+              findRecordAfter(epochMillis, blockStart).orElseThrow(collectedFailure) - 1;
           if (untimedSnapshots.contains(snapshot)) {
             throw new StoreException(
                 StoreException.Code.INVALID_INPUT,

@@ -1,9 +1,9 @@
 package org.nunatak.sequencer.committed;
 
 import com.google.common.collect.ImmutableRangeSet;
-import com.google.common.collect.TreeRangeSet;
-import com.google.common.collect.RangeSet;
 import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;

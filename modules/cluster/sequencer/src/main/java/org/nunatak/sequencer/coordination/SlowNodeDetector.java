@@ -1,14 +1,14 @@
 package org.nunatak.sequencer.coordination;
 
-import org.nunatak.protocol.LeaderTracker;
-import java.time.Duration;
 import com.google.common.math.Quantiles;
+import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.nunatak.protocol.ClusterState;
+import org.nunatak.protocol.LeaderTracker;
 import org.nunatak.protocol.NodeInfo;
 import org.nunatak.protocol.PeerHealth;
 

@@ -1,6 +1,7 @@
 package org.nunatak.sequencer.coordination;
 
 import static org.nunatak.sequencer.time.ClusterClock.SKEW_LIMIT_MILLIS;
+
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;

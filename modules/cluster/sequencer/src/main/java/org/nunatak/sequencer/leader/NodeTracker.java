@@ -31,7 +31,9 @@ public final class NodeTracker implements ClusterObservation {
   private static final Duration SUSPICION_TIMEOUT = Duration.ofMillis(350);
   private static final Duration REACHABILITY_TIMEOUT = Duration.ofSeconds(1);
 
-  /** The nodes of a cluster do not all start at once, so this much of their silence is no failure. */
+  /**
+   * The nodes of a cluster do not all start at once, so this much of their silence is no failure.
+   */
   private static final Duration START_GRACE_PERIOD = Duration.ofSeconds(3);
 
   private final EventLoop loop;
@@ -50,7 +52,10 @@ public final class NodeTracker implements ClusterObservation {
   private boolean isMajorityReachable = true;
   private List<Long> slowDiskNodeIds = List.of();
 
-  /** {@code earlierSuspects} are those of the last heartbeat of an earlier leadership, or null if this process has had none. */
+  /**
+   * {@code earlierSuspects} are those of the last heartbeat of an earlier leadership, or null if
+   * this process has had none.
+   */
   public NodeTracker(
       EventLoop loop,
       long leaderId,
@@ -62,9 +67,9 @@ public final class NodeTracker implements ClusterObservation {
     startNanos = loop.getNanoTime();
     isAfterStart = earlierSuspects == null;
     if (earlierSuspects != null) {
- earlierSuspects.forEach(
-        suspect -> earlierSilenceMillisByNode.put(suspect.nodeId(), suspect.silenceMillis()));
-}
+      earlierSuspects.forEach(
+          suspect -> earlierSilenceMillisByNode.put(suspect.nodeId(), suspect.silenceMillis()));
+    }
   }
 
   public void addProgress(ProgressReport report) {

@@ -1,6 +1,5 @@
 package org.nunatak.sequencer.relay;
 
-import org.nunatak.protocol.RelayCandidates;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -17,6 +16,7 @@ import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.NodeInfo;
 import org.nunatak.protocol.Range;
 import org.nunatak.protocol.RangeMap;
+import org.nunatak.protocol.RelayCandidates;
 import org.nunatak.rpc.Peer;
 
 /**
@@ -28,8 +28,8 @@ public final class RelayPlanner {
 
   /**
    * Returns the relays, spread over the zones; none for at most {@code nodeLimit} nodes. Within a
-   * zone, {@code currentRelays} follow the dedicated ones, even if they are contended: contention moves between
-   * hosts, and each change makes a whole group reconnect.
+   * zone, {@code currentRelays} follow the dedicated ones, even if they are contended: contention
+   * moves between hosts, and each change makes a whole group reconnect.
    */
   public static List<NodeInfo> chooseRelays(
       ClusterState state,
@@ -63,7 +63,8 @@ public final class RelayPlanner {
     List<NodeInfo> relays =
         candidates.stream()
             .sorted(
-                dedicatedFirst.thenComparingInt(node -> zoneRanksByNode.getOrDefault(node.getNodeId(), 0)))
+                dedicatedFirst.thenComparingInt(
+                    node -> zoneRanksByNode.getOrDefault(node.getNodeId(), 0)))
             .limit(countRelays(state, members.size()))
             .toList();
     return members.stream().filter(relays::contains).toList();

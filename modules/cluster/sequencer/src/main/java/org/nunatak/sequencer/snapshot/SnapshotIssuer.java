@@ -1,10 +1,11 @@
 package org.nunatak.sequencer.snapshot;
 
 import static java.util.Objects.requireNonNullElse;
-import java.util.TreeSet;
-import java.util.NavigableSet;
+
 import java.time.Duration;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.PositionWaiters;

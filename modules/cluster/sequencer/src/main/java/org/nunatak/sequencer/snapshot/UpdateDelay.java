@@ -22,6 +22,8 @@ final class UpdateDelay {
   void recordCommit(boolean waitsForDelegates) {
     delayNanos =
         Math.clamp(
-            delayNanos + (waitsForDelegates ? -DECREMENT_NANOS : INCREMENT_NANOS), 0, MAXIMUM_NANOS);
+            delayNanos + (waitsForDelegates ? -DECREMENT_NANOS : INCREMENT_NANOS),
+            0,
+            MAXIMUM_NANOS);
   }
 }

@@ -28,7 +28,11 @@ public final class ClusterClock {
    * @param voterTimes see {@link VoterClocks#estimateTimes}
    * @param lastRecordMillis the time of that record, or 0 if no record has one
    */
-  public ClusterClock(Supplier<long[]> voterTimes, ClockReference reference, ClockState state, long lastRecordMillis) {
+  public ClusterClock(
+      Supplier<long[]> voterTimes,
+      ClockReference reference,
+      ClockState state,
+      long lastRecordMillis) {
     this.voterTimes = voterTimes;
     this.reference = reference;
     this.state = state;

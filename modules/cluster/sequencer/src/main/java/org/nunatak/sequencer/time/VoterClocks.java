@@ -1,17 +1,16 @@
 package org.nunatak.sequencer.time;
 
-import java.util.concurrent.CompletableFuture;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.rpc.Transport;
-import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.EventLoop;
 
 /** The leader's estimates of the log voters' wall clocks. Confined to the log's event loop. */
@@ -69,7 +68,9 @@ public final class VoterClocks {
         });
   }
 
-  /** Reads the clocks of {@code voters} and tells them the time of {@code clock}, if that is due. */
+  /**
+   * Reads the clocks of {@code voters} and tells them the time of {@code clock}, if that is due.
+   */
   public void requestSamples(List<Peer> voters, ClusterClock clock) {
     long requestNanos = loop.getNanoTime();
     if (hasSampledMajority && requestNanos - lastRequestNanos < SAMPLE_INTERVAL.toNanos()) {

@@ -66,7 +66,7 @@ final class RelayPlannerTest {
     List<NodeInfo> relays =
         RelayPlanner.chooseRelays(
             state, NODE_LIMIT, Set.of(), List.of(), nodeId -> nodeId % 10 == 0);
-    assertThat(relays).hasSize(15).noneMatch(relay -> relay.getNodeId() % 10 == 0);
+    assertThat(relays).hasSize(13).noneMatch(relay -> relay.getNodeId() % 10 == 0);
 
     for (long remainder : LongStream.range(1, 10).toArray()) {
       assertThat(
@@ -77,7 +77,7 @@ final class RelayPlannerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"18, 3, 3", "48, 3, 6", "48, 1, 6", "201, 3, 15", "201, 1, 15", "501, 3, 21"})
+  @CsvSource({"18, 3, 3", "48, 3, 6", "48, 1, 6", "201, 3, 13", "201, 1, 13", "501, 3, 22"})
   void separatesTheVotersOfEachRangeIntoEvenGroups(int nodeCount, int zoneCount, int relayCount) {
     ClusterState state = createState(nodeCount, zoneCount);
 
