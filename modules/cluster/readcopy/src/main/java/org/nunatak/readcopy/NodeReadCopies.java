@@ -276,7 +276,7 @@ public final class NodeReadCopies implements ReadCopies {
   /** The replicas keep at least half of the free space, also where nodes share a machine. */
   private long computeDiskBytes(long usedBytes) {
     if (context.replica().getServedSpans().isComplete()
-        || context.getState().isDedicatedVoter(context.self().nodeId())) {
+        || context.getState().isDedicatedNode(context.self().nodeId())) {
       return 0;
     }
     long freeBytes =

@@ -71,7 +71,7 @@ final class QueryRouter {
     ClusterState state = gateway.getClusterState();
     // Each node has its own list of the hosts that SERVICE may call.
     if (timestamp.isPresent()
-        || !state.isDedicatedVoter(gateway.getNodeId())
+        || !state.isDedicatedNode(gateway.getNodeId())
         || shape.hasService()) {
       return timestamp;
     }
@@ -79,7 +79,7 @@ final class QueryRouter {
         state.getNodes().stream()
             .filter(node -> node.state() == NodeInfo.State.ACTIVE)
             .map(NodeInfo::getNodeId)
-            .filter(nodeId -> !state.isDedicatedVoter(nodeId))
+            .filter(nodeId -> !state.isDedicatedNode(nodeId))
             .collect(Collectors.toCollection(ArrayList::new));
     // A shape goes to the same few nodes each time, because they have its statistics and its plan.
     Collections.rotate(dataNodeIds, Objects.hash(gateway.getNodeId(), usage.getShapeKey()));

@@ -18,7 +18,7 @@ public record Workers(Gateway gateway) {
     return state.getMetadata().listMembersWithDisks().stream()
         .map(NodeInfo::getNodeId)
         .filter(nodeId ->
-            !state.isDedicatedVoter(nodeId) && !gateway.getLeaderTracker().isSuspected(nodeId))
+            !state.isDedicatedNode(nodeId) && !gateway.getLeaderTracker().isSuspected(nodeId))
         .toList();
   }
 

@@ -209,7 +209,7 @@ final class FragmentRunner {
 
   private boolean isExcluded(Peer node) {
     Peer leader = gateway.getLeaderTracker().getLeader();
-    return gateway.getClusterState().isDedicatedVoter(node.nodeId())
+    return gateway.getClusterState().isDedicatedNode(node.nodeId())
         || (leader != null
             && leader.nodeId() == node.nodeId()
             && gateway.getClusterState().getNodes().size() > MAX_NODE_COUNT_WITH_LEADER);
