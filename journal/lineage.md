@@ -64,3 +64,8 @@ otherwise stopped with the reason.
 
 As a planted fault, the leader did not repeat the lineage. The random simulation missed that in 70 of 70 seeds, so it got the checker `RecognizedHistories`, which asks
 the last leader about a position from the start of the run. The fault then failed 10 of 20 seeds.
+
+## A source point at a new leader's empty entry
+
+A shift of the simulation's timing made `DivergedNodeTest` fail. The reader had applied only the new leader's empty first entry, at the position of the lost batch. Its own lineage still
+attributed that position to the old leadership, so it confirmed and forgot the peer's point, and kept the lost term IDs. `SourceGuard` now trusts the node's own lineage only once that names the leader.
