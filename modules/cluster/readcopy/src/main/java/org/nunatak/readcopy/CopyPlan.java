@@ -17,8 +17,11 @@ record CopyPlan(List<Keyspace> keyspaces, List<Column> columns) {
     return SpanSet.of(
         Stream.concat(
                 keyspaces.stream().map(Span::ofAll).filter(span -> !span.isLexicon()),
-                listPredicates(Column.Kind.BY_OBJECT).stream()
-                    .map(predicate -> Column.createSpan(Keyspace.POS, predicate)))
+                columns.stream()
+                    .filter(column ->
+                        column.kind() == Column.Kind.BY_OBJECT
+                            || column.kind() == Column.Kind.ONE_OBJECT)
+                    .map(Column::getObjectSpan))
             .toList());
   }
 

@@ -94,9 +94,9 @@ final class CopySources {
     bootId = context.environment().getRandom().nextLong();
     Executor executor =
         MoreExecutors.newSequentialExecutor(context.environment().getBackgroundExecutor());
-    // The coordinator waits for the slowest measurement, which must not queue behind transfers.
+    // The coordinator waits for the slowest measurement, which must not wait for idle cores.
     Executor measurementExecutor =
-        MoreExecutors.newSequentialExecutor(context.environment().getBackgroundExecutor());
+        MoreExecutors.newSequentialExecutor(context.environment().getIoExecutor());
     versions =
         reader.register(
             RpcMethod.ofBulk("copy.readVersions", VersionRequest.class, Versions.class),

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.LongStream;
 import org.nunatak.gateway.context.Column;
 import org.nunatak.gateway.read.RangeReader;
@@ -69,12 +70,11 @@ final class SizeEstimator {
     }
     isMeasuring = true;
     List<Span> predicateSpans =
-        measuredColumns.stream()
-            .map(Column::predicate)
-            .distinct()
-            .sorted()
-            .map(predicate -> Column.createSpan(Keyspace.POS, predicate))
-            .toList();
+        listSpans(Sets.filter(measuredColumns, column -> column.kind() != Column.Kind.ONE_OBJECT));
+    CompletableFuture<List<CopySources.SpanSize>> classes =
+        measureSpans(
+            listSpans(
+                Sets.filter(measuredColumns, column -> column.kind() == Column.Kind.ONE_OBJECT)));
     CompletableFuture<List<CopySources.SpanSize>> keyspaces =
         measureSpans(isRefresh ? SpanSet.ALL.getSpans() : List.of());
     CompletableFuture<Map<Column, Long>> estimates =
@@ -86,10 +86,19 @@ final class SizeEstimator {
                             lengths -> estimateColumns(pieces, lengths), context.loop()),
                 context.loop());
     Futures.onCompletion(
-        CompletableFuture.allOf(keyspaces, estimates),
+        CompletableFuture.allOf(keyspaces, estimates, classes),
         context.loop(),
         _ -> {
           isMeasuring = false;
+          for (CopySources.SpanSize piece : classes.join()) {
+            Key start = piece.span().getStart();
+            estimates
+                .join()
+                .merge(
+                    new Column(start.first(), Column.Kind.ONE_OBJECT, start.second()),
+                    piece.byteCount(),
+                    Long::sum);
+          }
           if (!isRefresh) {
             bytesByColumn.putAll(estimates.join());
             return;
@@ -103,6 +112,10 @@ final class SizeEstimator {
           nextMeasurementNanos = nowNanos + MEASUREMENT_INTERVAL.toNanos();
         },
         _ -> isMeasuring = false);
+  }
+
+  private static List<Span> listSpans(Set<Column> columns) {
+    return columns.stream().map(Column::getObjectSpan).distinct().sorted(Span.START_ORDER).toList();
   }
 
   private CompletableFuture<List<CopySources.SpanSize>> measureSpans(List<Span> spans) {
@@ -157,22 +170,21 @@ final class SizeEstimator {
       List<CopySources.SpanSize> pieces, Map<Long, Integer> lengthsById) {
     Map<Column, Long> sizes = new HashMap<>();
     for (CopySources.SpanSize piece : pieces) {
-      for (Column.Kind kind : Column.Kind.values()) {
-        long byteCount =
-            switch (kind) {
-              case BY_OBJECT -> piece.byteCount();
-              case BY_SUBJECT -> piece.byteCount() + EXTRA_BYTES_PER_SUBJECT_ROW * piece.rowCount();
-              case OBJECT_TERMS ->
-                  estimateTermBytes(
-                      piece.objectCount(),
-                      Lists.transform(piece.samples(), Key::second),
-                      lengthsById);
-              case SUBJECT_TERMS ->
-                  estimateTermBytes(
-                      piece.rowCount(), Lists.transform(piece.samples(), Key::third), lengthsById);
-            };
-        sizes.merge(new Column(piece.span().getStart().first(), kind), byteCount, Long::sum);
-      }
+      ObjLongConsumer<Column.Kind> addBytes =
+          (kind, byteCount) ->
+              sizes.merge(new Column(piece.span().getStart().first(), kind), byteCount, Long::sum);
+      addBytes.accept(Column.Kind.BY_OBJECT, piece.byteCount());
+      addBytes.accept(
+          Column.Kind.BY_SUBJECT,
+          piece.byteCount() + EXTRA_BYTES_PER_SUBJECT_ROW * piece.rowCount());
+      addBytes.accept(
+          Column.Kind.OBJECT_TERMS,
+          estimateTermBytes(
+              piece.objectCount(), Lists.transform(piece.samples(), Key::second), lengthsById));
+      addBytes.accept(
+          Column.Kind.SUBJECT_TERMS,
+          estimateTermBytes(
+              piece.rowCount(), Lists.transform(piece.samples(), Key::third), lengthsById));
     }
     return sizes;
   }

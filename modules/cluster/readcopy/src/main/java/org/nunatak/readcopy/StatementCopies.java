@@ -129,10 +129,7 @@ final class StatementCopies implements AutoCloseable {
   boolean servesColumn(Column column) {
     return column.kind() == Column.Kind.BY_SUBJECT
         ? state.contents().subjectPredicates().contains(column.predicate())
-        : state
-            .contents()
-            .getServedSpans()
-            .contains(Column.createSpan(Keyspace.POS, column.predicate()));
+        : state.contents().getServedSpans().contains(column.getObjectSpan());
   }
 
   /** Thread-safe. */

@@ -227,7 +227,7 @@ public final class SparqlService {
     }
   }
 
-  private void writeResultAt(
+  void writeResultAt(
       Snapshot snapshot,
       @Nullable ReadRecorder recorder,
       ParsedQuery query,

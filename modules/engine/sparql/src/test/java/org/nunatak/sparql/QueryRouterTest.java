@@ -15,10 +15,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.nunatak.gateway.Gateway;
+import org.nunatak.gateway.context.SnapshotInterval;
+import org.nunatak.gateway.read.RoundTrace;
+import org.nunatak.gateway.snapshot.Snapshot;
+import org.nunatak.query.ReadRecorder;
 
 /**
  * Queries that run on holders ahead of their snapshot, beside commits that change their answers.
@@ -27,7 +33,8 @@ final class QueryRouterTest {
   private static final int NODE_COUNT = 5;
   private static final int ITEM_COUNT = 4;
   private static final int COMMIT_COUNT = 300;
-  private static final String CHAIN_QUERY = "SELECT ?v { :item%d :link ?n . ?n :value ?v }";
+  private static final String CHAIN_QUERY =
+      "SELECT ?v { :item%d :link ?n . ?n a :Node ; :value ?v }";
 
   /** Its constant is absent from the lexicon until the commit of that number. */
   private static final String MARK_QUERY = "SELECT ?v { :mark%dx :value ?v }";
@@ -52,7 +59,9 @@ final class QueryRouterTest {
               .mapToObj(value -> Integer.toString(100_000 + value))
               .collect(Collectors.joining(", ", "INSERT DATA { :wide :value ", " }")));
       for (int item = 0; item < ITEM_COUNT; item++) {
-        cluster.runUpdate("INSERT DATA { :item%1$d :link :node%1$d }".formatted(item));
+        cluster.runUpdate(
+            "INSERT DATA { :item%1$d :link :node%1$d, :decoy . :node%1$d a :Node . :decoy a :Decoy ; :value -9 }"
+                .formatted(item));
         commitNextValue(cluster);
       }
       for (int node = 0; node < NODE_COUNT; node++) {
@@ -86,6 +95,44 @@ final class QueryRouterTest {
       writer.join();
       answers.forEach(this::checkAnswer);
       assertThat(forwardedCount.sum()).isPositive();
+      assertThat(
+              IntStream.range(0, NODE_COUNT)
+                  .filter(node -> checkAbsentConstant(cluster, node))
+                  .count())
+          .isPositive();
+    }
+  }
+
+  /**
+   * Commits a constant after a run that lacked it. Returns whether the node had found the result to
+   * be valid for longer.
+   */
+  private boolean checkAbsentConstant(TestCluster cluster, int node) {
+    Gateway gateway = cluster.getCluster().getGateway(node);
+    SparqlService service = cluster.getService(node);
+    RequestOptions options = TestCluster.createOptions();
+    ReadRecorder recorder = new ReadRecorder();
+    cluster.runUpdate("INSERT DATA { :other :other %d }".formatted(node));
+    try (Snapshot snapshot = gateway.openSnapshot(options.deadline().getRemaining()).join()) {
+      service.writeResultAt(
+          snapshot,
+          recorder,
+          service.parseQuery(
+              TestCluster.PREFIXES + MARK_QUERY.formatted(commitCount.get()), options),
+          options,
+          ResultFormat.TSV,
+          (_, _, _) -> {},
+          new RoundTrace());
+      Supplier<SnapshotInterval> findInterval =
+          () ->
+              gateway
+                  .getReadCopies()
+                  .findUnchangedInterval(recorder.getReads().patterns(), snapshot.getTimestamp());
+      boolean isTracked = findInterval.get().first() < snapshot.getTimestamp();
+      commitNextValue(cluster);
+      gateway.getReadCopies().waitForApplied(highestTimestamp.get()).join();
+      assertThat(findInterval.get().last()).isLessThan(highestTimestamp.get());
+      return isTracked;
     }
   }
 

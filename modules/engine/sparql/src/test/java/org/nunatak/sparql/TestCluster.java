@@ -237,6 +237,10 @@ final class TestCluster implements AutoCloseable {
     return cluster;
   }
 
+  SparqlService getService(int index) {
+    return services.get(index);
+  }
+
   SparqlService getService() {
     return services.get(requestCount.getAndIncrement() % services.size());
   }

@@ -23,11 +23,12 @@ record ColumnLookups(RunContext context, Checkers checkers, TermGenerator vocabu
   void recordQueries(Session session) {
     List<Column> columns =
         vocabulary.pickKnownQuads(PREDICATES_PER_QUERY).stream()
-            .map(Key::second)
+            .flatMap(quad ->
+                Stream.of(Column.Kind.values())
+                    .filter(kind -> kind != Column.Kind.ONE_OBJECT)
+                    .map(kind -> new Column(quad.second(), kind)))
             .distinct()
             .sorted()
-            .flatMap(predicate ->
-                Stream.of(Column.Kind.values()).map(kind -> new Column(predicate, kind)))
             .toList();
     long shapeKey = Lists.transform(columns, Column::predicate).hashCode();
     for (int count = 0; count < QUERIES_PER_READ; count++) {

@@ -1,8 +1,11 @@
 package org.nunatak.query.column;
 
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.gateway.context.Column;
 import org.nunatak.gateway.context.ColumnRead;
 import org.nunatak.query.access.Prefixes;
 import org.nunatak.query.access.RowReader;
@@ -11,6 +14,7 @@ import org.nunatak.query.access.Star;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
 import org.nunatak.storage.key.KeyInterval;
+import org.nunatak.term.TermIds;
 
 /** Chooses between a copied column and the base reader at each seek in the SPO or POS order. */
 final class ColumnReader implements RowReader {
@@ -19,7 +23,11 @@ final class ColumnReader implements RowReader {
   private final Supplier<RowReader> baseFactory;
   private @Nullable RowReader baseReader;
   private @Nullable RowReader copyReader;
+  private @Nullable RowReader objectReader;
   private boolean readsCopy;
+
+  /** Whether the read is one of a column with one object, which has the POS order. */
+  private boolean readsObjectColumn;
 
   ColumnReader(ColumnSource source, IndexOrder order, Supplier<RowReader> baseFactory) {
     this.source = source;
@@ -29,12 +37,24 @@ final class ColumnReader implements RowReader {
 
   @Override
   public void seekPrefixes(Prefixes prefixes, int firstIndex) {
-    readsCopy = source.lookUpColumn(order, findPredicate(order, prefixes));
+    long predicate = findPredicate(order, prefixes);
+    Column objectColumn = source.findObjectColumn(order, predicate, prefixes);
+    readsObjectColumn = objectColumn != null && source.lookUpObjectColumn(objectColumn);
+    if (readsObjectColumn) {
+      getCurrentReader()
+          .seekPrefixes(order == IndexOrder.SPO ? rotateColumns(prefixes) : prefixes, firstIndex);
+      return;
+    }
+    readsCopy =
+        objectColumn == null
+            ? source.lookUpColumn(order, predicate)
+            : source.servesColumn(order, predicate);
     getCurrentReader().seekPrefixes(isSwapped() ? swapColumns(prefixes) : prefixes, firstIndex);
   }
 
   @Override
   public void seekIntervals(List<KeyInterval> intervals) {
+    readsObjectColumn = false;
     readsCopy = source.lookUpColumn(order, findPredicate(order, intervals));
     getCurrentReader().seekIntervals(isSwapped() ? swapColumns(intervals) : intervals);
   }
@@ -63,17 +83,30 @@ final class ColumnReader implements RowReader {
 
   /** Returns the predicate that all of {@code prefixes} have, or {@link Star#NO_PREDICATE}. */
   static long findPredicate(IndexOrder order, Prefixes prefixes) {
-    int column = order == IndexOrder.SPO ? 1 : 0;
+    return findCommonValue(prefixes, order == IndexOrder.SPO ? 1 : 0);
+  }
+
+  /** Returns the ID that all of {@code prefixes} have in {@code column}, or 0. */
+  static long findCommonValue(Prefixes prefixes, int column) {
     if (prefixes.length() <= column || prefixes.count() == 0) {
-      return Star.NO_PREDICATE;
+      return TermIds.UNBOUND;
     }
-    long[] predicates = prefixes.columns()[column];
+    long[] ids = prefixes.columns()[column];
     for (int index = 1; index < prefixes.count(); index++) {
-      if (predicates[index] != predicates[0]) {
-        return Star.NO_PREDICATE;
+      if (ids[index] != ids[0]) {
+        return TermIds.UNBOUND;
       }
     }
-    return predicates[0];
+    return ids[0];
+  }
+
+  /**
+   * Converts SPO prefixes of one predicate and object to POS. Only the graph follows them in both.
+   */
+  private static Prefixes rotateColumns(Prefixes prefixes) {
+    long[][] columns = prefixes.columns().clone();
+    Collections.rotate(Arrays.asList(columns).subList(0, 3), -1);
+    return new Prefixes(columns, prefixes.length(), prefixes.count());
   }
 
   /**
@@ -127,10 +160,16 @@ final class ColumnReader implements RowReader {
   }
 
   private boolean isSwapped() {
-    return readsCopy && order == IndexOrder.SPO;
+    return !readsObjectColumn && readsCopy && order == IndexOrder.SPO;
   }
 
   private RowReader getCurrentReader() {
+    if (readsObjectColumn) {
+      if (objectReader == null) {
+        objectReader = source.getCopySource().openReader(IndexOrder.POS);
+      }
+      return objectReader;
+    }
     if (!readsCopy) {
       return getBaseReader();
     }

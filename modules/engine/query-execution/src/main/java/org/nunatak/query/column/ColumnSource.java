@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.context.Column;
 import org.nunatak.gateway.context.ColumnRead;
@@ -31,12 +32,22 @@ import org.nunatak.term.TermIds;
 public final class ColumnSource implements StatementSource {
   private final StatementSource base;
   private final @Nullable LocalRead copyRead;
+  private final LongPredicate isFixedConstant;
   private final Consumer<Column> columnListener;
   private final Map<Column, Boolean> isServedByColumn = new ConcurrentHashMap<>();
 
-  /** {@code columnListener} receives each column at its first lookup. */
+  /**
+   * Creates the source of one run.
+   *
+   * @param isFixedConstant tests for the IDs that all queries of the shape have, such as classes
+   * @param columnListener receives each column at its first lookup
+   */
   public ColumnSource(
-      StatementSource base, @Nullable LocalRead copyRead, Consumer<Column> columnListener) {
+      StatementSource base,
+      @Nullable LocalRead copyRead,
+      LongPredicate isFixedConstant,
+      Consumer<Column> columnListener) {
+    this.isFixedConstant = isFixedConstant;
     this.base = base;
     this.copyRead = copyRead;
     this.columnListener = columnListener;
@@ -106,7 +117,7 @@ public final class ColumnSource implements StatementSource {
    * serve it.
    */
   boolean lookUpColumn(IndexOrder order, long predicate) {
-    if (predicate == Star.NO_PREDICATE || TermIds.isLocal(predicate)) {
+    if (!isStored(predicate)) {
       return false;
     }
     return isServedByColumn.computeIfAbsent(
@@ -118,6 +129,31 @@ public final class ColumnSource implements StatementSource {
         });
   }
 
+  /**
+   * Returns the column of the one fixed object that all of {@code prefixes} have with {@code
+   * predicate}, or null.
+   */
+  @Nullable Column findObjectColumn(IndexOrder order, long predicate, Prefixes prefixes) {
+    long object = ColumnReader.findCommonValue(prefixes, order == IndexOrder.SPO ? 2 : 1);
+    return isStored(predicate) && isStored(object) && isFixedConstant.test(object)
+        ? new Column(predicate, Column.Kind.ONE_OBJECT, object)
+        : null;
+  }
+
+  /** Like {@link #lookUpColumn}, for a result of {@link #findObjectColumn}. */
+  boolean lookUpObjectColumn(Column column) {
+    return isServedByColumn.computeIfAbsent(
+        column,
+        _ -> {
+          columnListener.accept(column);
+          return copyRead != null && copyRead.getServedSpans().contains(column.getObjectSpan());
+        });
+  }
+
+  private static boolean isStored(long id) {
+    return id != TermIds.UNBOUND && !TermIds.isLocal(id);
+  }
+
   LocalSource getCopySource() {
     return new LocalSource(requireNonNull(copyRead));
   }
@@ -127,7 +163,7 @@ public final class ColumnSource implements StatementSource {
         .allMatch(predicate -> servesColumn(link.order(), predicate));
   }
 
-  private boolean servesColumn(IndexOrder order, long predicate) {
+  boolean servesColumn(IndexOrder order, long predicate) {
     return order == IndexOrder.SPO
         ? servesSubjects(predicate)
         : copyRead != null

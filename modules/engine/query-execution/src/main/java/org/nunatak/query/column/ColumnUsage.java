@@ -80,6 +80,7 @@ public final class ColumnUsage {
     return new ColumnSource(
         base,
         copyRead,
+        id -> Longs.lastIndexOf(runConstants, id) >= query.symbols().getParameterCount(),
         column -> {
           if (Longs.contains(runConstants, column.predicate())
               && (runCountsByColumn.containsKey(column)
@@ -115,9 +116,7 @@ public final class ColumnUsage {
               : Longs.concat(
                   new long[query.symbols().getParameterCount()], findIds.apply(fixedTerms));
       Set<Column> columns = new TreeSet<>();
-      lookups.forEach(lookup ->
-          columns.add(
-              new Column(Operands.getValue(lookup.predicateOperand(), ids), lookup.kind())));
+      lookups.forEach(lookup -> columns.add(lookup.resolveColumn(ids)));
       columns.removeIf(column -> column.predicate() == TermIds.UNBOUND);
       predicted = addTermColumns(columns, ids);
       predictedColumns = predicted;
@@ -129,7 +128,9 @@ public final class ColumnUsage {
     for (TermColumnFinder.TermColumn termColumn :
         columns.isEmpty() ? List.<TermColumnFinder.TermColumn>of() : termColumns) {
       long predicate = Operands.getValue(termColumn.predicateOperand(), constantIds);
-      if (columns.stream().anyMatch(column -> column.predicate() == predicate)) {
+      if (columns.stream()
+          .anyMatch(column ->
+              column.predicate() == predicate && column.kind() != Column.Kind.ONE_OBJECT)) {
         columns.add(new Column(predicate, termColumn.kind()));
       }
     }

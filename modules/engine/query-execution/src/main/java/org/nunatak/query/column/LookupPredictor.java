@@ -17,8 +17,15 @@ import org.nunatak.query.algebra.Patterns;
 
 /** Predicts the columns of statements that a query looks up, without statistics or a plan. */
 final class LookupPredictor {
-  /** A column of the constant {@code predicateOperand}. */
-  record Lookup(int predicateOperand, Column.Kind kind) {}
+  /** A column in terms of operands. */
+  record Lookup(int predicate, Column.Kind kind, int object) {
+    Column resolveColumn(long[] constants) {
+      return new Column(
+          Operands.getValue(predicate, constants),
+          kind,
+          kind == Column.Kind.ONE_OBJECT ? Operands.getValue(object, constants) : 0);
+    }
+  }
 
   private final Set<Integer> boundSlots = new HashSet<>();
   private final List<Pattern.Closure> closures = new ArrayList<>();
@@ -48,10 +55,16 @@ final class LookupPredictor {
       predictor.remainingQuads.remove(quad);
       Arrays.stream(quad).filter(Operands::isVariable).forEach(predictor.boundSlots::add);
       if (Operands.isConstant(quad[Pattern.Quad.PREDICATE])) {
+        int object = quad[Pattern.Quad.OBJECT];
+        Column.Kind subjectKind =
+            Operands.isConstant(object) && !query.symbols().isParameter(object)
+                ? Column.Kind.ONE_OBJECT
+                : Column.Kind.BY_SUBJECT;
         lookups.add(
             new Lookup(
                 quad[Pattern.Quad.PREDICATE],
-                bySubject.isPresent() ? Column.Kind.BY_SUBJECT : Column.Kind.BY_OBJECT));
+                bySubject.isPresent() ? subjectKind : Column.Kind.BY_OBJECT,
+                object));
       }
     }
     return List.copyOf(lookups);
