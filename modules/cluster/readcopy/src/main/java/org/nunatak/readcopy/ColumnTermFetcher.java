@@ -34,6 +34,7 @@ import org.nunatak.storage.read.StoreView;
 import org.nunatak.storage.read.TransferChunk;
 import org.nunatak.storage.segment.Block;
 import org.nunatak.storage.segment.Segment;
+import org.nunatak.storage.segment.SegmentFormat;
 import org.nunatak.term.TermIds;
 
 /**
@@ -259,6 +260,7 @@ final class ColumnTermFetcher {
     private void visitIds(LongConsumer consumer) {
       Span span = scan.span();
       Block block = new Block();
+      long[] ids = new long[SegmentFormat.BLOCK_ROW_COUNT];
       for (Key start = span.getStart(); start.compareTo(span.getEnd()) < 0; ) {
         TransferChunk chunk;
         try (StoreView view = statements.getStore().openView()) {
@@ -272,8 +274,14 @@ final class ColumnTermFetcher {
         }
         for (TransferChunk.Part part : chunk.parts()) {
           Segment segment = new Segment(MemorySegment.ofArray(part.segment()), "exported segment");
-          for (int row = part.firstRow(); row < part.rowLimit(); row++) {
-            consumer.accept(block.readValue(scan.keyColumn(), block.loadRow(segment, row)));
+          for (int row = part.firstRow(); row < part.rowLimit(); ) {
+            int firstRow = block.loadRow(segment, row);
+            int rowCount = Math.min(ids.length - firstRow, part.rowLimit() - row);
+            block.decodeColumn(scan.keyColumn(), firstRow, rowCount, ids, 0);
+            for (int index = 0; index < rowCount; index++) {
+              consumer.accept(ids[index]);
+            }
+            row += rowCount;
           }
         }
         start = chunk.end();

@@ -22,7 +22,7 @@ import org.nunatak.rpc.Peer;
  */
 final class ProfileClient {
   static final Duration IDLE_REPORT_INTERVAL = Duration.ofSeconds(4);
-  private static final Duration REPORT_INTERVAL = Duration.ofSeconds(2);
+  static final Duration REPORT_INTERVAL = Duration.ofSeconds(2);
 
   /** A shorter suspicion does not change the coordinator. */
   private static final Duration FAILOVER_DELAY = Duration.ofSeconds(5);

@@ -24,12 +24,6 @@ import org.nunatak.gateway.context.Column;
 final class ProfilePlanner {
   private static final int MAX_SHAPE_COUNT = 4096;
 
-  /**
-   * A shape with fewer recent queries gets no route, so that ad hoc queries do not change the
-   * table.
-   */
-  private static final int MIN_ROUTED_QUERY_COUNT = 16;
-
   private final Map<Long, ProfileMessages.Holdings> holdingsByNode = new TreeMap<>();
   private final Map<Long, ShapeDemand> shapesByKey = new TreeMap<>();
   private final Map<Long, Profile> profilesById = new LinkedHashMap<>();
@@ -57,7 +51,9 @@ final class ProfilePlanner {
               ? demand.shapeKey()
               : demand.columns().toString().hashCode();
       if (shapesByKey.size() < MAX_SHAPE_COUNT || shapesByKey.containsKey(key)) {
-        shapesByKey.computeIfAbsent(key, ShapeDemand::new).addQueries(demand, served, nowNanos);
+        shapesByKey
+            .computeIfAbsent(key, _ -> new ShapeDemand(key, nowNanos))
+            .addQueries(demand, served, nowNanos);
       }
     }
   }
@@ -104,7 +100,8 @@ final class ProfilePlanner {
     List<ProfileMessages.Route> routes = new ArrayList<>();
     for (Profile profile : profilesById.values()) {
       for (ShapeDemand shape : profile.shapes) {
-        if (shape.countQueries(nowNanos) >= MIN_ROUTED_QUERY_COUNT) {
+        // Ad hoc queries would change the table every second.
+        if (shape.isFrequent(nowNanos)) {
           routes.add(
               new ProfileMessages.Route(
                   shape.key,

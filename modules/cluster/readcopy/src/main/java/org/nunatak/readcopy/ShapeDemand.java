@@ -11,6 +11,7 @@ final class ShapeDemand {
   private static final Duration LONG_LIFETIME = Duration.ofMinutes(5);
 
   private static final Duration DURATION_LIFETIME = Duration.ofSeconds(30);
+  private static final int MIN_FREQUENT_COUNT = 16;
   private static final double MIN_RATE = 0.01;
 
   /**
@@ -33,6 +34,7 @@ final class ShapeDemand {
   /** The part of {@link #columns} that the shape's last profile had. */
   Set<Column> placedColumns = Set.of();
 
+  private final long firstReportNanos;
   private final DecayingSum recentQueries = new DecayingSum(SHORT_LIFETIME);
   private final DecayingSum queries = new DecayingSum(LONG_LIFETIME);
   private final DecayingSum remoteQueries = new DecayingSum(LONG_LIFETIME);
@@ -46,7 +48,8 @@ final class ShapeDemand {
   private double nanosPerQuery = PRIOR_NANOS;
   private double holderCallsPerQuery;
 
-  ShapeDemand(long key) {
+  ShapeDemand(long key, long firstReportNanos) {
+    this.firstReportNanos = firstReportNanos;
     this.key = key;
   }
 
@@ -74,7 +77,7 @@ final class ShapeDemand {
 
   /** Returns queries per second. It follows a rise within seconds, and a fall within minutes. */
   double getRate(long nowNanos) {
-    return Math.max(recentQueries.getRatePerSecond(nowNanos), queries.getRatePerSecond(nowNanos));
+    return Math.max(getRecentRate(nowNanos), queries.getRatePerSecond(nowNanos));
   }
 
   /** Returns the CPU time per second that forwarding saves, which itself takes one call. */
@@ -94,12 +97,17 @@ final class ShapeDemand {
 
   /** Returns queries per second. It follows both a rise and a fall within seconds. */
   double getRecentRate(long nowNanos) {
-    return recentQueries.getRatePerSecond(nowNanos);
+    double rate = recentQueries.getRatePerSecond(nowNanos);
+    // The sum of a new shape has not reached its limit yet, and its first placement lasts.
+    double age =
+        (double) (nowNanos - firstReportNanos + ProfileClient.REPORT_INTERVAL.toNanos())
+            / (double) SHORT_LIFETIME.toNanos();
+    return isFrequent(nowNanos) ? rate / -StrictMath.expm1(-age) : rate;
   }
 
-  /** Returns the number of queries in the last few minutes. */
-  double countQueries(long nowNanos) {
-    return queries.getSum(nowNanos);
+  /** Returns whether the shape has had more than a few queries in the last minutes. */
+  boolean isFrequent(long nowNanos) {
+    return queries.getSum(nowNanos) >= MIN_FREQUENT_COUNT;
   }
 
   boolean hasExpired(long nowNanos) {

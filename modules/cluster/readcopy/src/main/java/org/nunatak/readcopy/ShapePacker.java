@@ -29,6 +29,9 @@ final class ShapePacker {
    */
   private static final double ADMISSION_FRACTION = 0.9;
 
+  /** A node fills this within half a minute, so smaller profiles gain little. */
+  private static final long SMALL_PROFILE_BYTES = 2_000_000_000;
+
   private static final Duration RARE_SHAPE_INTERVAL = Duration.ofSeconds(5);
 
   /** Bounds the time of packing the rare shapes, which runs on the copy loop. */
@@ -268,21 +271,27 @@ final class ShapePacker {
   private @Nullable Profile chooseProfile(Set<Column> columns, double savedNanos) {
     Profile best = null;
     long bestAddedBytes = Long.MAX_VALUE;
+    long bestTotalBytes = 0;
+    boolean hasSpareNodes =
+        countNodesPerProfile() >= Profile.HYSTERESIS_FACTOR * Profile.MIN_NODE_COUNT;
     for (Profile profile : profilesById.values()) {
       long addedBytes = sumAddedBytes(columns, profile.columns);
-      if (addedBytes < bestAddedBytes
+      long totalBytes = sumBytes(profile.columns) + addedBytes;
+
+      if ((addedBytes < bestAddedBytes
+              || (addedBytes == bestAddedBytes && totalBytes < bestTotalBytes))
           && savedNanos > computeCostNanos(profile, addedBytes)
-          && (addedBytes == 0 || sumBytes(profile.columns) + addedBytes <= byteLimit)) {
+          && (addedBytes == 0 || totalBytes <= byteLimit)) {
         best = profile;
         bestAddedBytes = addedBytes;
+        bestTotalBytes = totalBytes;
       }
     }
-    // Small profiles fill sooner, and large ones need fewer nodes.
+    // Every node that a shape's work adds copies the whole profile.
     boolean prefersNewProfile =
         best == null
-            || (2 * bestAddedBytes > sumBytes(columns)
-                && !best.columns.isEmpty()
-                && countNodesPerProfile() >= Profile.HYSTERESIS_FACTOR * Profile.MIN_NODE_COUNT);
+            || (hasSpareNodes
+                && bestTotalBytes > Math.max(SMALL_PROFILE_BYTES, sumBytes(columns) * 3 / 2));
     return prefersNewProfile
             && countNodesPerProfile() >= Profile.MIN_NODE_COUNT
             && paysForProfile(columns, savedNanos)
