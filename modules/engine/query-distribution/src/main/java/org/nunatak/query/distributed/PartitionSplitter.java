@@ -47,10 +47,14 @@ final class PartitionSplitter {
 
   /** Returns parts that hold each row once. {@code tableRowCounts} is called with a destination. */
   List<Part> splitPartitions(IntToLongFunction tableRowCounts) {
-    // With n tasks, each has 1/n of the rows and each sender n calls.
-    double rowsPerTask = Math.sqrt((double) Arrays.stream(loads).sum() * minRowCount);
+
     int[] destinations = IntStream.range(0, loads.length).filter(node -> loads[node] > 0).toArray();
     IntArrays.stableSort(destinations, (a, b) -> Long.compare(loads[b], loads[a]));
+    // Too few partitions are all split: with n tasks, each has 1/n of the rows and each sender n
+    // calls.
+    double rowCount = (double) Arrays.stream(loads).sum();
+    double rowsPerTask =
+        Math.min(rowCount / destinations.length, Math.sqrt(rowCount * minRowCount));
     List<Part> parts = new ArrayList<>();
     for (int destination : destinations) {
       if (loads[destination] > MAX_SHARE_FACTOR * rowsPerTask) {

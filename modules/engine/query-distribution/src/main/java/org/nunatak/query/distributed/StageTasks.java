@@ -31,10 +31,12 @@ final class StageTasks {
 
   private static final long MIN_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
-  /** A backup of a whole task takes the usual time again, so it first waits that long. */
-  private static final double UNDIVIDED_LATE_FACTOR = 2;
+  /** Fewer backups take half of the usual time or more, and so rarely beat a slow node. */
+  private static final int MIN_FAST_BACKUP_COUNT = 3;
 
-  private static final long MIN_UNDIVIDED_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final double SLOW_BACKUP_LATE_FACTOR = 2;
+
+  private static final long MIN_SLOW_BACKUP_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   /** The {@code keys} and the exchanged rows of {@code partition}, run on {@code node}. */
   record Task(int index, int partition, int node, ScanSlice keys) {}
@@ -246,9 +248,10 @@ final class StageTasks {
     }
     long usualNanos = Math.max(medianNanos, computeMedianNanos(partition.replicas::get));
     return nowNanos - groups.getFirst().startNanos
-        > (partition.slices.size() > 1
+        > (Math.min(partition.slices.size(), partition.replicas.cardinality() - 1)
+                >= MIN_FAST_BACKUP_COUNT
             ? LATE_FACTOR * usualNanos + MIN_DELAY_NANOS
-            : UNDIVIDED_LATE_FACTOR * usualNanos + MIN_UNDIVIDED_DELAY_NANOS);
+            : SLOW_BACKUP_LATE_FACTOR * usualNanos + MIN_SLOW_BACKUP_DELAY_NANOS);
   }
 
   private long computeMedianNanos(IntPredicate isCounted) {

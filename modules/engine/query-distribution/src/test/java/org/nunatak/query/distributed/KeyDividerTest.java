@@ -69,6 +69,21 @@ class KeyDividerTest {
     assertThat(ScanSamples.addNearbyValues(List.of(), rangeSamples)).isEqualTo(rangeSamples);
   }
 
+  @Test
+  void nodeInTwoSetsOfHoldersGetsNoMoreThanTheOthers() {
+    List<Key> samples = LongStream.range(0, 3000).mapToObj(KeyDividerTest::createKey).toList();
+
+    NavigableMap<Key, Integer> nodesByStart =
+        KeyDivider.divideKeys(
+            new TreeMap<>(Map.of(Key.MIN, createNodes(0b011), createKey(1500), createNodes(0b110))),
+            samples,
+            (holders, keys) -> new KeyDivider.Sharing(keys, holders.stream().toArray()));
+
+    assertThat(samples)
+        .filteredOn(key -> nodesByStart.floorEntry(key).getValue() == 1)
+        .hasSizeBetween(980, 1020);
+  }
+
   private static NavigableMap<Key, Integer> divideEvenSamples(int[] buckets) {
     return KeyDivider.divideKeys(
         new TreeMap<>(Map.of(Key.MIN, createNodes(0b100100))),

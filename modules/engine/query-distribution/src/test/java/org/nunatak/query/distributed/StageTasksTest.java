@@ -71,8 +71,8 @@ class StageTasksTest {
     StageTasks tasks =
         startStage(8, 7, Collections.nCopies(8, BitSet.valueOf(new long[] {0b1110_0000})));
 
-    assertThat(tasks.createBackups(140 * MILLISECOND)).isEmpty();
-    assertThat(tasks.createBackups(150 * MILLISECOND)).extracting(Task::node).containsExactly(5, 6);
+    assertThat(tasks.createBackups(240 * MILLISECOND)).isEmpty();
+    assertThat(tasks.createBackups(260 * MILLISECOND)).extracting(Task::node).containsExactly(5, 6);
   }
 
   @Test
