@@ -72,6 +72,7 @@ An entry describes the code as it was at the time; [docs/](../README.md#document
 - [Where the stages of a query run](stage-placement.md)
 - [Stages that wait for a silent node](stalled-stages.md)
 - [Terms of large queries in a large cluster](remote-terms.md)
+- [Stages that adapt to the cluster and to their rows](adaptive-stages.md)
 - [Reads when a node holds an eighth of the graph](small-budgets.md)
 - [Copies of columns, and forwarded queries](column-copies.md)
 - [One table of costs](cost-model.md)

@@ -82,6 +82,8 @@ of 134 MiB, memtables held 32 and `VersionBatch` 25, against 6 for inline blocks
 
 ## Remaining design, by expected gain
 
+[Adaptive stages](adaptive-stages.md) later took up items 1 to 3 and 6.
+
 1. **Spread each kind of subject over all nodes.** A replica group holds adjacent ranges, so a kind with 7% of the statements is scanned and sent by 14 of 200 nodes, as in the
    roofline's last row. Either the balancer interleaves SPO ranges, or copies hold stripes of IDs. With that, `SlicePlacer` and `OwnerPlacer` can become one.
 2. **Pace by need, and tell the planner.** It assumes an exchange about 14 times faster than a paced one, and so prefers a few owners to a hash exchange.
