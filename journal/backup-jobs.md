@@ -42,8 +42,39 @@ retracts and adds the segments that differ; an add wins within a commit. Exact d
 A node returns its frames if they are few, so a round is one object instead of 48. Records are numbered, so a listing shows a gap before anything is restored;
 naming them by their first timestamp, the first plan, needed all of them read. Term counts are taken after the snapshot, so a record that precedes a backup can hold terms that the backup lacks. The replay therefore starts at the first record with later versions *or terms*.
 
+The first version chose that by the frames' compressed size. Regular rows take a few bytes, so a load could have ended up in one node's replay buffer; the decoded size now counts.
+
+## Results
+
+One run of `benchmarks/backup.sh`: 20 million triples, six nodes on 11 cores of a busy machine, so the CPU times say more than the durations.
+
+| Command | Seconds | CPU s: endpoint; mean of all nodes |
+|---|---|---|
+| Load | 22.8 | 32.3; 28.8 |
+| Shared backup, 223 MiB | 2.5 | 2.7; 1.9 |
+| The same without changes | 1.5 | 0.8; 0.45 |
+| Local backup | 4.0 | 7.7; 1.7 |
+| The same without changes | 1.9 | 1.4; 0.4 |
+| Shared export | 17.3 | 16.1; 12.1 |
+| Shared restore | 17.7 | 24.9; 22.1 |
+
+Not reading the chain is what shortens the backup without changes, as the local one shows. The export's nodes took 4 to 20 CPU s, since a range is one task and this graph has few.
+
+Two runs of four processes under several hundred commits/s checked the archive:
+
+| Event | Highest lag, s |
+|---|---|
+| None | 2.3; 2.7 |
+| A replacing load of 3 million triples | 3.1; 3.4 |
+| The job's node is paused | 4.8; 8.3 |
+| Another node is killed | 2.2; 5.5 |
+
+A restore to a timestamp, whose own node was killed, had the source's export both times. After all nodes were killed, the second run's `--to latest` lacked exactly the commits of the last 1.8 s.
+The first run could not show that, because its load had replaced the graph in which the clients recorded their commits.
+
 ## Limits
 
+- Nothing has run above 20 million triples, on NFS, or on Amazon S3.
 - One node combines small commits during a replay. A day of 2,000 commits/s has not been timed.
 - A node that fails during a restore costs the sorting of all nodes for that commit, since its rows were on its own disk.
 - A restore mints terms through the leader, as a load does. At 12 billion triples that probably bounds it.

@@ -27,7 +27,9 @@ class ArchiveTest {
     try (JobCluster source = new JobCluster(directory, 1, settings)) {
       source.putGraph("urn:g", 0, 100);
       long jobId = source.startJob("archive" + query);
-      source.awaitArchived(jobId, source.putGraph("urn:g", 50, 60_000));
+      // The rows alone exceed the 2 MiB that a record holds itself.
+      source.awaitArchived(jobId, source.putGraph("urn:g", 50, 70_000));
+      assertThat(root.resolve("archive-data")).isNotEmptyDirectory();
       source.commitUpdate("INSERT DATA { <urn:a> <urn:p> 'the first term' }");
       String timestamp = source.commitUpdate("DELETE DATA { <urn:a> <urn:p> 'the first term' }");
       expectedLinesByTarget.put(timestamp, source.exportLines(""));

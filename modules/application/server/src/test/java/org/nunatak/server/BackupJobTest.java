@@ -3,18 +3,25 @@ package org.nunatak.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.nunatak.admin.backup.BackupDirectory;
+import org.nunatak.protocol.AccessRules;
+import org.nunatak.protocol.GraphPermissions;
+import org.nunatak.runtime.Deadline;
 
 /** Backups, restores and exports that the nodes write to a shared directory. */
 @Timeout(240)
@@ -45,13 +52,7 @@ class BackupJobTest {
       source.selectEndpoint(1);
       Files.delete(obstacle);
       assertThat(source.awaitResult(jobId).byteCount()).isBetween(1L, fullByteCount / 10);
-      while (source
-              .getClient()
-              .sendRequest("GET", "/changes?after=" + timestamp + "&snapshot=" + timestamp)
-              .statusCode()
-          != 410) {
-        Thread.sleep(50);
-      }
+      source.awaitCollected(timestamp);
     }
     try (JobCluster target = new JobCluster(directory, 2, settings)) {
       assertThat(target.runJob("restore" + query).statementCount()).isEqualTo(60_001);
@@ -76,6 +77,70 @@ class BackupJobTest {
       assertThat(target.awaitEnd(target.startJob("verify" + query)).problem())
           .contains(dataFile.getFileName().toString());
     }
+  }
+
+  @Test
+  void carriesNamedSnapshotsAndRoles() throws Exception {
+    Map<String, String> settings = Map.of("backup-roots", root.toString(), "retention", "1s");
+    String query = "?location=" + root;
+    Map<String, List<String>> expectedLinesByName = new LinkedHashMap<>();
+    String expectedRoles;
+    try (JobCluster source = new JobCluster(directory, 1, settings)) {
+      source
+          .nodes
+          .getNode(0)
+          .getGateway()
+          .getAccess()
+          .putRole(
+              new AccessRules.GraphRole(
+                  "readers", List.of("ada"), List.of(), GraphPermissions.NONE),
+              new Deadline(Duration.ofMinutes(1)));
+      expectedRoles = source.sendRequest("GET", "/roles");
+      assertThat(expectedRoles).contains("ada");
+      long jobId = 0;
+      for (int release = 0; release < 4; release++) {
+        String timestamp = source.putGraph("urn:g", 10 * release, 100 + 20 * release);
+        source.sendRequest("POST", "/snapshots?name=r" + release);
+        expectedLinesByName.put("r" + release, source.exportLines(""));
+        if (release == 1) {
+          source.commitUpdate("DROP ALL");
+          source.awaitCollected(timestamp);
+          source.runJob("backup" + query);
+          jobId = source.startJob("archive" + query);
+        }
+      }
+      source.awaitArchived(jobId, source.commitUpdate("DROP ALL"));
+    }
+
+    try (JobCluster target = new JobCluster(directory, 2, settings)) {
+      target.runJob("restore" + query + "&until=latest");
+      assertRestored(target, expectedLinesByName, expectedRoles);
+    }
+
+    expectedLinesByName.keySet().retainAll(List.of("r0", "r1"));
+    ByteArrayOutputStream stream = new ByteArrayOutputStream();
+    new BackupDirectory(root).writeRestoreStream(2, true, stream, _ -> {});
+    try (JobCluster target = new JobCluster(directory, 1, Map.of())) {
+      assertThat(
+              target
+                  .getClient()
+                  .sendRequest("POST", "/restore?backup-timestamp=0", stream.toByteArray())
+                  .body())
+          .contains("\"statementCount\":0");
+      assertRestored(target, expectedLinesByName, expectedRoles);
+    }
+  }
+
+  private static void assertRestored(
+      JobCluster cluster, Map<String, List<String>> expectedLinesByName, String expectedRoles)
+      throws Exception {
+    for (Map.Entry<String, List<String>> entry : expectedLinesByName.entrySet()) {
+      assertThat(cluster.exportLines("?snapshot=" + entry.getKey()))
+          .as(entry.getKey())
+          .isEqualTo(entry.getValue());
+    }
+    assertThat(cluster.exportLines("")).isEmpty();
+    assertThat(cluster.sendRequest("GET", "/roles")).isEqualTo(expectedRoles);
   }
 
   @Test

@@ -19,6 +19,7 @@ import org.nunatak.server.http.Json;
 final class JobCluster implements AutoCloseable {
   final EmbeddedCluster nodes;
   private TestClient client;
+  private int endpointIndex;
 
   JobCluster(Path directory, int nodeCount, Map<String, String> settings) throws Exception {
     nodes =
@@ -31,6 +32,7 @@ final class JobCluster implements AutoCloseable {
   }
 
   void selectEndpoint(int nodeIndex) {
+    endpointIndex = nodeIndex;
     client = new TestClient(nodes.getUrl(nodeIndex));
   }
 
@@ -97,6 +99,19 @@ final class JobCluster implements AutoCloseable {
           return job;
         }
       }
+      Thread.sleep(20);
+    }
+  }
+
+  /** Waits until the watermark has passed {@code timestamp}. */
+  void awaitCollected(String timestamp) throws InterruptedException {
+    while (nodes
+            .getNode(endpointIndex)
+            .getGateway()
+            .getClusterState()
+            .getMetadata()
+            .getOldestTimestamp()
+        <= Long.parseLong(timestamp)) {
       Thread.sleep(20);
     }
   }

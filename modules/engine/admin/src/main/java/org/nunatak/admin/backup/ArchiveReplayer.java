@@ -125,19 +125,29 @@ final class ArchiveReplayer {
   }
 
   private void addTerms(ArchiveRecord record, List<BackupFrame> frames) {
-    for (BackupFrame frame : frames) {
-      if (frame instanceof BackupFrame.Terms(int shard, long firstIndex, TermBatch terms)) {
-        termsByShard
-            .computeIfAbsent(shard, _ -> new PendingTerms(firstIndex, new TermBatchBuilder()))
-            .terms()
-            .addTerms(terms);
-        termByteCount += terms.getByteCount();
-      }
-    }
-    if (!record.indexes().isEmpty()) {
+    frames.forEach(this::bufferTerms);
+    List<FrameReference> storedFrames =
+        record.indexes().stream()
+            .filter(index -> !index.termDigests().isEmpty())
+            .flatMap(index -> index.readFrames(store).stream())
+            .filter(FrameReference::hasTerms)
+            .toList();
+    if (storedFrames.stream().mapToLong(FrameReference::getDecodedBytes).sum() > bufferByteLimit) {
       mintBufferedTerms();
+      attempt.mintTerms(record.indexes());
+    } else {
+      new FrameReader(store).readFrames(storedFrames, getFrameByteLimit(), this::bufferTerms);
     }
-    attempt.mintTerms(record.indexes());
+  }
+
+  private void bufferTerms(BackupFrame frame) {
+    if (frame instanceof BackupFrame.Terms(int shard, long firstIndex, TermBatch terms)) {
+      termsByShard
+          .computeIfAbsent(shard, _ -> new PendingTerms(firstIndex, new TermBatchBuilder()))
+          .terms()
+          .addTerms(terms);
+      termByteCount += terms.getByteCount();
+    }
   }
 
   private void addVersions(

@@ -160,7 +160,9 @@ final class ChangeCollector {
     }
     // Waiting for the scheduler would delay durability, so only backups and exports make up for it.
     indexWriter.workAccount().chargeBytes(writer.getByteCount());
-    if (writer.getByteCount() < task.inlineByteLimit()
+    // A replay decodes these frames on one node, so their compressed size is no bound.
+    long decodedByteCount = frames.stream().mapToLong(FrameReference::getDecodedBytes).sum();
+    if (decodedByteCount < task.inlineByteLimit()
         && writer.getPendingFrames().size() == frames.size()) {
       return new Changes(writer.getPendingFrames(), List.of(), digests);
     }

@@ -2,6 +2,7 @@ package org.nunatak.admin.backup;
 
 import com.google.common.hash.Hashing;
 import java.nio.ByteBuffer;
+import org.nunatak.storage.key.IndexOrder;
 
 /**
  * The location of an encoded frame.
@@ -24,6 +25,10 @@ record FrameReference(
 
   boolean hasTerms() {
     return shard != NO_SHARD;
+  }
+
+  long getDecodedBytes() {
+    return hasTerms() ? contentSize : (long) contentSize * IndexOrder.COLUMN_COUNT * Long.BYTES;
   }
 
   int getEnd() {

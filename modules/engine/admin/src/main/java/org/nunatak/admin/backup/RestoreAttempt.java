@@ -112,7 +112,7 @@ final class RestoreAttempt {
   }
 
   void mintTerms(List<IndexReference> indexes) {
-    job.checkOwned();
+
     loader.mintTerms(job, location, indexes);
   }
 
