@@ -25,3 +25,8 @@ The machines are joined by tunnels on their own cores, whose traffic the bytes i
 - Snapshot probes were 60% of all messages with queries alone. Beside them, a commit's replication took 6 to 11 ms in place of 3.9.
 - The leader handed over once in the working day, as a slow leader.
 - The text index took as much disk as the replicas.
+
+## 36 machines
+
+**Question.** Do the background scheduler, row terms on demand, the snapshot taken during the forwarding hop and the new stages lower latency on separate machines? A saturated local machine cannot show it,
+and the run on 200 machines should not be spent on faults that fewer reveal. Relays begin at 33 nodes, so 24 would no longer run the commit path of production.
