@@ -102,9 +102,9 @@ final class LoadAttempt implements AutoCloseable {
     Collections.shuffle(preferredNodes);
     preferredNodes.addFirst(endpoint);
     if (nodes.size() > Math.max(SessionPool.MAX_SESSION_COUNT, options.getLoaderCount())) {
-      // Every query and commit waits for the log voters, so they parse only if no other node can.
-      List<LoadConnection> voters = nodeList.voterIndexes().stream().map(nodes::get).toList();
-      preferredNodes.sort(Comparator.comparing(voters::contains));
+      // Every query and commit waits for these nodes, so they parse only if no other node can.
+      List<LoadConnection> logNodes = nodeList.logNodeIndexes().stream().map(nodes::get).toList();
+      preferredNodes.sort(Comparator.comparing(logNodes::contains));
     }
     int partLimit =
         Math.clamp(

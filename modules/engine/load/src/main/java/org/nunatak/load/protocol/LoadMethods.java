@@ -75,11 +75,11 @@ public final class LoadMethods {
    * The base URLs of the nodes in joining order.
    *
    * @param localIndex the index of the node that answered, or -1
-   * @param voterIndexes the log voters among the nodes
+   * @param logNodeIndexes the log voters and dedicated relays among the nodes
    * @param isReady whether that node is in contact with the cluster
    */
   public record NodeList(
-      List<String> urls, int localIndex, List<Integer> voterIndexes, boolean isReady) {}
+      List<String> urls, int localIndex, List<Integer> logNodeIndexes, boolean isReady) {}
 
   /** A new session and the number of parts that its node processes at a time. */
   public record OpenedSession(long sessionId, int workerCount) {}

@@ -1,5 +1,6 @@
 package org.nunatak.load.service;
 
+import org.nunatak.protocol.ClusterState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -210,10 +211,15 @@ public final class LoadService implements AutoCloseable {
         Lists.transform(nodes, NodeInfo::getNodeId).indexOf(gateway.getNodeId()),
         IntStream.range(0, nodes.size())
             .filter(index ->
-                gateway.getClusterState().getLogVoters().contains(nodes.get(index).getNodeId()))
+                isOnCommitPath(nodes.get(index).getNodeId()))
             .boxed()
             .toList(),
         isNodeReady.getAsBoolean());
+  }
+
+  private boolean isOnCommitPath(long nodeId) {
+    ClusterState state = gateway.getClusterState();
+    return state.getLogVoters().contains(nodeId) || state.isDedicatedNode(nodeId);
   }
 
   private LoadMethods.SessionProgress pollSession(LoadMethods.Poll poll, LoadUser user) {
