@@ -71,7 +71,7 @@ a mapped file cannot be truncated under readers without a lock.
 | Returning space | One immutable file per extent. Unmapping frees it, and a concurrent reader gets an empty page | Punching holes needs a native call and support by the file system |
 | Budget | Half of the spare space, checked twice a second. The fewest reads per page go first | A fixed share of the disk ignores loads and repairs |
 | What to build | The extent of one random missed key per reply, so in the order of demand, and nothing unread | Everything: at that size about 5,700 extents per node |
-| With a full budget | One replacement per 1,024 replies that found no extent, for extents of full size | One per miss would rebuild without end under uniform keys |
+| When | One extent of full size per 1,024 replies that lacked terms, after the first million rows | One per miss, until the budget is full. On [36 machines](stand-in-runs.md#36-machines), 500 remote reads a second then kept 6 cores and about 400 MB/s busy for the whole run |
 | Size | Symbol tables per extent, whose subjects are mostly of one kind | Narrower IDs might save a tenth; not built |
 | Restart | Built again, by demand | Keeping the files: a restart must discard [term IDs of lost commits](lineage.md) |
 

@@ -30,3 +30,15 @@ The machines are joined by tunnels on their own cores, whose traffic the bytes i
 
 **Question.** Do the background scheduler, row terms on demand, the snapshot taken during the forwarding hop and the new stages lower latency on separate machines? A saturated local machine cannot show it,
 and the run on 200 machines should not be spent on faults that fewer reveal. Relays begin at 33 nodes, so 24 would no longer run the commit path of production.
+
+One run, soon after b164dc7f, with 375 million triples and `--max-local-copy-size 1350m`, for 23 core-hours. **It did not answer the question:** the hosts were much busier. Two bare rounds
+took 11 to 20 ms, and the median machine lost half a core. The run had no idle step, which would have separated that from the store's own traffic.
+
+| p50; p99 in ms | Queries | Commits | Two bare rounds |
+|---|---|---|---|
+| Each alone | 14.0; 79 | 50.2; 120 | 11.4; 42 and 12.2; 42 |
+| Both | 16.9; 114 | 54.8; 153 | 15.7; 137 |
+| The working day | 26.9; 142 | 1,629/s, with a growing backlog | 19.9; 119 |
+
+There was no wrong answer, failed query or election. In bare round trips, a query beside commits fell from about 4.7 to 2.2, and a commit alone stayed at 8. Copies settled in about 110 s, but took a third of the nodes' CPU time meanwhile.
+[Row terms](row-terms.md#a-disk-budget) still never rested. A large query's page requests grew with the square of the node count.

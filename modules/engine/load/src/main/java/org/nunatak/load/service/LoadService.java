@@ -1,6 +1,5 @@
 package org.nunatak.load.service;
 
-import org.nunatak.protocol.ClusterState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -29,6 +28,7 @@ import org.nunatak.load.protocol.RequestFrames;
 import org.nunatak.load.write.BulkWriters;
 import org.nunatak.load.write.GraphScanner;
 import org.nunatak.load.write.RetractionCounter;
+import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.NodeInfo;
 import org.nunatak.protocol.RetryPolicy;
@@ -210,8 +210,7 @@ public final class LoadService implements AutoCloseable {
         Lists.transform(nodes, NodeInfo::httpUrl),
         Lists.transform(nodes, NodeInfo::getNodeId).indexOf(gateway.getNodeId()),
         IntStream.range(0, nodes.size())
-            .filter(index ->
-                isOnCommitPath(nodes.get(index).getNodeId()))
+            .filter(index -> isOnCommitPath(nodes.get(index).getNodeId()))
             .boxed()
             .toList(),
         isNodeReady.getAsBoolean());

@@ -37,8 +37,11 @@ final class ExtentMaintainer {
   private static final long BUILD_BYTES_PER_ROW = 512;
   private static final int FETCHED_BYTES_PER_ROW = 64;
 
-  /** With a full budget, each reply without terms pays for building this many rows. */
-  private static final int ROWS_PER_UNCOVERED_REPLY = 128;
+  /** Each reply that lacks terms pays for this many rows, about a fifth of its own extra cost. */
+  private static final int ROWS_PER_MISS = 128;
+
+  /** The most rows that are built ahead of such payments. */
+  private static final long MAX_CREDIT_ROW_COUNT = 1 << 20;
 
   /** Building stops this share below the budget, so that its small changes evict nothing. */
   private static final int BUDGET_MARGIN_DIVISOR = 8;
@@ -52,7 +55,7 @@ final class ExtentMaintainer {
   private final MemoryAccount memory;
   private final int rowLimit;
   private Key nextCheckedKey = Key.MIN;
-  private long replacementReplyCount;
+  private long creditRowCount = MAX_CREDIT_ROW_COUNT;
 
   /** {@code spareDiskBytes} supplies {@link DerivedFiles#getSpareBytes} of {@code directory}. */
   ExtentMaintainer(
@@ -85,7 +88,7 @@ final class ExtentMaintainer {
   /** Removes the extents that exceed the budget, and some of those whose keys have moved away. */
   void removeExtents() {
     if (extents.getDiskBytes() > 0) {
-      evictExtents(computeBudgetBytes());
+      extents.evictExtents(computeBudgetBytes());
     }
     List<Extent> checked = extents.listExtents(nextCheckedKey, CHECKED_EXTENTS_PER_STEP);
     nextCheckedKey = Key.MIN;
@@ -100,14 +103,6 @@ final class ExtentMaintainer {
     memory.forceSetBytes(extents.getHeapBytes());
   }
 
-  /** After an eviction, the next gap is filled only once misses have paid for that. */
-  private void evictExtents(long limitBytes) {
-    if (extents.getDiskBytes() > limitBytes) {
-      extents.evictExtents(limitBytes);
-      replacementReplyCount = demand.getUncoveredReplyCount() + rowLimit / ROWS_PER_UNCOVERED_REPLY;
-    }
-  }
-
   /** Returns half of the space that would be spare without the extents. */
   private long computeBudgetBytes() {
     return (spareDiskBytes.getAsLong() + extents.getDiskBytes()) / 2;
@@ -115,7 +110,9 @@ final class ExtentMaintainer {
 
   /** Builds one extent that is missing or stale, and returns whether it has found one. */
   boolean buildNextExtent() throws IOException {
-    if (!demand.hasMissedKey()) {
+    creditRowCount =
+        Math.min(MAX_CREDIT_ROW_COUNT, creditRowCount + ROWS_PER_MISS * demand.takeMissCount());
+    if (creditRowCount <= 0 || !demand.hasMissedKey()) {
       return false;
     }
     Files.createDirectories(directory);
@@ -126,19 +123,19 @@ final class ExtentMaintainer {
     boolean isFull = extents.isFull(budgetBytes - budgetBytes / BUDGET_MARGIN_DIVISOR);
     try (Snapshot snapshot = Futures.await(gateway.openPeerSnapshot(gateway.getKnownTimestamp()))) {
       LocalRead read = snapshot.getLocalRead();
-      KeyInterval interval =
-          findMissedInterval(read, demand.getUncoveredReplyCount() >= replacementReplyCount);
+      KeyInterval interval = findMissedInterval(read);
       if (interval == null) {
         return false;
       }
       Extent previous = extents.findExtent(interval.start());
       if (previous == null && isFull) {
-        evictExtents(extents.getDiskBytes() - 1);
+        extents.evictExtents(extents.getDiskBytes() - 1);
       }
       memory.forceSetBytes(extents.getHeapBytes() + BUILD_BYTES_PER_ROW * rowLimit);
       // An extent may double before it is split, so that growth leaves no tiny remainders.
-      boolean isKeptWhole =
-          read.getView().estimateRowCount(IndexOrder.SPO, interval) < 2L * rowLimit;
+      long rowCount = read.getView().estimateRowCount(IndexOrder.SPO, interval);
+      boolean isKeptWhole = rowCount < 2L * rowLimit;
+      creditRowCount -= isKeptWhole ? rowCount : rowLimit;
       extents.addExtent(
           builder.buildExtent(read, interval, isKeptWhole ? 2 * rowLimit : rowLimit, previous));
       return true;
@@ -147,16 +144,11 @@ final class ExtentMaintainer {
     }
   }
 
-  /**
-   * Returns the keys of a stale extent, or with {@code includesGaps} of a gap, that a reply has
-   * read.
-   */
-  private @Nullable KeyInterval findMissedInterval(LocalRead read, boolean includesGaps) {
+  /** Returns the keys of a stale extent or of a gap that a reply has read. */
+  private @Nullable KeyInterval findMissedInterval(LocalRead read) {
     SpanSet served = read.getServedSpans();
     List<Span> gaps =
-        includesGaps
-            ? served.subtract(extents.getCoveredSpans()).intersect(Span.ofAll(Keyspace.SPO))
-            : List.of();
+        served.subtract(extents.getCoveredSpans()).intersect(Span.ofAll(Keyspace.SPO));
     for (Key key = demand.pollMissedKey(); key != null; key = demand.pollMissedKey()) {
       Extent extent = extents.findExtent(key);
       if (extent != null

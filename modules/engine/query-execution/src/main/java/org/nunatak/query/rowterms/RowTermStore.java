@@ -171,7 +171,7 @@ public final class RowTermStore implements AutoCloseable {
 
     public RowTerms.Attachment buildAttachment() {
       if (missedKey != null) {
-        demand.addMissedKey(missedKey, findExtent(missedKey) != null);
+        demand.addMissedKey(missedKey);
       }
       return ids.isEmpty()
           ? RowTerms.Attachment.EMPTY

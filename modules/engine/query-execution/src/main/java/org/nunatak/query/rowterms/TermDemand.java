@@ -15,7 +15,7 @@ final class TermDemand {
   // Guarded by this.
   private final LongOpenHashSet missingIds = new LongOpenHashSet();
   private final Queue<Key> missedKeys = EvictingQueue.create(MAX_MISSED_KEY_COUNT);
-  private long uncoveredReplyCount;
+  private long missCount;
 
   /** Records a term that its page lacks, and returns false if it is already to be fetched. */
   synchronized boolean addMissingId(long id) {
@@ -28,10 +28,10 @@ final class TermDemand {
     return ids;
   }
 
-  /** Records the key of a row whose term a reply lacks, and whether an extent covers it. */
-  synchronized void addMissedKey(Key key, boolean isCovered) {
+  /** Records the key of a row whose term a reply lacks. */
+  synchronized void addMissedKey(Key key) {
     missedKeys.add(key);
-    uncoveredReplyCount += isCovered ? 0 : 1;
+    missCount++;
   }
 
   synchronized @Nullable Key pollMissedKey() {
@@ -42,7 +42,10 @@ final class TermDemand {
     return !missedKeys.isEmpty();
   }
 
-  synchronized long getUncoveredReplyCount() {
-    return uncoveredReplyCount;
+  /** Returns the number of replies that have lacked a term since the last call. */
+  synchronized long takeMissCount() {
+    long count = missCount;
+    missCount = 0;
+    return count;
   }
 }
