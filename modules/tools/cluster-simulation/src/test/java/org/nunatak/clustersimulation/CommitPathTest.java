@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.nunatak.protocol.LeaderMethods;
+import org.nunatak.protocol.LogStream;
 import org.nunatak.protocol.Pacing;
 
 /** The rounds and messages of a commit in a cluster with relays. */
@@ -35,6 +36,21 @@ final class CommitPathTest {
     // Four round trips of 3 ms, two fsyncs, and the wait for a round.
     assertThat(result.getLatencyMillis(0.5)).isLessThan(17);
     assertThat(result.failureCount()).isZero();
+  }
+
+  @Test
+  void theRelaysOfASmallClusterDeliverTheLogOnlyWhileCommitsAreFrequent() {
+    CommitTraffic traffic = new CommitTraffic(1, 20);
+    String relayPushName = LogStream.TO_RELAY.push().name();
+
+    CommitTraffic.Result rising = traffic.runCommits(8000, Duration.ofMillis(400));
+    CommitTraffic.Result falling = traffic.runCommits(300, Duration.ofMillis(2500));
+    CommitTraffic.Result steady = traffic.runCommits(2000, Duration.ofMillis(300));
+
+    assertThat(rising.messageCounts().get(relayPushName)).isPositive();
+    assertThat(steady.messageCounts().get(relayPushName)).isZero();
+    assertThat(rising.getLatencyMillis(1)).isLessThan(50);
+    assertThat(falling.getLatencyMillis(1)).isLessThan(40);
   }
 
   @Test

@@ -27,6 +27,9 @@ final class LogRelay {
   /** Long enough to change voter once. After that, the members do better on their own. */
   private static final Duration STALL_TIMEOUT = Duration.ofMillis(300);
 
+  /** A former relay keeps serving for this long, until the streams of its members have ended. */
+  private static final Duration DRAIN_DURATION = Duration.ofMillis(400);
+
   private final EventLoop loop;
 
   private final LeaderTracker leaderTracker;
@@ -36,6 +39,7 @@ final class LogRelay {
   private final LogSubscription subscription;
   private boolean isRunning;
   private long lastResponseNanos;
+  private long lastAssignedNanos;
 
   LogRelay(
       Environment environment,
@@ -82,7 +86,9 @@ final class LogRelay {
   }
 
   private void tick() {
-    if (!isAssigned()) {
+    if (isAssigned()) {
+      lastAssignedNanos = loop.getNanoTime();
+    } else if (loop.getNanoTime() - lastAssignedNanos > DRAIN_DURATION.toNanos()) {
       isRunning = false;
       log.clearEntries();
       return;
