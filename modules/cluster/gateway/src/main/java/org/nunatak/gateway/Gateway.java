@@ -3,11 +3,13 @@ package org.nunatak.gateway;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.access.AccessService;
 import org.nunatak.gateway.bulk.BulkCommits;
 import org.nunatak.gateway.commit.Transaction;
 import org.nunatak.gateway.context.LeaderClient;
 import org.nunatak.gateway.context.ReadCopies;
+import org.nunatak.gateway.dictionary.EarlyLookup;
 import org.nunatak.gateway.dictionary.TermResolver;
 import org.nunatak.gateway.read.ForwardedReads;
 import org.nunatak.gateway.read.RangeReader;
@@ -29,6 +31,7 @@ import org.nunatak.runtime.Cancellable;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.OverloadController;
 import org.nunatak.runtime.memory.NodeMemory;
+import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermDictionary;
 
 /**
@@ -70,7 +73,16 @@ public interface Gateway {
   CompletableFuture<Long> commit(Transaction transaction, Duration timeout);
 
   /** Like the other form, and also stops waiting when {@code deadline} is cancelled. */
-  CompletableFuture<Long> commit(Transaction transaction, Deadline deadline);
+  default CompletableFuture<Long> commit(Transaction transaction, Deadline deadline) {
+    return commit(transaction, null, deadline);
+  }
+
+  /** Like the other forms, and uses {@code earlyLookup} if that is of the transaction's terms. */
+  CompletableFuture<Long> commit(
+      Transaction transaction, @Nullable EarlyLookup earlyLookup, Deadline deadline);
+
+  /** Starts to look up the terms of a later commit, or returns null if they need interning. */
+  @Nullable EarlyLookup startEarlyLookup(TermBatch terms);
 
   /**
    * Keeps an idempotency key from expiring for this node, until the result is cancelled. Meanwhile

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.access.AccessService;
 import org.nunatak.gateway.bulk.BulkCommitService;
 import org.nunatak.gateway.bulk.BulkCommits;
@@ -15,6 +16,7 @@ import org.nunatak.gateway.context.LeaderClient;
 import org.nunatak.gateway.context.ReadCopies;
 import org.nunatak.gateway.dictionary.BlockingDictionary;
 import org.nunatak.gateway.dictionary.ClusterTermResolver;
+import org.nunatak.gateway.dictionary.EarlyLookup;
 import org.nunatak.gateway.dictionary.TermResolver;
 import org.nunatak.gateway.read.ForwardedReads;
 import org.nunatak.gateway.read.RangeReader;
@@ -42,6 +44,7 @@ import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.EventLoop;
 import org.nunatak.runtime.OverloadController;
 import org.nunatak.runtime.memory.NodeMemory;
+import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermDictionary;
 
 /** The {@link Gateway} of a node. */
@@ -168,9 +171,15 @@ public final class NodeGateway implements Gateway {
   }
 
   @Override
-  public CompletableFuture<Long> commit(Transaction transaction, Deadline deadline) {
+  public CompletableFuture<Long> commit(
+      Transaction transaction, @Nullable EarlyLookup earlyLookup, Deadline deadline) {
     deadline.preventShedding();
-    return transactions.commit(transaction, deadline);
+    return transactions.commit(transaction, earlyLookup, deadline);
+  }
+
+  @Override
+  public @Nullable EarlyLookup startEarlyLookup(TermBatch terms) {
+    return resolver.getEncoder().startEarlyLookup(terms);
   }
 
   @Override

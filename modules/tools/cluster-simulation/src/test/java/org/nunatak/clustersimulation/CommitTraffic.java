@@ -307,7 +307,7 @@ final class CommitTraffic {
     return InlineIntegers.createId(random.nextInt(KEY_COUNT));
   }
 
-  private static TermBatch createTerms(String origin, int firstNumber, int count) {
+  static TermBatch createTerms(String origin, int firstNumber, int count) {
     return createTerms(origin, IntStream.range(firstNumber, firstNumber + count));
   }
 

@@ -6,7 +6,17 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.nunatak.gateway.Gateway;
+import org.nunatak.gateway.commit.Transaction;
+import org.nunatak.gateway.dictionary.EarlyLookup;
+import org.nunatak.protocol.Keyspace;
+import org.nunatak.protocol.Placeholders;
+import org.nunatak.protocol.Span;
+import org.nunatak.runtime.Deadline;
+import org.nunatak.runtime.Empty;
 import org.nunatak.simulatedruntime.Simulation;
+import org.nunatak.storage.key.Key;
+import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermIds;
 
 /** New terms get their IDs without repeated lookups that cause further ones. */
@@ -44,6 +54,41 @@ final class TermPredictionTest {
     // A third of 15 MB takes the log, at 4.6 MB per second.
     assertThat(Duration.ofNanos(simulation.getNanoTime() - startNanos))
         .isBetween(Duration.ofSeconds(1), Duration.ofSeconds(10));
+  }
+
+  @Test
+  void anEarlyLookupReplacesTheCommitsOwnAlthoughItsTermsAreMintedMeanwhile() {
+    CommitTraffic traffic = new CommitTraffic(1, 9);
+    Simulation simulation = traffic.getContext().simulation();
+    List<Session> sessions = traffic.getContext().cluster().listSessions();
+    Gateway gateway = sessions.getFirst().getNode().getGateway();
+    TermBatch terms = CommitTraffic.createTerms("early", 0, 12);
+    EarlyLookup earlyLookup = gateway.startEarlyLookup(terms);
+    assertThat(simulation.await(earlyLookup.result()).newTerms().terms().getCount()).isEqualTo(12);
+    long[] ids =
+        simulation.await(
+            sessions.getLast().call("intern", other -> other.getTermResolver().internTerms(terms)));
+    long lookupCount = simulation.getNetwork().getMessageCounts().get("lexicon.findNewTerms");
+    long[] quad = {Placeholders.create(0), Placeholders.create(1), Placeholders.create(2), 0};
+
+    long timestamp =
+        simulation.await(
+            gateway.commit(
+                new Transaction(null, "", 0, quad, new long[0], terms),
+                earlyLookup,
+                new Deadline(Readers.TIMEOUT, simulation::getNanoTime)));
+
+    assertThat(simulation.getNetwork().getMessageCounts())
+        .containsEntry("lexicon.findNewTerms", lookupCount);
+    List<Span> spans = List.of(Span.ofAll(Keyspace.SPO));
+    assertThat(
+            simulation.await(
+                sessions
+                    .getFirst()
+                    .getScan()
+                    .read(timestamp, spans, _ -> Empty.INSTANCE, Readers.TIMEOUT)))
+        .flatMap(part -> Quads.toKeys(part.response()))
+        .containsExactly(new Key(ids[0], ids[1], ids[2], 0));
   }
 
   @Test

@@ -9,6 +9,7 @@ import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.context.GatewayContext;
 import org.nunatak.gateway.dictionary.ClusterTermResolver;
+import org.nunatak.gateway.dictionary.EarlyLookup;
 import org.nunatak.gateway.dictionary.NewTermFinder;
 import org.nunatak.gateway.dictionary.PartialEncoding;
 import org.nunatak.gateway.dictionary.RequestDictionary;
@@ -61,7 +62,8 @@ public final class TransactionService {
     expirePermits();
   }
 
-  public CompletableFuture<Long> commit(Transaction transaction, Deadline deadline) {
+  public CompletableFuture<Long> commit(
+      Transaction transaction, @Nullable EarlyLookup earlyLookup, Deadline deadline) {
     int quadCount =
         (transaction.adds().length + transaction.retractions().length) / IndexOrder.COLUMN_COUNT;
     checkArgument(
@@ -79,7 +81,7 @@ public final class TransactionService {
             transaction.idempotencyKey(),
             () ->
                 permit.grant.thenComposeAsync(
-                    _ -> startCommit(transaction, startNanos, deadline), executor))
+                    _ -> startCommit(transaction, earlyLookup, startNanos, deadline), executor))
         .whenComplete((_, failure) -> window.releasePermit(permit, failure == null));
   }
 
@@ -97,10 +99,18 @@ public final class TransactionService {
   }
 
   private CompletableFuture<Long> startCommit(
-      Transaction transaction, long startNanos, Deadline deadline) {
+      Transaction transaction,
+      @Nullable EarlyLookup earlyLookup,
+      long startNanos,
+      Deadline deadline) {
+    if (earlyLookup != null && earlyLookup.terms().equals(transaction.terms())) {
+      return new RunningCommit(transaction, earlyLookup.encoding(), startNanos, deadline)
+          .submitAfterLookup(earlyLookup.result());
+    }
     return encodeTerms(transaction.terms(), deadline)
-        .thenCompose(
-            encoding -> new RunningCommit(transaction, encoding, startNanos, deadline).start());
+        .thenCompose(encoding ->
+            new RunningCommit(transaction, encoding, startNanos, deadline)
+                .submitAfterLookup(newTermFinder.findCommitTerms(encoding.unknownTerms())));
   }
 
   /** Waits only if the terms need a trip through the log of their own, such as a new template. */
@@ -153,22 +163,19 @@ public final class TransactionService {
       attempt = committer.startAttempt(id, key, transaction.user(), deadline);
     }
 
-    CompletableFuture<Long> start() {
+    CompletableFuture<Long> submitAfterLookup(CompletableFuture<NewTermFinder.Result> firstLookup) {
       CommitTimer timer = context.environment().getCommitTimer();
-      return newTermFinder
-          .findCommitTerms(unknownTerms)
-          .thenCompose(lookup -> {
-            long submissionNanos = context.loop().getNanoTime();
-            timer.recordPhase(CommitTimer.Phase.LOOKUP, submissionNanos - startNanos);
-            return submitRecord(lookup)
-                .exceptionally(failure -> {
-                  throw attempt.interpretFailure(StoreException.from(failure));
-                })
-                .whenComplete((_, _) ->
-                    timer.recordPhase(
-                        CommitTimer.Phase.SUBMISSION,
-                        context.loop().getNanoTime() - submissionNanos));
-          });
+      return firstLookup.thenCompose(lookup -> {
+        long submissionNanos = context.loop().getNanoTime();
+        timer.recordPhase(CommitTimer.Phase.LOOKUP, submissionNanos - startNanos);
+        return submitRecord(lookup)
+            .exceptionally(failure -> {
+              throw attempt.interpretFailure(StoreException.from(failure));
+            })
+            .whenComplete((_, _) ->
+                timer.recordPhase(
+                    CommitTimer.Phase.SUBMISSION, context.loop().getNanoTime() - submissionNanos));
+      });
     }
 
     private CompletableFuture<Long> repeatLookup(long position) {

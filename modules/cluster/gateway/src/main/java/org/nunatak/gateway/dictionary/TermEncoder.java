@@ -6,6 +6,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.cache.HotTermCache;
 import org.nunatak.gateway.context.GatewayContext;
 import org.nunatak.gateway.read.RangeReader;
@@ -51,37 +52,62 @@ public final class TermEncoder {
 
   /** Interns the IRIs with an unknown template, and the other unknown terms if they are many. */
   public CompletableFuture<PartialEncoding> encodeKnownTerms(TermBatch terms) {
-    if (terms.getCount() > KNOWN_TERM_LIMIT || terms.hasLongTerm()) {
+    if (isLarge(terms)) {
       return internCompletely(terms);
     }
-    return encodeTerms(
+    long[] ids = findKnownIds(terms);
+    int[] indexes = listUnknownTemplatedIris(terms, ids);
+    // A template nearly always exists, so those take a lookup and no trip through the log.
+    return indexes.length == 0
+        ? addPlaceholders(terms, ids)
+        : resolveInto(ids, terms, indexes, this::internTerms)
+            .thenCompose(_ -> addPlaceholders(terms, ids));
+  }
+
+  /** Mints nothing, and returns null if {@link #encodeKnownTerms} would intern any of the terms. */
+  public @Nullable EarlyLookup startEarlyLookup(TermBatch terms) {
+    if (isLarge(terms)) {
+      return null;
+    }
+    long[] ids = findKnownIds(terms);
+    if (listUnknownTemplatedIris(terms, ids).length > 0) {
+      return null;
+    }
+    PartialEncoding encoding = PartialEncoding.addPlaceholders(terms, ids);
+    return fitsSubmission(encoding.unknownTerms())
+        ? new EarlyLookup(terms, encoding, finder.findCommitTerms(encoding.unknownTerms()))
+        : null;
+  }
+
+  private static boolean isLarge(TermBatch terms) {
+    return terms.getCount() > KNOWN_TERM_LIMIT || terms.hasLongTerm();
+  }
+
+  private static boolean fitsSubmission(TermBatch unknownTerms) {
+    return TermMinter.isSmall(unknownTerms)
+        && unknownTerms.getCount() <= ShardedRead.SMALL_BATCH_SIZE;
+  }
+
+  private long[] findKnownIds(TermBatch terms) {
+    return encodeBatch(
             terms,
             minted ->
                 CompletableFuture.completedFuture(hotTerms.findIds(minted, reader::findKnownIds)))
-        .thenCompose(ids -> internTemplatedTerms(terms, ids))
-        .thenCompose(ids -> addPlaceholders(terms, ids));
+        .join();
   }
 
-  /** A template nearly always exists, so this takes a lookup and no trip through the log. */
-  private CompletableFuture<long[]> internTemplatedTerms(TermBatch terms, long[] ids) {
-    int[] indexes =
-        IntStream.range(0, ids.length)
-            .filter(index ->
-                ids[index] == TermIds.UNBOUND
-                    && IriTemplates.findNumberStart(
-                            terms.data(), terms.getStart(index), terms.getEnd(index))
-                        >= 0)
-            .toArray();
-    return indexes.length == 0
-        ? CompletableFuture.completedFuture(ids)
-        : resolveInto(ids, terms, indexes, this::internTerms);
+  private static int[] listUnknownTemplatedIris(TermBatch terms, long[] ids) {
+    return IntStream.range(0, ids.length)
+        .filter(index -> ids[index] == TermIds.UNBOUND)
+        .filter(index ->
+            IriTemplates.findNumberStart(terms.data(), terms.getStart(index), terms.getEnd(index))
+                >= 0)
+        .toArray();
   }
 
   private CompletableFuture<PartialEncoding> addPlaceholders(TermBatch terms, long[] ids) {
     PartialEncoding encoding = PartialEncoding.addPlaceholders(terms, ids);
-    TermBatch unknownTerms = encoding.unknownTerms();
-    return TermMinter.isSmall(unknownTerms)
-            && unknownTerms.getCount() <= ShardedRead.SMALL_BATCH_SIZE
+    return fitsSubmission(encoding.unknownTerms())
         ? CompletableFuture.completedFuture(encoding)
         : internCompletely(terms);
   }

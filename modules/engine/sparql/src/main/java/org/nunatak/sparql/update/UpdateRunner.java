@@ -136,6 +136,7 @@ public final class UpdateRunner {
     }
     ShapeCache.Match<PreparedQuery> condition = data == null ? null : findCondition(data, options);
     if (condition != null) {
+      transaction.startEarlyLookup(requireNonNull(data).terms());
       return transaction.hasSolution(condition.shape(), condition.parameters()) ? data : null;
     }
 

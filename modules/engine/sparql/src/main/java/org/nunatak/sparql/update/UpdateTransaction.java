@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.commit.ConflictRetry;
 import org.nunatak.gateway.commit.ReadSet;
 import org.nunatak.gateway.commit.Transaction;
+import org.nunatak.gateway.dictionary.EarlyLookup;
 import org.nunatak.gateway.dictionary.RequestDictionary;
 import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.load.blank.BlankQuadBuffer;
@@ -72,6 +73,7 @@ final class UpdateTransaction implements AutoCloseable {
   private @Nullable QueryMemory tableMemory;
   private @Nullable ReplacementCheck replacementCheck;
   private @Nullable BlankQuadBuffer blankQuads;
+  private @Nullable EarlyLookup earlyLookup;
   private long reservedParserBytes;
   private CompletableFuture<?> runningCommit = CompletableFuture.completedFuture(null);
 
@@ -309,6 +311,11 @@ final class UpdateTransaction implements AutoCloseable {
         TermBatch.EMPTY);
   }
 
+  /** Lets the lookup of the terms of a later {@link #commitData} overlap the reads. */
+  void startEarlyLookup(TermBatch terms) {
+    earlyLookup = runner.getGateway().startEarlyLookup(terms);
+  }
+
   boolean hasSolution(PreparedQuery plan, TermBatch parameters) {
     return createEvaluation()
         .setDataset(DatasetClause.fromOptions(options, DatasetClause.STORED))
@@ -422,6 +429,7 @@ final class UpdateTransaction implements AutoCloseable {
         .getGateway()
         .commit(
             readSet == null ? transaction : transaction.withReads(readSet, reads.terms()),
+            earlyLookup,
             options.deadline());
   }
 
