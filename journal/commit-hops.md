@@ -33,6 +33,8 @@ heartbeats, and take the log over while commits are relayed. Dedicated voters al
 | Their hops and fsyncs take twice as long | 37.1; 45 | 31.6; 41 |
 | Packets/s at the leader; at a relay | 9,100; 6,200 | 15,300; 3,400 |
 
+A relay at first stopped as soon as the leader took the log back, and its members waited 64 ms on their open streams. It now serves for 400 ms more, and the longest commit takes 30.
+
 Larger clusters get [dedicated relays](dedicated-relays.md) instead. Those of 33 to 149 nodes have neither.
 
 ## Early delivery cannot keep the witness poll
@@ -63,3 +65,8 @@ None was built.
 
 With small caches, 1.6% of the commits sent their terms through the log first, which is enough to set the p99. One IRI whose template was not cached made the gateway intern all terms.
 It now resolves only that IRI, by a lookup.
+
+## Conditional updates
+
+An update whose changes are spelled out, but which has a condition, took a snapshot, read, and only then looked up its terms. That lookup now starts first. It mints nothing, so a false condition leaves no trace.
+This saves a quarter of the working day's commits, and the slowest ones, a round of 4 to 9 ms. The latency was not measured.

@@ -21,7 +21,7 @@ zones stay equal at any size, all five voters can be dedicated, and a relay is t
 ## Result
 
 201 simulated nodes, one seed, by [this method](commit-tails.md#method). "Busy" doubles the hops and fsyncs of each node that stores ranges; real delays have longer tails.
-The second column also has two more dedicated voters, rounds of 6.5 ms in place of 7.5, and [withheld positions](snapshot-quorums.md#withholding-a-position), which cost commits 0.3 ms.
+The second column also has two more dedicated voters, rounds of 6.5 ms in place of 7.5, and [withheld positions](snapshot-quorums.md#withholding-a-position), which cost commits 0.3 ms and were not kept.
 
 | p50; p99 in ms | 15 relays that store ranges | 13 dedicated ones |
 |---|---|---|

@@ -72,7 +72,7 @@ which fits the 7 s seen on real processes. The 2.2 s on 200 machines were seen b
 
 On five real processes, with the leader and another node stopped by `SIGSTOP`, 24 writers of single triples all had a gap of 6.7 s. No commit is ordered behind
 another's acknowledgement, and a snapshot may pass an unacknowledged commit. But three tenths of the ranges lose their majority, and a commit needs three indexes and the shards of all its terms.
-Promise 1 forbids acknowledging it earlier, so only the repair can be faster. It now starts after 2 s. One second was not chosen: while a zone is down, every stall of that length
+Promise 1 forbids acknowledging it earlier, so only the repair can be faster. It now starts after 2 s, and the gap was 3.1 to 3.4 s with 300,000 triples. One second was not chosen: while a zone is down, every stall of that length
 would start unthrottled copies. Nodes that have not reported since the cluster's start keep 5 s.
 
 ## A handover on real machines

@@ -55,3 +55,16 @@ so 200 nodes could each ask it once per 20 ms. Above that rate a relay is faster
 
 The random simulation missed both an acknowledgement after one follower and a reader that skips the second round, in 30 seeds each. `SnapshotDelegationTest` therefore requests 10,000 snapshots/s while
 the leader's links to its followers change every millisecond, and catches both.
+
+## Withholding a position
+
+On 24 machines the median query took 10 ms alone and 17 beside commits. We guessed that it waited for its own node, because the followers offer a position as soon as it is committed.
+Commit 2f1c7b47 holds the leader's update back, by an adaptive delay that postpones a twentieth of the acknowledgements. It gained nothing in the median, and was not kept.
+
+| 24 nodes with relays: p50; p99 in ms | At once | Withheld |
+|---|---|---|
+| Simulated snapshots; commits | 3.6; 9.3 and 22.7; 27 | 3.6; 8.9 and 22.9; 28 |
+| The same with 15% of the packets delayed by up to 12 ms | 12.3; 33 and 40.4; 58 | 12.4; 37 and 40.0; 58 |
+| One JVM without copies on a saturated machine, query p50 of three alternating runs | 24, 26, 27 | 41, 28, 30 |
+
+It was not tried with read copies, which apply the log later than the replica does.

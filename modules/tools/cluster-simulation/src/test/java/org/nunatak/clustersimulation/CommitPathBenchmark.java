@@ -1,6 +1,5 @@
 package org.nunatak.clustersimulation;
 
-import org.nunatak.simulatedruntime.Latency;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -15,6 +14,7 @@ import org.nunatak.protocol.LeaderTracker;
 import org.nunatak.protocol.TermProbe;
 import org.nunatak.rpc.Peer;
 import org.nunatak.runtime.CommitTimer;
+import org.nunatak.simulatedruntime.Latency;
 import org.nunatak.simulatedruntime.SimulatedNetwork;
 
 /**
@@ -24,7 +24,8 @@ import org.nunatak.simulatedruntime.SimulatedNetwork;
  * <p>Arguments: the number of nodes, then steps. {@code COMMITS/SNAPSHOTS} measures those rates per
  * second. {@code slow-members} slows a tenth of the nodes down, {@code slow-in-zone} does so within
  * one zone, so that every range keeps a fast majority, and {@code slow-voter} slows a follower.
- * {@code busy-storage} halves the speed of all nodes that store ranges, as a working day does. {@code stragglers} delays 15% of all packets by up to 12 ms.
+ * {@code busy-storage} halves the speed of all nodes that store ranges, as a working day does.
+ * {@code stragglers} delays 15% of all packets by up to 12 ms.
  */
 final class CommitPathBenchmark {
   private static final int SLOWDOWN_FACTOR = 3;
@@ -59,7 +60,12 @@ final class CommitPathBenchmark {
               members.size() / 10);
       case "slow-voter" -> slowMembersDown(this::isFollower, 1);
       case "busy-storage" -> slowStorageNodesDown();
-      case "stragglers" -> traffic.getContext().simulation().getNetwork().setStragglers(0.15, Latency.ofMicros(2000, 12_000));
+      case "stragglers" ->
+          traffic
+              .getContext()
+              .simulation()
+              .getNetwork()
+              .setStragglers(0.15, Latency.ofMicros(2000, 12_000));
       default -> {
         String[] rates = step.split("/", 2);
         measureRates(Integer.parseInt(rates[0]), Integer.parseInt(rates[1]));

@@ -106,11 +106,6 @@ public final class SnapshotCoordinator implements SnapshotIssuer.Host {
   }
 
   @Override
-  public void scheduleTask(Duration delay, Runnable task) {
-    context.loop().schedule(delay, task);
-  }
-
-  @Override
   public void onProgress() {
     progressListener.run();
   }

@@ -32,7 +32,6 @@ public final class AcknowledgementTracker {
     final CompletableFuture<Submission.Result> future = new CompletableFuture<>();
     int durableRangeCount;
     boolean isCommitted;
-    boolean isDurable;
     long commitNanos;
 
     Pending(Submission.Committed result, List<Range> ranges, long lastEpoch, long startNanos) {
@@ -137,10 +136,6 @@ public final class AcknowledgementTracker {
       if (!isDurable) {
         return false;
       }
-    }
-    if (!entry.isDurable) {
-      entry.isDurable = true;
-      issuer.recordDurableCommit(entry.position);
     }
     if (!issuer.tryAdvance(entry.position)) {
       return false;

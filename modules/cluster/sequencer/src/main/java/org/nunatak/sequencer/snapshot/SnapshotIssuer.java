@@ -1,11 +1,6 @@
 package org.nunatak.sequencer.snapshot;
 
-import static java.util.Objects.requireNonNullElse;
-
-import java.time.Duration;
 import java.util.List;
-import java.util.NavigableSet;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.PositionWaiters;
@@ -36,9 +31,6 @@ public final class SnapshotIssuer {
 
     /** Called when {@link SnapshotIssuer#tryAdvance} may succeed for further positions. */
     void onProgress();
-
-    /** Runs {@code task} on the control loop after {@code delay}. */
-    void scheduleTask(Duration delay, Runnable task);
   }
 
   private static final class Delegate {
@@ -64,11 +56,6 @@ public final class SnapshotIssuer {
 
   private final Host host;
   private final PositionWaiters waiters = new PositionWaiters();
-  private final UpdateDelay updateDelay = new UpdateDelay();
-
-  /** The last positions of the committed rounds that wait for {@link #updateDelay}. */
-  private final NavigableSet<Long> withheldPositions = new TreeSet<>();
-
   private volatile @Nullable Delegation delegation;
 
   /** No later snapshot is below this one. */
@@ -105,17 +92,8 @@ public final class SnapshotIssuer {
   public boolean tryAdvance(long position) {
     if (isIssuingAlone()) {
       setSnapshot(position);
-    } else if (position > sentPosition) {
-      sendPosition(requireNonNullElse(withheldPositions.ceiling(position), position));
     }
     return position <= snapshot;
-  }
-
-  /** Records that the commit at {@code position} has just become durable on all its ranges. */
-  public void recordDurableCommit(long position) {
-    if (isDelegating()) {
-      updateDelay.recordCommit(position > snapshot);
-    }
   }
 
   /**
@@ -127,7 +105,7 @@ public final class SnapshotIssuer {
       delegation =
           new Delegation(
               followers.stream().map(Delegate::new).toList(), host.getVoterChangeBound());
-      sendPosition(host.getCommittedPosition());
+      sendUpdates();
     }
   }
 
@@ -135,32 +113,12 @@ public final class SnapshotIssuer {
     if (isIssuingAlone()) {
       setSnapshot(sentPosition);
     } else if (host.getCommittedPosition() > sentPosition) {
-      sendAfterDelay(host.getCommittedPosition());
+      sendUpdates();
     }
   }
 
-  /** Repeats the last position to the delegates, if there are any. */
+  /** Sends the committed position to the delegates, if there are any. */
   public void sendUpdates() {
-    sendPosition(sentPosition);
-  }
-
-  private void sendAfterDelay(long position) {
-    if (updateDelay.getDelay().isZero()) {
-      sendPosition(position);
-      return;
-    }
-    withheldPositions.add(position);
-    host.scheduleTask(
-        updateDelay.getDelay(),
-        () -> {
-          withheldPositions.remove(position);
-          if (position > sentPosition) {
-            sendPosition(position);
-          }
-        });
-  }
-
-  private void sendPosition(long committedPosition) {
     Delegation current = delegation;
     if (current == null) {
       return;
@@ -171,7 +129,7 @@ public final class SnapshotIssuer {
       onCommitted();
       return;
     }
-    sentPosition = committedPosition;
+    sentPosition = host.getCommittedPosition();
     current.delegates().forEach(delegate -> sendUpdate(current, delegate));
   }
 

@@ -25,7 +25,6 @@ final class SnapshotIssuerTest implements SnapshotIssuer.Host {
 
   private final List<Deque<Call>> callsByIndex = new ArrayList<>();
   private final List<SnapshotDelegate> delegates = new ArrayList<>();
-  private final Deque<Runnable> timers = new ArrayDeque<>();
   private final Random random = new Random(1);
   private long committedPosition = 10;
   private long voterChangeBound = 1;
@@ -114,26 +113,6 @@ final class SnapshotIssuerTest implements SnapshotIssuer.Host {
     assertThat(issuer.tryAdvance(20)).isTrue();
   }
 
-  @Test
-  void aRoundIsWithheldUntilItsTimerOrUntilAnAcknowledgementNeedsIt() {
-    issuer.recordDurableCommit(10);
-    commitThrough(20);
-    commitThrough(30);
-    issuer.sendUpdates();
-    answerCalls(0, TERM);
-    assertThat(delegates.get(0).getOffer().snapshot()).isEqualTo(10);
-
-    assertThat(issuer.tryAdvance(15)).isFalse();
-    answerCalls(0, TERM);
-    assertThat(delegates.get(0).getOffer().snapshot()).isEqualTo(20);
-
-    timers.reversed().forEach(Runnable::run);
-    assertThat(callsByIndex.get(0)).hasSize(1);
-    answerCalls(0, TERM);
-    assertThat(delegates.get(0).getOffer().snapshot()).isEqualTo(30);
-    assertThat(issuer.issueSnapshot()).isNotDone();
-  }
-
   private void commitThrough(long position) {
     committedPosition = position;
     issuer.onCommitted();
@@ -164,11 +143,6 @@ final class SnapshotIssuerTest implements SnapshotIssuer.Host {
     Deque<Call> calls = callsByIndex.get(FOLLOWERS.indexOf(peer));
     calls.add(new Call(new SnapshotDelegate.Update(bootId, offer), new CompletableFuture<>()));
     return calls.getLast().answer();
-  }
-
-  @Override
-  public void scheduleTask(Duration delay, Runnable task) {
-    timers.add(task);
   }
 
   @Override
