@@ -41,6 +41,7 @@ An entry describes the code as it was at the time; [docs/](../README.md#document
 - [Admission of commits](commit-admission.md)
 - [Snapshots in a large cluster](snapshots.md)
 - [Snapshots from a majority of the followers](snapshot-quorums.md)
+- [Named snapshots](named-snapshots.md)
 
 ## Cluster
 
