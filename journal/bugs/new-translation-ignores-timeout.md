@@ -24,9 +24,10 @@ A parameter would have had to pass through about twenty classes, without being k
 **Cost.** One reading of the clock per 64 steps and per rewrite, only on a miss of the shape cache; not measured. A translation that times out is no longer cached,
 so a retry needs a longer timeout. The limit on a row also holds in a subquery of a `SERVICE`.
 
-**Open.** Jena's transformer collects the arguments of a function or `IN` in quadratic time, in a private method that `Algebra.compile` calls too.
+**Long lists.** Jena's transformer collects the arguments of a function or `IN` in quadratic time, in a private method that `Algebra.compile` calls too.
 The deadline is checked between such passes. With 200,000 members and ZGC, `timeout=1` took 5.3 s; with 450,000 and `--memory 4g`, `timeout=2` took over 60 s.
-A limit on lists would refuse queries that work today, and a split list would evaluate a random operand several times. This is the known issue `long_list_timeout`.
+A limit on lists would refuse queries that work today, and a split list would evaluate a random operand several times.
+So the parser nests the arguments of a long call in groups of 1,024 (`ArgumentGroups`), which translation flattens. The test is `long_list_timeout`.
 A node that runs a stage also translates without a deadline, but only what its coordinator has already translated.
 
 **Test.** The three cases of `LongRequestTest.checksTheDeadlineWhileItTranslates` and `refusesAWideValuesRowBeforeItParsesTheRest` failed without the fix.

@@ -71,8 +71,8 @@ public record PortableFilter(String text, TermBatch constants) {
             return transform(aggregate.getAggVar());
           }
         };
-    return new PortableFilter(
-        ExprTransformer.transform(transform, expr).toString(), constants.build());
+    Expr renamed = ExprTransformer.transform(transform, ArgumentGroups.groupCalls(expr));
+    return new PortableFilter(ArgumentGroups.flattenCalls(renamed).toString(), constants.build());
   }
 
   /** Compiles the {@code text} of a filter. */

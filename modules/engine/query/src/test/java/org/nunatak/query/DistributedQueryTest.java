@@ -19,6 +19,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.jena.graph.Node;
 import org.apache.jena.graph.NodeFactory;
+import org.apache.jena.query.Query;
+import org.apache.jena.sparql.algebra.Algebra;
 import org.apache.jena.sparql.core.Quad;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -28,6 +30,7 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
+import org.nunatak.expression.ArgumentGroups;
 import org.nunatak.expression.QueryTerms;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.protocol.Keyspace;
@@ -81,6 +84,26 @@ class DistributedQueryTest {
   @AfterAll
   static void stopCluster() {
     cluster.close();
+  }
+
+  @Test
+  void aListWithGroupedMembersRunsInStages() {
+    Query query =
+        EngineCluster.parseQuery(
+            IntStream.range(0, 1500)
+                .mapToObj(Integer::toString)
+                .collect(
+                    Collectors.joining(
+                        ",", "SELECT ?a { ?a :knows ?b } GROUP BY ?a HAVING(COUNT(*) IN (", "))")));
+    query.getHavingExprs().replaceAll(ArgumentGroups::groupCalls);
+    PreparedQuery prepared =
+        cluster.getEngine().prepareQuery(Algebra.compile(query), query.getProjectVars(), List.of());
+
+    String analysis =
+        cluster.runRequest(
+            List.of(), request -> cluster.getEngine().analyzeQuery(prepared, request));
+
+    assertThat(analysis).contains("Gather");
   }
 
   @Test
@@ -221,7 +244,7 @@ class DistributedQueryTest {
     coordinator.setMode(DistributionMode.AUTO);
     PreparedQuery query =
         cluster.prepareQuery(
-            "SELECT (MAX(CONCAT(STR(?a), STR(?d))) AS ?n) { ?a :knows ?b . ?b :knows ?c . ?c :knows ?d FILTER (isBlank(?a)) FILTER (isBlank(?b)) FILTER (isBlank(?c)) }");
+            "SELECT (MAX(CONCAT(STR(?a), STR(?d))) AS ?n) { ?a :knows ?b . ?b :knows ?c . ?c :knows ?d FILTER (isBlank(?a) = true) FILTER (isBlank(?b) = true) FILTER (isBlank(?c) = true) }");
     assertThat(
             cluster.<String>runRequest(
                 List.of(), request -> cluster.getEngine().analyzeQuery(query, request)))

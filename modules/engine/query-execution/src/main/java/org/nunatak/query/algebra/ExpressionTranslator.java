@@ -23,14 +23,13 @@ import org.apache.jena.sparql.expr.E_SameTerm;
 import org.apache.jena.sparql.expr.E_Str;
 import org.apache.jena.sparql.expr.Expr;
 import org.apache.jena.sparql.expr.ExprFunction;
-import org.apache.jena.sparql.expr.ExprFunction1;
 import org.apache.jena.sparql.expr.ExprFunction2;
-import org.apache.jena.sparql.expr.ExprFunction3;
-import org.apache.jena.sparql.expr.ExprFunctionN;
 import org.apache.jena.sparql.expr.ExprFunctionOp;
 import org.apache.jena.sparql.expr.ExprList;
 import org.apache.jena.sparql.expr.ExprVar;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.expression.ArgumentGroups;
+import org.nunatak.expression.Calls;
 import org.nunatak.expression.Comparison;
 import org.nunatak.expression.Expression;
 import org.nunatak.expression.TextPredicate;
@@ -66,7 +65,8 @@ final class ExpressionTranslator {
   List<Condition> translateConditions(@Nullable ExprList expressions) {
     List<Condition> conditions = new ArrayList<>();
     if (expressions != null) {
-      expressions.forEach(expression -> addConjuncts(expression, conditions));
+      expressions.forEach(
+          expression -> addConjuncts(ArgumentGroups.flattenCalls(expression), conditions));
     }
     return conditions.size() > MAX_SEPARATE_CONDITION_COUNT
         ? mergeConditions(conditions)
@@ -110,7 +110,7 @@ final class ExpressionTranslator {
 
   Formula translateFormula(Expr expression) {
     Map<Var, PatternTest> tests = new LinkedHashMap<>();
-    Expr source = extractTests(expression, tests);
+    Expr source = extractTests(ArgumentGroups.flattenCalls(expression), tests);
     List<Var> variables = Formula.listVariables(source);
     int[] operands = new int[variables.size()];
     SlotSet slots = SlotSet.EMPTY;
@@ -178,10 +178,11 @@ final class ExpressionTranslator {
           conditions.add(new Condition.Existence(translateTest(test), test instanceof E_Exists));
       default -> {
         Formula formula = translateFormula(expression);
+        Restriction kinds = KindTests.findRestriction(formula);
         conditions.add(
             new Condition.Computed(
                 formula,
-                addTextRestriction(expression, findRestriction(expression)),
+                kinds != null ? kinds : addTextRestriction(expression, findRestriction(expression)),
                 findEqualityJoin(formula)));
       }
     }
@@ -231,19 +232,12 @@ final class ExpressionTranslator {
     if (!expression.isFunction()) {
       return expression;
     }
-    int testCount = tests.size();
+
     List<Expr> arguments = new ArrayList<>();
     for (Expr argument : expression.getFunction().getArgs()) {
       arguments.add(extractTests(argument, tests));
     }
-    return switch (expression) {
-      case Expr _ when tests.size() == testCount -> expression;
-      case ExprFunction1 function -> function.copy(arguments.get(0));
-      case ExprFunction2 function -> function.copy(arguments.get(0), arguments.get(1));
-      case ExprFunction3 function ->
-          function.copy(arguments.get(0), arguments.get(1), arguments.get(2));
-      default -> ((ExprFunctionN) expression).copy(new ExprList(arguments));
-    };
+    return Calls.replaceArguments(expression.getFunction(), arguments);
   }
 
   /** Returns {@code values} with the tests of text that {@code expression} is, if it is any. */

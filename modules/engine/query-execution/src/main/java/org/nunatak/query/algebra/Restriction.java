@@ -1,16 +1,24 @@
 package org.nunatak.query.algebra;
 
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.Comparison;
 import org.nunatak.expression.QueryTerms;
+import org.nunatak.term.TermKind;
 
 /**
  * What a condition requires of one variable.
  *
  * @param alternatives a disjunction of comparisons with constants, or empty if there is none
+ * @param kinds the kinds of term that can pass, or empty if the condition is no test of the kind
  */
-public record Restriction(int slot, List<Bound> alternatives, @Nullable TextRestriction text) {
+public record Restriction(
+    int slot, List<Bound> alternatives, @Nullable TextRestriction text, Set<TermKind> kinds) {
+  Restriction(int slot, List<Bound> alternatives, @Nullable TextRestriction text) {
+    this(slot, alternatives, text, Set.of());
+  }
+
   Restriction(int slot, List<Bound> alternatives) {
     this(slot, alternatives, null);
   }

@@ -18,6 +18,7 @@ import org.apache.jena.sparql.expr.ExprFunction2;
 import org.apache.jena.sparql.expr.ExprList;
 import org.apache.jena.sparql.expr.ExprTransformCopy;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.expression.ArgumentGroups;
 import org.nunatak.expression.Expression;
 
 /**
@@ -59,6 +60,7 @@ final class EqualityChains extends ExprTransformCopy {
       }
     }
     membersByOperand.values().removeIf(members -> members.size() < MIN_MEMBER_COUNT);
+    membersByOperand.replaceAll((_, members) -> ArgumentGroups.groupArguments(members));
     List<Expr> merged = new ArrayList<>();
     membersByOperand.forEach((operand, members) ->
         merged.add(

@@ -115,6 +115,7 @@ final class JenaParser extends SPARQLParser11 {
       parser.setQuery(query);
       parser.QueryUnit();
       SyntaxVarScope.check(query);
+      LongCalls.groupArguments(query);
       GroupScopes.applyRules(query);
     });
     return query;
@@ -150,6 +151,7 @@ final class JenaParser extends SPARQLParser11 {
                 service, tokenizer.popServiceKeyword(), this::resolveName, baseIri));
       }
     }
+    elements.replaceAll(LongCalls::groupArguments);
     elements.replaceAll(ParseDeadline::monitorElement);
   }
 
@@ -215,6 +217,7 @@ final class JenaParser extends SPARQLParser11 {
   protected Query endSubSelect(int line, int column) {
     setAllowAggregatesInExpressions(enclosingScopes.pop().allowsAggregates());
     Query subquery = super.endSubSelect(line, column);
+    LongCalls.groupArguments(subquery);
     GroupScopes.applyRules(subquery);
     return subquery;
   }

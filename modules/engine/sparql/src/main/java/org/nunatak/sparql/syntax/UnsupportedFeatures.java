@@ -17,6 +17,7 @@ import org.apache.jena.sparql.path.P_Path0;
 import org.apache.jena.sparql.path.P_Path1;
 import org.apache.jena.sparql.path.P_Path2;
 import org.apache.jena.sparql.path.Path;
+import org.nunatak.expression.ArgumentGroups;
 import org.nunatak.expression.Functions;
 import org.nunatak.runtime.StoreException;
 
@@ -108,7 +109,7 @@ final class UnsupportedFeatures extends TransformCopy {
   private static final class CallChecker extends ExprTransformCopy {
     @Override
     public Expr transform(ExprFunctionN function, ExprList arguments) {
-      if (function instanceof E_Function call) {
+      if (function instanceof E_Function call && !ArgumentGroups.isGroup(call)) {
         Functions.checkCall(call);
       }
       return function;

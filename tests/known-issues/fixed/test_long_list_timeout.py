@@ -1,11 +1,11 @@
-"""A query with a very long IN list exceeds its timeout inside Jena's algebra transformer."""
+"""A query with a very long IN list ends within a second of its timeout."""
 
 import os
 import time
 
 from harness import Harness
 
-MAX_OVERRUN_SECONDS = 2
+MAX_OVERRUN_SECONDS = 1
 
 
 def run_test(harness: Harness) -> None:
