@@ -2,6 +2,7 @@ package org.nunatak.expression;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.term.InlineDates;
@@ -60,6 +61,18 @@ public final class CandidateIntervals {
             intervals,
             comparison.acceptsLess ? TermIds.createId(tag, 0) : thresholds[2 * tag],
             comparison.acceptsGreater ? TermIds.createId(tag + 1, 0) : thresholds[2 * tag + 1]);
+      }
+    }
+    return intervals.toLongArray();
+  }
+
+  /** Returns what {@link #find} does, for the terms that have one of {@code kinds}. */
+  public static long[] findByKind(Set<TermKind> kinds) {
+    LongArrayList intervals = new LongArrayList();
+    for (int tag = 1; tag <= TermIds.TAG_FLOAT; tag++) {
+      long start = TermIds.createId(tag, 0);
+      if (kinds.contains(TermIds.getKind(start))) {
+        addInterval(intervals, start, TermIds.createId(tag + 1, 0));
       }
     }
     return intervals.toLongArray();

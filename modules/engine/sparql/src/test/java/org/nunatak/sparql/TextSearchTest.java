@@ -29,6 +29,8 @@ class TextSearchTest {
           "?s ?p ?l",
           "VALUES ?p { :label :title :absent :title } ?s ?p ?l",
           "VALUES ?p { :label :title } ?s ?p ?l ; :group ?g FILTER(?p != :title || ?g = 2)",
+          "?s ?p ?l FILTER(?p IN (:label, :title, :absent, 1, :title))",
+          "?s ?p ?l ; :group ?g FILTER(?p = :title || ?p = :label)",
           "GRAPH ?g { ?s ?p ?l }",
           "?s :label|:title ?l ; :group ?g",
           "?t :group 1 OPTIONAL { ?t :label ?l }",

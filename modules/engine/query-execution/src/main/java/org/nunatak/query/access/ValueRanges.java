@@ -91,6 +91,9 @@ public record ValueRanges(int position, long[] bounds) {
 
   private static long @Nullable [] findBounds(
       Restriction restriction, long[] constants, QueryTerms terms) {
+    if (!restriction.kinds().isEmpty()) {
+      return combineBounds(CandidateIntervals.findByKind(restriction.kinds()), Buffers.NO_LONGS, 1);
+    }
     if (restriction.alternatives().isEmpty()) {
       return null;
     }

@@ -94,8 +94,10 @@ final class FilterPushdown {
       List<Pattern> items, List<Condition> conditions, Condition condition) {
     if (condition instanceof Condition.Computed(_, Restriction restriction, _)
         && restriction != null
-        && restriction.text() != null) {
-      List<Pattern> expandedItems = PredicateExpansion.expandItems(items, restriction.slot());
+        && restriction.kinds().isEmpty()) {
+      List<Condition> allConditions = new ArrayList<>(conditions);
+      allConditions.add(condition);
+      List<Pattern> expandedItems = PredicateExpansion.expandItems(items, allConditions);
       if (expandedItems != null) {
         return filterPattern(
             pushCondition(Patterns.createJoin(expandedItems, List.of()), condition), conditions);
@@ -129,14 +131,20 @@ final class FilterPushdown {
   }
 
   private static Quad restrictQuad(Quad quad, Restriction restriction) {
+    boolean limitsScan =
+        restriction.kinds().isEmpty()
+            ? !restriction.alternatives().isEmpty()
+                || quad.operands()[Quad.OBJECT] == restriction.slot()
+            : KindTests.limitsScan(quad, restriction.slot());
     if (!quad.scope().certain().contains(restriction.slot())
-        || (restriction.alternatives().isEmpty()
-            && quad.operands()[Quad.OBJECT] != restriction.slot())
+        || !limitsScan
         || quad.restrictions().contains(restriction)) {
       return quad;
     }
     List<Restriction> restrictions = new ArrayList<>(quad.restrictions());
     restrictions.add(restriction);
+    // The first restriction chooses the index, and a test of the kind is the least selective.
+    restrictions.sort(Comparator.comparing(element -> !element.kinds().isEmpty()));
     return new Quad(quad.operands(), List.copyOf(restrictions), quad.scope());
   }
 

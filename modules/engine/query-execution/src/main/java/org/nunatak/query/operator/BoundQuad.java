@@ -16,6 +16,8 @@ import org.nunatak.term.TermIds;
 
 /** A triple pattern with the constants and dataset of one execution, and its bound variables. */
 final class BoundQuad {
+  private static final int MAX_SORTED_SCAN_FACTOR = 2;
+
   final int[] operands;
 
   /** The positions that hold a variable which the input binds. */
@@ -113,6 +115,16 @@ final class BoundQuad {
       if (rowCount < estimateFirstRow(graphPath, batch)) {
         return path;
       }
+    }
+    // Runs of the requested order are collapsed or skipped, which repays the other graphs' rows.
+    if (variableMask == 0
+        && path.prefixLength() == 0
+        && sortSlot != Demand.NO_SLOT
+        && path.order() != IndexOrder.SPO
+        && operands[path.getNextPosition()] == sortSlot
+        && estimateFirstRow(path, batch)
+            <= MAX_SORTED_SCAN_FACTOR * estimateFirstRow(graphPath, batch)) {
+      return path;
     }
     return graphPath.prefixLength() > path.prefixLength()
             || estimateFirstRow(graphPath, batch) <= estimateFirstRow(path, batch)
