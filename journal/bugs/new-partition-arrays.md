@@ -16,14 +16,15 @@ In the long chain, those sets outgrew the query's memory during their trial of 1
 
 **Test.** `DistinctRowsTest.partitionsOnlyAsManySetsAsItsMemoryAllows` and `OperatorMemoryTest.thePartitionsOfAggregatesShareOneLimit` each failed without their part of the fix.
 
-## Open: the long chain is still slow
+## The long chain
 
-Probably it is a cost of [filtering small batches](new-small-batches-multiply-duplicates.md). `DuplicateFilterMemoryTest` is its expected failure.
+Probably it is a cost of [filtering small batches](new-small-batches-multiply-duplicates.md). Its test is `DuplicateFilterMemoryTest`.
 
 | Attempt | Result |
 |---|---|
 | End each trial at the query's memory divided by its variables (c2dac0be) | The chain of 200 took 4 to 5 s. But an independent tester (a model) found a path of eight edges beside 100 `OPTIONAL` patterns that took 5.7 s instead of 0.4 s: the trials ended before duplicates appeared. That shape is likelier, so this was undone |
 | Divide by the filters instead | That query took 0.37 s, but its unit test exceeded its spill limit in one of six runs, for a cause that was not found. Not kept |
-| Omit from each set the columns that only later patterns bind, which are most of its size | It would change every plan, and was not tried |
+| Omit from each set the columns that only later patterns bind, which are most of its size | Kept. It is decided for each batch, so no plan changes. Alone, the test still spilled over 40 MB |
+| Build a set only once linear counting, in 8 KiB, finds a fifth of the rows repeated | Kept; the test passes. A row from before that point can pass a second time |
 
 The first versions of the test demanded that a chain of 100 spill little or nothing, and failed because of those columns; one was committed that way.

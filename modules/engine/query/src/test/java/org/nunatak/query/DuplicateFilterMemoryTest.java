@@ -10,27 +10,15 @@ import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.jena.sparql.core.Quad;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nunatak.query.table.MemoryLimits;
-import org.nunatak.runtime.StoreException;
 
 class DuplicateFilterMemoryTest {
   private static final int NODE_COUNT = 20_000;
 
-  /** An expected failure, for one of the README's known issues. */
   @Test
   void manyFiltersThatFindNoDuplicatesSpillLittle(@TempDir Path directory) {
-    try {
-      checkChainQuery(directory);
-    } catch (StoreException failure) {
-      assertThat(failure).hasMessageContaining("exceed its spill limit");
-      Assumptions.abort("XFAIL " + failure.getMessage());
-    }
-  }
-
-  private static void checkChainQuery(Path directory) {
     String query =
         IntStream.range(0, 30)
             .mapToObj(index -> "?v%d :next ?v%d".formatted(index, index + 1))
