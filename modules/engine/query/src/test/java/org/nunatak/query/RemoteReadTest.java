@@ -173,6 +173,19 @@ class RemoteReadTest {
     traceQueries(template, 11, 777);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT * { { ?a :next :item%1$d } UNION { ?a :parent :item%1$d } UNION { :item%1$d :label ?a } }",
+        "SELECT * { { :item%d :next ?a } UNION { :item7 :next ?a } UNION { :item6000 :parent ?a } UNION { :absent :next ?a } UNION { ?a :absent :item7 } }"
+      })
+  void theBranchesOfAUnionShareOneRound(String template) {
+    for (int index = ITEM_COUNT - 1; index > 0; index -= 1_500) {
+      assertAgreesWithJena(template.formatted(index));
+      assertThat(countStatementRounds(template.formatted(index))).isLessThanOrEqualTo(1);
+    }
+  }
+
   @Test
   void replicasForwardTheNextLookups() throws InterruptedException {
     String template = "SELECT * { :item%d :next ?a . ?b :next ?a . ?b :parent ?c . ?d :parent ?c }";

@@ -112,6 +112,12 @@ public final class ClusterSource implements StatementSource {
   }
 
   @Override
+  public void prefetchStars(IndexOrder order, Star star, long[] nodes) {
+    Star.Link link = new Star.Link(Star.NO_PREDICATE, order, star);
+    getStars().prefetchStars(link, local.selectRemoteNodes(link, nodes), needsTerms());
+  }
+
+  @Override
   public long[] estimateRowCounts(IndexOrder order, Prefixes prefixes) {
     LocalData.Store store = local.findStore(order);
     return store != null

@@ -29,6 +29,11 @@ public final class OverlaySource implements StatementSource {
   }
 
   @Override
+  public void prefetchStars(IndexOrder order, Star star, long[] nodes) {
+    base.prefetchStars(order, star, nodes);
+  }
+
+  @Override
   public long[] estimateRowCounts(IndexOrder order, Prefixes prefixes) {
     return base.estimateRowCounts(order, prefixes);
   }

@@ -55,6 +55,11 @@ public final class RestrictedSource implements StatementSource {
   }
 
   @Override
+  public void prefetchStars(IndexOrder order, Star star, long[] nodes) {
+    base.prefetchStars(order, star, nodes);
+  }
+
+  @Override
   public long[] estimateRowCounts(IndexOrder order, Prefixes prefixes) {
     return base.estimateRowCounts(order, prefixes);
   }

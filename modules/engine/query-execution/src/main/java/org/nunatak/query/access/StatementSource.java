@@ -18,6 +18,11 @@ public interface StatementSource {
     return openReader(order);
   }
 
+  /**
+   * Starts fetching what {@link #openStarReader} would read for the sorted, distinct {@code nodes}.
+   */
+  default void prefetchStars(IndexOrder order, Star star, long[] nodes) {}
+
   /** Estimates the number of statements that have each of {@code prefixes}. */
   long[] estimateRowCounts(IndexOrder order, Prefixes prefixes);
 

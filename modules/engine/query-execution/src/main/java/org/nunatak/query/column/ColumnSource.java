@@ -80,6 +80,22 @@ public final class ColumnSource implements StatementSource {
   }
 
   @Override
+  public void prefetchStars(IndexOrder order, Star star, long[] nodes) {
+    if (!isRemote(new Star.Link(Star.NO_PREDICATE, order, star))) {
+      return;
+    }
+    long[] remoteNodes =
+        order == IndexOrder.SPO
+            ? nodes
+            : Arrays.stream(nodes)
+                .filter(node ->
+                    !servesObjectColumn(
+                        new Column(star.predicates()[0], Column.Kind.ONE_OBJECT, node)))
+                .toArray();
+    base.prefetchStars(order, star.retainLinks(this::isRemote), remoteNodes);
+  }
+
+  @Override
   public long[] estimateRowCounts(IndexOrder order, Prefixes prefixes) {
     if (order != IndexOrder.SPO || !servesSubjects(ColumnReader.findPredicate(order, prefixes))) {
       return base.estimateRowCounts(order, prefixes);
@@ -146,8 +162,12 @@ public final class ColumnSource implements StatementSource {
         column,
         _ -> {
           columnListener.accept(column);
-          return copyRead != null && copyRead.getServedSpans().contains(column.getObjectSpan());
+          return servesObjectColumn(column);
         });
+  }
+
+  private boolean servesObjectColumn(Column column) {
+    return copyRead != null && copyRead.getServedSpans().contains(column.getObjectSpan());
   }
 
   private static boolean isStored(long id) {

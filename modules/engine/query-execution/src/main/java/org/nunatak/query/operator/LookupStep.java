@@ -152,6 +152,14 @@ public final class LookupStep extends Step {
     star = operands;
   }
 
+  IndexOrder getStarOrder() {
+    return starOrder;
+  }
+
+  @Nullable Star getStar() {
+    return star;
+  }
+
   void setKeyedScan(KeyedScan newKeyedScan) {
     keyedScan = newKeyedScan;
   }
