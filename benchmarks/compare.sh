@@ -6,7 +6,7 @@
 # PEER_SCRIPTS holds virtuoso.sh and fuseki.sh; stores.sh lists the stores. The scenarios are load,
 # interactive, analytic, commits, long-commits (30 minutes at 2,000/s), working-day, mixed (the
 # working day without a load), cold-start and hot-subjects (Nunatak only; list them first), and analyst-queries (those of
-# analyst-queries.txt that match QUERY_NAMES; compare two reports with time_queries.py).
+# QUERY_FILE, by default analyst-queries.txt, that match QUERY_NAMES; compare two reports with time_queries.py).
 # WORK_DIRECTORY keeps the data, the stores and a JSON report per run; use one per data set.
 # DELTA_TRIPLES is the size of each load of the working day (default: 5% of TRIPLES), and
 # MIXED_SECONDS its duration (default: DURATION_SECONDS).
@@ -76,10 +76,11 @@ run_cold_start() {
   echo "$running_store cold-start rates:$rates"
 }
 
-# Appends to the store's report. A first pass warms up Nunatak's JVMs.
+# Appends to the store's report. Nunatak's first pass has its own report, and a second warms up its JVMs.
 run_analyst_queries() {
-  local command=("$root/benchmarks/time_queries.py" run "$root/benchmarks/analyst-queries.txt"
+  local command=("$root/benchmarks/time_queries.py" run "${QUERY_FILE:-$root/benchmarks/analyst-queries.txt}"
     "${query_urls##*,}" --names "${QUERY_NAMES:-}" --duration "${QUERY_SECONDS:-0.1}")
+  [[ $running_store != nunatak-* ]] || run_on_client "${command[@]}" --duration 0 >>"$work_directory/reports/$running_store-first-pass.txt"
   [[ $running_store != nunatak-* ]] || run_on_client "${command[@]}" >/dev/null
   run_on_client "${command[@]}" >>"$work_directory/reports/$running_store-analyst-queries.txt"
 }

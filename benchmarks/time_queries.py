@@ -3,6 +3,7 @@
 
 import argparse
 import collections
+import ctypes
 import http.client
 import json
 import re
@@ -19,6 +20,8 @@ def read_queries(path):
     """Returns the queries by name, each with the PREFIX lines that it uses."""
     with open(path, encoding="utf-8") as file:
         lines = [line.strip() for line in file if line.strip() and not line.startswith("#")]
+    if path.endswith(".tsv"):  # The output of Sparqloscope's generator.
+        return {row[0].split()[0]: row[1] for row in (line.split("\t", 1) for line in lines)}
     prefixes = [line for line in lines if line.startswith("PREFIX ")]
     queries = dict(line.split(" ", 1) for line in lines if line not in prefixes)
     return {
@@ -27,7 +30,7 @@ def read_queries(path):
     }
 
 
-def send_query(connection, url, text):
+def send_query(connection, url, text, clock_id):
     """Returns the seconds until the last byte of the response, and its body."""
     body = urllib.parse.urlencode({"query": text}).encode()
     request = (
@@ -36,13 +39,13 @@ def send_query(connection, url, text):
         f"Content-Type: application/x-www-form-urlencoded\r\nContent-Length: {len(body)}\r\n\r\n"
     ).encode() + body
     response = http.client.HTTPResponse(connection)
-    start_seconds = time.perf_counter()
+    start_seconds = time.clock_gettime(clock_id)
     connection.sendall(request)
     # A delayed acknowledgement adds 40 ms to some of Virtuoso's responses.
     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_QUICKACK, 1)
     response.begin()
     content = response.read()
-    elapsed_seconds = time.perf_counter() - start_seconds
+    elapsed_seconds = time.clock_gettime(clock_id) - start_seconds
     if response.status != 200:
         raise http.client.HTTPException(f"status-{response.status}")
     return elapsed_seconds, content
@@ -67,27 +70,36 @@ def summarize_result(content):
     return f"{len(rows)}:{zlib.crc32(repr(rows).encode()):08x}"
 
 
-def time_query(url, text, duration_seconds, timeout_seconds):
+def time_query(url, text, duration_seconds, timeout_seconds, clock_id):
     """Returns the median seconds of the repetitions within the duration, and the outcome."""
     samples = []
     try:
         with socket.create_connection((url.hostname, url.port), timeout_seconds) as connection:
-            first_seconds, content = send_query(connection, url, text)
+            arguments = connection, url, text, clock_id
+            first_seconds, content = send_query(*arguments)
             while sum(samples) < duration_seconds and len(samples) < MAX_REPETITION_COUNT:
                 is_slow = first_seconds > timeout_seconds / 4
-                samples.append(first_seconds if is_slow else send_query(connection, url, text)[0])
+                samples.append(first_seconds if is_slow else send_query(*arguments)[0])
     except TimeoutError:
         return timeout_seconds, "failed:timeout"
     except (http.client.HTTPException, ConnectionError) as failure:
         return timeout_seconds, "failed:" + str(failure).replace(" ", "-")
-    return statistics.median(samples), summarize_result(content)
+    return statistics.median(samples or [first_seconds]), summarize_result(content)
+
+
+def get_cpu_clock_id(pid):
+    clock_id = ctypes.c_int()
+    if ctypes.CDLL(None).clock_getcpuclockid(pid, ctypes.byref(clock_id)) != 0:
+        raise ProcessLookupError(f"no process has the pid {pid}")
+    return clock_id.value
 
 
 def run_queries(options):
+    clock_id = get_cpu_clock_id(options.pid) if options.pid else time.CLOCK_MONOTONIC
     url = urllib.parse.urlsplit(options.url)
     for name, text in read_queries(options.queries).items():
         if re.search(options.names, name):
-            seconds, outcome = time_query(url, text, options.duration, options.timeout)
+            seconds, outcome = time_query(url, text, options.duration, options.timeout, clock_id)
             print(f"{name} {1000 * seconds:.3f} {outcome}", flush=True)
 
 
@@ -129,8 +141,9 @@ def main():
     run.add_argument("queries")
     run.add_argument("url")
     run.add_argument("--names", default="", help="a regular expression that selects queries")
-    run.add_argument("--duration", type=float, default=0.2, help="seconds per query")
+    run.add_argument("--duration", type=float, default=0.2, help="seconds per query; 0 runs it once")
     run.add_argument("--timeout", type=float, default=5, help="seconds per request")
+    run.add_argument("--pid", type=int, help="measure this server's CPU time, not elapsed time")
     run.set_defaults(command=run_queries)
     compare = commands.add_parser("compare", help="print both times and the speedup, worst first")
     compare.add_argument("report")
