@@ -65,6 +65,7 @@ An entry describes the code as it was at the time; [docs/](../README.md#document
 - [Computed terms: numbers in IDs, other terms in a table that spills](computed-terms.md)
 - [The text index](text-index.md)
 - [Finding and removing cliffs in analytic queries](analytic-cliffs.md)
+- [Replanning a path search that exceeds its estimate](path-replanning.md)
 - [Joins over data on other nodes](remote-reads.md)
 - [Terms travel with rows](row-terms.md)
 - [Fewer rounds without copies: forwarded lookups, planning and adjacency](forwarded-lookups.md)

@@ -106,9 +106,15 @@ One node, 1.5 million generated quads: three hierarchies and gene annotations in
 
 The third took 22 s on real ontologies. That plan did not appear on the generated graph, so only the estimate is known to be corrected.
 
-Not changed: a walk down from a class with few children and 300,000 descendants is estimated at 15 rows, and beats the walk up from 125 taxa.
-Assuming the square root of the edge count would correct that case, but makes every small subtree look like a large query. It needs a decision at run time.
-`?p IN (...)` is not expanded, since two members can be equal. `isBlank` has no key range, and a distinct count inside `GRAPH ?g` still reads GSPO.
+Then on real ontologies (`convert_ontologies.py`, 5.4 million quads), in elapsed ms on a busy machine. The third query took 1.5 to 4.5 ms there. The closure of
+every class under `GRAPH ?g` (`drugs-any-graph`, 12 s in 0.3.0) had gone with it: 4 ms, and 124 on Fuseki. Paths from the wrong end are in [path-replanning.md](path-replanning.md).
+
+| Change | Query | Before; after |
+|---|---|---|
+| `isIRI`, `isBlank` and `isLiteral` are key ranges, since an ID's tag is its kind. Not for a constant subject or object, whose lookups would lose their read-ahead | `blank-subjects`; `anonymous-superclasses` | 22; 2.6 and 5.3; 1.9 |
+| `?p IN (...)` is expanded like `VALUES`, and both also for comparisons of the object. Two members can be equal, so each branch excludes the earlier ones | `text-in` | 6.9; 8.9, which is noise: here the text index was already used |
+| A scan of named graphs that hold half of the store uses the order that its consumer asks for | `predicates` | 5.4 million rows; one per run |
+| A UNION on remote data requests the first lookups of 16 later branches as forwarded reads. A thread per branch would also cover variable predicates, but would send a message per branch where one star now serves all | Three branches, 9 nodes | One round |
 
 ## A difference that was Jena's
 

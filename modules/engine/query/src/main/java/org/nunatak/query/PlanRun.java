@@ -4,6 +4,7 @@ import com.google.common.math.LongMath;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.DeepStack;
+import org.nunatak.query.SearchReplanner.Alternative;
 import org.nunatak.query.algebra.Repeatability;
 import org.nunatak.query.distributed.PlannedQuery;
 import org.nunatak.query.distributed.StageCoordinator;
@@ -18,14 +19,17 @@ import org.nunatak.query.execution.RowWindow;
 import org.nunatak.query.execution.ServiceCallLog;
 import org.nunatak.query.execution.Worker;
 import org.nunatak.query.planner.Plan;
+import org.nunatak.query.planner.PlanCache;
 import org.nunatak.query.schedule.QueryScheduler;
 import org.nunatak.query.schedule.RunningQuery;
 import org.nunatak.query.table.QueryMemory;
+import org.nunatak.query.table.SlotSet;
 
 /**
  * One run of a plan for a request: first its stages on the cluster, then the rest on this node. A
  * run that started without stages and proves large starts again with them, unless it has returned a
- * row. A run with a SERVICE starts again if {@link ServiceCallLog} requires it.
+ * row. A run with a SERVICE starts again if {@link ServiceCallLog} requires it, and {@link
+ * SearchReplanner} may restart one with another plan.
  */
 final class PlanRun {
   /** A plan with this estimated work, about 0.5 ms, uses several threads from its start. */
@@ -56,16 +60,25 @@ final class PlanRun {
 
   private static final class RestartException extends RuntimeException {
     private static final long serialVersionUID = 1L;
+
+    /** Null if the plan stays the same. */
+    private final transient @Nullable Alternative alternative;
+
+    RestartException(@Nullable Alternative alternative) {
+      this.alternative = alternative;
+    }
   }
 
   private final StageCoordinator coordinator;
   private final QueryScheduler scheduler;
-  private final PlannedQuery planned;
+  private final PlanCache plans;
   private final QueryRequest request;
   private final RunningQuery running;
   private final QueryMemory memory;
   private final ServiceCallLog serviceCallLog;
   private final AtomicReference<State> state = new AtomicReference<>(State.NO_ROW_RETURNED);
+  private PlannedQuery planned;
+  private SlotSet largeSearchSlots = SlotSet.EMPTY;
   private @Nullable Profile profile;
 
   /** The rows that a query with a SERVICE has streamed. They are released with {@code memory}. */
@@ -77,12 +90,14 @@ final class PlanRun {
       StageCoordinator coordinator,
       QueryScheduler scheduler,
       PlannedQuery planned,
+      PlanCache plans,
       QueryRequest request,
       RunningQuery running,
       QueryMemory memory) {
     this.coordinator = coordinator;
     this.scheduler = scheduler;
     this.planned = planned;
+    this.plans = plans;
     this.request = request;
     this.running = running;
     this.memory = memory;
@@ -98,22 +113,40 @@ final class PlanRun {
     if (plan.cost() >= HEAVY_PLAN_NANOS && !planned.query().symbols().hasService()) {
       running.acquireStartPermit();
     }
+    reservePlan(plan);
+    sink.startRows(running);
+    boolean mayAddStages = true;
+    while (true) {
+      try {
+        runOnce(sink, mayAddStages);
+        return;
+      } catch (RestartException restart) {
+        if (restart.alternative == null) {
+          mayAddStages = false;
+        } else {
+          replacePlan(restart.alternative);
+        }
+        state.set(State.NO_ROW_RETURNED);
+        profile = profile == null ? null : new Profile();
+      }
+    }
+  }
+
+  private void reservePlan(Plan plan) {
     if (plan.size().needsReservation()) {
       memory.reserveBytes(plan.size().planBytes());
     }
     if (!plan.size().isOversized()) {
       plan.size().reserveOperators(running, plan.pipeline(), plan.batchRowLimit());
     }
-    sink.startRows(running);
-    for (boolean isFirstRun = true; ; isFirstRun = false) {
-      try {
-        runOnce(sink, isFirstRun);
-        return;
-      } catch (RestartException _) {
-        state.set(State.NO_ROW_RETURNED);
-        profile = profile == null ? null : new Profile();
-      }
-    }
+  }
+
+  private void replacePlan(Alternative alternative) {
+    reservePlan(alternative.plan());
+    largeSearchSlots = alternative.largeSearchSlots();
+    planned =
+        new PlannedQuery(
+            planned.algebra(), planned.query(), alternative.plan(), planned.bindings());
   }
 
   /** Runs the plan and returns its text with the measurements. */
@@ -125,7 +158,7 @@ final class PlanRun {
         .formatPlan(planned.plan(), stagedRun.fragments());
   }
 
-  private void runOnce(ResultSink sink, boolean mayRestart) {
+  private void runOnce(ResultSink sink, boolean mayAddStages) {
     Plan plan = planned.plan();
     Execution execution =
         new Execution(
@@ -149,11 +182,20 @@ final class PlanRun {
       running.markLong();
       stagedRun =
           coordinator.runFragments(planned, stages, request.beginUnobservedRead(), execution);
-    } else if (mayRestart) {
+    } else if (mayAddStages) {
       long localRowCount =
           coordinator.hasCopyHolders() ? COPIED_OVERRUN_ROW_COUNT : LOCAL_OVERRUN_ROW_COUNT;
       execution.setOverrunAction(
           isRemote ? OVERRUN_ROW_COUNT : localRowCount, this::restartIfUseful);
+    }
+    if (stages.fragments().isEmpty() && !planned.query().symbols().hasService()) {
+      execution.setSearchMonitor(
+          new SearchReplanner(
+              plans,
+              planned.bindings(),
+              largeSearchSlots,
+              () -> state.get() == State.NO_ROW_RETURNED,
+              this::restartUnlessStreaming));
     }
     // Coordinating is little work but must react at once, so only the pipeline yields to requests.
     if (plan.size().isOversized()) {
@@ -191,7 +233,7 @@ final class PlanRun {
           new RerunnableResult(execution, width, streamedRows, isRepeatable, consumer)) {
         produceRows(execution, result);
         if (!result.finishRun()) {
-          throw new RestartException();
+          throw new RestartException(null);
         }
       }
     } else {
@@ -222,9 +264,14 @@ final class PlanRun {
   private void restartIfUseful() {
     if (state.get() != State.NO_ROW_RETURNED) {
       coordinator.recordLargeRun(planned.plan());
-    } else if (coordinator.recordOverrun(planned)
-        && state.compareAndSet(State.NO_ROW_RETURNED, State.RESTARTING)) {
-      throw new RestartException();
+    } else if (coordinator.recordOverrun(planned)) {
+      restartUnlessStreaming(null);
+    }
+  }
+
+  private void restartUnlessStreaming(@Nullable Alternative alternative) {
+    if (state.compareAndSet(State.NO_ROW_RETURNED, State.RESTARTING)) {
+      throw new RestartException(alternative);
     }
   }
 }

@@ -43,6 +43,7 @@ import org.nunatak.query.schedule.RunningQuery;
 import org.nunatak.query.table.ArrayPool;
 import org.nunatak.query.table.MemoryLimits;
 import org.nunatak.query.table.QueryMemory;
+import org.nunatak.query.table.SlotSet;
 import org.nunatak.query.text.TextSearch;
 import org.nunatak.replica.LocalRead;
 import org.nunatak.runtime.Deadline;
@@ -161,7 +162,8 @@ public final class QueryEngine implements AutoCloseable {
     try (RunningQuery running = admitQuery(request);
         QueryMemory memory = createMemory(running.getDeadline())) {
       PlannedQuery planned = planQuery(query, request);
-      new PlanRun(coordinator, scheduler, planned, request, running, memory).runPlan(sink);
+      new PlanRun(coordinator, scheduler, planned, query.getPlans(), request, running, memory)
+          .runPlan(sink);
       if (request.readRecorder() != null) {
         request.readRecorder().finishQuery(query.getQuery(), planned.bindings());
       }
@@ -183,7 +185,7 @@ public final class QueryEngine implements AutoCloseable {
       long planningNanos = running.getElapsedNanos();
       long[] rowCount = {0};
       String steps =
-          new PlanRun(coordinator, scheduler, planned, request, running, memory)
+          new PlanRun(coordinator, scheduler, planned, query.getPlans(), request, running, memory)
               .analyzePlan((_, count) -> {
                 rowCount[0] += count;
                 return true;
@@ -278,7 +280,7 @@ public final class QueryEngine implements AutoCloseable {
     return new PlannedQuery(
         query.getAlgebra(),
         query.getQuery(),
-        query.getPlans().getPlan(bindings, isLocal),
+        query.getPlans().getPlan(bindings, isLocal, SlotSet.EMPTY),
         bindings);
   }
 

@@ -265,9 +265,17 @@ final class TestCluster implements AutoCloseable {
   }
 
   String explainQuery(String text) {
+    return formatPlan(text, false);
+  }
+
+  String analyzeQuery(String text) {
+    return formatPlan(text, true);
+  }
+
+  private String formatPlan(String text, boolean analyze) {
     SparqlService service = getService();
     RequestOptions options = createOptions();
-    return service.explainQuery(service.parseQuery(PREFIXES + text, options), options, false);
+    return service.explainQuery(service.parseQuery(PREFIXES + text, options), options, analyze);
   }
 
   RowSetRewindable selectRows(String text, RequestOptions options) {

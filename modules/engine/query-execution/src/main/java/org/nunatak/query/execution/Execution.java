@@ -28,6 +28,7 @@ public final class Execution {
   private final TaskPool taskPool;
   private PlanPart planPart = PlanPart.WHOLE_PLAN;
   private final AtomicReference<@Nullable Runnable> overrunAction = new AtomicReference<>();
+  private SearchMonitor searchMonitor = SearchMonitor.NONE;
   private long overrunRowCount = Long.MAX_VALUE;
   private volatile boolean isParallel;
   private boolean isSingleThreaded;
@@ -104,6 +105,15 @@ public final class Execution {
   public void setOverrunAction(long rowCount, Runnable action) {
     overrunRowCount = rowCount;
     overrunAction.set(action);
+  }
+
+  public SearchMonitor getSearchMonitor() {
+    return searchMonitor;
+  }
+
+  /** The execution must not have started. */
+  public void setSearchMonitor(SearchMonitor monitor) {
+    searchMonitor = monitor;
   }
 
   /** Lets the query use several threads from the start, because it is expected to be long. */

@@ -14,6 +14,8 @@ import org.nunatak.query.execution.Operator;
 import org.nunatak.query.execution.PairWriter;
 import org.nunatak.query.execution.Pipeline;
 import org.nunatak.query.execution.PipelineDriver;
+import org.nunatak.query.execution.SearchMonitor;
+import org.nunatak.query.execution.SearchMonitor.PlannedSearch;
 import org.nunatak.query.execution.Step;
 import org.nunatak.query.table.Batch;
 import org.nunatak.query.table.RowStore;
@@ -27,6 +29,7 @@ public final class ClosureStep extends Step {
   private final Pipeline backwardEdges;
   private final @Nullable Pipeline startNodes;
   private final boolean prefersForward;
+  private final @Nullable PlannedSearch plannedSearch;
 
   /** {@code startNodes} binds the start in rows that bind neither end, if there can be any. */
   public ClosureStep(
@@ -34,12 +37,19 @@ public final class ClosureStep extends Step {
       Pipeline forwardEdges,
       Pipeline backwardEdges,
       @Nullable Pipeline startNodes,
-      boolean prefersForward) {
+      boolean prefersForward,
+      @Nullable PlannedSearch plannedSearch) {
+    this.plannedSearch = plannedSearch;
     this.closure = closure;
     this.forwardEdges = forwardEdges;
     this.backwardEdges = backwardEdges;
     this.startNodes = startNodes;
     this.prefersForward = prefersForward;
+  }
+
+  /** Returns null if the input is expected to bind both ends, or the path has at most one edge. */
+  public @Nullable PlannedSearch getPlannedSearch() {
+    return plannedSearch;
   }
 
   boolean allowsRepetition() {
@@ -127,10 +137,11 @@ public final class ClosureStep extends Step {
       Batch targets = driver.getExecution().createBatch();
       long[][] columns = new long[2][];
       int writtenCount = 0;
+      boolean withholdsRows = false;
       while (writtenCount < reached.getRowCount() || !search.isExhausted()) {
         int count = Math.min(Batch.MAX_ROW_COUNT, reached.getRowCount() - writtenCount);
-        if (count < writer.getFlushRowCount() && !search.isExhausted()) {
-          search.expandFrontier();
+        if ((withholdsRows || count < writer.getFlushRowCount()) && !search.isExhausted()) {
+          withholdsRows = expandSearch(search);
           continue;
         }
         reached.readRows(writtenCount, count, columns);
@@ -147,6 +158,18 @@ public final class ClosureStep extends Step {
         }
       }
       return writer.flushRows();
+    }
+
+    /** Returns the result of {@link SearchMonitor#recordEdges}. */
+    private boolean expandSearch(FrontierSearch search) {
+      long previousWork = search.getWork();
+      search.expandFrontier();
+      return plannedSearch != null
+          && !search.isExhausted()
+          && driver
+              .getExecution()
+              .getSearchMonitor()
+              .recordEdges(plannedSearch, search.getWork() - previousWork);
     }
 
     private boolean testPairs(Batch batch) {

@@ -1,11 +1,14 @@
 package org.nunatak.query.planner;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.query.algebra.Costs;
 import org.nunatak.query.algebra.Operands;
 import org.nunatak.query.algebra.Pattern;
 import org.nunatak.query.algebra.PatternTest;
 import org.nunatak.query.algebra.Patterns;
+import org.nunatak.query.execution.SearchMonitor.PlannedSearch;
 import org.nunatak.query.operator.ClosureStep;
 import org.nunatak.query.operator.NestedStep.Kind;
 import org.nunatak.query.table.Batch;
@@ -53,11 +56,12 @@ final class ClosurePlanner {
     double backwardCost = estimateCost(input, closure.end(), backward);
     boolean isForward = forwardCost <= backwardCost;
     Search search = isForward ? forward : backward;
-    double rowCount =
-        input.rowCount()
-            * (Math.max(forwardCost, backwardCost) < Double.POSITIVE_INFINITY
-                ? CONNECTED_SHARE
-                : search.reach);
+    boolean hasBothEnds = Math.max(forwardCost, backwardCost) < Double.POSITIVE_INFINITY;
+    double rowCount = input.rowCount() * (hasBothEnds ? CONNECTED_SHARE : search.reach);
+    PlannedSearch plannedSearch =
+        hasBothEnds || !closure.allowsRepetition()
+            ? null
+            : new PlannedSearch(isForward ? closure.fromSlot() : closure.toSlot(), rowCount);
     @Nullable Origin[] origins = new Origin[input.origins().length];
     int targetSlot = isForward ? closure.end() : closure.start();
     Origin origin = search.edges.origins()[isForward ? closure.toSlot() : closure.fromSlot()];
@@ -75,7 +79,8 @@ final class ClosurePlanner {
                         forward.edges.buildPipeline(),
                         backward.edges.buildPipeline(),
                         fallback == null ? null : fallback.buildPipeline(),
-                        isForward),
+                        isForward,
+                        plannedSearch),
                 rowCount,
                 Math.min(forwardCost, backwardCost) + rowCount * Costs.OUTPUT_ROW)
             .bindSlots(closure.scope());
@@ -100,11 +105,25 @@ final class ClosurePlanner {
     double reachPerEdge =
         closure.allowsRepetition() ? Math.clamp(REACH_FACTOR * fanout, 1, MAX_REACH_PER_EDGE) : 1;
     double reach = firstFanout * reachPerEdge + (closure.allowsZeroLength() ? 1 : 0);
+    if (closure.allowsRepetition() && planner.getCosts().isLargeSearch(sourceSlot)) {
+      reach = Math.max(reach, estimateEdgeCount());
+    }
     double nodeCost =
         Math.min(
             edges.cost() / start.rowCount(),
             Costs.SEEK + (Costs.SCAN_ROW + Costs.OUTPUT_ROW) * fanout);
     return new Search(edges, reach, (1 + reach) * (nodeCost + Costs.HASH_BUILD));
+  }
+
+  /**
+   * Returns the statements that the path can follow, which bound the nodes that a search reaches.
+   */
+  private double estimateEdgeCount() {
+    List<Pattern.Quad> quads = new ArrayList<>();
+    Patterns.visitQuads(closure.edge(), quads::add);
+    return quads.stream()
+        .mapToDouble(quad -> (double) planner.getCosts().getEstimate(quad).rowCount())
+        .sum();
   }
 
   /** A search from a constant runs once per batch, and one from a variable once per row. */

@@ -83,6 +83,11 @@ final class CostModel {
     return requireNonNull(estimates.get(quad));
   }
 
+  /** See {@link Measurements#isLargeSearch}. */
+  boolean isLargeSearch(int sourceSlot) {
+    return measurements.isLargeSearch(sourceSlot);
+  }
+
   double estimateGraphCount() {
     return measurements.getGraphCount();
   }

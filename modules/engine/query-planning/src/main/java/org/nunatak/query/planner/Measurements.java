@@ -6,6 +6,7 @@ import java.util.function.ToDoubleBiFunction;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.query.access.StatementSource;
+import org.nunatak.query.table.SlotSet;
 
 /** Records the statistics that one planning run requests, or replays those of an earlier run. */
 final class Measurements {
@@ -16,13 +17,16 @@ final class Measurements {
   /** The measurements that a guess has replaced, or null if the run waits for each. */
   private final @Nullable List<Consumer<StatementSource>> deferred;
 
+  private final SlotSet largeSearchSlots;
   private int nextIndex;
 
   private Measurements(
       Statistics statistics,
       @Nullable StatementSource source,
       List<Double> values,
-      @Nullable List<Consumer<StatementSource>> deferred) {
+      @Nullable List<Consumer<StatementSource>> deferred,
+      SlotSet largeSearchSlots) {
+    this.largeSearchSlots = largeSearchSlots;
     this.statistics = statistics;
     this.source = source;
     this.values = values;
@@ -37,12 +41,13 @@ final class Measurements {
       Statistics statistics,
       StatementSource source,
       List<Double> values,
-      @Nullable List<Consumer<StatementSource>> deferred) {
-    return new Measurements(statistics, source, values, deferred);
+      @Nullable List<Consumer<StatementSource>> deferred,
+      SlotSet largeSearchSlots) {
+    return new Measurements(statistics, source, values, deferred, largeSearchSlots);
   }
 
   static Measurements replayValues(Statistics statistics, List<Double> values) {
-    return new Measurements(statistics, null, values, null);
+    return new Measurements(statistics, null, values, null, SlotSet.EMPTY);
   }
 
   double getValue(ToDoubleBiFunction<Statistics, StatementSource> measurement) {
@@ -50,6 +55,11 @@ final class Measurements {
       values.add(measurement.applyAsDouble(statistics, source));
     }
     return values.get(nextIndex++);
+  }
+
+  /** Returns whether the path search from {@code sourceSlot} has exceeded its estimate in a run. */
+  boolean isLargeSearch(int sourceSlot) {
+    return getValue((_, _) -> largeSearchSlots.contains(sourceSlot) ? 1 : 0) != 0;
   }
 
   /** Returns the number of named graphs. A guess is high, so that no plan visits each of many. */

@@ -20,6 +20,7 @@ import org.nunatak.query.algebra.Pattern;
 import org.nunatak.query.algebra.Patterns;
 import org.nunatak.query.execution.Bindings;
 import org.nunatak.query.execution.Execution;
+import org.nunatak.query.table.SlotSet;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.memory.DerivedValues;
 import org.nunatak.runtime.memory.MemoryAccount;
@@ -90,12 +91,19 @@ public final class PlanCache {
    * Returns the plan for {@code bindings}.
    *
    * @param isLocal whether the plan is for a node that serves all statements
+   * @param largeSearchSlots the source slots of the path searches that have exceeded their
+   *     estimates
    */
-  public Plan getPlan(Bindings bindings, boolean isLocal) {
+  public Plan getPlan(Bindings bindings, boolean isLocal, SlotSet largeSearchSlots) {
     long now = System.nanoTime();
     QuadEstimate[] estimates = estimator.estimateQuads(bindings, now);
     LongArrayList key = new LongArrayList(estimates.length + 3);
     key.add(isLocal ? 1 : 0);
+    int[] searchSlots = largeSearchSlots.toArray();
+    key.add(searchSlots.length);
+    for (int slot : searchSlots) {
+      key.add(slot);
+    }
     for (int i = 0; i < estimates.length; i++) {
       long rowCount = estimates[i].rowCount();
       key.add(rowCount == 0 ? -1 : (Long.SIZE - Long.numberOfLeadingZeros(rowCount >> 1) + 1) / 2);
@@ -120,7 +128,11 @@ public final class PlanCache {
               && patternCount <= MAX_ORDINARY_PATTERN_COUNT;
       Measurements measurements =
           Measurements.recordValues(
-              statistics, bindings.source(), inputs.measurements(), mayGuess ? deferred : null);
+              statistics,
+              bindings.source(),
+              inputs.measurements(),
+              mayGuess ? deferred : null,
+              largeSearchSlots);
       Plan plan;
       try (MemoryAccount memory = deadline.getMemory().openChild("its plan", heapByteLimit)) {
         plan = createPlan(inputs, measurements, deadline, memory::reserveBytes);
