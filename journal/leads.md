@@ -121,5 +121,5 @@ Most suspected crashes and hangs of the first tests are untried. The testers of 
 The independent tests of 0.4.0's mechanisms, and their authors, left these:
 
 - The check of term IDs from a peer with lost commits does not cover the results of stages.
-- By the code, a crash can leave a lexicon checkpoint durable before the write-ahead log that it follows. If the cluster then loses those commits, nothing detects their terms.
+- A lexicon checkpoint [now waits](bugs/new-lexicon-ahead-of-log.md) for the write-ahead log. By the code, terms still escape the history check if a crash interrupts the checkpoint, that log is then damaged, and the cluster loses those commits.
 - Nobody but their author has aimed faults at undo, patches and forwarded lookups.

@@ -253,3 +253,4 @@ One file per bug. Those that are still open, wholly or in part, are in the [know
 ## Found during the work on 0.4.0
 
 - [The web page changed literals, repeated updates and cancelled other users' queries](new-web-page-changes-data.md)
+- [A power loss kept terms of entries that it discarded](new-lexicon-ahead-of-log.md)

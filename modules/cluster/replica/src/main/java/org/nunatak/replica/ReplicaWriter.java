@@ -63,6 +63,7 @@ final class ReplicaWriter {
   private final List<CompletableFuture<Void>> checkpointRequests = new ArrayList<>();
   private Runnable progressListener = () -> {};
   private volatile Progress progress;
+  private CompletableFuture<Void> lastDeliverySync = CompletableFuture.completedFuture(null);
   private long loggedPosition;
   private long resumePosition;
   private long lastWriteNanos;
@@ -162,10 +163,8 @@ final class ReplicaWriter {
   }
 
   void tick() {
-    AppliedState state = applier.getState();
-    if (state.position() > loggedPosition
-        && loop.getNanoTime() - lastWriteNanos > POSITION_SAVE_INTERVAL.toNanos()) {
-      writeDelivery(new LogFetch.Batch(List.of(), state.position(), state.hash(), false), () -> {});
+    if (loop.getNanoTime() - lastWriteNanos > POSITION_SAVE_INTERVAL.toNanos()) {
+      writePosition();
     }
     if (loop.getNanoTime() - lastFlushNanos >= VOTER_FLUSH_INTERVAL.toNanos() || isFull()) {
       lastFlushNanos = loop.getNanoTime();
@@ -209,9 +208,18 @@ final class ReplicaWriter {
     environment.getCommitTimer().recordPhase(phase, loop.getNanoTime() - startNanos);
   }
 
+  /** Appends the applied position, if only empty deliveries have led to it. */
+  private void writePosition() {
+    AppliedState state = applier.getState();
+    if (state.position() > loggedPosition) {
+      writeDelivery(new LogFetch.Batch(List.of(), state.position(), state.hash(), false), () -> {});
+    }
+  }
+
   private CompletableFuture<Void> writeDelivery(LogFetch.Advance advance, Runnable onSynced) {
     CompletableFuture<Void> synced =
         storage.wal.append(new WalRecord.Delivery(loggedPosition, advance));
+    lastDeliverySync = synced;
     loggedPosition = advance.position();
     lastWriteNanos = loop.getNanoTime();
     Futures.onCompletion(
@@ -253,13 +261,15 @@ final class ReplicaWriter {
     List<CompletableFuture<Void>> requests = List.copyOf(checkpointRequests);
     checkpointRequests.clear();
     SpanSet savedSpans = applier.getState().coverage().stored();
+    writePosition();
     ReplicaCheckpoint checkpoint = applier.createCheckpoint(storage.wal.roll());
     // The manifest is encoded on the heap, so the new file of the log repeats the staged terms.
     List<CompletableFuture<Void>> prerequisites = new ArrayList<>();
     for (ReplicaMethods.StagedTerms terms : applier.getStagedBatches().listStagedTerms()) {
       prerequisites.add(writeStagedTerms(terms));
     }
-    prerequisites.add(storage.lexicon.checkpoint());
+    // The lexicon has its own manifest, and the history check covers only the recovered position.
+    prerequisites.add(storage.lexicon.checkpoint(lastDeliverySync));
     Futures.onCompletion(
         storage.store.checkpoint(
             SavedCheckpoint.of(checkpoint, storage.lexicon, applier.getState().lineage()).encode(),

@@ -65,7 +65,12 @@ public interface Lexicon extends VerifiableFiles, AutoCloseable {
    * Makes all earlier calls durable. After a crash, each shard holds a prefix of its sequence that
    * includes the last completed checkpoint. Checkpoints may overlap, and complete in order.
    */
-  CompletableFuture<Void> checkpoint();
+  default CompletableFuture<Void> checkpoint() {
+    return checkpoint(CompletableFuture.completedFuture(null));
+  }
+
+  /** Like the other form, but writes nothing before {@code prerequisite} has succeeded. */
+  CompletableFuture<Void> checkpoint(CompletableFuture<Void> prerequisite);
 
   /** Returns whether a checkpoint would release a significant amount of memory. */
   boolean needsCheckpoint();

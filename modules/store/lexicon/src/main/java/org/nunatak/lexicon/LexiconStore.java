@@ -37,7 +37,6 @@ public final class LexiconStore implements Lexicon {
   private final MemoryRunPool runPool;
   private final SegmentSet segments;
   private final LexiconVerifier verifier;
-  private final Executor flushExecutor;
   private final Executor mergeExecutor;
 
   /** Held for reading by a running flush or merge, so that {@link #close} can await it. */
@@ -51,6 +50,7 @@ public final class LexiconStore implements Lexicon {
   private final @Nullable MemoryRun[] activeRuns = new MemoryRun[TermIds.SHARD_COUNT];
   private UnflushedChanges unflushedChanges = new UnflushedChanges();
   private long unflushedByteCount;
+  private CompletableFuture<Void> lastCheckpoint = CompletableFuture.completedFuture(null);
 
   private LexiconStore(Environment environment, Disk directory, long memoryByteLimit) {
     this.environment = environment;
@@ -60,7 +60,6 @@ public final class LexiconStore implements Lexicon {
     Executor executor = environment.getBackgroundExecutor();
     segments = new SegmentSet(directory, executor, shards, memoryByteLimit / 4);
     verifier = new LexiconVerifier(directory, segments);
-    flushExecutor = MoreExecutors.newSequentialExecutor(executor);
     mergeExecutor = MoreExecutors.newSequentialExecutor(executor);
   }
 
@@ -168,26 +167,27 @@ public final class LexiconStore implements Lexicon {
   }
 
   @Override
-  public CompletableFuture<Void> checkpoint() {
+  public CompletableFuture<Void> checkpoint(CompletableFuture<Void> prerequisite) {
     UnflushedChanges changes = unflushedChanges;
     long byteCount = unflushedByteCount;
     unflushedChanges = new UnflushedChanges();
     unflushedByteCount = 0;
     Arrays.fill(activeRuns, null);
     frozenByteCount.addAndGet(byteCount);
-    CompletableFuture<Void> result = new CompletableFuture<>();
-    flushExecutor.execute(() -> {
-      if (runTask(() -> segments.flushChanges(changes))) {
-        frozenByteCount.addAndGet(-byteCount);
-        shards.releaseAfterReaders(() -> runPool.retireRuns(changes.memoryRunsByShard));
-        mergeExecutor.execute(() -> runTask(this::mergeSegments));
-        result.complete(null);
-      } else {
-        result.completeExceptionally(
-            new StoreException(StoreException.Code.CANCELLED, "the lexicon is closed"));
-      }
-    });
-    return result;
+    lastCheckpoint =
+        CompletableFuture.allOf(lastCheckpoint, prerequisite)
+            .thenRunAsync(
+                () -> {
+                  if (!runTask(() -> segments.flushChanges(changes))) {
+                    throw new StoreException(
+                        StoreException.Code.CANCELLED, "the lexicon is closed");
+                  }
+                  frozenByteCount.addAndGet(-byteCount);
+                  shards.releaseAfterReaders(() -> runPool.retireRuns(changes.memoryRunsByShard));
+                  mergeExecutor.execute(() -> runTask(this::mergeSegments));
+                },
+                environment.getBackgroundExecutor());
+    return lastCheckpoint;
   }
 
   private void mergeSegments() {
