@@ -68,8 +68,22 @@ Now the reference names the ranges whose replicas have all confirmed, and only t
 The leader sends at most 32 MiB/s of large entries, copies included: 3 MiB/s of terms on 48 nodes. It refuses a batch that
 would wait over half a second, and its loader starts over, by which time a false suspicion has ended. Replicas remember discards.
 
-Staging on a majority was not built. A replica that misses a batch must copy its shards, and if each of three replicas
-missed a different batch, none could serve the others.
+## Staging on a majority
+
+With a zone down, every range lacks a replica, so all terms took the log: a quarter of what 600,000 statements/s need. A load of 25 million on 24 machines did not finish in 115 s.
+
+We had rejected staging on a majority. A replica that misses a batch gets a gap and discards later batches, so if each of three missed a different one, the last would be nowhere.
+
+| Option | Verdict |
+|---|---|
+| A higher rate through the log | The leader of 48 nodes would send about 110 MB/s beside its heartbeats |
+| Keep later batches until the gap closes | Unbounded memory, and a second way to fill a gap |
+| The leader counts only replicas that have missed nothing | Chosen. It orders every reference, so it knows who was left out |
+
+`StagingQuorums` keeps the last position that each node has missed, and counts it again once it reports that position without a gap. A new leader assumes that every node has missed its first position.
+The rule also applies if all voters have staged the batch; before, voters with gaps counted. The price is that a brief suspicion now costs a small copy.
+
+In `LexiconFaultTest`, 8,000 terms with one of three nodes down added 375 KB to the log, and now add under 8 KB. The rate was not measured again on real machines.
 
 ## A second seal with fewer segments
 

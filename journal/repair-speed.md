@@ -37,8 +37,7 @@ More sources would need overlapping groups, at the price of more calls for every
 When a zone of 24 machines died, every survivor sent and received, at 45 MB/s, and commits fell behind. The guarantee is therefore divided by the number of suspected nodes, up to three,
 which leaves about 16 MB/s each way. That was not measured again. The 150 plans of that repair were no oscillation: a node is assigned three ranges ahead, so each finished copy causes a plan.
 
-A load sends the terms of a shard through the log while the shard lacks a replica, at 32 MiB/s divided by the log's receivers. Without a zone that is a quarter of what a load of 600,000 statements/s needs,
-so the lexicon is now repaired first.
+The lexicon is repaired first, because only one of its copies runs at a time.
 
 ## Groups at other sizes
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.commit.Transaction;
@@ -14,6 +15,8 @@ import org.nunatak.protocol.Placeholders;
 import org.nunatak.protocol.Span;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.Empty;
+import org.nunatak.replica.ReplicaMethods;
+import org.nunatak.runtime.StoreException;
 import org.nunatak.simulatedruntime.Simulation;
 import org.nunatak.storage.key.Key;
 import org.nunatak.term.TermBatch;
@@ -39,10 +42,18 @@ final class TermPredictionTest {
   }
 
   @Test
-  void theTermsOfAFailedReplicaEnterTheLogAtALimitedRate() {
+  void termsThatCannotBeStagedEnterTheLogAtALimitedRate() {
     CommitTraffic traffic = new CommitTraffic(1, 9);
     Simulation simulation = traffic.getContext().simulation();
-    traffic.findRelay().getMachine().crash();
+    traffic
+        .findRelay()
+        .getSession()
+        .getTransport()
+        .setResponseDelay(
+            ReplicaMethods.STAGE_TERMS.name(),
+            () ->
+                CompletableFuture.failedFuture(
+                    new StoreException(StoreException.Code.UNAVAILABLE, "refused")));
     simulation.runFor(Duration.ofSeconds(1));
     long startNanos = simulation.getNanoTime();
 

@@ -2,6 +2,8 @@ package org.nunatak.gateway.dictionary;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.time.Duration;
@@ -42,10 +44,10 @@ import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermIds;
 
 /**
- * Orders batches of new terms. A small batch travels in the log. A large one is staged on all
- * replicas of its shards, and only a reference is logged; the terms of a range with a replica that
- * does not confirm travel in the log too, at a rate that the leader limits, so no replica ever
- * depends on a peer for them.
+ * Orders batches of new terms. A small batch travels in the log. A large one is staged on the
+ * replicas of its shards, and only a reference is logged. Suspected and slow replicas are left out
+ * while a majority remains, and copy the terms later. Terms whose staging keeps failing travel in
+ * the log too, at a rate that the leader limits.
  */
 final class TermMinter {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
@@ -163,6 +165,7 @@ final class TermMinter {
     private final int attemptsLeft;
     private final Map<Range, IntArrayList> indexesByRange;
     private final Map<Long, List<Range>> rangesByNode = new TreeMap<>();
+    private final ListMultimap<Range, Long> nodeIdsByRange = ArrayListMultimap.create();
     private final Set<Long> confirmedNodeIds = ConcurrentHashMap.newKeySet();
 
     Staging(NewTerms terms, SearchStarts starts, int attemptsLeft) {
@@ -176,14 +179,17 @@ final class TermMinter {
       List<Range> stagedRanges = new ArrayList<>();
       List<Range> loggedRanges = new ArrayList<>();
       for (Range range : indexesByRange.keySet()) {
-        if (range.getReplicas().stream().anyMatch(context.peers()::isSkippedInStaging)) {
+        List<Long> nodeIds =
+            range.getReplicas().stream()
+                .filter(nodeId -> !context.peers().isSkippedInStaging(nodeId))
+                .toList();
+        if (!range.hasMajority(nodeIds::contains)) {
           loggedRanges.add(range);
         } else {
           stagedRanges.add(range);
-          range
-              .getReplicas()
-              .forEach(nodeId ->
-                  rangesByNode.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(range));
+          nodeIdsByRange.putAll(range, nodeIds);
+          nodeIds.forEach(
+              nodeId -> rangesByNode.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(range));
         }
       }
 
@@ -244,7 +250,7 @@ final class TermMinter {
               terms,
               listIndexes(ranges),
               ranges.stream()
-                  .map(range -> new LogRecord.StagedSpan(range.span(), range.getReplicas()))
+                  .map(range -> new LogRecord.StagedSpan(range.span(), nodeIdsByRange.get(range)))
                   .toList());
       return context
           .leader()
@@ -281,7 +287,7 @@ final class TermMinter {
     }
 
     private boolean isConfirmed(Range range) {
-      return confirmedNodeIds.containsAll(range.getReplicas());
+      return confirmedNodeIds.containsAll(nodeIdsByRange.get(range));
     }
 
     private IntArrayList listIndexes(List<Range> ranges) {

@@ -40,6 +40,7 @@ public final class TermAdmission {
   private final EventLoop loop;
   private final LogAppender appender;
   private final WriteGuard guard;
+  private final StagingQuorums stagingQuorums;
   private final TermIdPredictor predictor;
   private final WorkAccount bulkAccount;
   private final FutureSequence bulkInterns = new FutureSequence();
@@ -47,10 +48,15 @@ public final class TermAdmission {
   private @Nullable StoreException closeFailure;
 
   TermAdmission(
-      EventLoop loop, LogAppender appender, WriteGuard guard, BackgroundScheduler scheduler) {
+      EventLoop loop,
+      LogAppender appender,
+      WriteGuard guard,
+      StagingQuorums stagingQuorums,
+      BackgroundScheduler scheduler) {
     this.loop = loop;
     this.appender = appender;
     this.guard = guard;
+    this.stagingQuorums = stagingQuorums;
     bulkAccount = scheduler.getAccount(WorkClass.LOGGED_TERMS);
     bulkAccount.setMaxByteRate(MAX_SENT_BYTES_PER_SECOND);
     predictor = new TermIdPredictor(appender.getLastPosition());
@@ -147,6 +153,7 @@ public final class TermAdmission {
       appender.append(new LogRecord.SkipStagedTerms(reference.id(), matches.toLongArray()));
     }
     long position = appender.append(reference);
+    stagingQuorums.addReference(staged.spans(), position);
     predictor.addStagedBatch(staged, matches, position);
     return appender
         .waitForCommit(position)

@@ -23,6 +23,7 @@ public final class WriteAdmission {
   private final ReservationTable reservations;
   private final CommitValidator validator;
   private final WriteGuard guard;
+  private final StagingQuorums stagingQuorums;
   private final TermAdmission terms;
 
   public WriteAdmission(LeaderContext context, AcknowledgementTracker acknowledgements) {
@@ -31,7 +32,10 @@ public final class WriteAdmission {
     reservations = new ReservationTable(context.loop());
     validator = new CommitValidator(context, reservations);
     guard = new WriteGuard(context, acknowledgements);
-    terms = new TermAdmission(context.loop(), context.appender(), guard, context.scheduler());
+    stagingQuorums = new StagingQuorums(context);
+    terms =
+        new TermAdmission(
+            context.loop(), context.appender(), guard, stagingQuorums, context.scheduler());
   }
 
   public TermAdmission getTerms() {
@@ -131,7 +135,7 @@ public final class WriteAdmission {
     if (submission.condition() instanceof Submission.StagedOn staged) {
       // Replicas discard staged terms that are older than the watermark.
       return submission.validatedPosition() >= context.getState().getWatermark()
-              && staged.spans().stream().allMatch(this::isStagedOnAllVoters)
+              && staged.spans().stream().allMatch(stagingQuorums::hasQuorum)
           ? terms.admitStagedTerms((LogRecord.InternStaged) record, staged)
           : validator.requireValidation(submission, false);
     }
@@ -153,11 +157,6 @@ public final class WriteAdmission {
         awaitOutcome(record, createResult(record, submission.binding(), position));
     reservations.endReservation(submission.reservationId());
     return outcome;
-  }
-
-  private boolean isStagedOnAllVoters(LogRecord.StagedSpan staged) {
-    return context.getState().getRangeMap().findRanges(staged.span()).stream()
-        .allMatch(range -> staged.nodeIds().containsAll(range.voters()));
   }
 
   private void checkPublishable(LogRecord.Publish publish) {
