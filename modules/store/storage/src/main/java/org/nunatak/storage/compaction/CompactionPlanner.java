@@ -32,7 +32,10 @@ final class CompactionPlanner {
   private static final double OPTIONAL_OVERHEAD = 1.0 / 8;
 
   /** The optional overhead of a partition that has no version above the watermark. */
-  private static final double OPTIONAL_IDLE_OVERHEAD = 1.0 / 256;
+  private static final double IDLE_PARTITION_OVERHEAD = 1.0 / 32;
+
+  /** The same while the whole store gets no writes. See journal/growth.md. */
+  private static final double IDLE_STORE_OVERHEAD = 1.0 / 256;
 
   /** A minor compaction includes the next slice up to this multiple of the rows chosen so far. */
   private static final int SIZE_RATIO = 2;
@@ -41,6 +44,7 @@ final class CompactionPlanner {
 
   private final SegmentIndex index;
   private final List<Partition> partitions;
+  private final boolean isStoreIdle;
   private final int segmentRowCount;
   private final Retention retention;
   private final long flushedTimestamp;
@@ -48,8 +52,13 @@ final class CompactionPlanner {
 
   /** The last two arguments are those of {@link VersionRewriter}. */
   CompactionPlanner(
-      SegmentIndex index, int segmentRowCount, Retention retention, long flushedTimestamp) {
+      SegmentIndex index,
+      boolean isStoreIdle,
+      int segmentRowCount,
+      Retention retention,
+      long flushedTimestamp) {
     this.index = index;
+    this.isStoreIdle = isStoreIdle;
     this.segmentRowCount = segmentRowCount;
     this.retention = retention;
     this.flushedTimestamp = flushedTimestamp;
@@ -142,11 +151,11 @@ final class CompactionPlanner {
   private boolean hasIdleOverhead(List<Slice> slices, double overhead) {
     Slice largest = slices.getLast();
     return slices.stream().allMatch(slice -> slice.getMaxTimestamp() <= retention.watermark())
-        && (overhead >= OPTIONAL_IDLE_OVERHEAD
+        && (overhead >= (isStoreIdle ? IDLE_STORE_OVERHEAD : IDLE_PARTITION_OVERHEAD)
             || (largest.getMinTimestamp() < largest.getMaxTimestamp()
                 && retention.raiseTimestamp(largest.getMinTimestamp())
                     == retention.raiseTimestamp(largest.getMaxTimestamp()))
-            || slices.stream().anyMatch(this::hasGarbage));
+            || (isStoreIdle && slices.stream().anyMatch(this::hasGarbage)));
   }
 
   private boolean hasGarbage(Slice slice) {

@@ -118,12 +118,20 @@ public final class Compactor {
               .filter(task ->
                   damagedNames.isEmpty() || task.getIndex().findIntervals(damagedNames).isEmpty())
               .toList();
+      boolean isStoreIdle = isStoreIdle();
+      if (!isStoreIdle) {
+        requestCompactionAfter(IDLE_DELAY.minusNanos(eventLoop.getNanoTime() - lastWriteNanos));
+      }
       StateManager.Task bestTask = null;
       CompactionJob bestJob = null;
       for (StateManager.Task task : intactTasks) {
         CompactionJob job =
             new CompactionPlanner(
-                    task.getIndex(), segmentRowCount, task.retention, task.flushedTimestamp)
+                    task.getIndex(),
+                    isStoreIdle,
+                    segmentRowCount,
+                    task.retention,
+                    task.flushedTimestamp)
                 .planJob();
         if (job != null && (bestJob == null || job.priority() > bestJob.priority())) {
           bestTask = task;
