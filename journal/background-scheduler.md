@@ -30,4 +30,4 @@ On separate machines commits take over 20 ms even without background work, so th
 and the targets, and only that of row terms was halved, after a fill took 5 cores of 24 machines. No run has compared latencies with and without the scheduler.
 
 A node sees only the latency of its own clients. One without clients sets no limit, even while it answers the reads of others. The sources of read copies and of row terms are not charged,
-nor are flushes, lexicon merges, or the replicas' merge of a load.
+nor are flushes or lexicon merges. A lexicon merge is one task of up to 2 GiB, so pacing it needs a writer that can resume.

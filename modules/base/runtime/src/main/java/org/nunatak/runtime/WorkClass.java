@@ -23,6 +23,9 @@ public enum WorkClass {
   /** Bulk loads and restores, which set their guaranteed rate, and catch up after a stall. */
   LOAD(0.75, 4, Duration.ofSeconds(1)),
 
+  /** The replicas' merges of staged segments, for which a load's publication waits. */
+  LOAD_MERGE(0.5, 4, Duration.ofSeconds(2)),
+
   /** Large batches of terms that the leader sends through the log. */
   LOGGED_TERMS(0.5, 1),
 

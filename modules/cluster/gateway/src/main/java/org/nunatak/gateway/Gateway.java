@@ -29,6 +29,7 @@ import org.nunatak.rpc.Transport;
 import org.nunatak.runtime.BackgroundScheduler;
 import org.nunatak.runtime.Cancellable;
 import org.nunatak.runtime.Deadline;
+import org.nunatak.runtime.DerivedSpace;
 import org.nunatak.runtime.OverloadController;
 import org.nunatak.runtime.memory.NodeMemory;
 import org.nunatak.term.TermBatch;
@@ -149,6 +150,8 @@ public interface Gateway {
   OverloadController getOverloadController();
 
   BackgroundScheduler getBackgroundScheduler();
+
+  DerivedSpace getDerivedSpace();
 
   NodeMemory getMemory();
 

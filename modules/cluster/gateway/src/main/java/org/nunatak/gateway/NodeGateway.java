@@ -40,6 +40,7 @@ import org.nunatak.rpc.Transport;
 import org.nunatak.runtime.BackgroundScheduler;
 import org.nunatak.runtime.Cancellable;
 import org.nunatak.runtime.Deadline;
+import org.nunatak.runtime.DerivedSpace;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.EventLoop;
 import org.nunatak.runtime.OverloadController;
@@ -118,6 +119,11 @@ public final class NodeGateway implements Gateway {
   @Override
   public NodeMemory getMemory() {
     return context.environment().getMemory();
+  }
+
+  @Override
+  public DerivedSpace getDerivedSpace() {
+    return context.replica().getDerivedSpace();
   }
 
   @Override

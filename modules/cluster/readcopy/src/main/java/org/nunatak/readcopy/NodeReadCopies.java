@@ -23,6 +23,7 @@ import org.nunatak.replica.LocalRead;
 import org.nunatak.replica.Replica;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.Transport;
+import org.nunatak.runtime.DerivedSpace;
 import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.EventLoop;
@@ -273,20 +274,17 @@ public final class NodeReadCopies implements ReadCopies {
     }
   }
 
-  /** The replicas keep at least half of the free space, also where nodes share a machine. */
   private long computeDiskBytes(long usedBytes) {
+    long limitBytes =
+        context.replica().getDerivedSpace().updateLimit(DerivedSpace.Kind.READ_COPIES, usedBytes);
     if (context.replica().getServedSpans().isComplete()
         || context.getState().isDedicatedNode(context.self().nodeId())) {
       return 0;
     }
-    long freeBytes =
-        context.environment().getDisk().getUsableBytes()
-            / Math.max(1, context.getState().countColocatedNodes(context.self().nodeId()));
-    return Math.min(settings.localCopyByteLimit(), freeBytes / 2 + usedBytes / 2);
+    return Math.min(settings.localCopyByteLimit(), limitBytes);
   }
 
   private void applyPlan(CopySession current, CopyPlan plan, long budgetBytes) {
-    context.replica().setReclaimableBytes(current.budget.getUsedBytes());
     current.setPlan(plan);
     servedColumns = current.listServedColumns();
     localShards =
@@ -333,7 +331,6 @@ public final class NodeReadCopies implements ReadCopies {
     requireNonNull(sessionEnvironment).stopTasks();
     localShards = SpanSet.EMPTY;
     statistics = Statistics.NONE;
-    context.replica().setReclaimableBytes(0);
     servedColumns = List.of();
     close();
     retryNanos = context.loop().getNanoTime() + FAILURE_DELAY.toNanos();

@@ -22,6 +22,7 @@ import org.nunatak.protocol.RelayMethods;
 import org.nunatak.protocol.SpanSet;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.Transport;
+import org.nunatak.runtime.DerivedSpace;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.EventLoop;
 import org.nunatak.runtime.StoreException;
@@ -53,7 +54,7 @@ public final class Replica {
   private final LongSupplier logSyncedPosition;
   private volatile BooleanSupplier voteCheck = () -> false;
   private @Nullable ProgressReport lastReport;
-  private volatile long reclaimableBytes;
+  private final DerivedSpace derivedSpace;
   private volatile long oldestPinnedSnapshot = Long.MAX_VALUE;
 
   /**
@@ -76,6 +77,10 @@ public final class Replica {
     ReplicaWriter writer = new ReplicaWriter(environment, loop, storage, logSyncedPosition);
     context =
         new ReplicaContext(environment, loop, transport, leaderTracker, self, storage, writer);
+    derivedSpace =
+        new DerivedSpace(() ->
+            environment.getDisk().getUsableBytes()
+                / Math.max(1, context.getState().cluster().countColocatedNodes(self.nodeId())));
     filler = new GapFiller(context, CopyLimits.fromSettings(settings));
     repairer = new DamageRepairer(context, filler);
     scrubber = new Scrubber(environment, loop, List.of(storage.store, storage.lexicon));
@@ -94,7 +99,7 @@ public final class Replica {
     leaderTracker.setHeartbeatFilter(new HistoryGuard(context)::acceptHeartbeat);
     new CopyServer(context).registerHandlers();
     new StagingServer(context, stagedTermByteLimit).registerHandlers();
-    new StatisticsReporter(context, sampler, () -> reclaimableBytes).scheduleReport();
+    new StatisticsReporter(context, sampler, derivedSpace::getUsedBytes).scheduleReport();
     loop.execute(this::tick);
   }
 
@@ -109,9 +114,8 @@ public final class Replica {
     voteCheck = check;
   }
 
-  /** Sets the size of the derived files that shrink when this replica needs their disk space. */
-  public void setReclaimableBytes(long byteCount) {
-    reclaimableBytes = byteCount;
+  public DerivedSpace getDerivedSpace() {
+    return derivedSpace;
   }
 
   /**

@@ -29,6 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.read.RoundTrace;
 import org.nunatak.query.rowterms.RowTermStore;
+import org.nunatak.runtime.DerivedSpace;
 import org.nunatak.storage.key.Key;
 import org.nunatak.term.TermBatch;
 
@@ -238,7 +239,10 @@ class RemoteReadTest {
     List<RowTermStore> stores =
         IntStream.range(0, cluster.getEngines().size())
             .mapToObj(index ->
-                new RowTermStore(cluster.getNodes().getGateway(index), directory, spareBytes::get))
+                new RowTermStore(
+                    cluster.getNodes().getGateway(index),
+                    directory,
+                    new DerivedSpace(spareBytes::get)))
             .toList();
     try {
       assertThat(waitForAttachedTerms(stores, key, 1)).containsExactly(createComment(7));

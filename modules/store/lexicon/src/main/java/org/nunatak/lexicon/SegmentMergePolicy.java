@@ -22,10 +22,15 @@ final class SegmentMergePolicy {
 
   private SegmentMergePolicy() {}
 
-  /** Returns the indexes to merge, given the sizes of the segments from oldest to newest. */
-  static IntStream selectInputs(List<Size> sizes) {
+  /**
+   * Returns the indexes to merge, given the sizes of the segments from oldest to newest. The inputs
+   * stay until the output is complete, so it may take a quarter of {@code freeBytes}, or half if it
+   * releases dropped shards.
+   */
+  static IntStream selectInputs(List<Size> sizes, long freeBytes) {
     for (int first = 0; first < sizes.size(); first++) {
-      if (4 * sizes.get(first).liveBytes < 3 * sizes.get(first).totalBytes) {
+      if (4 * sizes.get(first).liveBytes < 3 * sizes.get(first).totalBytes
+          && sizes.get(first).liveBytes <= freeBytes / 2) {
         return IntStream.of(first);
       }
     }
@@ -37,7 +42,7 @@ final class SegmentMergePolicy {
         sum += tierBytes;
         maximum = Math.max(maximum, tierBytes);
       }
-      if (sum >= GROWTH_FACTOR * maximum && sum <= MAX_OUTPUT_BYTES) {
+      if (sum >= GROWTH_FACTOR * maximum && sum <= Math.min(MAX_OUTPUT_BYTES, freeBytes / 4)) {
         return IntStream.range(first, sizes.size());
       }
     }

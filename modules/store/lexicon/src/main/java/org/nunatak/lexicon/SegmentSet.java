@@ -229,7 +229,9 @@ final class SegmentSet {
           new SegmentMergePolicy.Size(
               sumByteCounts(segment.getRuns()), sumByteCounts(getLiveRuns(segment))));
     }
-    return SegmentMergePolicy.selectInputs(sizes).mapToObj(segments::get).toList();
+    return SegmentMergePolicy.selectInputs(sizes, directory.getUsableBytes())
+        .mapToObj(segments::get)
+        .toList();
   }
 
   private static long sumByteCounts(List<SegmentRun> runs) {

@@ -23,6 +23,7 @@ import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.EventLoop;
 import org.nunatak.runtime.ScrubbedFile;
+import org.nunatak.runtime.WorkClass;
 import org.nunatak.runtime.memory.MemoryAccount;
 import org.nunatak.storage.compaction.Compactor;
 import org.nunatak.storage.compaction.RunWriter;
@@ -120,7 +121,13 @@ public final class LsmStore implements StatementStore {
     directory = new SegmentDirectory(environment, disk);
     manifestFile = Manifest.locateFile(disk);
     spiller = new MemtableSpiller(directory, memtableByteLimit / 4);
-    loads = new LoadStager(directory, segmentRowCount);
+    EventLoop eventLoop = environment.createEventLoop("compaction");
+    loads =
+        new LoadStager(
+            directory,
+            eventLoop,
+            environment.getBackgroundScheduler().getAccount(WorkClass.LOAD_MERGE),
+            segmentRowCount);
     RecoveredFiles files = new RecoveredFiles(directory);
     try {
       // After a process crash, the manifest that is read here may not be durable yet.
@@ -151,7 +158,6 @@ public final class LsmStore implements StatementStore {
     } finally {
       files.releaseFiles();
     }
-    EventLoop eventLoop = environment.createEventLoop("compaction");
     compactor =
         new Compactor(
             states, directory, eventLoop, environment.getBackgroundScheduler(), segmentRowCount);

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.dictionary.RowTerms;
@@ -14,9 +13,9 @@ import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.RangeMap;
 import org.nunatak.protocol.Span;
 import org.nunatak.protocol.SpanSet;
-import org.nunatak.query.table.DerivedFiles;
 import org.nunatak.replica.LocalRead;
 import org.nunatak.runtime.Deadline;
+import org.nunatak.runtime.DerivedSpace;
 import org.nunatak.runtime.memory.MemoryAccount;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
@@ -48,7 +47,7 @@ final class ExtentMaintainer {
 
   private final Gateway gateway;
   private final Path directory;
-  private final LongSupplier spareDiskBytes;
+  private final DerivedSpace space;
   private final ExtentTable extents;
   private final TermDemand demand;
   private final ExtentBuilder builder;
@@ -57,18 +56,17 @@ final class ExtentMaintainer {
   private Key nextCheckedKey = Key.MIN;
   private long creditRowCount = MAX_CREDIT_ROW_COUNT;
 
-  /** {@code spareDiskBytes} supplies {@link DerivedFiles#getSpareBytes} of {@code directory}. */
   ExtentMaintainer(
       Gateway gateway,
       Path directory,
-      LongSupplier spareDiskBytes,
+      DerivedSpace space,
       ExtentTable extents,
       TermDemand demand,
       MemoryAccount memory,
       Deadline lifetime) {
     this.gateway = gateway;
     this.directory = directory;
-    this.spareDiskBytes = spareDiskBytes;
+    this.space = space;
     this.extents = extents;
     this.demand = demand;
     this.memory = memory;
@@ -103,9 +101,8 @@ final class ExtentMaintainer {
     memory.forceSetBytes(extents.getHeapBytes());
   }
 
-  /** Returns half of the space that would be spare without the extents. */
   private long computeBudgetBytes() {
-    return (spareDiskBytes.getAsLong() + extents.getDiskBytes()) / 2;
+    return space.updateLimit(DerivedSpace.Kind.ROW_TERMS, extents.getDiskBytes());
   }
 
   /** Builds one extent that is missing or stale, and returns whether it has found one. */

@@ -7,12 +7,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.dictionary.RowTerms;
-import org.nunatak.query.table.DerivedFiles;
 import org.nunatak.runtime.Deadline;
+import org.nunatak.runtime.DerivedSpace;
 import org.nunatak.runtime.ThreadClass;
 import org.nunatak.runtime.WorkAccount;
 import org.nunatak.runtime.WorkClass;
@@ -51,11 +50,11 @@ public final class RowTermStore implements AutoCloseable {
 
   /** Keeps the terms in temporary files in {@code directory}. */
   public RowTermStore(Gateway gateway, Path directory) {
-    this(gateway, directory, () -> DerivedFiles.getSpareBytes(directory));
+    this(gateway, directory, gateway.getDerivedSpace());
   }
 
-  /** Like the other form, with another source of {@link DerivedFiles#getSpareBytes}. */
-  public RowTermStore(Gateway gateway, Path directory, LongSupplier spareDiskBytes) {
+  /** Like the other form, within another {@code space}. */
+  public RowTermStore(Gateway gateway, Path directory, DerivedSpace space) {
     rowTerms = gateway.getTermResolver().getRowTerms();
     workAccount = gateway.getBackgroundScheduler().getAccount(WorkClass.ROW_TERMS);
 
@@ -63,7 +62,7 @@ public final class RowTermStore implements AutoCloseable {
     thread =
         ThreadClass.REQUEST
             .createDaemonFactory("row-terms-")
-            .newThread(() -> maintainUntilClosed(gateway, directory, spareDiskBytes));
+            .newThread(() -> maintainUntilClosed(gateway, directory, space));
     thread.start();
   }
 
@@ -86,11 +85,10 @@ public final class RowTermStore implements AutoCloseable {
     Uninterruptibles.joinUninterruptibly(thread);
   }
 
-  private void maintainUntilClosed(Gateway gateway, Path directory, LongSupplier spareDiskBytes) {
+  private void maintainUntilClosed(Gateway gateway, Path directory, DerivedSpace space) {
     try (MemoryAccount memory = gateway.getMemory().getSystemAccount().openChild("row terms")) {
       ExtentMaintainer maintainer =
-          new ExtentMaintainer(
-              gateway, directory, spareDiskBytes, extents, demand, memory, lifetime);
+          new ExtentMaintainer(gateway, directory, space, extents, demand, memory, lifetime);
       for (long stepCount = 0; ; stepCount++) {
         if (stepCount % STEPS_PER_FETCH == 0) {
           rowTerms.loadRecentTerms(demand.takeMissingIds());

@@ -3,9 +3,11 @@ package org.nunatak.query.text;
 import com.google.common.collect.ImmutableList;
 import java.io.IOException;
 import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -42,6 +44,10 @@ final class TextIndex {
     }
   }
 
+  /** The mapping of a full segment, and the prefixes that the earlier segments cover. */
+  private record SegmentFile(Arena arena, long[] previousTermCounts) {}
+
+  private final List<SegmentFile> files = new ArrayList<>();
   private final Lexicon lexicon;
   private final Path directory;
 
@@ -63,8 +69,26 @@ final class TextIndex {
 
   /** Forgets all segments, so that they are built again. */
   void discardSegments() {
-    sealed = State.EMPTY;
+    shrinkFiles(0);
     current = State.EMPTY;
+  }
+
+  long getFileBytes() {
+    return sealed.getByteCount();
+  }
+
+  /**
+   * Deletes the newest segments until the files fit {@code byteLimit}. A search that still reads
+   * one fails with an {@link IllegalStateException}.
+   */
+  void shrinkFiles(long byteLimit) {
+    while (!files.isEmpty() && getFileBytes() > byteLimit) {
+      SegmentFile file = files.removeLast();
+      sealed =
+          new State(List.copyOf(sealed.segments.subList(0, files.size())), file.previousTermCounts);
+      current = sealed;
+      file.arena.close();
+    }
   }
 
   long countUnindexedTerms() {
@@ -140,9 +164,9 @@ final class TextIndex {
     return IntStream.range(0, TermIds.SHARD_COUNT);
   }
 
-  /** The mapping outlives the file's name, and ends when the segment is unreachable. */
+  /** The mapping outlives the file's name, and ends when the segment is removed. */
+  @SuppressWarnings("MustBeClosedChecker") // shrinkFiles closes the arena.
   private TextSegment moveToFile(TextSegment segment) throws IOException {
-    DerivedFiles.checkFreeSpace(directory);
     try (FileChannel file = DerivedFiles.createFile(directory, "text-")) {
       ByteBuffer bytes = segment.bytes().getMemory().asByteBuffer();
       while (bytes.hasRemaining()) {
@@ -150,8 +174,10 @@ final class TextIndex {
         int length = file.write(bytes.slice().limit(Math.min(bytes.remaining(), 1 << 16)));
         bytes.position(bytes.position() + length);
       }
-      return segment.withMemory(
-          file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), Arena.ofAuto()));
+      Arena arena = Arena.ofShared();
+      MemorySegment mapping = file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), arena);
+      files.add(new SegmentFile(arena, sealed.termCounts));
+      return segment.withMemory(mapping);
     }
   }
 }

@@ -24,6 +24,7 @@ import org.nunatak.rpc.RpcMethod;
 import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.DamagedReplicaException;
 import org.nunatak.runtime.Deadline;
+import org.nunatak.runtime.DerivedSpace;
 import org.nunatak.runtime.ThreadClass;
 import org.nunatak.runtime.ThreadPools;
 import org.nunatak.runtime.WorkAccount;
@@ -49,6 +50,9 @@ public final class TextSearch implements AutoCloseable {
    * core.
    */
   private static final int PAUSE_FACTOR = 3;
+
+  /** Exceeds a segment, so that a new one is not deleted at once. */
+  private static final long MIN_SPARE_BYTES = 64 << 20;
 
   record Request(TextQuery query, int matchLimit) {}
 
@@ -151,16 +155,22 @@ public final class TextSearch implements AutoCloseable {
     spans.forEach(span -> shards.set(span.getFirstShard(), span.getEndShard()));
     int matchLimit =
         request.matchLimit * shards.cardinality() / TermIds.SHARD_COUNT + MATCH_LIMIT_MARGIN;
+    TextIndex.State state = index.getState();
     try {
       return new Matches(
-          new ShardSearch(lexicon, index.getState(), shards, request.query, matchLimit)
-              .findMatches());
+          new ShardSearch(lexicon, state, shards, request.query, matchLimit).findMatches());
     } catch (DamagedReplicaException failure) {
       throw failure;
     } catch (CorruptDataException | InternalError failure) {
       // The JVM reports a disk error under a mapping as an InternalError.
       LOGGER.warn("rebuilding the text index, which cannot be read: {}", failure.getMessage());
       isDamaged.set(true);
+      return new Matches(null);
+    } catch (IllegalStateException failure) {
+      if (index.getState().segments().containsAll(state.segments())) {
+        throw failure;
+      }
+      // A segment was unmapped during the search, so the query scans instead.
       return new Matches(null);
     }
   }
@@ -170,6 +180,7 @@ public final class TextSearch implements AutoCloseable {
     try {
       boolean hasAdded = true;
       while (hasAdded
+          && enforceDiskLimit()
           && System.nanoTime() - nextUpdateNanos >= 0
           && account.getDelayNanos() == 0
           && isEnabled
@@ -198,10 +209,19 @@ public final class TextSearch implements AutoCloseable {
     }
   }
 
+  /** Shrinks the index to its limit, and returns whether there is space for another segment. */
+  private boolean enforceDiskLimit() {
+    long byteLimit =
+        gateway.getDerivedSpace().updateLimit(DerivedSpace.Kind.TEXT_INDEX, index.getFileBytes());
+    index.shrinkFiles(byteLimit);
+    return index.getFileBytes() + MIN_SPARE_BYTES <= byteLimit;
+  }
+
   @Override
   public void close() {
     // The update may be writing to a directory that the caller is about to delete.
     updateExecutor.close();
     searchExecutor.shutdown();
+    index.discardSegments();
   }
 }

@@ -106,6 +106,23 @@ class TextIndexTest {
   }
 
   @Test
+  void staysExactWhenItShrinksAndGrowsAgain() throws IOException {
+    addTerms(150_000);
+    assertThat(index.addFullSegment()).isTrue();
+    long firstFileBytes = index.getFileBytes();
+    assertThat(index.addFullSegment()).isTrue();
+    MemorySegment secondMapping = index.getState().segments().getLast().bytes().getMemory();
+
+    index.shrinkFiles(firstFileBytes);
+
+    assertThat(index.getFileBytes()).isEqualTo(firstFileBytes);
+    assertThat(secondMapping.scope().isAlive()).isFalse();
+    checkSearches();
+    assertThat(index.addFullSegment()).isTrue();
+    checkSearches();
+  }
+
+  @Test
   void staysExactWhenNoFileCanBeWritten() throws IOException {
     Files.createFile(directory.resolve("index"));
     addTerms(100_000);

@@ -1,5 +1,6 @@
 package org.nunatak.storage.staging;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -13,6 +14,8 @@ import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.EventLoop;
+import org.nunatak.runtime.WorkAccount;
 import org.nunatak.storage.compaction.RunWriter;
 import org.nunatak.storage.file.SegmentDirectory;
 import org.nunatak.storage.file.SegmentFile;
@@ -45,13 +48,22 @@ final class LoadMerger {
   }
 
   private final SegmentDirectory directory;
+  private final EventLoop eventLoop;
+  private final WorkAccount account;
   private final int segmentRowCount;
   private final @Nullable Replacement replacement;
   private final List<Step> steps = new ArrayList<>();
 
-  LoadMerger(SegmentDirectory directory, int segmentRowCount, @Nullable Replacement replacement) {
+  LoadMerger(
+      SegmentDirectory directory,
+      EventLoop eventLoop,
+      WorkAccount account,
+      int segmentRowCount,
+      @Nullable Replacement replacement) {
     this.replacement = replacement;
     this.directory = directory;
+    this.eventLoop = eventLoop;
+    this.account = account;
     this.segmentRowCount = segmentRowCount;
   }
 
@@ -111,13 +123,23 @@ final class LoadMerger {
 
   private void runNextStep(
       Queue<Step> pendingSteps, BooleanSupplier mayRun, CompletableFuture<Void> result) {
+    long delayNanos = account.getDelayNanos();
+    if (delayNanos > 0 && !pendingSteps.isEmpty()) {
+      eventLoop.schedule(
+          Duration.ofNanos(delayNanos), () -> runNextStep(pendingSteps, mayRun, result));
+      return;
+    }
     Step step = mayRun.getAsBoolean() ? pendingSteps.poll() : null;
     if (step == null) {
       result.complete(null);
       return;
     }
     directory
-        .runTask(() -> step.task.accept(step))
+        .runTask(() -> {
+          long startNanos = eventLoop.getNanoTime();
+          step.task.accept(step);
+          account.chargeNanos(eventLoop.getNanoTime() - startNanos);
+        })
         .whenComplete((_, failure) -> {
           if (failure == null) {
             runNextStep(pendingSteps, mayRun, result);

@@ -22,7 +22,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.DiskFile;
+import org.nunatak.runtime.EventLoop;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.runtime.WorkAccount;
 import org.nunatak.storage.file.RecoveredFiles;
 import org.nunatak.storage.file.SegmentDirectory;
 import org.nunatak.storage.file.SegmentFile;
@@ -56,6 +58,8 @@ public final class LoadStager {
   }
 
   private final SegmentDirectory directory;
+  private final EventLoop eventLoop;
+  private final WorkAccount mergeAccount;
   private final int segmentRowCount;
   private final Map<Long, Load> loads = new TreeMap<>();
 
@@ -67,8 +71,14 @@ public final class LoadStager {
 
   private volatile IntSupplier mergeThreadLimit = () -> 2;
 
-  public LoadStager(SegmentDirectory directory, int segmentRowCount) {
+  public LoadStager(
+      SegmentDirectory directory,
+      EventLoop eventLoop,
+      WorkAccount mergeAccount,
+      int segmentRowCount) {
     this.directory = directory;
+    this.eventLoop = eventLoop;
+    this.mergeAccount = mergeAccount;
     this.segmentRowCount = segmentRowCount;
   }
 
@@ -258,7 +268,8 @@ public final class LoadStager {
     load.stagedSegments.keySet().removeIf(id -> Arrays.binarySearch(segmentIds, id) < 0);
     segments.forEach(segment -> segment.file().retain());
     load.sealedSegmentIds = segmentIds;
-    LoadMerger merger = new LoadMerger(directory, segmentRowCount, replacement);
+    LoadMerger merger =
+        new LoadMerger(directory, eventLoop, mergeAccount, segmentRowCount, replacement);
     load.sealResult =
         directory
             .runTask(() -> planMerge(merger, segments))
