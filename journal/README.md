@@ -50,6 +50,7 @@ An entry describes the code as it was at the time; [docs/](../README.md#document
 - [Recovery without a majority](forced-recovery.md)
 - [Balancing](balancing.md)
 - [Repair speed](repair-speed.md)
+- [Thirty nights, and a nearly full disk](growth.md)
 - [Hedging reads](hedging.md)
 - [Transport, event loops and fsync](transport.md)
 - [Peer health, retries and failover latency](peer-health.md)

@@ -36,6 +36,8 @@ final class NoInternalErrors {
     boolean isExpected =
         switch (failure.getCode()) {
           case CONFLICT, SNAPSHOT_COLLECTED, UNAVAILABLE, TIMEOUT, CANCELLED -> true;
+          case LIMIT_EXCEEDED ->
+              String.valueOf(failure.getMessage()).contains("merging the staged loads needs");
           case INTERNAL ->
               context.cluster().listMembers().stream().anyMatch(Member::isCorrupt)
                   && String.valueOf(failure.getMessage())

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.apache.jena.graph.NodeFactory;
 import org.junit.jupiter.api.Test;
 import org.nunatak.gateway.Gateway;
@@ -14,10 +15,12 @@ import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.LogStream;
 import org.nunatak.protocol.Span;
 import org.nunatak.protocol.TermShards;
+import org.nunatak.replica.ReplicaMethods;
+import org.nunatak.runtime.StoreException;
 import org.nunatak.simulatedruntime.Simulation;
 import org.nunatak.term.TermBatch;
 
-/** A long term travels in the log while one of its replicas is down. */
+/** A long term travels in the log if it cannot be staged, here with one of its replicas down. */
 final class LongTermDeliveryTest {
   private static final int TERM_BYTES = 3 << 20;
 
@@ -43,6 +46,14 @@ final class LongTermDeliveryTest {
     cluster.findMember(victimId).getMachine().kill();
     simulation.runFor(Duration.ofSeconds(1));
 
+    leader
+        .getSession()
+        .getTransport()
+        .setCallDelay(
+            ReplicaMethods.STAGE_TERMS.name(),
+            () ->
+                CompletableFuture.failedFuture(
+                    new StoreException(StoreException.Code.UNAVAILABLE, "refused")));
     Gateway gateway = leader.getSession().getNode().getGateway();
     simulation.await(
         leader.getSession().call("intern", _ -> gateway.getTermResolver().internTerms(terms)));

@@ -2,8 +2,10 @@ package org.nunatak.gateway.bulk;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
@@ -95,6 +97,7 @@ public final class BulkCommitService implements BulkCommits {
   /** Sends {@code segment} to the replicas that are not yet in {@code storingNodeIds}. */
   private CompletableFuture<Receipt> stageOnReplicas(
       ReplicaMethods.Segment segment, Span span, Set<Long> storingNodeIds) {
+    NavigableMap<Long, StoreException> refusalsByNode = new ConcurrentSkipListMap<>();
     List<Range> ranges = context.getState().getRangeMap().findRanges(span);
     return Futures.collect(
             ranges.stream()
@@ -103,11 +106,17 @@ public final class BulkCommitService implements BulkCommits {
                 .filter(nodeId -> !storingNodeIds.contains(nodeId))
                 .map(nodeId ->
                     staging
-                        .stageSegment(nodeId, segment)
+                        .stageSegment(
+                            nodeId, segment, refusal -> refusalsByNode.put(nodeId, refusal))
                         .thenApply(isStored -> isStored && storingNodeIds.add(nodeId)))
                 .toList())
         .thenApply(_ -> {
           if (!ranges.stream().allMatch(range -> range.hasMajority(storingNodeIds::contains))) {
+            if (!ranges.stream()
+                .allMatch(
+                    range -> range.hasMajority(nodeId -> !refusalsByNode.containsKey(nodeId)))) {
+              throw refusalsByNode.sequencedValues().getFirst();
+            }
             throw new StoreException(
                 StoreException.Code.UNAVAILABLE,
                 "a majority of the replicas of a %s range is unreachable"

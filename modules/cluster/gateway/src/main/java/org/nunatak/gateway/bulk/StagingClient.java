@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.nunatak.gateway.context.GatewayContext;
 import org.nunatak.protocol.NodeInfo;
 import org.nunatak.protocol.RetryPolicy;
@@ -41,12 +42,23 @@ final class StagingClient {
 
   /** Returns whether the node has stored the segment. Fails if the load is not open. */
   CompletableFuture<Boolean> stageSegment(long nodeId, ReplicaMethods.Segment segment) {
+    return stageSegment(nodeId, segment, _ -> {});
+  }
+
+  /** Like the other form, and passes a refusal for lack of space to {@code refusalListener}. */
+  CompletableFuture<Boolean> stageSegment(
+      long nodeId, ReplicaMethods.Segment segment, Consumer<StoreException> refusalListener) {
     return callNode(nodeId, ReplicaMethods.STAGE_SEGMENT, segment)
         .thenApply(_ -> true)
         .exceptionally(error -> {
           StoreException failure = StoreException.from(error);
           if (failure.getCode() == StoreException.Code.CANCELLED) {
             throw failure;
+          }
+          if (failure.getCode() == StoreException.Code.LIMIT_EXCEEDED) {
+            refusalListener.accept(
+                new StoreException(
+                    failure.getCode(), "node %d: %s".formatted(nodeId, failure.getMessage())));
           }
           logFailure(nodeId, ReplicaMethods.STAGE_SEGMENT, failure);
           return false;

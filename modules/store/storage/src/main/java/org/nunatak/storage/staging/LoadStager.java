@@ -39,6 +39,9 @@ public final class LoadStager {
 
   static final String MERGED_LABEL = "merged";
 
+  /** A merge writes about as much as it reads, and commits and compactions continue beside it. */
+  private static final int MERGE_SPACE_FACTOR = 2;
+
   private record StagedSegment(IndexOrder order, SegmentFile file) {}
 
   private static final class Load {
@@ -190,10 +193,31 @@ public final class LoadStager {
             StoreException.Code.INVALID_INPUT,
             "segment %d of load %d has timestamps".formatted(segmentId, loadId));
       }
+      checkDiskSpace(data.length);
       SegmentFile file = directory.writeSegment(label, data);
       directory.getDisk().syncDirectory();
       addSegment(loadId, load, segmentId, new StagedSegment(order, file));
     });
+  }
+
+  /** A full disk would halt the node, and its peers with it, since they store the same rows. */
+  private void checkDiskSpace(int segmentBytes) {
+    long requiredBytes = segmentBytes + MERGE_SPACE_FACTOR * (sumUnmergedBytes() + segmentBytes);
+    long usableBytes = directory.getDisk().getUsableBytes();
+    if (usableBytes < requiredBytes) {
+      throw new StoreException(
+          StoreException.Code.LIMIT_EXCEEDED,
+          "the disk has %d free bytes, and merging the staged loads needs %d"
+              .formatted(usableBytes, requiredBytes));
+    }
+  }
+
+  private synchronized long sumUnmergedBytes() {
+    return loads.values().stream()
+        .filter(load -> load.sealed == null)
+        .flatMap(load -> load.stagedSegments.values().stream())
+        .mapToLong(segment -> segment.file().getSegment().getByteCount())
+        .sum();
   }
 
   public synchronized StagedSegments listSegments(long loadId) {
