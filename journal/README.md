@@ -78,6 +78,8 @@ An entry describes the code as it was at the time; [docs/](../README.md#document
 - [Stages that adapt to the cluster and to their rows](adaptive-stages.md)
 - [Reads when a node holds an eighth of the graph](small-budgets.md)
 - [Copies of columns, and forwarded queries](column-copies.md)
+- [Filling copies of columns, and keeping them beside loads](filling-columns.md)
+- [Forwarded queries: snapshots, holders and rare shapes](forwarded-queries.md)
 - [One table of costs](cost-model.md)
 - [The fixed cost of a query](speculative-queries.md)
 - [The CPU time of a short query](query-cpu-time.md)

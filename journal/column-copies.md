@@ -54,8 +54,8 @@ The row cache itself was not replayed.
 | Which terms | One pattern for each variable that is returned, computed on or sorted, and for the constant | All terms of the predicates: the IRIs of activities alone take 4 GB |
 | Terms on disk | Compressed files of chosen IDs, with a hash table for constants, which the lexicon replicas encode in parallel | The lexicon's files, which cannot hold a subset |
 | The log | The node's filter also has the POS spans of its predicates. A response names its filter, since a stream outlives a change | New terms from the log, which cannot be filtered by predicate |
-| The snapshot | Taken by the receiver, so forwarding adds nothing to the proof of the promises | Taken by the sender meanwhile: one round less, but not built |
-| A result of several parts | The sender runs the query again, so that a holder's failure fails no query | Streaming, which only dedicated voters use |
+| The snapshot | Taken by the receiver, so that forwarding added nothing to the proof of the promises. [Since replaced](forwarded-queries.md) | Taken by the sender meanwhile |
+| A result of several parts | The sender ran the query again, so that a holder's failure failed no query. It now buffers the parts | Streaming, which only dedicated nodes use |
 
 ## Measurements
 
@@ -85,6 +85,7 @@ layer, which withdraws the routes for seconds, and that the growth made the coor
 
 ## What is left
 
-- Fetch a result's terms after its `LIMIT`, and copy types by class: these columns keep the largest shapes from fitting.
+[Filling](filling-columns.md) and [forwarding](forwarded-queries.md) were revised later.
+
 - The size of a column of subjects' terms counts every row, and terms that two columns share count twice.
-- Holders are not spread over zones, and a query with `snapshot` is not sent to them.
+- A query with `snapshot` is not sent to holders.

@@ -39,6 +39,20 @@ Messages of different replicas to the same node cannot be merged. We therefore v
 We had expected 1.9 rounds from the last. The rest was not traced; candidates are the omitted links, and keys that the coordinator
 stores itself. A forwarded read and its reply count as one call, and the rounds are half of the longest chain of messages.
 
+### Faults
+
+Every read of the simulation now starts a chain of three forwarded reads, whose replies are compared with the model. This covers `ForwardedReads`, but not the stars that the
+query engine puts into them. Reading the code found that their payloads ignored the active protocol version, and that a refused history cost the reader a timeout.
+
+| Planted fault | Two random runs | `ForwardedReadTest` |
+|---|---|---|
+| The replica reads its newest data | Caught | Caught |
+| It does not check that it serves the range at the snapshot | Missed | Caught |
+| It does not check the reader's history | Missed | Caught |
+
+The last test also found a gap that all remote reads share, and that is **still open**. A new leader's empty entry precedes the record that names its leadership. A replica that has applied only the
+former, at position p, serves snapshot p to a node that has applied a commit at p which the cluster has lost. The log should not deliver the empty entry alone.
+
 ## Adjacency
 
 A load left SPO in 8 runs, one per group, at 3.9 statement calls. After a minute of queries, the balancer had made that 32 runs and 4.9

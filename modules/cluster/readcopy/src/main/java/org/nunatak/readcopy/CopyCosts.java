@@ -13,6 +13,9 @@ final class CopyCosts {
   /** The upkeep per second of a copy without commits. */
   static final double IDLE_NANOS = 50 * RECORD_NANOS;
 
+  /** A replica scans this many bytes of the SPO order in the time of copying one. */
+  static final int SCANNED_BYTES_PER_COPIED_BYTE = 12;
+
   /** Copying one byte, on both nodes. */
   private static final double BYTE_NANOS = 20;
 

@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.context.Column;
+import org.nunatak.protocol.Keyspace;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -66,6 +67,9 @@ final class ProfileCoordinator {
     if (needsSizes || !columns.isEmpty()) {
       needsSizes = false;
       sizes.updateSizes(columns);
+    }
+    if (!sizes.getBytesByKeyspace().isEmpty()) {
+      planner.setSubjectOrderBytes(sizes.getBytesByKeyspace().get(Keyspace.SPO.ordinal()));
     }
     if (isElected
         && nowNanos - startNanos >= STARTUP_DELAY.toNanos()

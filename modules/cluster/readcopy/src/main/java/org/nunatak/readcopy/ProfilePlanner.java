@@ -46,6 +46,7 @@ final class ProfilePlanner {
     Set<Column> served = new HashSet<>(holdings.servedColumns());
     for (ProfileMessages.Demand demand : report.demands()) {
       // While ad hoc queries crowd the table, those with the same columns count as one shape.
+      // The text has the same hash in every run of a simulation, unlike an enum.
       long key =
           shapesByKey.size() < MAX_SHAPE_COUNT / 2 || shapesByKey.containsKey(demand.shapeKey())
               ? demand.shapeKey()
@@ -56,6 +57,10 @@ final class ProfilePlanner {
             .addQueries(demand, served, nowNanos);
       }
     }
+  }
+
+  void setSubjectOrderBytes(long byteCount) {
+    packer.setSubjectOrderBytes(byteCount);
   }
 
   void removeNode(long nodeId) {

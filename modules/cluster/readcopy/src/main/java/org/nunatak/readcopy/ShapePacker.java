@@ -46,6 +46,9 @@ final class ShapePacker {
   private final RandomGenerator random;
   private @Nullable Long rareShapeNanos;
 
+  /** The copied bytes that cost as much as the scan of the SPO order for any addition. */
+  private long scanBytes;
+
   // The arguments of the last packing.
   private Map<Column, Long> bytesByColumn = Map.of();
   private long byteLimit;
@@ -55,6 +58,10 @@ final class ShapePacker {
   ShapePacker(Map<Long, Profile> profilesById, RandomGenerator random) {
     this.profilesById = profilesById;
     this.random = random;
+  }
+
+  void setSubjectOrderBytes(long byteCount) {
+    scanBytes = byteCount / CopyCosts.SCANNED_BYTES_PER_COPIED_BYTE;
   }
 
   /** Changes the profiles for {@code holderCount} nodes of {@code budgetBytes} each. */
@@ -200,6 +207,7 @@ final class ShapePacker {
     long freeBytes = byteLimit - sumBytes(columns);
     List<ShapeDemand> added = new ArrayList<>();
     double gainNanos = columns.isEmpty() ? -Profile.MIN_NODE_COUNT * CopyCosts.IDLE_NANOS : 0;
+    gainNanos -= computeCostNanos(profile, scanBytes);
     Extension best = new Extension(profile, List.of(), 0);
     while (true) {
       ShapeDemand next = null;
@@ -280,7 +288,7 @@ final class ShapePacker {
 
       if ((addedBytes < bestAddedBytes
               || (addedBytes == bestAddedBytes && totalBytes < bestTotalBytes))
-          && savedNanos > computeCostNanos(profile, addedBytes)
+          && savedNanos > computeCostNanos(profile, addedBytes == 0 ? 0 : addedBytes + scanBytes)
           && (addedBytes == 0 || totalBytes <= byteLimit)) {
         best = profile;
         bestAddedBytes = addedBytes;
@@ -304,7 +312,8 @@ final class ShapePacker {
     return byteCount <= byteLimit
         && savedNanos
             > Profile.MIN_NODE_COUNT
-                * (CopyCosts.IDLE_NANOS + CopyCosts.computeNanosPerSecond(byteCount, 0));
+                * (CopyCosts.IDLE_NANOS
+                    + CopyCosts.computeNanosPerSecond(byteCount + scanBytes, 0));
   }
 
   private static double computeCostNanos(Profile profile, long addedBytes) {

@@ -369,7 +369,10 @@ final class QueryForwarder {
       attempt
           .reply()
           .completeExceptionally(new StoreException(code, "the forwarded query was abandoned"));
-      gateway.getTransport().send(attempt.peer(), ForwardMessages.CANCEL, attempt.queryId());
+      // A node that has refused a query does not run it, and may be overloaded.
+      if (code != StoreException.Code.UNAVAILABLE || isContinuing) {
+        gateway.getTransport().send(attempt.peer(), ForwardMessages.CANCEL, attempt.queryId());
+      }
     }
   }
 }
