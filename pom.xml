@@ -31,6 +31,7 @@
     <module>modules/engine/query-planning</module>
     <module>modules/engine/query-distribution</module>
     <module>modules/engine/query</module>
+    <module>modules/engine/shacl</module>
     <module>modules/engine/load</module>
     <module>modules/engine/sparql</module>
     <module>modules/engine/admin</module>
@@ -77,6 +78,11 @@
         <groupId>org.apache.jena</groupId>
         <artifactId>jena-arq</artifactId>
         <version>6.4.0</version>
+      </dependency>
+      <dependency>
+        <groupId>org.apache.jena</groupId>
+        <artifactId>jena-shacl</artifactId>
+        <version>6.2.0</version>
       </dependency>
       <dependency>
         <groupId>net.sf.saxon</groupId>
@@ -245,6 +251,11 @@
       <dependency>
         <groupId>org.nunatak</groupId>
         <artifactId>nunatak-admin</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.nunatak</groupId>
+        <artifactId>nunatak-shacl</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -15,6 +15,10 @@
       <artifactId>nunatak-gateway</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.nunatak</groupId>
+      <artifactId>nunatak-shacl</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.apache.commons</groupId>
       <artifactId>commons-compress</artifactId>
       <version>1.28.0</version>

@@ -66,7 +66,14 @@ class ModuleDependencyTest {
                     Arrays.stream(PROTOCOL_MODULES),
                     Arrays.stream(
                         getPackages(
-                            "term", "expression", "query", "load", "sparql", "admin", "server")))
+                            "term",
+                            "expression",
+                            "query",
+                            "shacl",
+                            "load",
+                            "sparql",
+                            "admin",
+                            "server")))
                 .toArray(String[]::new))
         .check(CLASSES);
   }
@@ -75,7 +82,8 @@ class ModuleDependencyTest {
   void requestProcessingReachesTheLogOnlyThroughTheGateway() {
     noClasses()
         .that()
-        .resideInAnyPackage(getPackages("expression", "query", "load", "sparql", "admin", "server"))
+        .resideInAnyPackage(
+            getPackages("expression", "query", "shacl", "load", "sparql", "admin", "server"))
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage(getPackages("log", "sequencer", "placement"))

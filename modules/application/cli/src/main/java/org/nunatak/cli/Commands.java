@@ -58,6 +58,8 @@ final class Commands {
 
     // Administration
     commands.put("check", CheckCommand.class);
+    commands.put("shapes", ShapesCommand.class);
+    commands.put("validate", ValidateCommand.class);
     commands.put("export", ExportCommand.class);
     commands.put("backup", BackupCommand.class);
     commands.put("restore", RestoreCommand.class);

@@ -148,6 +148,7 @@ final class DataServices implements AutoCloseable {
             gateway.getTimelines(),
             runningRequests);
     adminRoutes.addTo(routes);
+    new ShapeRoutes(adminRoutes, bulkWriters.getShapes().getAdministration()).addTo(routes);
     new BackupRoutes(adminRoutes, backupService).addTo(routes);
     new GraphStoreRoutes(
             sparqlService.getGraphStore(),

@@ -30,6 +30,29 @@ class BackupJobTest {
   @TempDir Path root;
 
   @Test
+  void keepsBoundShapesThroughRestartAndRestore() throws Exception {
+    String query = "?location=" + root + "/backups";
+    Map<String, String> settings = Map.of("backup-roots", root.toString());
+    try (JobCluster source = new JobCluster(directory, 1, settings)) {
+      source.commitUpdate(
+          "PREFIX sh: <http://www.w3.org/ns/shacl#> INSERT DATA { <urn:s> <urn:p> 1 "
+              + "GRAPH <urn:shapes> { [] sh:targetObjectsOf <urn:p>; sh:nodeKind sh:IRI } }");
+      source.sendRequest("PUT", "/shapes?shapes=urn:shapes&graph=default&skip-validation");
+      source.nodes.stopNode(0);
+      source.nodes.startNodes(0);
+      source.runJob("backup" + query);
+    }
+    try (JobCluster target = new JobCluster(directory, 1, settings)) {
+      target.runJob("restore" + query);
+      assertThat(target.getClient().sendUpdate("INSERT DATA { <urn:s> <urn:p> 2 }").statusCode())
+          .isEqualTo(422);
+      target.commitUpdate("DROP DEFAULT");
+      assertThat(target.awaitEnd(target.startJob("restore" + query + "&default")).problem())
+          .contains("SHACL validation failed");
+    }
+  }
+
+  @Test
   void restoresAnIncrementalBackupThatAnotherNodeHasCompleted() throws Exception {
     Path mount = Files.createDirectory(root.resolve("mount"));
     String query = "?location=" + mount + "/backups";

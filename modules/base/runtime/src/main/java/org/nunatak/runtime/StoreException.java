@@ -29,7 +29,9 @@ public final class StoreException extends RuntimeException {
     /** The idempotency key belongs to a different request. Nothing was applied. */
     KEY_REUSED,
     /** The user lacks a grant. Nothing was applied. */
-    FORBIDDEN
+    FORBIDDEN,
+    /** The changes violate bound shapes. The message is a report in Turtle. Nothing was applied. */
+    SHAPE_VIOLATION
   }
 
   private final Code code;

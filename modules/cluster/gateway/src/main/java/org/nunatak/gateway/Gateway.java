@@ -6,12 +6,14 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.access.AccessService;
 import org.nunatak.gateway.bulk.BulkCommits;
+import org.nunatak.gateway.commit.ShapeRuleService;
 import org.nunatak.gateway.commit.Transaction;
 import org.nunatak.gateway.context.LeaderClient;
 import org.nunatak.gateway.context.ReadCopies;
 import org.nunatak.gateway.dictionary.EarlyLookup;
 import org.nunatak.gateway.dictionary.TermResolver;
 import org.nunatak.gateway.read.ForwardedReads;
+import org.nunatak.gateway.read.QuadPages;
 import org.nunatak.gateway.read.RangeReader;
 import org.nunatak.gateway.snapshot.CommitHistory;
 import org.nunatak.gateway.snapshot.NamedSnapshotService;
@@ -128,6 +130,10 @@ public interface Gateway {
   NamedSnapshotService getNamedSnapshots();
 
   AccessService getAccess();
+
+  ShapeRuleService getShapeRules();
+
+  QuadPages getQuadPages();
 
   /** Returns the conversion between the timestamps of clients and those of this interface. */
   TimelineService getTimelines();

@@ -9,6 +9,7 @@ import org.nunatak.gateway.access.AccessService;
 import org.nunatak.gateway.bulk.BulkCommitService;
 import org.nunatak.gateway.bulk.BulkCommits;
 import org.nunatak.gateway.commit.Committer;
+import org.nunatak.gateway.commit.ShapeRuleService;
 import org.nunatak.gateway.commit.Transaction;
 import org.nunatak.gateway.commit.TransactionService;
 import org.nunatak.gateway.context.GatewayContext;
@@ -19,6 +20,8 @@ import org.nunatak.gateway.dictionary.ClusterTermResolver;
 import org.nunatak.gateway.dictionary.EarlyLookup;
 import org.nunatak.gateway.dictionary.TermResolver;
 import org.nunatak.gateway.read.ForwardedReads;
+import org.nunatak.gateway.read.QuadPageService;
+import org.nunatak.gateway.read.QuadPages;
 import org.nunatak.gateway.read.RangeReader;
 import org.nunatak.gateway.read.RoutingRangeReader;
 import org.nunatak.gateway.snapshot.CommitHistory;
@@ -56,6 +59,7 @@ public final class NodeGateway implements Gateway {
   private final TimelineService timelines;
   private final AccessService access;
   private final RangeReader reader;
+  private final QuadPages quadPages;
   private final ReadCopies copies;
   private final ClusterTermResolver resolver;
   private final TermDictionary dictionary;
@@ -96,6 +100,7 @@ public final class NodeGateway implements Gateway {
     timelines = new TimelineService(context, snapshots);
     access = new AccessService(context, snapshots);
     reader = new RoutingRangeReader(context);
+    quadPages = new QuadPageService(context, reader);
     copies = copyFactory.apply(reader);
     resolver = new ClusterTermResolver(context, reader, termCacheBytes);
     dictionary = new BlockingDictionary(resolver);
@@ -258,6 +263,16 @@ public final class NodeGateway implements Gateway {
   @Override
   public AccessService getAccess() {
     return access;
+  }
+
+  @Override
+  public ShapeRuleService getShapeRules() {
+    return new ShapeRuleService(context, snapshots);
+  }
+
+  @Override
+  public QuadPages getQuadPages() {
+    return quadPages;
   }
 
   @Override

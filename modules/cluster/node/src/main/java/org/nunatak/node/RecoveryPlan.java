@@ -87,6 +87,7 @@ public record RecoveryPlan(
     records.add(new LogRecord.AbandonTimes(commitPosition));
     // A survivor may have applied other rules or names, and replicas skip the checkpoint.
     records.add(new LogRecord.SetAccessRules(metadata.getAccessRules()));
+    records.add(new LogRecord.SetShapeBindings(metadata.shapeBindings()));
     records.add(new LogRecord.SetNamedSnapshots(metadata.namedSnapshots()));
     // Only this record makes a replica change the keys that it stores.
     records.add(new LogRecord.ReplaceRanges(metadata.ranges()));

@@ -229,7 +229,9 @@ final class RecoveryPlanner {
             metadata.jobs(),
             metadata.accessRevision(),
             metadata.roles(),
-            listKeptSnapshots()),
+            listKeptSnapshots(),
+            metadata.shapePosition(),
+            metadata.shapeBindings()),
         reports.stream()
             .map(report ->
                 new RecoveryPlan.Survivor(

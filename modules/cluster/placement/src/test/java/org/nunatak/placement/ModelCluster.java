@@ -87,6 +87,8 @@ final class ModelCluster implements ClusterObservation {
                 List.of(),
                 0,
                 List.of(),
+                List.of(),
+                0,
                 List.of()));
     for (int index = 1; index < nodeCount; index++) {
       addNode("zone" + index % zoneCount);

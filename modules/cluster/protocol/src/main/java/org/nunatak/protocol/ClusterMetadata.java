@@ -16,6 +16,7 @@ import org.nunatak.runtime.Since;
  * @param forks those of the {@link Timeline}
  * @param namedSnapshots in ascending order of their positions
  * @param accessRevision with {@code roles}, the {@link AccessRules}
+ * @param shapePosition with {@code shapeBindings}, the {@link ShapeRules}
  */
 public record ClusterMetadata(
     int replicationFactor,
@@ -29,7 +30,9 @@ public record ClusterMetadata(
     @Since(4) List<ClusterJob> jobs,
     @Since(4) long accessRevision,
     @Since(4) List<AccessRules.GraphRole> roles,
-    @Since(4) List<NamedSnapshot> namedSnapshots) {
+    @Since(4) List<NamedSnapshot> namedSnapshots,
+    @Since(4) long shapePosition,
+    @Since(4) List<ShapeRules.Binding> shapeBindings) {
   public @Nullable ClusterJob findJob(long jobId) {
     return jobs.stream().filter(job -> job.id() == jobId).findAny().orElse(null);
   }
@@ -40,6 +43,10 @@ public record ClusterMetadata(
 
   public AccessRules getAccessRules() {
     return new AccessRules(accessRevision, roles);
+  }
+
+  public ShapeRules getShapeRules() {
+    return new ShapeRules(shapePosition, shapeBindings);
   }
 
   /** Returns the watermark as clients see it. */

@@ -22,7 +22,7 @@ public final class ClusterState {
       of(
           new ClusterMetadata(
               0, List.of(), List.of(), List.of(), List.of(), 0, 0, List.of(), List.of(), 0,
-              List.of(), List.of()));
+              List.of(), List.of(), 0, List.of()));
 
   /** A smaller cluster has no dedicated voters. */
   public static final int MIN_LARGE_NODE_COUNT = 19;
@@ -59,6 +59,7 @@ public final class ClusterState {
     List<Timeline.Fork> forks = metadata.forks();
     List<ClusterJob> jobs = metadata.jobs();
     AccessRules accessRules = metadata.getAccessRules();
+    ShapeRules shapeRules = metadata.getShapeRules();
     List<NamedSnapshot> namedSnapshots = metadata.namedSnapshots();
     long watermark = metadata.watermark();
     int finalizedVersion = metadata.finalizedVersion();
@@ -93,6 +94,8 @@ public final class ClusterState {
       case LogRecord.SetTimeline(Timeline timeline) ->
           forks = metadata.getTimeline().replaceBefore(position, timeline).forks();
       case LogRecord.SetAccessRules(AccessRules rules) -> accessRules = rules;
+      case LogRecord.SetShapeBindings(List<ShapeRules.Binding> bindings) ->
+          shapeRules = new ShapeRules(position, bindings);
       case LogRecord.SetNamedSnapshots(List<NamedSnapshot> all) -> namedSnapshots = all;
       case LogRecord.SetWatermark(long timestamp) -> watermark = timestamp;
       case LogRecord.SetClusterVersion(int version) -> finalizedVersion = version;
@@ -110,7 +113,9 @@ public final class ClusterState {
             jobs,
             accessRules.revision(),
             accessRules.roles(),
-            namedSnapshots),
+            namedSnapshots,
+            shapeRules.position(),
+            shapeRules.bindings()),
         ranges);
   }
 

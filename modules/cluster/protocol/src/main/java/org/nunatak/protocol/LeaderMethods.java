@@ -39,6 +39,10 @@ public final class LeaderMethods {
     public static final Duration COMMIT_HOLD_LIMIT = Duration.ofSeconds(10);
   }
 
+  /** The arguments of {@link #SET_SHAPE_BINDINGS}. {@code check} names the replaced rules. */
+  public record BindingChange(
+      List<ShapeRules.Binding> bindings, Submission.ShapeCheck check, long reservationId) {}
+
   /** The reports that a relay has received since its last message. */
   public record GroupProgress(List<ProgressReport> reports) {}
 
@@ -129,6 +133,14 @@ public final class LeaderMethods {
   /** Returns committed rules that include those at the given snapshot. */
   public static final RpcMethod<Long, AccessRules> GET_ACCESS_RULES =
       RpcMethod.of("leader.getAccessRules", Long.class, AccessRules.class);
+
+  /** Commits bindings if their check still holds, and returns whether it did. */
+  public static final RpcMethod<BindingChange, Boolean> SET_SHAPE_BINDINGS =
+      RpcMethod.of("leader.setShapeBindings", BindingChange.class, Boolean.class);
+
+  /** Like {@link #GET_ACCESS_RULES}. */
+  public static final RpcMethod<Long, ShapeRules> GET_SHAPE_RULES =
+      RpcMethod.of("leader.getShapeRules", Long.class, ShapeRules.class);
 
   public static final RpcMethod<Empty, ClusterStatus> GET_STATUS =
       RpcMethod.ofControl("leader.status", Empty.class, ClusterStatus.class);

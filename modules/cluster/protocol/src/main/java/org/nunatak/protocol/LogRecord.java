@@ -196,6 +196,11 @@ public sealed interface LogRecord extends LogPayload {
   @Since(4)
   record SetAccessRules(AccessRules rules) implements LogRecord {}
 
+  /** Replaces all bindings of shapes. */
+  @Tag(0x5AC1)
+  @Since(4)
+  record SetShapeBindings(List<ShapeRules.Binding> bindings) implements LogRecord {}
+
   /** Replaces all names. Each is of a position that was readable before this record. */
   @Tag(0x5A4E)
   @Since(4)

@@ -21,6 +21,7 @@ import org.nunatak.term.TermBatch;
  * @param reservationId that of the sender's {@link LeaderMethods#RESERVE_PATTERNS}, or {@link
  *     #NO_RESERVATION}
  * @param senderTerm the term of the sender's last heartbeat, or {@link #ANY_TERM}
+ * @param shapeCheck required for a commit or a load while any shapes are bound
  */
 public record Submission(
     LogRecord.Outcome record,
@@ -31,7 +32,8 @@ public record Submission(
     @Nullable Condition condition,
     @Nullable Reads reads,
     long reservationId,
-    long senderTerm) {
+    long senderTerm,
+    @Nullable ShapeCheck shapeCheck) {
   public static final long NO_RESERVATION = 0;
   public static final long ANY_TERM = Long.MAX_VALUE;
 
@@ -52,12 +54,22 @@ public record Submission(
         condition,
         null,
         NO_RESERVATION,
-        ANY_TERM);
+        ANY_TERM,
+        null);
   }
 
   public Submission withAttempt(long position, long term) {
     return new Submission(
-        record, binding, user, position, validatedPosition, condition, reads, reservationId, term);
+        record,
+        binding,
+        user,
+        position,
+        validatedPosition,
+        condition,
+        reads,
+        reservationId,
+        term,
+        shapeCheck);
   }
 
   /** Returns this submission of a commit with {@code ids} in place of its {@link NewTerms}. */
@@ -71,7 +83,8 @@ public record Submission(
         null,
         reads == null ? null : reads.resolvePlaceholders(ids),
         reservationId,
-        senderTerm);
+        senderTerm,
+        shapeCheck == null ? null : shapeCheck.resolvePlaceholders(ids));
   }
 
   /**
@@ -95,6 +108,25 @@ public record Submission(
 
   /** The patterns of {@link Reads} whose matches at {@code position} must hold at the commit. */
   public record StableReads(long[] patterns, long position) {}
+
+  /**
+   * States that a record satisfies the {@link ShapeRules} of {@code rulesPosition}, provided that
+   * {@code patterns} still have the matches that they had at the committed {@code position}.
+   */
+  public record ShapeCheck(long rulesPosition, long[] patterns, long position) {
+    /** Matches no rules, so the sequencer asks for a validation. */
+    public static final ShapeCheck PENDING = createUnconditional(-1);
+
+    /** Returns the check of a record that changes no bound graph. */
+    public static ShapeCheck createUnconditional(long rulesPosition) {
+      return new ShapeCheck(rulesPosition, new long[0], 0);
+    }
+
+    /** Returns this check with {@code ids[i]} in place of the placeholder of term i. */
+    public ShapeCheck resolvePlaceholders(long[] ids) {
+      return new ShapeCheck(rulesPosition, Placeholders.resolve(patterns, ids), position);
+    }
+  }
 
   /** What the sequencer needs, beyond the record, to decide whether it is still valid. */
   public sealed interface Condition {}

@@ -3,6 +3,7 @@ package org.nunatak.replica;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -206,6 +207,12 @@ public final class Replica {
         .storage()
         .store
         .findCollision(loadId, interval, afterTimestamp, throughTimestamp, replacements);
+  }
+
+  /** See {@link StatementStore#scanLoadRows}. Blocking. */
+  public void scanLoadRows(
+      long loadId, IndexOrder order, KeyInterval interval, BiPredicate<Key, Boolean> visitor) {
+    context.storage().store.scanLoadRows(loadId, order, interval, visitor);
   }
 
   /** See {@link StatementStore#exportLoadRows}. Blocking. */

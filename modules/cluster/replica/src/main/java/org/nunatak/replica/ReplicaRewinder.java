@@ -109,7 +109,9 @@ final class ReplicaRewinder {
             metadata.roles(),
             metadata.namedSnapshots().stream()
                 .filter(named -> named.position() <= position)
-                .toList()),
+                .toList(),
+            metadata.shapePosition(),
+            metadata.shapeBindings()),
         state.coverage().stored().subtract(keptSpans).getSpans().stream()
             .map(span -> new Gap(span, 0, position))
             .toList(),

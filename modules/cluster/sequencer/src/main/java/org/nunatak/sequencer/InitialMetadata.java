@@ -47,6 +47,8 @@ final class InitialMetadata {
         List.of(),
         0,
         List.of(),
+        List.of(),
+        0,
         List.of());
   }
 

@@ -265,7 +265,15 @@ public final class Sequencer implements AutoCloseable {
     register(LeaderMethods.SET_ACCESS_RULES, (leader, rules) -> leader.getAccess().setRules(rules));
     register(
         LeaderMethods.GET_ACCESS_RULES,
-        (leader, snapshot) -> leader.getAccess().getRules(snapshot));
+        (leader, snapshot) ->
+            leader.getAccess().getMetadata(snapshot).thenApply(ClusterMetadata::getAccessRules));
+    register(
+        LeaderMethods.GET_SHAPE_RULES,
+        (leader, snapshot) ->
+            leader.getAccess().getMetadata(snapshot).thenApply(ClusterMetadata::getShapeRules));
+    register(
+        LeaderMethods.SET_SHAPE_BINDINGS,
+        (leader, change) -> leader.getAdmission().setShapeBindings(change));
     register(
         NamedSnapshotMethods.CREATE,
         (leader, named) -> leader.getNamedSnapshots().createSnapshot(named));

@@ -67,7 +67,7 @@ final class CommitUndoer {
       access.confirmGrants();
       try {
         return new UndoReport(
-            reads.toTimestamp(inverse.commitChanges(base.getTimestamp(), user, deadline)),
+            reads.toTimestamp(inverse.commitChanges(base.getTimestamp(), user, access, deadline)),
             inverse.addedCount,
             inverse.retractedCount);
       } catch (StoreException failure) {
@@ -206,8 +206,9 @@ final class CommitUndoer {
       return bulkWriter;
     }
 
-    long commitChanges(long baseSnapshot, String user, Deadline deadline) {
+    long commitChanges(long baseSnapshot, String user, GraphAccess access, Deadline deadline) {
       if (bulkWriter != null) {
+        bulkWriter.setReadableGraphs(access.readable());
         return flushToBulkWriter().commit(baseSnapshot, null, user, deadline);
       }
       Transaction transaction =
@@ -219,7 +220,10 @@ final class CommitUndoer {
               retractions.toLongArray(),
               TermBatch.EMPTY);
       deadline.beginCommit();
-      return AdminReads.waitFor(reads.getGateway().commit(transaction, deadline.createDetached()));
+      return AdminReads.waitFor(
+          bulkWriters
+              .getShapes()
+              .commitTransaction(transaction, null, access.readable(), deadline.createDetached()));
     }
 
     @Override

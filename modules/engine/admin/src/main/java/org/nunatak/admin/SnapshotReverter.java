@@ -56,6 +56,7 @@ final class SnapshotReverter {
           retractionCount.add(retractions.length / WIDTH);
         });
     access.confirmGrants();
+    writer.setReadableGraphs(access.readable());
     boolean isUnchanged = addCount.sum() + retractionCount.sum() == 0;
     return new UndoReport(
         reads.toTimestamp(

@@ -16,6 +16,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiFunction;
+import java.util.function.BiPredicate;
 import java.util.function.IntSupplier;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,7 @@ import org.nunatak.storage.read.LsmView;
 import org.nunatak.storage.read.MemtableSpiller;
 import org.nunatak.storage.read.StoreView;
 import org.nunatak.storage.read.TransferChunk;
+import org.nunatak.storage.read.VersionCursor;
 import org.nunatak.storage.row.Retention;
 import org.nunatak.storage.row.Rows;
 import org.nunatak.storage.row.VersionBatch;
@@ -398,15 +400,7 @@ public final class LsmStore implements StatementStore {
   @Override
   public TransferChunk exportLoadRows(
       long loadId, IndexOrder order, KeyInterval interval, int byteLimit) {
-    List<SegmentFile> files =
-        loads.retainSealedFiles(
-            loadId,
-            order,
-            interval,
-            sealed ->
-                sealed.getRun(order).stream()
-                    .filter(file -> Slice.of(file, 0).getBounds().overlaps(interval))
-                    .toList());
+    List<SegmentFile> files = retainLoadFiles(loadId, order, interval);
     try {
       return new ChunkExporter(
               SegmentIndex.EMPTY.addRun(Slice.ofAll(files, 0)),
@@ -417,6 +411,35 @@ public final class LsmStore implements StatementStore {
     } finally {
       files.forEach(SegmentFile::release);
     }
+  }
+
+  @Override
+  public void scanLoadRows(
+      long loadId, IndexOrder order, KeyInterval interval, BiPredicate<Key, Boolean> visitor) {
+    List<SegmentFile> files = retainLoadFiles(loadId, order, interval);
+    try {
+      VersionCursor cursor =
+          VersionCursor.mergeSegments(
+              files.stream().map(SegmentFile::getSegment).toList(), interval);
+      while (cursor.advance()) {
+        if (!visitor.test(Key.of(cursor.row, 0), Rows.isRetraction(cursor.getVersion()))) {
+          return;
+        }
+      }
+    } finally {
+      files.forEach(SegmentFile::release);
+    }
+  }
+
+  private List<SegmentFile> retainLoadFiles(long loadId, IndexOrder order, KeyInterval interval) {
+    return loads.retainSealedFiles(
+        loadId,
+        order,
+        interval,
+        sealed ->
+            sealed.getRun(order).stream()
+                .filter(file -> Slice.of(file, 0).getBounds().overlaps(interval))
+                .toList());
   }
 
   @Override

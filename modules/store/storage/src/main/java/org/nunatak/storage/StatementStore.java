@@ -3,6 +3,7 @@ package org.nunatak.storage;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.VerifiableFiles;
@@ -166,6 +167,13 @@ public interface StatementStore extends StoreMaintenance, VerifiableFiles, AutoC
    * thread-safe.
    */
   TransferChunk exportLoadRows(long loadId, IndexOrder order, KeyInterval interval, int byteLimit);
+
+  /**
+   * Like {@link #exportLoadRows}, but passes each key, and whether it is retracted, to {@code
+   * visitor} until that returns false.
+   */
+  void scanLoadRows(
+      long loadId, IndexOrder order, KeyInterval interval, BiPredicate<Key, Boolean> visitor);
 
   /** Stores a chunk from {@link #exportLoadRows}, which a restart does not recover. Thread-safe. */
   CompletableFuture<DetachedRun> storeDetachedRun(IndexOrder order, TransferChunk chunk);

@@ -12,7 +12,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.node.ForcedRecovery;
 import org.nunatak.protocol.AccessRules;
 import org.nunatak.protocol.ClusterStatus;
+import org.nunatak.protocol.GraphScope;
+import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.protocol.NodeInfo;
+import org.nunatak.protocol.ShapeRules;
+import org.nunatak.protocol.Submission;
 import org.nunatak.simulatedruntime.Simulation;
 
 /** Continues a cluster from a minority of its nodes. The checkers verify that no commit is lost. */
@@ -52,6 +56,41 @@ final class ForcedRecoveryTest {
     simulation.runFor(Duration.ofSeconds(10));
 
     assertThat(replacement.getSession().getNode().isReady()).isTrue();
+  }
+
+  @Test
+  void keepsTheShapeBindings() {
+    startFilledCluster(3);
+    Member survivor = cluster.listMembers().get(1);
+    List<ShapeRules.Binding> bindings =
+        List.of(new ShapeRules.Binding("urn:shapes", GraphScope.ALL, "# shapes"));
+    simulation.await(
+        survivor
+            .getSession()
+            .getNode()
+            .getGateway()
+            .getLeaderClient()
+            .call(
+                LeaderMethods.SET_SHAPE_BINDINGS,
+                new LeaderMethods.BindingChange(
+                    bindings,
+                    Submission.ShapeCheck.createUnconditional(0),
+                    Submission.NO_RESERVATION),
+                AccessRulesTest.TIMEOUT));
+    simulation.runFor(Duration.ofSeconds(1));
+
+    recoverCluster(List.of(survivor));
+    recovery.awaitSettled();
+
+    assertThat(
+            survivor
+                .getSession()
+                .getNode()
+                .getGateway()
+                .getClusterState()
+                .getMetadata()
+                .shapeBindings())
+        .isEqualTo(bindings);
   }
 
   @Test

@@ -428,13 +428,18 @@ public final class HttpDispatcher {
           case CONFLICT -> 409;
           case SNAPSHOT_COLLECTED -> exchange.isWithinOwnSnapshotLifetime() ? 503 : 410;
           case LIMIT_EXCEEDED -> 413;
-          case KEY_REUSED -> 422;
+          case KEY_REUSED, SHAPE_VIOLATION -> 422;
           case UNAVAILABLE, WRONG_NODE -> 503;
           // A cancelled update may already have been ordered.
           case TIMEOUT, CANCELLED -> 504;
           case INTERNAL -> 500;
         };
-    return new HttpException(status, String.valueOf(storeException.getMessage()));
+    return new HttpException(
+        status,
+        String.valueOf(storeException.getMessage()),
+        storeException.getCode() == StoreException.Code.SHAPE_VIOLATION
+            ? "text/turtle"
+            : "text/plain");
   }
 
   private static void sendError(HttpServerResponse response, HttpException error) {
@@ -451,7 +456,7 @@ public final class HttpDispatcher {
     }
     response
         .setStatusCode(error.getStatus())
-        .putHeader(HttpHeaders.CONTENT_TYPE, "text/plain; charset=utf-8")
+        .putHeader(HttpHeaders.CONTENT_TYPE, error.getMediaType() + "; charset=utf-8")
         .end(error.getMessage() + "\n");
   }
 }

@@ -45,6 +45,9 @@ public final class HttpExchange {
    */
   public static final String OVERLOADED_HEADER = "Nunatak-Overloaded";
 
+  /** The number of results in a validation report. */
+  public static final String RESULT_COUNT_HEADER = "Nunatak-Result-Count";
+
   private static final Pattern END_MARKER_TOKEN = Pattern.compile("[0-9A-Za-z-]{1,64}");
 
   /** A body that is read whole is held as blocks, as one array, as text and as its terms. */

@@ -83,7 +83,7 @@ public record RoleDefinition(
         new GraphPermissions(parseScope("read", read), parseScope("write", write), admin));
   }
 
-  private static GraphScope parseScope(String propertyName, List<String> entries) {
+  public static GraphScope parseScope(String propertyName, List<String> entries) {
     List<String> iris = new ArrayList<>();
     List<String> prefixes = new ArrayList<>();
     for (String entry : entries) {

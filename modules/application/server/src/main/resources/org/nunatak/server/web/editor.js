@@ -216,7 +216,8 @@ async function sendUpdate(text, signal, unknownUpdate) {
     const isRefused = isRetry ? [400, 409, 422].includes(error.status) : error.status < 500;
     if (isRefused) {
       removePendingUpdate(update);
-      return isRetry && error.status === 422 ? { error: CHANGED_RETRY_ERROR } : describeFailure(error, signal, "");
+      const isKeyReused = error.status === 422 && !error.message.includes("sh:ValidationReport");
+      return isRetry && isKeyReused ? { error: CHANGED_RETRY_ERROR } : describeFailure(error, signal, "");
     }
     const advice = savePendingUpdate(update) ? RETRY_ADVICE : `${RETRY_ADVICE} ${UNSAVED_KEY_WARNING}`;
     return { ...describeFailure(error, signal, ` ${UNKNOWN_OUTCOME} ${advice}`), unknownUpdate: update };

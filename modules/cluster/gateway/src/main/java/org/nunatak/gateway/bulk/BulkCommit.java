@@ -93,7 +93,10 @@ public final class BulkCommit {
     return outcome.copy();
   }
 
-  /** Like the other form, for a load that has read nothing and may add any statement. */
+  /**
+   * Like the other form, for a load that has read nothing, may add any statement, and is refused
+   * while shapes are bound.
+   */
   public CompletableFuture<Long> publishLoad(
       List<Receipt> receipts,
       @Nullable RetractionCheck check,

@@ -4,11 +4,14 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.commit.ReadSet;
+import org.nunatak.gateway.commit.ShapeChecker;
 import org.nunatak.protocol.IdempotencyKey;
 import org.nunatak.protocol.KeySample;
+import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.NodeInfo;
 import org.nunatak.protocol.PatternSet;
 import org.nunatak.protocol.Span;
@@ -55,6 +58,7 @@ public interface BulkCommits {
    * @param addScope patterns that cover every added statement. The load neither waits for nor
    *     invalidates the transactions that depend only on other statements
    * @param reads present if an update has computed the load from other statements
+   * @param shapeCheckers gives the checker of the sealed load; null if it cannot be validated
    */
   record Publication(
       List<Receipt> receipts,
@@ -62,7 +66,23 @@ public interface BulkCommits {
       @Nullable RetractionCheck check,
       @Nullable ReadSet reads,
       @Nullable IdempotencyKey key,
-      String user) {
+      String user,
+      @Nullable Function<LogRecord.Publish, ShapeChecker> shapeCheckers) {
+    /** Creates a publication that is refused while any shapes are bound. */
+    public Publication(
+        List<Receipt> receipts,
+        long[] addScope,
+        @Nullable RetractionCheck check,
+        @Nullable ReadSet reads,
+        @Nullable IdempotencyKey key,
+        String user) {
+      this(receipts, addScope, check, reads, key, user, null);
+    }
+
+    public Publication withShapeCheckers(Function<LogRecord.Publish, ShapeChecker> checkers) {
+      return new Publication(receipts, addScope, check, reads, key, user, checkers);
+    }
+
     Submission.LoadScope createScope() {
       return check == null
           ? new Submission.LoadScope(

@@ -122,12 +122,7 @@ final class LoadRequests {
               .getCopies()
               .announceLoad(record)
               .thenCompose(_ ->
-                  committer
-                      .startAttempt(
-                          record.id(),
-                          key,
-                          publication.user(),
-                          context.startDeadline(PUBLISH_TIMEOUT))
+                  startAttempt(record, publication)
                       .commitRecord(
                           new CommitAttempt.Request(
                               record,
@@ -137,6 +132,20 @@ final class LoadRequests {
                               (after, through, replacements) ->
                                   findCollisions(record, after, through, replacements))));
         });
+  }
+
+  private CommitAttempt startAttempt(
+      LogRecord.Publish record, BulkCommits.Publication publication) {
+    CommitAttempt attempt =
+        committer.startAttempt(
+            record.id(),
+            publication.key(),
+            publication.user(),
+            context.startDeadline(PUBLISH_TIMEOUT));
+    if (publication.shapeCheckers() != null) {
+      attempt.setShapeChecker(publication.shapeCheckers().apply(record));
+    }
+    return attempt;
   }
 
   /**

@@ -113,6 +113,11 @@ public final class CommitAttempt {
    */
   private final Reservation ownReservation;
 
+  private @Nullable ShapeChecker shapeChecker;
+
+  /** The latest result of {@link #shapeChecker}. */
+  private volatile Submission.@Nullable ShapeCheck shapeCheck;
+
   /** {@code watch} is present if {@code id} is a client key. */
   CommitAttempt(
       GatewayContext context,
@@ -134,6 +139,26 @@ public final class CommitAttempt {
     submissions =
         new SubmissionAttempts(
             deadline, binding == null ? null : requireNonNull(watch)::getAbsentPosition);
+  }
+
+  /** Must precede the first submission. */
+  public void setShapeChecker(@Nullable ShapeChecker checker) {
+    shapeChecker = checker;
+    shapeCheck = checker == null ? null : checker.getInitialCheck();
+  }
+
+  /**
+   * Replaces the placeholders of the initial shape check, in the same two steps as those of the
+   * record.
+   */
+  void resolveShapeCheck(long[] knownIds, long[] foundIds) {
+    if (shapeChecker != null) {
+      shapeCheck =
+          shapeChecker
+              .getInitialCheck()
+              .resolvePlaceholders(knownIds)
+              .resolvePlaceholders(foundIds);
+    }
   }
 
   /** Returns the commit timestamp. */
@@ -179,7 +204,8 @@ public final class CommitAttempt {
                 condition,
                 reads == null ? null : progress.describeReads(reads),
                 getReservation(reads).getId(),
-                Submission.ANY_TERM),
+                Submission.ANY_TERM,
+                shapeCheck),
             submissions);
   }
 
@@ -229,7 +255,7 @@ public final class CommitAttempt {
           Duration elapsed = Duration.ofNanos(context.loop().getNanoTime() - startNanos);
           return getReservation(request.reads())
               .reservePatterns(
-                  request.listDependencies(!validation.includesReads()),
+                  listDependencies(request, !validation.includesReads()),
                   progress.retractionPosition(),
                   elapsed,
                   getDeadline())
@@ -258,12 +284,30 @@ public final class CommitAttempt {
             collisions.isEmpty()
                 ? staleReads.thenCompose(differences ->
                     differences.isEmpty()
-                        ? submitUntilFinal(request, progress.addValidation(validation), startNanos)
+                        ? validateShapes(validation.position())
+                            .thenCompose(_ ->
+                                submitUntilFinal(
+                                    request, progress.addValidation(validation), startNanos))
                         : handleConflict(
                             request,
                             differences.getFirst(),
                             validation.includesReads() ? Conflict.READ : Conflict.STABLE_READ))
                 : handleConflict(request, collisions.getFirst(), Conflict.RETRACTION));
+  }
+
+  private long[] listDependencies(Request request, boolean isReordered) {
+    Submission.ShapeCheck check = shapeCheck;
+    return Longs.concat(
+        request.listDependencies(isReordered), check == null ? new long[0] : check.patterns());
+  }
+
+  /**
+   * Runs after the other validations, because the changes of a stale update may well be invalid.
+   */
+  private CompletableFuture<Void> validateShapes(long position) {
+    return shapeChecker == null
+        ? CompletableFuture.completedFuture(null)
+        : shapeChecker.validateChanges(position).thenAccept(check -> shapeCheck = check);
   }
 
   private CompletableFuture<List<Key>> findStaleReads(
@@ -301,7 +345,7 @@ public final class CommitAttempt {
     return cause != Conflict.STABLE_READ && retry.isReservationUseful()
         ? getReservation(reads)
             .reservePatterns(
-                request.listDependencies(false),
+                listDependencies(request, false),
                 Long.MAX_VALUE,
                 retry.getElapsedTime(),
                 getDeadline())

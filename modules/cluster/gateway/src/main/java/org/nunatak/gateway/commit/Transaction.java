@@ -17,6 +17,7 @@ import org.nunatak.term.TermBatchBuilder;
  *     {@link #CURRENT_SNAPSHOT}; unused if there are none
  * @param terms the terms for which the quads hold {@link Placeholders}; they may repeat
  * @param reads null if the transaction has read nothing; its patterns may hold placeholders too
+ * @param shapeChecker without one, the leader refuses the transaction while any shapes are bound
  */
 public record Transaction(
     @Nullable IdempotencyKey idempotencyKey,
@@ -25,7 +26,8 @@ public record Transaction(
     long[] adds,
     long[] retractions,
     TermBatch terms,
-    @Nullable ReadSet reads) {
+    @Nullable ReadSet reads,
+    @Nullable ShapeChecker shapeChecker) {
 
   /** The most quads in a transaction. Larger changes go through {@code BulkCommits}. */
   public static final int QUAD_LIMIT = 50_000;
@@ -36,6 +38,18 @@ public record Transaction(
    */
   public static final long CURRENT_SNAPSHOT = -1;
 
+  /** Creates a transaction without a shape checker. */
+  public Transaction(
+      @Nullable IdempotencyKey idempotencyKey,
+      String user,
+      long baseSnapshot,
+      long[] adds,
+      long[] retractions,
+      TermBatch terms,
+      @Nullable ReadSet reads) {
+    this(idempotencyKey, user, baseSnapshot, adds, retractions, terms, reads, null);
+  }
+
   /** Creates a transaction that has read nothing. */
   public Transaction(
       @Nullable IdempotencyKey idempotencyKey,
@@ -44,7 +58,7 @@ public record Transaction(
       long[] adds,
       long[] retractions,
       TermBatch terms) {
-    this(idempotencyKey, user, baseSnapshot, adds, retractions, terms, null);
+    this(idempotencyKey, user, baseSnapshot, adds, retractions, terms, null, null);
   }
 
   /** Creates a transaction without a user or placeholders. */
@@ -73,6 +87,12 @@ public record Transaction(
         adds,
         retractions,
         allTerms,
-        newReads.resolvePlaceholders(placeholders));
+        newReads.resolvePlaceholders(placeholders),
+        shapeChecker);
+  }
+
+  public Transaction withShapeChecker(ShapeChecker checker) {
+    return new Transaction(
+        idempotencyKey, user, baseSnapshot, adds, retractions, terms, reads, checker);
   }
 }

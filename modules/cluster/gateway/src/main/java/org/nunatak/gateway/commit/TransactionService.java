@@ -147,6 +147,7 @@ public final class TransactionService {
     private final long[] adds;
     private final long[] retractions;
     private final @Nullable ReadSet reads;
+    private final long[] knownIds;
     private final long startNanos;
     private final CommitAttempt attempt;
 
@@ -160,7 +161,9 @@ public final class TransactionService {
       retractions = Placeholders.resolve(transaction.retractions(), encoding.ids());
       reads = resolveReads(transaction.reads(), encoding.ids());
       this.startNanos = startNanos;
+      knownIds = encoding.ids();
       attempt = committer.startAttempt(id, key, transaction.user(), deadline);
+      attempt.setShapeChecker(transaction.shapeChecker());
     }
 
     CompletableFuture<Long> submitAfterLookup(CompletableFuture<NewTermFinder.Result> firstLookup) {
@@ -184,6 +187,7 @@ public final class TransactionService {
     }
 
     private CompletableFuture<Long> submitRecord(NewTermFinder.Result lookup) {
+      attempt.resolveShapeCheck(knownIds, lookup.ids());
       // Retractions that are unchanged since any committed position are so since later ones too.
       long validatedPosition =
           baseSnapshot == Transaction.CURRENT_SNAPSHOT

@@ -37,7 +37,7 @@ public final class SubmissionAttempts {
   public StoreException interpretFailure(StoreException failure) {
     boolean excludesAllAttempts =
         switch (failure.getCode()) {
-          case CONFLICT, KEY_REUSED -> true;
+          case CONFLICT, KEY_REUSED, SHAPE_VIOLATION -> true;
           default -> false;
         };
     return excludesAllAttempts

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.PatternSet;
 import org.nunatak.protocol.Submission;
+import org.nunatak.runtime.StoreException;
 import org.nunatak.sequencer.leader.LeaderContext;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.read.GraphReplacement;
@@ -45,9 +46,12 @@ final class CommitValidator {
       return requireValidation(submission, true);
     }
     Submission.StableReads stableReads = reads == null ? null : reads.stableReads();
-    return mayHaveChanged(submission, writes.retractions(), submission.validatedPosition())
+    return needsShapeValidation(submission)
+            || mayHaveChanged(
+                submission.reservationId(), writes.retractions(), submission.validatedPosition())
             || (stableReads != null
-                && mayHaveChanged(submission, stableReads.patterns(), stableReads.position()))
+                && mayHaveChanged(
+                    submission.reservationId(), stableReads.patterns(), stableReads.position()))
         // Reads that are not validated along with the retractions would be stale next.
         ? requireValidation(submission, reads != null && !reorders.canReorder(reads, writes))
         : null;
@@ -100,15 +104,36 @@ final class CommitValidator {
         .thenApply(_ -> context.committedLog().getHead().position());
   }
 
-  private boolean mayHaveStaleReads(Submission submission) {
-    Submission.Reads reads = submission.reads();
-    return reads != null && mayHaveChanged(submission, reads.patterns(), reads.position());
+  /** A shape check must hold at the record's own position, even if its update is reordered. */
+  private boolean needsShapeValidation(Submission submission) {
+    if (!(submission.record() instanceof LogRecord.Commit
+        || submission.record() instanceof LogRecord.Publish)) {
+      return false;
+    }
+    Submission.ShapeCheck check = submission.shapeCheck();
+    if (check == null && !context.getState().getMetadata().shapeBindings().isEmpty()) {
+      throw new StoreException(
+          StoreException.Code.INVALID_INPUT,
+          "this kind of write cannot be validated against the bound shapes; unbind them first");
+    }
+    return check != null && !isCheckCurrent(check, submission.reservationId());
   }
 
-  private boolean mayHaveChanged(Submission submission, long[] patterns, long position) {
+  /** Returns whether the rules and the reads of {@code check} are certainly unchanged. */
+  boolean isCheckCurrent(Submission.ShapeCheck check, long reservationId) {
+    return check.rulesPosition() == context.getState().getMetadata().shapePosition()
+        && !mayHaveChanged(reservationId, check.patterns(), check.position());
+  }
+
+  private boolean mayHaveStaleReads(Submission submission) {
+    Submission.Reads reads = submission.reads();
+    return reads != null
+        && mayHaveChanged(submission.reservationId(), reads.patterns(), reads.position());
+  }
+
+  private boolean mayHaveChanged(long reservationId, long[] patterns, long position) {
     return changes.mayHaveChanged(
-        reservations.removeUnchangedPatterns(submission.reservationId(), patterns, position),
-        position);
+        reservations.removeUnchangedPatterns(reservationId, patterns, position), position);
   }
 
   private List<GraphReplacement> listReplacements(Submission submission) {

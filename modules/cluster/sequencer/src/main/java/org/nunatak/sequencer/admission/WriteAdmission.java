@@ -1,5 +1,6 @@
 package org.nunatak.sequencer.admission;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -78,6 +79,21 @@ public final class WriteAdmission {
               context.committedLog().getReplacements().listAfter(request.validatedPosition()),
               true);
         });
+  }
+
+  /** See {@link LeaderMethods#SET_SHAPE_BINDINGS}. */
+  public CompletableFuture<Boolean> setShapeBindings(LeaderMethods.BindingChange change) {
+    boolean isCurrent = validator.isCheckCurrent(change.check(), change.reservationId());
+    if (isCurrent) {
+      context.appender().append(new LogRecord.SetShapeBindings(change.bindings()));
+      reservations.endReservation(change.reservationId());
+    }
+    // Later snapshots must include the rules that this answer depends on.
+    return validator
+        .waitForHead()
+        .thenCompose(position ->
+            acknowledgements.waitForDurability(new Submission.Committed(position, null), List.of()))
+        .thenApply(_ -> isCurrent);
   }
 
   public void close(StoreException failure) {

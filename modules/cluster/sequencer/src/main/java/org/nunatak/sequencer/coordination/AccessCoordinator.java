@@ -2,6 +2,7 @@ package org.nunatak.sequencer.coordination;
 
 import java.util.concurrent.CompletableFuture;
 import org.nunatak.protocol.AccessRules;
+import org.nunatak.protocol.ClusterMetadata;
 import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.runtime.StoreException;
@@ -18,16 +19,16 @@ public record AccessCoordinator(LeaderContext context) {
     return context.appender().waitForLastCommit().thenApply(_ -> isCurrent);
   }
 
-  /** See {@link LeaderMethods#GET_ACCESS_RULES}. */
-  public CompletableFuture<AccessRules> getRules(long snapshot) {
+  /** Returns committed metadata that includes all changes up to {@code snapshot}. */
+  public CompletableFuture<ClusterMetadata> getMetadata(long snapshot) {
     // A deposed leader either lacks the position, or cannot commit its own entry there.
     if (context.appender().getLastPosition() < snapshot) {
       throw new StoreException(
           StoreException.Code.WRONG_NODE,
           "the log of this leader ends before the requested snapshot");
     }
-    AccessRules rules = getLatestRules();
-    return context.appender().waitForLastCommit().thenApply(_ -> rules);
+    ClusterMetadata metadata = context.getState().getMetadata();
+    return context.appender().waitForLastCommit().thenApply(_ -> metadata);
   }
 
   private AccessRules getLatestRules() {

@@ -133,6 +133,8 @@ final class RelayPlannerTest {
             List.of(),
             0,
             List.of(),
+            List.of(),
+            0,
             List.of()));
   }
 }

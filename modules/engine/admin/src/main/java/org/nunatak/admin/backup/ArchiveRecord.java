@@ -6,6 +6,7 @@ import org.nunatak.admin.storage.ObjectFormat;
 import org.nunatak.admin.storage.ObjectStore;
 import org.nunatak.lexicon.ShardDigest;
 import org.nunatak.protocol.AccessRules;
+import org.nunatak.protocol.ShapeRules;
 import org.nunatak.protocol.Timeline;
 import org.nunatak.runtime.Codecs;
 import org.nunatak.runtime.FileFormat;
@@ -30,7 +31,8 @@ record ArchiveRecord(
     List<byte[]> frames,
     List<IndexReference> indexes,
     List<SnapshotName> names,
-    AccessRules accessRules) {
+    AccessRules accessRules,
+    List<ShapeRules.Binding> shapeBindings) {
   static final ObjectFormat<ArchiveRecord> FORMAT =
       new ObjectFormat<>(new FileFormat("archive-record", 1), Codecs.of(ArchiveRecord.class));
   static final String DIRECTORY = "archive/";

@@ -14,7 +14,6 @@ import java.util.stream.Collectors;
 import org.nunatak.admin.job.JobRequest;
 import org.nunatak.admin.storage.ObjectStore;
 import org.nunatak.gateway.Gateway;
-import org.nunatak.protocol.AccessRules;
 import org.nunatak.protocol.Timeline;
 import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.memory.MemoryAccount;
@@ -70,13 +69,11 @@ final class ArchiveReplayer {
     return lastRecord.getThroughTimestamp();
   }
 
-  /** Returns the rules of the last record that is replayed whole. */
-  Optional<AccessRules> findAccessRules() {
+  /** Returns the last record that is replayed whole. */
+  Optional<ArchiveRecord> findLastWholeRecord() {
     long sequence =
         replay.lastSequence() - (lastRecord.throughPosition() > replay.throughPosition() ? 1 : 0);
-    return sequence < replay.firstSequence()
-        ? Optional.empty()
-        : Optional.of(readRecord(sequence).accessRules());
+    return sequence < replay.firstSequence() ? Optional.empty() : Optional.of(readRecord(sequence));
   }
 
   /** Returns whether a name of the backup was dropped, and given to a replayed snapshot. */

@@ -72,7 +72,8 @@ final class ArchiveWriter {
                 List.of(),
                 List.of(),
                 List.of(),
-                backup.accessRules());
+                backup.accessRules(),
+                backup.shapeBindings());
   }
 
   /** Ends only by a failure. */
@@ -132,7 +133,8 @@ final class ArchiveWriter {
           changes.frames(),
           changes.indexes(),
           catalog.listNames(window.through()),
-          catalog.readAccessRules());
+          catalog.readAccessRules(),
+          catalog.readShapeBindings());
     }
   }
 
@@ -141,7 +143,8 @@ final class ArchiveWriter {
         || !record.frames().isEmpty()
         || !record.indexes().isEmpty()
         || !record.names().equals(last.names())
-        || !record.accessRules().equals(last.accessRules());
+        || !record.accessRules().equals(last.accessRules())
+        || !record.shapeBindings().equals(last.shapeBindings());
   }
 
   private ArchiveRecord.Times readTimes(ChangeCollector.Window window) {

@@ -174,7 +174,8 @@ public final class BackupDirectory {
       previous = named.statementIndexes();
     }
     writeDifference(previous, manifest.statementIndexes(), sink);
-    sink.accept(encodeFrame(new BackupFrame.Rules(manifest.accessRules())));
+    sink.accept(
+        encodeFrame(new BackupFrame.Rules(manifest.accessRules(), manifest.shapeBindings())));
     sink.accept(encodeFrame(new BackupFrame.EndRestore(manifest.getTermDigests())));
   }
 

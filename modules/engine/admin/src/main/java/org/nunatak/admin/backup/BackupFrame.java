@@ -3,6 +3,7 @@ package org.nunatak.admin.backup;
 import java.util.List;
 import org.nunatak.lexicon.ShardDigest;
 import org.nunatak.protocol.AccessRules;
+import org.nunatak.protocol.ShapeRules;
 import org.nunatak.runtime.Tag;
 import org.nunatak.term.TermBatch;
 
@@ -32,9 +33,10 @@ sealed interface BackupFrame {
   @Tag(0xB123)
   record EndSnapshot(SnapshotName name) implements BackupFrame {}
 
-  /** In a restore stream, the roles. */
+  /** In a restore stream, the roles and the bindings of shapes. */
   @Tag(0xB125)
-  record Rules(AccessRules accessRules) implements BackupFrame {}
+  record Rules(AccessRules accessRules, List<ShapeRules.Binding> shapeBindings)
+      implements BackupFrame {}
 
   /** Ends a restore stream, so that a truncated one is never mistaken for a complete one. */
   @Tag(0xB124)

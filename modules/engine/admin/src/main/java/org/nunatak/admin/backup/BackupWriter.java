@@ -14,6 +14,7 @@ import org.nunatak.lexicon.ShardDigest;
 import org.nunatak.protocol.AccessRules;
 import org.nunatak.protocol.Attribution;
 import org.nunatak.protocol.Keyspace;
+import org.nunatak.protocol.ShapeRules;
 import org.nunatak.protocol.Span;
 import org.nunatak.runtime.Codecs;
 import org.nunatak.runtime.FileFormat;
@@ -33,7 +34,8 @@ record BackupWriter(AdminReads reads, TermReader termReader) {
       long[] termCounts,
       List<Span> spans,
       List<SnapshotName> names,
-      AccessRules accessRules) {
+      AccessRules accessRules,
+      List<ShapeRules.Binding> shapeBindings) {
     static final ObjectFormat<Plan> FORMAT =
         new ObjectFormat<>(new FileFormat("backup-plan", 1), Codecs.of(Plan.class));
   }
@@ -67,7 +69,8 @@ record BackupWriter(AdminReads reads, TermReader termReader) {
         termReader.countTerms(position),
         reads.getRangeSpans(Keyspace.SPO),
         catalog.listNames(position),
-        catalog.readAccessRules());
+        catalog.readAccessRules(),
+        catalog.readShapeBindings());
   }
 
   /** Fails unless stored data with this origin and these terms is of this cluster. */
@@ -149,7 +152,8 @@ record BackupWriter(AdminReads reads, TermReader termReader) {
           indexes.subList(plan.spans().size(), indexes.size()),
           statementIndexes,
           namedSnapshots,
-          plan.accessRules());
+          plan.accessRules(),
+          plan.shapeBindings());
     }
 
     /** Each snapshot shares the unchanged segments of the next later one. */

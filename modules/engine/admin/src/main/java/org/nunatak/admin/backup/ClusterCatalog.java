@@ -9,6 +9,7 @@ import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.protocol.AccessRules;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.NamedSnapshot;
+import org.nunatak.protocol.ShapeRules;
 import org.nunatak.runtime.Deadline;
 
 /** Reads and restores what a backup holds besides terms and statements. Methods block. */
@@ -46,5 +47,20 @@ record ClusterCatalog(Gateway gateway) {
 
   void restoreAccessRules(AccessRules accessRules) {
     gateway.getAccess().restoreRules(accessRules, new Deadline(AdminReads.READ_TIMEOUT));
+  }
+
+  List<ShapeRules.Binding> readShapeBindings() {
+    return gateway.getShapeRules().fetchRules(new Deadline(AdminReads.READ_TIMEOUT)).bindings();
+  }
+
+  /** Must follow the last commit of a restore, whose earlier snapshots need not conform. */
+  void restoreShapeBindings(List<ShapeRules.Binding> bindings) {
+    gateway
+        .getShapeRules()
+        .changeBindings(
+            bindingsByIri ->
+                bindings.forEach(
+                    binding -> bindingsByIri.putIfAbsent(binding.shapesIri(), binding)),
+            new Deadline(AdminReads.READ_TIMEOUT));
   }
 }

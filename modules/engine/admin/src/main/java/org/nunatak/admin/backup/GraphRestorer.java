@@ -10,6 +10,7 @@ import org.nunatak.admin.TermReader;
 import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.load.write.BulkWriter;
 import org.nunatak.load.write.GraphScanner;
+import org.nunatak.protocol.GraphScope;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.storage.key.IndexOrder;
@@ -63,6 +64,7 @@ final class GraphRestorer {
     }
     try (Snapshot base = reads.openSnapshot(OptionalLong.empty())) {
       writer.markReplacement();
+      writer.setReadableGraphs(GraphScope.ALL);
       scanner.scanGraphs(
           Arrays.stream(graphIds).sorted().toArray(),
           base.getTimestamp(),

@@ -6,6 +6,7 @@ import org.nunatak.admin.storage.ObjectFormat;
 import org.nunatak.lexicon.ShardDigest;
 import org.nunatak.protocol.AccessRules;
 import org.nunatak.protocol.Attribution;
+import org.nunatak.protocol.ShapeRules;
 import org.nunatak.runtime.Codecs;
 import org.nunatak.runtime.FileFormat;
 
@@ -27,7 +28,8 @@ record Manifest(
     List<IndexReference> termIndexes,
     List<IndexReference> statementIndexes,
     List<NamedContents> namedSnapshots,
-    AccessRules accessRules) {
+    AccessRules accessRules,
+    List<ShapeRules.Binding> shapeBindings) {
   static final ObjectFormat<Manifest> FORMAT =
       new ObjectFormat<>(new FileFormat("backup-manifest", 2), Codecs.of(Manifest.class));
 

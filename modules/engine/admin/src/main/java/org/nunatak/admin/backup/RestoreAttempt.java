@@ -1,6 +1,7 @@
 package org.nunatak.admin.backup;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.nunatak.admin.AdminReads;
 import org.nunatak.admin.AdminService;
@@ -64,6 +65,8 @@ final class RestoreAttempt {
         request.replay() == null
             ? null
             : new ArchiveReplayer(this, gateway, store, request.replay());
+    Optional<ArchiveRecord> lastRecord =
+        replayer == null ? Optional.empty() : replayer.findLastWholeRecord();
     if (job.getState().checkpoint() == null) {
       admin.checkRestorable();
       AdminReads.waitFor(
@@ -73,9 +76,7 @@ final class RestoreAttempt {
       loader.mintTerms(job, location, manifest.termIndexes());
       admin.checkRestorable();
       catalog.restoreAccessRules(
-          replayer == null
-              ? manifest.accessRules()
-              : replayer.findAccessRules().orElse(manifest.accessRules()));
+          lastRecord.map(ArchiveRecord::accessRules).orElse(manifest.accessRules()));
       saveCheckpoint(checkpoint);
     }
     abortEarlierLoad();
@@ -102,6 +103,8 @@ final class RestoreAttempt {
     if (replayer != null) {
       replayer.replayRecords(checkpoint.sequence(), checkpoint.position());
     }
+    catalog.restoreShapeBindings(
+        lastRecord.map(ArchiveRecord::shapeBindings).orElse(manifest.shapeBindings()));
     try (Snapshot snapshot = admin.openSnapshot(OptionalLong.empty())) {
       return new JobResult(
           request.backupNumber(),

@@ -2,6 +2,7 @@ package org.nunatak.admin.backup;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.ObjIntConsumer;
 import org.apache.commons.io.input.ProxyInputStream;
@@ -12,7 +13,7 @@ import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.gateway.snapshot.TimelineService;
 import org.nunatak.load.write.BulkWriter;
 import org.nunatak.load.write.BulkWriters;
-import org.nunatak.protocol.AccessRules;
+import org.nunatak.protocol.ShapeRules;
 import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.storage.key.IndexOrder;
@@ -26,6 +27,7 @@ final class StreamRestorer implements AutoCloseable {
   private final TermRestorer terms;
   private final ClusterCatalog catalog;
   private BulkWriter writer;
+  private List<ShapeRules.Binding> shapeBindings = List.of();
   private long statementCount;
   private long lastCommitPosition;
 
@@ -54,6 +56,7 @@ final class StreamRestorer implements AutoCloseable {
     BackupFrame.EndRestore end =
         RestoreStream.readFrames(pacedInput, admin.getReads().getNodeCount(), this::applyFrame);
     commitStatements();
+    catalog.restoreShapeBindings(shapeBindings);
     return new RestoreReport(
         timelines.toTimestamp(lastCommitPosition), statementCount, end.getTermCount());
   }
@@ -76,7 +79,10 @@ final class StreamRestorer implements AutoCloseable {
         writer.close();
         writer = bulkWriters.createWriter();
       }
-      case BackupFrame.Rules(AccessRules accessRules) -> catalog.restoreAccessRules(accessRules);
+      case BackupFrame.Rules rules -> {
+        catalog.restoreAccessRules(rules.accessRules());
+        shapeBindings = rules.shapeBindings();
+      }
       case BackupFrame.EndRestore _ -> {}
       case BackupFrame.End _, BackupFrame.Versions _ ->
           throw new CorruptDataException("the backup has an unexpected frame");

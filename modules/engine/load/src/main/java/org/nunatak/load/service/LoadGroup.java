@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -27,10 +28,14 @@ import org.nunatak.load.protocol.LoadMethods.MemberState;
 import org.nunatak.load.protocol.LoadMethods.Membership;
 import org.nunatak.load.protocol.LoadMethods.StagedData;
 import org.nunatak.load.write.BulkWriter;
+import org.nunatak.load.write.BulkWriters;
 import org.nunatak.load.write.KeySampler;
+import org.nunatak.protocol.GraphScope;
+import org.nunatak.protocol.PatternSet;
 import org.nunatak.protocol.RetryPolicy;
 import org.nunatak.runtime.AuditLog;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.shacl.ShapeService;
 
 /**
  * The loaders of one load. It begins the load once all have sorted their input, or one asks for it,
@@ -39,6 +44,7 @@ import org.nunatak.runtime.StoreException;
  */
 final class LoadGroup {
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration VALIDATION_TIMEOUT = Duration.ofDays(1);
   private static final Duration JOIN_TIMEOUT = Duration.ofMinutes(10);
   private static final Duration CONTACT_TIMEOUT = POLL_TIMEOUT.multipliedBy(2);
 
@@ -48,6 +54,8 @@ final class LoadGroup {
   private final Duration memberTimeout;
   private final int memberCount;
   private final String user;
+  private final GraphScope readableGraphs;
+  private final ShapeService shapes;
   private final LongFunction<String> loadSigner;
   private final long startNanos = System.nanoTime();
   private final Map<Integer, MemberState> statesByShard = new TreeMap<>();
@@ -59,6 +67,7 @@ final class LoadGroup {
   private final Set<Integer> sampledMembers = new HashSet<>();
   private long lastContactNanos = startNanos;
   private @Nullable BulkCommit commit;
+  private @Nullable CompletableFuture<Long> publication;
 
   /** That of {@link #commit}, once segments can be staged. */
   private @Nullable GroupLoad load;
@@ -76,13 +85,17 @@ final class LoadGroup {
 
   /** The load is attributed to {@code user}, who runs the first loader to arrive. */
   LoadGroup(
-      Gateway gateway,
+      BulkWriters writers,
       int memberCount,
       Duration memberTimeout,
       String user,
+      GraphScope readableGraphs,
       LongFunction<String> loadSigner) {
     this.loadSigner = loadSigner;
     this.user = user;
+    this.readableGraphs = readableGraphs;
+    shapes = writers.getShapes();
+    Gateway gateway = writers.getGateway();
     timelines = gateway.getTimelines();
     commits = gateway.getBulkCommits();
     baseSnapshots = new SnapshotPins(gateway);
@@ -374,6 +387,9 @@ final class LoadGroup {
     if (commit != null) {
       commit.releaseLoad();
     }
+    if (publication != null) {
+      publication.cancel(false);
+    }
     notifyAll();
   }
 
@@ -389,7 +405,13 @@ final class LoadGroup {
     List<RetractionCheck> checks =
         stagedData.stream().map(StagedData::check).filter(Objects::nonNull).toList();
     RetractionCheck check = checks.stream().reduce(RetractionCheck::combineWith).orElse(null);
-    commit.publishLoad(receipts, check, null, user);
+    publication =
+        shapes.publishLoad(
+            commit,
+            new BulkCommits.Publication(
+                receipts, PatternSet.createUniversalPattern(), check, null, null, user),
+            readableGraphs,
+            VALIDATION_TIMEOUT);
   }
 
   private void startAbort(StoreException cause) {

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.load.protocol.LoadMethods.GroupState;
 import org.nunatak.load.protocol.LoadMethods.MemberState;
+import org.nunatak.load.write.BulkWriters;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.GraphScope;
 import org.nunatak.protocol.RetryPolicy;
@@ -27,7 +28,8 @@ final class LoadGroups implements AutoCloseable {
   /** Shorter than the time for which a loader waits for the forwarding node. */
   private static final Duration FORWARDING_TIMEOUT = Duration.ofSeconds(5);
 
-  record Report(MemberState state, String user, GraphScope writableGraphs) {
+  record Report(
+      MemberState state, String user, GraphScope writableGraphs, GraphScope readableGraphs) {
     /** A restricted user shares a group with nobody else. */
     GroupName getGroupName() {
       return new GroupName(
@@ -41,6 +43,7 @@ final class LoadGroups implements AutoCloseable {
       RpcMethod.of("load.forwardReport", Report.class, GroupState.class);
 
   private final Gateway gateway;
+  private final BulkWriters writers;
   private final LoadSigner signer;
   private final Duration memberTimeout;
   private final Duration idleTimeout;
@@ -48,9 +51,13 @@ final class LoadGroups implements AutoCloseable {
   private final Map<GroupName, LoadGroup> groupsByName = new ConcurrentHashMap<>();
 
   LoadGroups(
-      Gateway gateway, Duration memberTimeout, BooleanSupplier isPartitioned, LoadSigner signer) {
+      BulkWriters writers,
+      Duration memberTimeout,
+      BooleanSupplier isPartitioned,
+      LoadSigner signer) {
     this.signer = signer;
-    this.gateway = gateway;
+    this.writers = writers;
+    gateway = writers.getGateway();
     this.memberTimeout = memberTimeout;
     this.isPartitioned = isPartitioned;
     // The members may have moved, so an idle group must end before it aborts their load for their
@@ -71,7 +78,8 @@ final class LoadGroups implements AutoCloseable {
     if (state.load() != null) {
       signer.checkLoad(state.load(), user);
     }
-    Report report = new Report(state, user.name(), user.access().writable());
+    Report report =
+        new Report(state, user.name(), user.access().writable(), user.access().readable());
     if (state.membership().count() == 1) {
       return handleReport(report);
     }
@@ -99,10 +107,11 @@ final class LoadGroups implements AutoCloseable {
             _ -> {
               LoadService.checkCount("loads", groupsByName.size(), MAX_GROUP_COUNT);
               return new LoadGroup(
-                  gateway,
+                  writers,
                   memberCount,
                   memberTimeout,
                   report.user(),
+                  report.readableGraphs(),
                   loadId -> signer.signLoad(loadId, report.user(), report.writableGraphs()));
             })
         .synchronize(report.state());

@@ -95,7 +95,7 @@ public final class LoadService implements AutoCloseable {
     this.timeout = timeout;
     gateway = writers.getGateway();
     retractionCounter = new RetractionCounter(gateway);
-    groups = new LoadGroups(gateway, timeout, this::isPartitioned, signer);
+    groups = new LoadGroups(writers, timeout, this::isPartitioned, signer);
     bindMethods();
     timer.scheduleWithFixedDelay(
         this::maintainState, 0, MAINTENANCE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);

@@ -19,6 +19,7 @@ import org.nunatak.gateway.bulk.BulkCommits.Receipt;
 import org.nunatak.gateway.bulk.BulkCommits.RetractionCheck;
 import org.nunatak.gateway.commit.ReadSet;
 import org.nunatak.protocol.Futures;
+import org.nunatak.protocol.GraphScope;
 import org.nunatak.protocol.IdempotencyKey;
 import org.nunatak.protocol.KeySample;
 import org.nunatak.protocol.Keyspace;
@@ -59,6 +60,7 @@ public final class BulkWriter implements AutoCloseable {
   private final PatternSet retractionScope = PatternSet.createScope();
 
   private boolean isReplacement;
+  private volatile GraphScope readableGraphs = GraphScope.NONE;
   private final LongSet replacedGraphIds = new LongOpenHashSet();
 
   BulkWriter(BulkWriters node, RunFile file) {
@@ -90,6 +92,11 @@ public final class BulkWriter implements AutoCloseable {
    */
   public synchronized void markReplacement() {
     isReplacement = true;
+  }
+
+  /** Sets the shapes graphs whose results a validation report may show. Initially none. */
+  public void setReadableGraphs(GraphScope graphs) {
+    readableGraphs = graphs;
   }
 
   private void checkOpen() {
@@ -146,14 +153,18 @@ public final class BulkWriter implements AutoCloseable {
     }
     // A cancellation would claim that nothing was applied, so only the time limit still counts.
     return Futures.await(
-        commit.publishLoad(
-            new BulkCommits.Publication(
-                receipts,
-                listPatterns(addScope),
-                getRetractionCheck(baseSnapshot),
-                reads,
-                idempotencyKey,
-                user)),
+        node.getShapes()
+            .publishLoad(
+                commit,
+                new BulkCommits.Publication(
+                    receipts,
+                    listPatterns(addScope),
+                    getRetractionCheck(baseSnapshot),
+                    reads,
+                    idempotencyKey,
+                    user),
+                readableGraphs,
+                deadline.getRemaining()),
         deadline.createDetached());
   }
 

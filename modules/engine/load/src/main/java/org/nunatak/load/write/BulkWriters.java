@@ -15,6 +15,7 @@ import org.nunatak.runtime.SystemEnvironment;
 import org.nunatak.runtime.WorkAccount;
 import org.nunatak.runtime.WorkClass;
 import org.nunatak.runtime.memory.MemoryAccount;
+import org.nunatak.shacl.ShapeService;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.segment.SegmentEncoder;
 
@@ -42,6 +43,7 @@ public final class BulkWriters implements AutoCloseable {
   private static final int SERVING_MERGE_THREAD_COUNT = 2;
 
   private final Gateway gateway;
+  private final ShapeService shapes;
   private final Disk directory;
   private final long memoryByteLimit;
   private final MemoryAccount account;
@@ -66,6 +68,7 @@ public final class BulkWriters implements AutoCloseable {
    */
   public BulkWriters(Gateway gateway, Disk scratchDirectory, long memoryByteLimit) {
     this.gateway = gateway;
+    shapes = new ShapeService(gateway);
     directory = scratchDirectory;
     directory.listNames().forEach(directory::delete);
     this.memoryByteLimit = memoryByteLimit;
@@ -113,6 +116,11 @@ public final class BulkWriters implements AutoCloseable {
 
   public Gateway getGateway() {
     return gateway;
+  }
+
+  /** Returns the service through which all of this node's writes commit. */
+  public ShapeService getShapes() {
+    return shapes;
   }
 
   public DocumentEncoder getDocumentEncoder() {

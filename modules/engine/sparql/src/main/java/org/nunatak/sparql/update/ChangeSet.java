@@ -313,6 +313,7 @@ final class ChangeSet implements AutoCloseable {
   private BulkWriter getBulkWriter() {
     if (bulkWriter == null) {
       bulkWriter = bulkWriters.createWriter();
+      bulkWriter.setReadableGraphs(access.readable());
       if (isReplacement) {
         bulkWriter.markReplacement();
       }

@@ -37,6 +37,7 @@ import org.nunatak.query.ResultSink;
 import org.nunatak.query.access.ChangeLog;
 import org.nunatak.query.table.QueryMemory;
 import org.nunatak.runtime.AuditLog;
+import org.nunatak.shacl.ShapeService;
 import org.nunatak.sparql.ChangeCounts;
 import org.nunatak.sparql.RequestOptions;
 import org.nunatak.sparql.evaluation.DatasetClause;
@@ -57,6 +58,7 @@ final class UpdateTransaction implements AutoCloseable {
   private static final int DATA_BATCH_BYTES = 4 << 20;
 
   private final QueryRunner runner;
+  private final ShapeService shapes;
   private final RequestOptions options;
   private final RequestDigest digest;
   private final ChangeSet changes;
@@ -89,6 +91,7 @@ final class UpdateTransaction implements AutoCloseable {
       boolean isDryRun) {
     this.digest = digest;
     this.runner = runner;
+    shapes = bulkWriters.getShapes();
     this.options = options;
     changes = new ChangeSet(bulkWriters, options, this::getTableMemory, isDryRun);
     documentEncoder = bulkWriters.getDocumentEncoder();
@@ -425,12 +428,11 @@ final class UpdateTransaction implements AutoCloseable {
     options.deadline().checkActive();
     ReadRecorder.Reads reads = readRecorder.getReads();
     ReadSet readSet = createReadSet(reads.patterns(), options.deadline().isLongRequest(), retry);
-    return runner
-        .getGateway()
-        .commit(
-            readSet == null ? transaction : transaction.withReads(readSet, reads.terms()),
-            earlyLookup,
-            options.deadline());
+    return shapes.commitTransaction(
+        readSet == null ? transaction : transaction.withReads(readSet, reads.terms()),
+        earlyLookup,
+        options.access().readable(),
+        options.deadline());
   }
 
   private long commitInBulk(@Nullable ConflictRetry retry) {

@@ -1,0 +1,57 @@
+# SHACL at commit
+
+## Problem
+
+Serializable updates let a careful client keep an invariant, but nothing made every client keep it. A validation must see the state at its commit's own position, on data that is
+spread over nodes 3 ms apart, and may add at most a commit's own 20 ms. A load cannot be evaluated again, and commits never pause for it.
+
+## Who evaluates the constraints
+
+The options were compared by reading code; only the last was built.
+
+| Option | Verdict |
+|---|---|
+| `jena-shacl` on a graph that reads the cluster | One round trip per lookup |
+| Shapes compiled to SPARQL | A query per constraint, and the reports would be our own |
+| Our own evaluator on batches of IDs | Fastest, but a second implementation of 28 components |
+| `jena-shacl` on a cache that records misses, repeated after each fetch | Chosen. The rounds are the depth of the shapes, and cost one more evaluation each |
+
+A miss returns the commit's own adds, so the types of new values are fetched in the first round. That round also has the superclass lookups of earlier commits.
+
+`jena-shacl` was not available in the version of the other Jena modules, so it is 6.2.0 on 6.4.0. The W3C suite guards that combination. Its faults, none of which that suite's reports show except the last:
+
+| Fault | Found by | Answer |
+|---|---|---|
+| `sh:closed` in a property shape closes the focus node | The property test, at seed 79 | Refused |
+| `sh:property` of a targeted or nested property shape applies to the focus node | Reading; `ShapeSyntaxTest` confirms it | Refused |
+| The test for a class target reads all subclasses | A count of rounds | Reads superclasses instead |
+| `sh:pattern` is Java's, with no timeout | Reading | The matcher of `REGEX` |
+| Compound paths run property functions; a negative count is accepted | Reading; a test | Refused |
+| `sh:uniqueLang` reports a value | The W3C suite | Removed from the report |
+
+## Which focus nodes
+
+`Dependencies` is an automaton of all paths that the shapes read, which is followed backward from each changed statement. An added type cannot violate `sh:class` outside a negation or a
+count, so it starts no walk. Otherwise, repeating the type of a popular node would validate every node that refers to it. `FocusValidatorTest` compares with Jena's full validation on random shapes.
+
+## Races
+
+| Option | Verdict |
+|---|---|
+| Add the validation's reads to the update's read set | A patch or a load cannot be evaluated again, `INSERT DATA` could end in a 409, and contended reads may be reordered |
+| A separate `ShapeCheck`, which must hold at the record's own position | Chosen. When the leader doubts it, the gateway repeats only the validation. The existing reservation ends a series of doubts |
+
+So every state in log order is valid, whatever is reordered. The check names the log position of its rules. The leader compares just that, knows no graphs, and refuses a write without a check; this is what permits prefixes.
+
+The first validation uses the newest snapshot that the node has heard of, which saves a round trip. A violation there is not reported. The record is submitted with a check that cannot hold, the leader
+names a position, and the usual conflict checks run first. One mechanism thus covers a stale snapshot, stale rules, an update whose `WHERE` is outdated, and a repeated idempotency key. Its price: a refused write mints its terms.
+
+## Loads and bindings
+
+A load is validated after it is sealed, against the replicas' sealed rows over a snapshot, since no loader has all of it. Later steps validate only what the commits since then affect, while the steps become shorter.
+The last runs under a reservation. A binding uses the same steps, so it is installed atomically on valid data. Installing it first and removing it on a violation would leave a wrong binding after a crash.
+
+## What is bound
+
+A binding copies the shapes into the log. With live shapes, each edit would need a full validation within its commit, and a write grant on that graph would disable them.
+Each data graph is validated alone. With a union, the mere refusal of a write would tell a restricted user about hidden graphs.

@@ -1,0 +1,9 @@
+package org.nunatak.server;
+
+import java.util.List;
+
+/** The JSON of {@code GET /shapes}. */
+public record ShapeListing(List<Binding> bindings) {
+  /** {@code modified} tells whether the graph {@code shapes} has changed since it was bound. */
+  public record Binding(String shapes, List<String> graphs, boolean modified) {}
+}

@@ -1,0 +1,26 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.nunatak</groupId>
+    <artifactId>nunatak</artifactId>
+    <version>0.3.0</version>
+    <relativePath>../../../pom.xml</relativePath>
+  </parent>
+  <artifactId>nunatak-shacl</artifactId>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.nunatak</groupId>
+      <artifactId>nunatak-gateway</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.nunatak</groupId>
+      <artifactId>nunatak-expression</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.jena</groupId>
+      <artifactId>jena-shacl</artifactId>
+    </dependency>
+  </dependencies>
+</project>

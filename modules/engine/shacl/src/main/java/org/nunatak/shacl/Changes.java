@@ -1,0 +1,67 @@
+package org.nunatak.shacl;
+
+import java.util.Collection;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.jena.graph.Node;
+import org.nunatak.protocol.PatternSet;
+import org.nunatak.protocol.ShapeRules;
+import org.nunatak.runtime.Deadline;
+import org.nunatak.storage.key.Key;
+
+/**
+ * Quads of any graphs whose effect is validated together.
+ *
+ * @param termsById some of their terms, including the names of all their graphs
+ * @param isScan whether {@code adds} are part of a scan that covers all targets
+ */
+record Changes(
+    Collection<Key> adds, Collection<Key> retractions, Map<Long, Node> termsById, boolean isScan) {
+  /**
+   * Adds to {@code report} the results of the focus nodes that the changes of bound graphs affect.
+   */
+  void validateBinding(
+      ShapeRules.Binding binding,
+      ShapeModel model,
+      DataSource data,
+      PatternSet readSet,
+      ShapeReport report,
+      Deadline deadline) {
+    Set<Long> graphIds = findBoundGraphIds(binding);
+    try (FocusValidator validator = new FocusValidator(model, deadline)) {
+      adds.stream()
+          .filter(quad -> graphIds.contains(quad.fourth()))
+          .forEach(isScan ? validator::addTarget : quad -> validator.addChange(quad, false));
+      retractions.stream()
+          .filter(quad -> graphIds.contains(quad.fourth()))
+          .forEach(quad -> validator.addChange(quad, true));
+      // A graph that only a prefix matches may be new, so that no validation has seen its target
+      // nodes.
+      graphIds.stream()
+          .filter(graphId -> !isListed(binding, graphId))
+          .forEach(validator::addTargetNodes);
+      validator.validateNodes(
+          data,
+          termsById,
+          readSet,
+          (focus, results) ->
+              report.addResults(
+                  binding.shapesIri(), termsById.get(focus.graphId()), focus, results));
+    }
+  }
+
+  Set<Long> findBoundGraphIds(ShapeRules.Binding binding) {
+    return Stream.concat(adds.stream(), retractions.stream())
+        .map(Key::fourth)
+        .distinct()
+        .filter(graphId -> ShapeContext.isBound(binding, termsById.get(graphId)))
+        .collect(Collectors.toSet());
+  }
+
+  private boolean isListed(ShapeRules.Binding binding, long graphId) {
+    Node name = termsById.get(graphId);
+    return name == null || (name.isURI() && binding.dataGraphs().iris().contains(name.getURI()));
+  }
+}

@@ -1,0 +1,150 @@
+package org.nunatak.shacl;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import org.apache.jena.graph.Node;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.gateway.Gateway;
+import org.nunatak.gateway.dictionary.RequestDictionary;
+import org.nunatak.gateway.read.QuadPages;
+import org.nunatak.protocol.Futures;
+import org.nunatak.protocol.Keyspace;
+import org.nunatak.protocol.LogRecord;
+import org.nunatak.protocol.PatternSet;
+import org.nunatak.protocol.Span;
+import org.nunatak.protocol.SpanSet;
+import org.nunatak.runtime.Deadline;
+import org.nunatak.runtime.memory.HeapReservation;
+import org.nunatak.runtime.memory.MemoryAccount;
+import org.nunatak.storage.key.IndexOrder;
+import org.nunatak.storage.key.Key;
+import org.nunatak.term.TermBatch;
+import org.nunatak.term.TermPartReader;
+
+/**
+ * The statements of a snapshot, as they would be after publishing {@code load}, if there is one.
+ */
+record ClusterData(
+    Gateway gateway,
+    long timestamp,
+    LogRecord.@Nullable Publish load,
+    boolean isBulk,
+    Deadline deadline)
+    implements DataSource {
+  private static final int BYTES_PER_QUAD = 192;
+  private static final int BYTES_PER_TERM = 256;
+  private static final Duration READ_TIMEOUT = Duration.ofMinutes(1);
+
+  /** Returns the keys that start with {@code prefix}. */
+  static Span createSpan(Keyspace keyspace, long... prefix) {
+    long[] key = Arrays.copyOf(prefix, IndexOrder.COLUMN_COUNT);
+    Key start = Key.of(key, 0);
+    key[prefix.length - 1]++;
+    return Span.of(keyspace, start, Key.of(key, 0));
+  }
+
+  @Override
+  public void readMatches(Map<Key, Set<Key>> quadsByPattern, MemoryAccount memory) {
+    // No stored statement has the term of a placeholder.
+    List<Key> patterns =
+        quadsByPattern.keySet().stream()
+            .filter(pattern -> Longs.min(pattern.toArray()) >= 0)
+            .toList();
+    List<Span> spans = patterns.stream().map(ClusterData::findSpan).toList();
+    long[] graphIds = patterns.stream().mapToLong(Key::fourth).sorted().distinct().toArray();
+    List<QuadPages.Page> stored = readAllPages(new QuadPages.Stored(), graphIds, spans, memory);
+    stored.forEach(page -> updateMatches(quadsByPattern, page.adds(), Set::add));
+    if (load != null) {
+      List<QuadPages.Page> staged =
+          readAllPages(
+              new QuadPages.Staged(load.loadId()), graphIds, selectStagedSpans(spans), memory);
+      staged.forEach(page -> updateMatches(quadsByPattern, page.retractions(), Set::remove));
+      staged.forEach(page -> updateMatches(quadsByPattern, page.adds(), Set::add));
+    }
+  }
+
+  private static void updateMatches(
+      Map<Key, Set<Key>> quadsByPattern, long[] quads, BiConsumer<Set<Key>, Key> update) {
+    for (Key quad : DataSource.listQuads(quads)) {
+      for (Key pattern : DataSource.listPatterns(quad)) {
+        Set<Key> matches = quadsByPattern.get(pattern);
+        if (matches != null) {
+          update.accept(matches, quad);
+        }
+      }
+    }
+  }
+
+  private static Span findSpan(Key pattern) {
+    if (pattern.first() == PatternSet.WILDCARD) {
+      return createSpan(Keyspace.POS, pattern.second(), pattern.third());
+    }
+    long[] prefix =
+        pattern.second() == PatternSet.WILDCARD
+            ? new long[] {pattern.first()}
+            : new long[] {pattern.first(), pattern.second()};
+    return pattern.fourth() == IndexOrder.DEFAULT_GRAPH
+        ? createSpan(Keyspace.SPO, prefix)
+        : createSpan(Keyspace.GSPO, Longs.concat(new long[] {pattern.fourth()}, prefix));
+  }
+
+  /** Returns the parts of {@code spans} in which the load may have rows. */
+  List<Span> selectStagedSpans(List<Span> spans) {
+    return SpanSet.of(Lists.transform(requireNonNull(load).spans(), LogRecord.StagedSpan::span))
+        .intersect(SpanSet.of(spans));
+  }
+
+  List<QuadPages.Page> readAllPages(
+      QuadPages.Source source, long[] graphIds, List<Span> spans, MemoryAccount memory) {
+    List<QuadPages.Page> allPages = new ArrayList<>();
+    for (List<Span> remaining = spans; !remaining.isEmpty(); ) {
+      List<QuadPages.Page> pages = readPages(source, graphIds, remaining);
+      pages.forEach(page ->
+          memory.reserveBytes(
+              ((long) page.adds().length + page.retractions().length)
+                  / IndexOrder.COLUMN_COUNT
+                  * BYTES_PER_QUAD));
+      allPages.addAll(pages);
+      remaining = pages.stream().flatMap(page -> page.remainingSpans().stream()).toList();
+    }
+    return allPages;
+  }
+
+  List<QuadPages.Page> readPages(QuadPages.Source source, long[] graphIds, List<Span> spans) {
+    deadline.checkActive();
+    return Futures.await(
+        gateway
+            .getQuadPages()
+            .readPages(
+                new QuadPages.Query(source, graphIds, isBulk),
+                SpanSet.of(spans).getSpans(),
+                timestamp,
+                READ_TIMEOUT),
+        deadline);
+  }
+
+  @Override
+  public void readTerms(long[] ids, MemoryAccount memory, BiConsumer<Long, Node> consumer) {
+    try (HeapReservation reservation = new HeapReservation(deadline)) {
+      TermPartReader reader =
+          new TermPartReader(
+              new RequestDictionary(gateway.getTermResolver(), deadline), reservation);
+      for (int next = 0; next < ids.length; ) {
+        TermBatch part = reader.readPart(ids, next, ids.length, 1);
+        memory.reserveBytes((long) part.getCount() * BYTES_PER_TERM + 2L * part.getByteCount());
+        for (int index = 0; index < part.getCount(); index++) {
+          consumer.accept(ids[next++], part.getNode(index));
+        }
+      }
+    }
+  }
+}

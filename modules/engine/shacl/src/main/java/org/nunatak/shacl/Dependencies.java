@@ -1,0 +1,198 @@
+package org.nunatak.shacl;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.apache.jena.graph.Graph;
+import org.apache.jena.graph.Node;
+import org.apache.jena.shacl.Shapes;
+import org.apache.jena.shacl.engine.ShaclPaths;
+import org.apache.jena.shacl.engine.Target;
+import org.apache.jena.shacl.parser.Shape;
+import org.apache.jena.shacl.vocabulary.SHACL;
+import org.apache.jena.sparql.path.P_Alt;
+import org.apache.jena.sparql.path.P_Inverse;
+import org.apache.jena.sparql.path.P_Link;
+import org.apache.jena.sparql.path.P_OneOrMore1;
+import org.apache.jena.sparql.path.P_Seq;
+import org.apache.jena.sparql.path.P_ZeroOrMore1;
+import org.apache.jena.sparql.path.P_ZeroOrOne;
+import org.apache.jena.sparql.path.Path;
+import org.apache.jena.sparql.pfunction.PropertyFunctionRegistry;
+import org.apache.jena.system.G;
+import org.apache.jena.vocabulary.RDF;
+import org.apache.jena.vocabulary.RDFS;
+
+/**
+ * An automaton of the paths along which shapes read a data graph. Following it backward from a
+ * changed statement leads to every focus node that the change can invalidate. The graph after the
+ * change suffices for that, because a path is intact up to its first changed statement. Immutable.
+ */
+final class Dependencies {
+  /** Which changes of a statement can cause a violation. */
+  enum Trigger {
+    ADDITION,
+    RETRACTION,
+    ANY_CHANGE;
+
+    boolean matchesChange(boolean isRetraction) {
+      return this != (isRetraction ? ADDITION : RETRACTION);
+    }
+  }
+
+  /**
+   * A read of the values of {@code predicate}, which may be {@code Node.ANY}, at the nodes of
+   * {@code origin}.
+   */
+  record Transition(State origin, Node predicate, boolean isInverse, Trigger trigger) {}
+
+  /** A role in which a validation visits a node. */
+  static final class State {
+    /** The shapes of which such a node may be a focus node. */
+    final List<Shape> shapes = new ArrayList<>();
+
+    final List<Transition> incomingTransitions = new ArrayList<>();
+
+    /** The states whose nodes are also in this one. */
+    final List<State> includedStates = new ArrayList<>();
+
+    /** Whether such a node is certainly in a target of {@link #shapes}. */
+    boolean impliesTarget;
+  }
+
+  /** The nodes that have a type. */
+  final State instanceState = new State();
+
+  /** The classes whose instances may be targets. */
+  final State targetClassState = new State();
+
+  final Set<Node> targetClasses = new HashSet<>();
+  final ListMultimap<Node, State> statesByTargetNode = ArrayListMultimap.create();
+  final ListMultimap<Node, Transition> transitionsByPredicate = ArrayListMultimap.create();
+
+  private final Graph graph;
+
+  Dependencies(Shapes shapes) {
+    graph = shapes.getGraph();
+    for (Shape shape : shapes.getTargetShapes()) {
+      if (!shape.deactivated()) {
+        State focusState = new State();
+        focusState.shapes.add(shape);
+        addShape(shape.getShapeNode(), focusState, true);
+        addTargets(shape);
+      }
+    }
+    if (!targetClasses.isEmpty()) {
+      addClassReads(instanceState, targetClassState, Trigger.ADDITION);
+    }
+  }
+
+  private void addTargets(Shape shape) {
+    State targetState = new State();
+    targetState.shapes.add(shape);
+    targetState.impliesTarget = true;
+    for (Target target : shape.getTargets()) {
+      Node value = target.getObject();
+      switch (target.getTargetType()) {
+        case targetNode -> statesByTargetNode.put(value, targetState);
+        case targetSubjectsOf ->
+            addTransition(new Transition(targetState, value, false, Trigger.ADDITION), new State());
+        case targetObjectsOf ->
+            addTransition(new Transition(targetState, value, true, Trigger.ADDITION), new State());
+        case targetClass, implicitClass -> {
+          targetClasses.add(value);
+          instanceState.shapes.add(shape);
+        }
+        case targetExtension ->
+            throw ShapeSyntax.createRefusal("sh:target is not part of SHACL Core");
+      }
+    }
+  }
+
+  /** {@code isMonotonic} is false if conforming to {@code shape} can violate an enclosing shape. */
+  private void addShape(Node shape, State focusState, boolean isMonotonic) {
+    Node path = G.getZeroOrOneSP(graph, shape, SHACL.path);
+    State valueState =
+        path == null
+            ? focusState
+            : path.isURI()
+                ? addStep(focusState, path, false)
+                : addPath(ShaclPaths.parsePath(graph, path), focusState, false);
+    for (Node parameter :
+        List.of(SHACL.equals, SHACL.disjoint, SHACL.lessThan, SHACL.lessThanOrEquals)) {
+      G.listSP(graph, shape, parameter).forEach(predicate -> addStep(focusState, predicate, false));
+    }
+    if (graph.contains(shape, SHACL.closed, Node.ANY)) {
+      addStep(valueState, Node.ANY, false);
+    }
+    if (graph.contains(shape, SHACL.class_, Node.ANY)) {
+      addClassReads(valueState, new State(), isMonotonic ? Trigger.RETRACTION : Trigger.ANY_CHANGE);
+    }
+    G.listSP(graph, shape, SHACL.property)
+        .forEach(property -> addShape(property, valueState, isMonotonic));
+    ShapeSyntax.listOperandsByParameter(graph, shape)
+        .forEach((parameter, operand) ->
+            addShape(
+                operand,
+                valueState,
+                isMonotonic && List.of(SHACL.node, SHACL.and, SHACL.or).contains(parameter)));
+  }
+
+  private void addClassReads(State origin, State classState, Trigger trigger) {
+    addTransition(new Transition(origin, RDF.Nodes.type, false, trigger), classState);
+    addTransition(new Transition(classState, RDFS.Nodes.subClassOf, false, trigger), classState);
+  }
+
+  /** Returns the state of the nodes that {@code path} reaches from {@code origin}. */
+  private State addPath(Path path, State origin, boolean isInverse) {
+    return switch (path) {
+      case P_Link link when PropertyFunctionRegistry.get().manages(link.getNode().getURI()) ->
+          throw ShapeSyntax.createRefusal(
+              "a compound path has " + link + ", which Jena evaluates as a property function");
+      case P_Link link -> addStep(origin, link.getNode(), isInverse);
+      case P_Inverse inverse -> addPath(inverse.getSubPath(), origin, !isInverse);
+      case P_Seq sequence ->
+          isInverse
+              ? addPath(sequence.getLeft(), addPath(sequence.getRight(), origin, true), true)
+              : addPath(sequence.getRight(), addPath(sequence.getLeft(), origin, false), false);
+      case P_Alt choice ->
+          uniteStates(
+              addPath(choice.getLeft(), origin, isInverse),
+              addPath(choice.getRight(), origin, isInverse));
+      case P_ZeroOrOne option ->
+          uniteStates(origin, addPath(option.getSubPath(), origin, isInverse));
+      case P_ZeroOrMore1 loop ->
+          uniteStates(origin, addRepetition(loop.getSubPath(), origin, isInverse));
+      case P_OneOrMore1 loop -> addRepetition(loop.getSubPath(), origin, isInverse);
+      default -> throw ShapeSyntax.createRefusal("the path " + path + " is not part of SHACL Core");
+    };
+  }
+
+  private State addRepetition(Path path, State origin, boolean isInverse) {
+    State start = uniteStates(origin);
+    State end = addPath(path, start, isInverse);
+    start.includedStates.add(end);
+    return end;
+  }
+
+  private static State uniteStates(State... states) {
+    State union = new State();
+    Collections.addAll(union.includedStates, states);
+    return union;
+  }
+
+  private State addStep(State origin, Node predicate, boolean isInverse) {
+    State destination = new State();
+    addTransition(new Transition(origin, predicate, isInverse, Trigger.ANY_CHANGE), destination);
+    return destination;
+  }
+
+  private void addTransition(Transition transition, State destination) {
+    destination.incomingTransitions.add(transition);
+    transitionsByPredicate.put(transition.predicate(), transition);
+  }
+}

@@ -1,0 +1,143 @@
+package org.nunatak.shacl;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.Maps;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.gateway.snapshot.Snapshot;
+import org.nunatak.gateway.snapshot.SnapshotService;
+import org.nunatak.protocol.Futures;
+import org.nunatak.protocol.GraphScope;
+import org.nunatak.protocol.LogRecord;
+import org.nunatak.protocol.PatternSet;
+import org.nunatak.protocol.ShapeRules;
+import org.nunatak.runtime.Deadline;
+import org.nunatak.storage.key.Key;
+
+/**
+ * The validation of a load or of a new binding, during which other commits go on. It validates
+ * everything at one snapshot, and then only what later commits affect. Not thread-safe.
+ */
+final class LongValidation implements AutoCloseable {
+  /** A step of this duration may run while the leader holds back commits. */
+  private static final Duration SHORT_STEP = Duration.ofMillis(50);
+
+  private static final Duration SNAPSHOT_TIMEOUT = Duration.ofSeconds(30);
+
+  private final ShapeContext context;
+  private final Map<ShapeRules.Binding, ShapeModel> models;
+  private final LogRecord.@Nullable Publish load;
+  private final GraphScope readableGraphs;
+  private final Deadline deadline;
+  private long[] graphPatterns = PatternSet.createUniversalPattern();
+  private @Nullable Snapshot validatedSnapshot;
+
+  LongValidation(
+      ShapeContext context,
+      List<ShapeRules.Binding> bindings,
+      LogRecord.@Nullable Publish load,
+      GraphScope readableGraphs,
+      Deadline deadline) {
+    this.context = context;
+    this.load = load;
+    this.readableGraphs = readableGraphs;
+    this.deadline = deadline;
+    models = Maps.toMap(bindings, binding -> context.getModel(binding, deadline));
+  }
+
+  /**
+   * Validates through the committed {@code position}, and then catches up with the log while the
+   * steps become shorter. Returns the validated position, or throws {@code SHAPE_VIOLATION}.
+   */
+  long validateThrough(long position) {
+    Duration previousStep = ChronoUnit.FOREVER.getDuration();
+    Duration step = runStep(position);
+    while (step.compareTo(SHORT_STEP) > 0 && step.compareTo(previousStep) < 0) {
+      previousStep = step;
+      step =
+          runStep(
+              Futures.await(
+                  context.gateway.requestTimestamp(SnapshotService.NO_TICKET, SNAPSHOT_TIMEOUT),
+                  deadline));
+    }
+    return requireNonNull(validatedSnapshot).getTimestamp();
+  }
+
+  /** Returns patterns that cover all statements on which the validation so far depends. */
+  long[] listDependencies() {
+    PatternSet patterns = PatternSet.createScope();
+    long[] predicateIds =
+        models.values().stream()
+            .flatMapToLong(model -> model.streamPredicateIds(_ -> true))
+            .toArray();
+    for (Key graph : DataSource.listQuads(graphPatterns)) {
+      for (long predicateId : predicateIds) {
+        patterns.addPattern(
+            new long[] {PatternSet.WILDCARD, predicateId, PatternSet.WILDCARD, graph.fourth()}, 0);
+      }
+    }
+    // Any statement can create a graph in which a target node is invalid.
+    if (load == null
+        && models.values().stream()
+            .anyMatch(model -> !model.dependencies.statesByTargetNode.isEmpty())) {
+      patterns.addPatterns(graphPatterns);
+    }
+    return patterns.toArray();
+  }
+
+  /** Returns the duration of the step. */
+  private Duration runStep(long position) {
+    Snapshot previous = validatedSnapshot;
+    if (previous != null && position <= previous.getTimestamp()) {
+      return Duration.ZERO;
+    }
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    Snapshot snapshot = Futures.await(context.gateway.openPeerSnapshot(position));
+    try {
+      validateSnapshot(previous, snapshot);
+    } catch (RuntimeException | Error failure) {
+      snapshot.close();
+      throw failure;
+    }
+    close();
+    validatedSnapshot = snapshot;
+    return stopwatch.elapsed();
+  }
+
+  private void validateSnapshot(@Nullable Snapshot previous, Snapshot snapshot) {
+    ShapeReport report = ShapeReport.createForWrite(readableGraphs);
+    ParallelScan scan =
+        new ParallelScan(
+            context,
+            models,
+            new ClusterData(context.gateway, snapshot.getTimestamp(), load, true, deadline),
+            report,
+            () ->
+                Stream.concat(Stream.ofNullable(previous), Stream.of(snapshot))
+                    .forEach(Snapshot::renewPin));
+    if (previous == null && load == null) {
+      scan.validateSnapshot();
+    } else if (previous == null) {
+      graphPatterns = scan.validateLoad(requireNonNull(load).loadId());
+    } else if (graphPatterns.length > 0) {
+      scan.validateDifference(previous.getTimestamp(), DataSource.listQuads(listDependencies()));
+    }
+    report.checkConforming(
+        load == null
+            ? "the stored data violates the shapes, so they were not bound"
+            : "the changes violate the bound shapes");
+  }
+
+  @Override
+  public void close() {
+    if (validatedSnapshot != null) {
+      validatedSnapshot.close();
+    }
+  }
+}

@@ -1,0 +1,266 @@
+package org.nunatak.shacl;
+
+import com.google.common.primitives.Longs;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.apache.jena.graph.Node;
+import org.apache.jena.graph.NodeFactory;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.gateway.read.QuadPages;
+import org.nunatak.protocol.Futures;
+import org.nunatak.protocol.Keyspace;
+import org.nunatak.protocol.PatternSet;
+import org.nunatak.protocol.Placeholders;
+import org.nunatak.protocol.ShapeRules;
+import org.nunatak.protocol.Span;
+import org.nunatak.protocol.SpanSet;
+import org.nunatak.runtime.Deadline;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.runtime.WorkClass;
+import org.nunatak.storage.key.IndexOrder;
+import org.nunatak.storage.key.Key;
+import org.nunatak.term.TermBatch;
+import org.nunatak.term.TermIds;
+
+/** Validates the quads of a snapshot, a load or a difference, several pages at a time. */
+final class ParallelScan {
+  private static final int SPANS_PER_READ = 32;
+  private static final int BYTES_PER_WORKER = 16 << 20;
+
+  /** The approximate CPU time, which the background scheduler paces like that of a load. */
+  private static final int NANOS_PER_QUAD = 5_000;
+
+  private static final long[] ALL_GRAPHS = {};
+  private static final long[] DEFAULT_GRAPH = {IndexOrder.DEFAULT_GRAPH};
+
+  private final ShapeContext context;
+  private final Map<ShapeRules.Binding, ShapeModel> models;
+  private final ClusterData data;
+  private final ShapeReport report;
+  private final Deadline deadline;
+  private final Runnable progressListener;
+
+  /** Covers the bound graphs of the scanned quads. Guarded by itself. */
+  private final PatternSet scannedGraphs = PatternSet.createScope();
+
+  ParallelScan(
+      ShapeContext context,
+      Map<ShapeRules.Binding, ShapeModel> models,
+      ClusterData data,
+      ShapeReport report,
+      Runnable progressListener) {
+    this.context = context;
+    this.models = models;
+    this.data = data;
+    this.report = report;
+    this.progressListener = progressListener;
+    deadline = data.deadline();
+  }
+
+  /** Validates all focus nodes of the bound graphs. */
+  void validateSnapshot() {
+    models.forEach(this::validateTargetNodes);
+    scanBoundGraphs(
+        new QuadPages.Stored(),
+        listPredicateSpans(
+            models.values().stream()
+                .flatMapToLong(model -> model.streamPredicateIds(FocusValidator::selectsTarget))),
+        listNamedGraphSpans());
+  }
+
+  /**
+   * Validates the focus nodes that the load affects, and returns patterns that cover its bound
+   * graphs.
+   */
+  long[] validateLoad(long loadId) {
+    scanBoundGraphs(
+        new QuadPages.Staged(loadId),
+        data.selectStagedSpans(List.of(Span.ofAll(Keyspace.SPO))),
+        data.selectStagedSpans(listNamedGraphSpans()));
+    synchronized (scannedGraphs) {
+      return scannedGraphs.toArray();
+    }
+  }
+
+  /**
+   * Validates the focus nodes that commits after {@code afterTimestamp} affect by the predicates
+   * and graphs of {@code patterns}.
+   */
+  void validateDifference(long afterTimestamp, List<Key> patterns) {
+    long[] graphIds = patterns.stream().mapToLong(Key::fourth).sorted().distinct().toArray();
+    scanSpans(
+        new QuadPages.Changed(afterTimestamp),
+        Longs.contains(graphIds, PatternSet.WILDCARD) ? ALL_GRAPHS : graphIds,
+        listPredicateSpans(patterns.stream().mapToLong(Key::second)));
+  }
+
+  private void scanBoundGraphs(
+      QuadPages.Source source, List<Span> defaultGraphSpans, List<Span> namedGraphSpans) {
+    if (models.keySet().stream().anyMatch(binding -> ShapeContext.isBound(binding, null))) {
+      scanSpans(source, DEFAULT_GRAPH, defaultGraphSpans);
+    }
+    scanSpans(source, ALL_GRAPHS, namedGraphSpans);
+  }
+
+  /** A target node is a focus node even in an empty graph. */
+  private void validateTargetNodes(ShapeRules.Binding binding, ShapeModel model) {
+    Map<Long, Node> graphNames = findListedGraphs(binding);
+    try (FocusValidator validator = new FocusValidator(model, deadline)) {
+      graphNames.keySet().forEach(validator::addTargetNodes);
+      if (ShapeContext.isBound(binding, null)) {
+        validator.addTargetNodes(IndexOrder.DEFAULT_GRAPH);
+      }
+      validator.validateNodes(
+          data,
+          Map.of(),
+          PatternSet.createScope(),
+          (focus, results) ->
+              report.addResults(
+                  binding.shapesIri(), graphNames.get(focus.graphId()), focus, results));
+    }
+  }
+
+  /** Returns the graphs that {@code binding} lists by IRI, by their IDs or by placeholders. */
+  private Map<Long, Node> findListedGraphs(ShapeRules.Binding binding) {
+    List<Node> names = binding.dataGraphs().iris().stream().map(NodeFactory::createURI).toList();
+    long[] ids =
+        Futures.await(
+            context.gateway.getTermResolver().findIds(TermBatch.fromNodes(names), data.timestamp()),
+            deadline);
+    return IntStream.range(0, ids.length)
+        .boxed()
+        .collect(
+            Collectors.toMap(
+                index -> ids[index] == TermIds.UNBOUND ? Placeholders.create(index) : ids[index],
+                names::get));
+  }
+
+  private List<Span> listNamedGraphSpans() {
+    return models.keySet().stream()
+        .flatMap(binding ->
+            binding.dataGraphs().includesAll() || !binding.dataGraphs().prefixes().isEmpty()
+                ? Stream.of(Span.ofAll(Keyspace.GSPO))
+                : findListedGraphs(binding).keySet().stream()
+                    .filter(id -> id > 0)
+                    .map(id -> ClusterData.createSpan(Keyspace.GSPO, id)))
+        .toList();
+  }
+
+  private static List<Span> listPredicateSpans(LongStream predicateIds) {
+    return predicateIds
+        .mapToObj(id ->
+            id == PatternSet.WILDCARD
+                ? Span.ofAll(Keyspace.POS)
+                : ClusterData.createSpan(Keyspace.POS, id))
+        .toList();
+  }
+
+  private void scanSpans(QuadPages.Source source, long[] graphIds, List<Span> spans) {
+    Deque<Span> pendingSpans = new ArrayDeque<>();
+    for (Span span : SpanSet.of(spans).getSpans()) {
+      context
+          .gateway
+          .getClusterState()
+          .getRangeMap()
+          .findRanges(span)
+          .forEach(range -> pendingSpans.add(range.span().intersect(span)));
+    }
+    Semaphore workers =
+        new Semaphore(
+            Math.clamp(
+                deadline.getMemory().getLimitBytes() / BYTES_PER_WORKER,
+                1,
+                Runtime.getRuntime().availableProcessors()));
+    AtomicReference<@Nullable Throwable> firstFailure = new AtomicReference<>();
+    // Platform threads, because virtual ones would keep those of requests from their carriers.
+    try (ExecutorService executor =
+        Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("shacl-", 0).factory())) {
+      while (!pendingSpans.isEmpty() && !report.isFull() && firstFailure.get() == null) {
+        List<Span> nextSpans =
+            Stream.generate(pendingSpans::remove)
+                .limit(Math.min(SPANS_PER_READ, pendingSpans.size()))
+                .toList();
+        for (QuadPages.Page page : data.readPages(source, graphIds, nextSpans)) {
+          progressListener.run();
+          page.remainingSpans()
+              .forEach(span -> skipUnboundGraph(span).ifPresent(pendingSpans::addFirst));
+          deadline.acquirePermits(workers, 1);
+          executor.execute(() -> {
+            try {
+              validatePage(source, page);
+            } catch (Throwable failure) {
+              firstFailure.compareAndSet(null, failure);
+            } finally {
+              workers.release();
+            }
+          });
+        }
+      }
+    }
+    Throwable failure = firstFailure.get();
+    if (failure != null) {
+      throw StoreException.from(failure);
+    }
+  }
+
+  /**
+   * Returns {@code span} without the rest of the graph in which it starts, unless that is bound.
+   */
+  private Optional<Span> skipUnboundGraph(Span span) {
+    Key start = span.getStart();
+    // Only a key with an object is that of a statement.
+    if (span.keyspace() != Keyspace.GSPO || start.fourth() == 0) {
+      return Optional.of(span);
+    }
+    Node name = context.readGraphNames(LongStream.of(start.first()), data).get(start.first());
+    if (models.keySet().stream().anyMatch(binding -> ShapeContext.isBound(binding, name))) {
+      return Optional.of(span);
+    }
+    Key nextGraph = new Key(start.first() + 1, 0, 0, 0);
+    return nextGraph.compareTo(span.getEnd()) < 0
+        ? Optional.of(Span.of(Keyspace.GSPO, nextGraph, span.getEnd()))
+        : Optional.empty();
+  }
+
+  private void validatePage(QuadPages.Source source, QuadPages.Page page) {
+    List<Key> adds = DataSource.listQuads(page.adds());
+    List<Key> retractions = DataSource.listQuads(page.retractions());
+    Changes changes =
+        new Changes(
+            adds,
+            retractions,
+            context.readGraphNames(
+                Stream.concat(adds.stream(), retractions.stream()).mapToLong(Key::fourth), data),
+            source instanceof QuadPages.Stored);
+    models.forEach((binding, model) -> {
+      Set<Long> graphIds = changes.findBoundGraphIds(binding);
+      synchronized (scannedGraphs) {
+        graphIds.forEach(graphId ->
+            scannedGraphs.addPattern(
+                new long[] {PatternSet.WILDCARD, PatternSet.WILDCARD, PatternSet.WILDCARD, graphId},
+                0));
+      }
+      // Commits may be waiting for the validation of a difference.
+      if (!graphIds.isEmpty() && !(source instanceof QuadPages.Changed)) {
+        context
+            .gateway
+            .getBackgroundScheduler()
+            .getAccount(WorkClass.LOAD)
+            .acquireNanos(((long) adds.size() + retractions.size()) * NANOS_PER_QUAD);
+      }
+      changes.validateBinding(binding, model, data, PatternSet.createScope(), report, deadline);
+    });
+  }
+}

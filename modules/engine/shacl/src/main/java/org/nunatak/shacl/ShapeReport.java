@@ -1,0 +1,187 @@
+package org.nunatak.shacl;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.jena.graph.Node;
+import org.apache.jena.graph.NodeFactory;
+import org.apache.jena.riot.out.NodeFmtLib;
+import org.apache.jena.shacl.validation.ReportEntry;
+import org.apache.jena.shacl.vocabulary.SHACL;
+import org.apache.jena.sparql.path.P_Alt;
+import org.apache.jena.sparql.path.P_Inverse;
+import org.apache.jena.sparql.path.P_Link;
+import org.apache.jena.sparql.path.P_OneOrMore1;
+import org.apache.jena.sparql.path.P_Path2;
+import org.apache.jena.sparql.path.P_Seq;
+import org.apache.jena.sparql.path.P_ZeroOrMore1;
+import org.apache.jena.sparql.path.P_ZeroOrOne;
+import org.apache.jena.sparql.path.Path;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.protocol.GraphScope;
+import org.nunatak.runtime.StoreException;
+
+/** A SHACL validation report with a bounded number of results. Thread-safe. */
+public final class ShapeReport {
+  private static final int REFUSAL_RESULT_LIMIT = 100;
+  private static final int TEXT_LENGTH_LIMIT = 1000;
+  private static final String HEADER =
+      "@prefix sh: <" + SHACL.getURI() + "> .\n\n[] a sh:ValidationReport ;\n  sh:conforms ";
+
+  private final int resultLimit;
+  private final boolean includesWarnings;
+  private final GraphScope readableGraphs;
+  private final Set<FocusValidator.Focus> reportedFoci = new HashSet<>();
+  private final List<String> results = new ArrayList<>();
+  private boolean hasHiddenResults;
+
+  private ShapeReport(int resultLimit, boolean includesWarnings, GraphScope readableGraphs) {
+    this.resultLimit = resultLimit;
+    this.includesWarnings = includesWarnings;
+    this.readableGraphs = readableGraphs;
+  }
+
+  /** Creates the report of a write, without results of severity sh:Warning or sh:Info. */
+  static ShapeReport createForWrite(GraphScope readableGraphs) {
+    return new ShapeReport(REFUSAL_RESULT_LIMIT, false, readableGraphs);
+  }
+
+  static ShapeReport createWithWarnings(int resultLimit) {
+    return new ShapeReport(resultLimit, true, GraphScope.ALL);
+  }
+
+  /**
+   * Adds the results of {@code focus} once, and returns whether further results would be shown.
+   *
+   * @param graphName null for the default graph
+   */
+  synchronized boolean addResults(
+      String shapesIri,
+      @Nullable Node graphName,
+      FocusValidator.Focus focus,
+      Collection<ReportEntry> entries) {
+    List<ReportEntry> included =
+        entries.stream()
+            .filter(entry ->
+                includesWarnings
+                    || !List.of(SHACL.Warning, SHACL.Info).contains(entry.severity().level()))
+            .toList();
+    if (!included.isEmpty() && !isFull()) {
+      if (!readableGraphs.includesGraph(shapesIri)) {
+        // Every part of a result, even its focus node, may be a term of the shapes graph.
+        hasHiddenResults = true;
+      } else if (reportedFoci.add(focus)) {
+        included.stream()
+            .limit(resultLimit - results.size())
+            .forEach(entry -> results.add(formatResult(entry, graphName)));
+      }
+    }
+    return !isFull();
+  }
+
+  /** Returns whether the validation stopped, so that there may be further results. */
+  public synchronized boolean isFull() {
+    return hasHiddenResults || results.size() >= resultLimit;
+  }
+
+  public synchronized int getResultCount() {
+    return results.size();
+  }
+
+  synchronized boolean isConforming() {
+    return results.isEmpty() && !hasHiddenResults;
+  }
+
+  /**
+   * Throws {@code SHAPE_VIOLATION} if there is a result. Its message ends in the comment {@code
+   * summary}.
+   */
+  void checkConforming(String summary) {
+    if (!isConforming()) {
+      throw new StoreException(
+          StoreException.Code.SHAPE_VIOLATION,
+          "# SHACL validation failed\n" + formatTurtle() + "# " + summary);
+    }
+  }
+
+  public synchronized String formatTurtle() {
+    return HEADER
+        + isConforming()
+        + results.stream()
+            .sorted()
+            .map(result -> " ;\n  sh:result [\n" + result + "\n  ]")
+            .collect(Collectors.joining())
+        + " .\n"
+        + (hasHiddenResults
+            ? "# the results of a shapes graph that this user may not read are omitted\n"
+            : isFull() ? "# the validation stopped after " + resultLimit + " results\n" : "");
+  }
+
+  private static String formatResult(ReportEntry entry, @Nullable Node graphName) {
+    StringBuilder text = new StringBuilder("    a sh:ValidationResult");
+    appendProperty(text, "<urn:nunatak:dataGraph>", graphName);
+    appendProperty(text, "sh:focusNode", entry.focusNode());
+    if (entry.resultPath() != null) {
+      text.append(" ;\n    sh:resultPath ").append(formatPath(entry.resultPath()));
+    }
+    // Jena adds a value for this component, which the standard does not.
+    if (!entry.sourceConstraintComponent().equals(SHACL.UniqueLangConstraintComponent)) {
+      appendProperty(text, "sh:value", entry.value());
+    }
+    entry.messages().forEach(message -> appendProperty(text, "sh:resultMessage", message));
+    appendProperty(text, "sh:resultSeverity", entry.severity().level());
+    appendProperty(text, "sh:sourceConstraintComponent", entry.sourceConstraintComponent());
+    appendProperty(text, "sh:sourceShape", entry.source());
+    return text.toString();
+  }
+
+  private static void appendProperty(StringBuilder text, String predicate, @Nullable Node value) {
+    if (value != null) {
+      text.append(" ;\n    ").append(predicate).append(' ').append(formatTerm(value));
+    }
+  }
+
+  private static String formatTerm(Node node) {
+    if (node.isBlank()) {
+      return NodeFmtLib.strNT(node);
+    }
+    String text = node.isURI() ? node.getURI() : node.getLiteralLexicalForm();
+    if (text.codePointCount(0, text.length()) > TEXT_LENGTH_LIMIT) {
+      return NodeFmtLib.strNT(
+          NodeFactory.createLiteralString(
+              text.substring(0, text.offsetByCodePoints(0, TEXT_LENGTH_LIMIT)) + "..."));
+    }
+    String localName =
+        node.isURI() && text.startsWith(SHACL.getURI())
+            ? text.substring(SHACL.getURI().length())
+            : "";
+    return localName.matches("[A-Za-z]+") ? "sh:" + localName : NodeFmtLib.strNT(node);
+  }
+
+  private static String formatPath(Path path) {
+    return switch (path) {
+      case P_Link link -> NodeFmtLib.strNT(link.getNode());
+      case P_Seq sequence -> "( " + formatOperands(sequence) + " )";
+      case P_Alt choice -> "[ sh:alternativePath ( " + formatOperands(choice) + " ) ]";
+      case P_Inverse inverse -> "[ sh:inversePath " + formatPath(inverse.getSubPath()) + " ]";
+      case P_ZeroOrOne option -> "[ sh:zeroOrOnePath " + formatPath(option.getSubPath()) + " ]";
+      case P_ZeroOrMore1 loop -> "[ sh:zeroOrMorePath " + formatPath(loop.getSubPath()) + " ]";
+      case P_OneOrMore1 loop -> "[ sh:oneOrMorePath " + formatPath(loop.getSubPath()) + " ]";
+      default -> throw new IllegalArgumentException("unexpected path " + path);
+    };
+  }
+
+  /** Jena nests the members of a list in pairs. */
+  private static String formatOperands(P_Path2 pair) {
+    return Stream.of(pair.getLeft(), pair.getRight())
+        .map(operand ->
+            pair.getClass().isInstance(operand)
+                ? formatOperands((P_Path2) operand)
+                : formatPath(operand))
+        .collect(Collectors.joining(" "));
+  }
+}

@@ -1,0 +1,242 @@
+package org.nunatak.shacl;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.Sets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.jena.graph.Graph;
+import org.apache.jena.graph.Node;
+import org.apache.jena.shacl.engine.ValidationContext;
+import org.apache.jena.shacl.parser.Shape;
+import org.apache.jena.shacl.validation.VLib;
+import org.junit.jupiter.api.Test;
+import org.nunatak.protocol.PatternSet;
+import org.nunatak.runtime.Deadline;
+import org.nunatak.runtime.memory.MemoryAccount;
+import org.nunatak.storage.key.Key;
+
+class FocusValidatorTest {
+  private static final int SEED_COUNT = Integer.getInteger("seeds", 300);
+
+  /** Also requires that no change outside the read set alters the results. */
+  @Test
+  void findsTheNewViolationsOfAFullValidation() {
+    int newViolationCount = 0;
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      Random random = new Random(seed);
+      MemoryData data = new MemoryData();
+      String shapes = generateTargetedShape(":S1", random) + generateTargetedShape(":S2", random);
+      ShapeModel model = data.createModel(shapes);
+      data.quads.addAll(generateQuads(data, 12, random));
+      for (int step = 0; step < 15; step++) {
+        String description = "seed=%d step=%d %s".formatted(seed, step, shapes);
+        Set<FocusValidator.Focus> before = validateFully(model, data);
+        List<Key> adds = generateQuads(data, random.nextInt(4), random);
+        List<Key> retractions =
+            data.quads.stream()
+                .filter(quad -> random.nextInt(12) == 0 && !adds.contains(quad))
+                .toList();
+        data.quads.addAll(adds);
+        retractions.forEach(data.quads::remove);
+        Set<FocusValidator.Focus> after = validateFully(model, data);
+        PatternSet readSet = new PatternSet(Integer.MAX_VALUE);
+
+        Set<FocusValidator.Focus> found = validateChanges(model, data, adds, retractions, readSet);
+
+        assertThat(found)
+            .as(description)
+            .containsAll(Sets.difference(after, before))
+            .isSubsetOf(after);
+        newViolationCount += Sets.difference(after, before).size();
+        List<Key> unread =
+            generateQuads(data, 10, random).stream()
+                .filter(quad -> !readSet.coversPattern(quad.toArray(), 0))
+                .toList();
+        toggleQuads(data, unread);
+        assertThat(validateChanges(model, data, adds, retractions, readSet))
+            .as(description)
+            .isEqualTo(found);
+        toggleQuads(data, unread);
+      }
+    }
+    assertThat(newViolationCount).isGreaterThan(SEED_COUNT);
+  }
+
+  @Test
+  void readsOnlyTheChangedEntityInOneRound() {
+    MemoryData data = new MemoryData();
+    ShapeModel model =
+        data.createModel(
+            ":S sh:targetClass :Study; sh:property [ sh:path :sponsor; sh:class :Agent ], [ sh:path :title; sh:minCount 1 ] .");
+    data.quads.addAll(
+        data.parseQuads(
+            ":Trial rdfs:subClassOf :Study . :Company rdfs:subClassOf :Organization . :Organization rdfs:subClassOf :Agent . :old a :Trial; :sponsor :acme ."));
+    for (String subject : List.of(":first", ":second")) {
+      List<Key> adds =
+          data.parseQuads(subject + " a :Trial; :title 'x'; :sponsor :acme . :acme a :Company .");
+      data.quads.addAll(adds);
+      data.roundCount = 0;
+      assertThat(validateChanges(model, data, adds, List.of(), new PatternSet(100))).isEmpty();
+    }
+    assertThat(data.roundCount).isOne();
+  }
+
+  @Test
+  void matchesPatternsAsSparqlDoes() {
+    MemoryData data = new MemoryData();
+    ShapeModel model =
+        data.createModel(
+            ":S sh:targetObjectsOf :sequence; sh:or ( [ sh:pattern '^(A|C|GT)+$' ] ) .");
+    List<Key> valid = data.parseQuads(":a :sequence '" + "ACGT".repeat(5000) + "' .");
+    List<Key> invalid = data.parseQuads(":a :sequence 'ACGT\\n' .");
+    assertThat(validateChanges(model, data, valid, List.of(), new PatternSet(1))).isEmpty();
+    assertThat(validateChanges(model, data, invalid, List.of(), new PatternSet(1))).hasSize(1);
+  }
+
+  private static void toggleQuads(MemoryData data, List<Key> quads) {
+    for (Key quad : quads) {
+      if (!data.quads.add(quad)) {
+        data.quads.remove(quad);
+      }
+    }
+  }
+
+  private static Set<FocusValidator.Focus> validateChanges(
+      ShapeModel model,
+      MemoryData data,
+      List<Key> adds,
+      List<Key> retractions,
+      PatternSet readSet) {
+    Map<Long, Node> terms = new HashMap<>();
+    Deadline deadline = Deadline.createUnlimited();
+    adds.forEach(
+        quad -> data.readTerms(Arrays.copyOf(quad.toArray(), 3), deadline.getMemory(), terms::put));
+    List<FocusValidator.Focus> found = new ArrayList<>();
+    try (MemoryAccount _ = deadline.getMemory();
+        FocusValidator validator = new FocusValidator(model, deadline)) {
+      adds.forEach(quad -> validator.addChange(quad, false));
+      retractions.forEach(quad -> validator.addChange(quad, true));
+      validator.validateNodes(data, terms, readSet, (focus, _) -> found.add(focus));
+    }
+    return Set.copyOf(found);
+  }
+
+  private static Set<FocusValidator.Focus> validateFully(ShapeModel model, MemoryData data) {
+    Graph graph = data.copyGraph();
+    Set<FocusValidator.Focus> invalid = new HashSet<>();
+    for (Shape shape : model.shapes.getTargetShapes()) {
+      for (Node node : VLib.focusNodes(graph, shape)) {
+        ValidationContext context = ValidationContext.create(model.shapes, graph);
+        VLib.validateShape(context, graph, shape, node);
+        if (context.hasViolation()) {
+          invalid.add(new FocusValidator.Focus(shape.getShapeNode(), data.internNode(node), 0));
+        }
+      }
+    }
+    return invalid;
+  }
+
+  private static List<Key> generateQuads(MemoryData data, int count, Random random) {
+    return data.parseQuads(
+        Stream.generate(() ->
+                expandTemplate(
+                    random,
+                    0,
+                    "NODE PREDICATE NODE . ",
+                    "NODE PREDICATE NODE . ",
+                    "NODE PREDICATE VALUE . ",
+                    "NODE a CLASS . ",
+                    "NODE a CLASS . ",
+                    "CLASS rdfs:subClassOf CLASS . "))
+            .limit(count)
+            .collect(Collectors.joining()));
+  }
+
+  private static String generateTargetedShape(String name, Random random) {
+    return name
+        + " "
+        + expandTemplate(
+            random,
+            0,
+            "sh:targetClass CLASS",
+            "sh:targetClass CLASS",
+            "sh:targetNode NODE",
+            "sh:targetSubjectsOf PREDICATE",
+            "sh:targetObjectsOf PREDICATE")
+        + " ; "
+        + generateConstraint(random, 1 + random.nextInt(3))
+        + " .\n";
+  }
+
+  private static String generateConstraint(Random random, int depth) {
+    return depth <= 0
+        ? expandTemplate(
+            random,
+            2,
+            "sh:class CLASS",
+            "sh:class CLASS",
+            "sh:nodeKind sh:IRI",
+            "sh:hasValue NODE",
+            "sh:disjoint PREDICATE",
+            "sh:node [ sh:closed true ; sh:ignoredProperties ( rdf:type PREDICATE ) ]",
+            "sh:property [ sh:path PATH ; sh:minCount 1 ]",
+            "sh:property [ sh:path PATH ; sh:maxCount 1 ]",
+            "sh:property [ sh:path PATH ; sh:equals PREDICATE ]",
+            "sh:property [ sh:path PATH ; sh:lessThan PREDICATE ]")
+        : expandTemplate(
+            random,
+            depth,
+            "sh:node [ RULE ]",
+            "sh:not [ RULE ]",
+            "sh:or ( [ RULE ] [ RULE ] )",
+            "sh:and ( [ RULE ] [ RULE ] )",
+            "sh:xone ( [ RULE ] [ RULE ] )",
+            "sh:property [ sh:path PATH ; RULE ]",
+            "sh:property [ sh:path PATH ; RULE ]",
+            "sh:property [ sh:path PATH ; RULE ]",
+            "sh:property [ sh:path PATH ; sh:qualifiedValueShape [ RULE ] ; sh:qualifiedMaxCount 0 ]",
+            "sh:property [ sh:path PATH ; sh:qualifiedValueShape [ RULE ] ; sh:qualifiedMinCount 1 ; sh:qualifiedValueShapesDisjoint true ], [ sh:path PATH ; sh:qualifiedValueShape [ RULE ] ; sh:qualifiedMaxCount 9 ]");
+  }
+
+  private static String generatePath(Random random, int depth) {
+    return depth < 0 || random.nextBoolean()
+        ? expandTemplate(random, 0, "PREDICATE")
+        : expandTemplate(
+            random,
+            depth,
+            "( PATH PATH )",
+            "[ sh:inversePath PATH ]",
+            "[ sh:inversePath PATH ]",
+            "[ sh:alternativePath ( PATH PATH ) ]",
+            "[ sh:zeroOrMorePath PATH ]",
+            "[ sh:oneOrMorePath PATH ]",
+            "[ sh:zeroOrOnePath PATH ]");
+  }
+
+  /** Chooses one of {@code templates}, and replaces its words in capitals. */
+  private static String expandTemplate(Random random, int depth, String... templates) {
+    return Splitter.on(' ')
+        .splitToStream(templates[random.nextInt(templates.length)])
+        .map(word ->
+            switch (word) {
+              case "NODE" -> ":n" + random.nextInt(5);
+              case "CLASS" -> ":C" + random.nextInt(4);
+              case "PREDICATE" -> ":p" + random.nextInt(3);
+              case "VALUE" -> Integer.toString(random.nextInt(3));
+              case "PATH" -> generatePath(random, depth - 1);
+              case "RULE" -> generateConstraint(random, depth - 1);
+              default -> word;
+            })
+        .collect(Collectors.joining(" "));
+  }
+}
