@@ -55,7 +55,7 @@ final class BackgroundSchedulerTest {
             WorkClass.COMPACTION,
             WorkClass.REPAIR);
     assertThat(cores.get(WorkClass.LOAD)).isCloseTo(0.02, withinPercentage(2));
-    assertThat(cores.get(WorkClass.READ_COPY)).isCloseTo(0.25, withinPercentage(2));
+    assertThat(cores.get(WorkClass.READ_COPY)).isCloseTo(0.5, withinPercentage(2));
     assertThat(cores.get(WorkClass.COMPACTION)).isCloseTo(0.25, withinPercentage(2));
     assertThat(cores.get(WorkClass.REPAIR)).isCloseTo(0.75, withinPercentage(2));
     assertThat(measureCores(Requests.FAST, WorkClass.LOAD).get(WorkClass.LOAD))
