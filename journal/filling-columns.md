@@ -38,7 +38,8 @@ no publication opened a gap once the copies were full, and 91 to 96% of the quer
 which is per file and vanishes for full ones. A third of it was the search for the terms' IDs on the holder.
 
 On 36 noisy machines with 375 million triples and 4,000 queries/s, all 33 nodes took a profile of about 915 MB and settled in 110 s. Their background threads took up to 18 cores meanwhile, 31% of the CPU in use
-and 12% of all cores, so **the target of 10% was missed**. That is about 50 ns per byte, if all of it was copying; no profile was taken.
+and 12% of all cores, so **the target of 10% was missed**. That is about 50 ns per byte, if all of it was copying; no profile was taken. Encoding terms alone takes 13 to 27 ns per byte.
+The requests for terms took up to 50 MB/s, so their IDs are now sent as differences.
 
 ## The coordinator at full size
 

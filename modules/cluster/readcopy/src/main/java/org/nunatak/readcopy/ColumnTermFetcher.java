@@ -332,7 +332,7 @@ final class ColumnTermFetcher {
           sources.terms.read(
               statements.getPosition(),
               List.of(span),
-              spans -> CopySources.selectIds(ids, spans),
+              spans -> CopySources.encodeIds(CopySources.selectIds(ids, spans)),
               FETCH_TIMEOUT),
           context.loop(),
           parts -> {

@@ -20,6 +20,8 @@ import org.nunatak.protocol.SpanSet;
 import org.nunatak.replica.LocalRead;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.rpc.Transport;
+import org.nunatak.runtime.ByteReader;
+import org.nunatak.runtime.ByteWriter;
 import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.storage.key.IndexOrder;
@@ -74,8 +76,8 @@ final class CopySources {
 
   final RangeReader.Operation<Empty, Sizes> sizes;
 
-  /** Takes IDs that are sorted by shard and then by value. */
-  final RangeReader.Operation<long[], Terms> terms;
+  /** Takes {@link #encodeIds} of IDs that are sorted by shard and then by value. */
+  final RangeReader.Operation<byte[], Terms> terms;
 
   /** Returns the length of each term, or 0 if it is unknown or too long to be copied. */
   final RangeReader.Operation<long[], int[]> termLengths;
@@ -110,9 +112,9 @@ final class CopySources {
                 new Sizes(spans.stream().map(span -> measureSpan(read, span)).toList()));
     terms =
         reader.register(
-            RpcMethod.ofBulk("copy.readTerms", long[].class, Terms.class),
+            RpcMethod.ofBulk("copy.readTerms", byte[].class, Terms.class),
             executor,
-            (read, _, ids) -> readTerms(read.getLexicon(), ids));
+            (read, _, ids) -> readTerms(read.getLexicon(), decodeIds(ids)));
     termLengths =
         reader.register(
             RpcMethod.ofBulk("copy.measureTerms", long[].class, int[].class),
@@ -137,6 +139,24 @@ final class CopySources {
   static long[] selectIds(long[] ids, List<Span> spans) {
     SpanSet shards = SpanSet.of(spans);
     return Arrays.stream(ids).filter(id -> shards.containsShard(TermIds.getShard(id))).toArray();
+  }
+
+  /** Encodes the differences, because whole IDs would add a third to the bytes of their terms. */
+  static byte[] encodeIds(long[] ids) {
+    ByteWriter writer = new ByteWriter(Short.BYTES * ids.length);
+    for (int index = 0; index < ids.length; index++) {
+      writer.writeVarLong(ids[index] - (index == 0 ? 0 : ids[index - 1]));
+    }
+    return writer.toByteArray();
+  }
+
+  private static long[] decodeIds(byte[] bytes) {
+    ByteReader reader = new ByteReader(bytes);
+    LongArrayList ids = new LongArrayList();
+    while (reader.getRemainingBytes() > 0) {
+      ids.add(reader.readVarLong() + (ids.isEmpty() ? 0 : ids.topLong()));
+    }
+    return ids.toLongArray();
   }
 
   private Versions readVersions(LocalRead read, List<Span> spans, VersionRequest request) {
