@@ -73,7 +73,7 @@ public final class Expression {
 
   /** Compiles {@code expr}. {@code columnOf} returns -1 for a variable that is never bound. */
   public static Expression compile(Expr expr, ToIntFunction<Var> columnOf) {
-    return new Expression(expr, columnOf);
+    return new Expression(ArgumentGroups.flattenCalls(expr), columnOf);
   }
 
   /** Returns whether equal rows of one query give equal results. */
