@@ -129,7 +129,7 @@ public final class Patterns {
     return new Group(input, keys.toArray(), List.copyOf(calls), scope);
   }
 
-  static Distinct createDistinct(Pattern input, SlotSet slots) {
+  public static Distinct createDistinct(Pattern input, SlotSet slots) {
     SlotSet output = slots.intersect(input.scope().possible());
     return new Distinct(input, output.toArray(), input.scope().projectSlots(output, output));
   }

@@ -349,13 +349,7 @@ final class Planner {
     double rowCount = input.rowCount();
     return switch (pattern) {
       case Pattern.Quad quad -> costs.addLookup(quad, input);
-      case Pattern.Join join ->
-          // Only the unit row certainly binds no variable that an inner condition must not see.
-          new JoinEnumerator(
-                  this,
-                  equalities.connectJoin(
-                      input.isUnit() ? IntervalCondition.pushBindsDown(join) : join))
-              .findPlan(input);
+      case Pattern.Join join -> addJoin(input, join);
       case Pattern.LeftJoin join -> {
         Pattern.LeftJoin connected = equalities.connectOptional(join);
         yield addOptional(joinPattern(input, connected.left()), connected);
@@ -381,6 +375,26 @@ final class Planner {
           aggregations.improvePlan(input, group, addModifier(input, group));
       case Pattern.Modifier modifier -> addModifier(input, modifier);
     };
+  }
+
+  private PartialPlan addJoin(PartialPlan input, Pattern.Join join) {
+    // Only the unit row certainly binds no variable that an inner condition must not see.
+    Pattern.Join connected =
+        equalities.connectJoin(input.isUnit() ? IntervalCondition.pushBindsDown(join) : join);
+    PartialPlan plan = new JoinEnumerator(this, connected).findPlan(input);
+    return input.isUnit() && !symbols.hasService()
+        ? SemiJoinPlanner.improvePlan(this, connected, plan)
+        : plan;
+  }
+
+  /**
+   * Plans {@code pattern} on the unit row, and hides the variables outside its scope from later
+   * steps.
+   */
+  PartialPlan planProjection(Pattern pattern) {
+    PartialPlan inner = passRows(unit.startNested(SlotSet.EMPTY, SlotSet.EMPTY), pattern);
+    return addNestedJoin(unit, inner, pattern, SlotSet.EMPTY, false)
+        .bindSlots(pattern.scope().certain(), pattern.scope().possible());
   }
 
   private PartialPlan addOptional(PartialPlan input, Pattern.LeftJoin join) {
