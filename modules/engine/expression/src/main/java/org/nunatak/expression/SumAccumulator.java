@@ -56,9 +56,16 @@ final class SumAccumulator implements Accumulator {
       int offset = reserveGroup(group);
       states[offset + COUNT]++;
       if (InlineIntegers.isInteger(values[row])) {
-        addExact(group, INTEGER_SUM, InlineIntegers.getValue(values[row]));
+        row = addRun(groups, values, row, count, INTEGER_SUM, InlineIntegers.getValue(values[row]));
       } else if (TermIds.getTag(values[row]) == TermIds.TAG_DECIMAL) {
-        addExact(group, DECIMAL_SUM, InlineDecimals.getUnscaledValue(values[row]));
+        row =
+            addRun(
+                groups,
+                values,
+                row,
+                count,
+                DECIMAL_SUM,
+                InlineDecimals.getUnscaledValue(values[row]));
         states[offset + FLAGS] |= HAS_DECIMAL;
       } else if (TermIds.isComputedNumber(values[row])
           && !ComputedNumbers.isQuotient(values[row])) {
@@ -71,6 +78,26 @@ final class SumAccumulator implements Accumulator {
         states[offset + FLAGS] |= value == null ? FAILED : addValue(group, value);
       }
     }
+  }
+
+  /**
+   * Adds {@code value} for the counted {@code firstRow} and the equal rows after it; returns the
+   * last.
+   */
+  private int addRun(int[] groups, long[] values, int firstRow, int count, int field, long value) {
+    int group = groups[firstRow];
+    int lastRow = firstRow;
+    long sum = value;
+    while (lastRow + 1 < count
+        && values[lastRow + 1] == values[firstRow]
+        && groups[lastRow + 1] == group
+        && Math.abs(sum) <= SUBTOTAL_LIMIT / 2) {
+      sum += value;
+      lastRow++;
+    }
+    states[group * FIELD_COUNT + COUNT] += lastRow - firstRow;
+    addExact(group, field, sum);
+    return lastRow;
   }
 
   @Override

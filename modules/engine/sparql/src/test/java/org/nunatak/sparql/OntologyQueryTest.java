@@ -96,6 +96,39 @@ class OntologyQueryTest {
             cluster.selectLines(template.formatted("IF(%s, true, false)".formatted(condition))));
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {"?c :label ?hidden; 2", "?c :restriction ?hidden . ?hidden :value :c1; 508"})
+  void startsAtTheMatchesOfASelectiveExists(String pattern, int minRowCount) {
+    String template = "SELECT ?c ?p ?o ?hidden { GRAPH :g { ?c ?p ?o FILTER(%s) } }";
+    String query = template.formatted("EXISTS { %s }".formatted(pattern));
+
+    assertThat(cluster.selectLines(query))
+        .hasSizeGreaterThanOrEqualTo(minRowCount)
+        .containsExactlyInAnyOrderElementsOf(
+            cluster.selectLines(
+                template.formatted("IF(EXISTS { %s }, true, false)".formatted(pattern))));
+    assertThat(findMaxStepRowCount(query)).isLessThan(CLASS_COUNT / 4);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "COUNT(*); ?a :parent ?c . ?b :parent ?c; 32764",
+        "COUNT(*); ?a :parent ?c . ?b :parent ?c . ?d :parent ?c; 65528",
+        "SUM(STRLEN(STR(?p)) - STRLEN(STR(:))); ?s ?p ?o FILTER(?p IN (:parent, :mark)); 98800",
+        "AVG(IF(?p = :parent, 0.5, 1.5)); ?s ?p ?o FILTER(?p IN (:parent, :number)); 1.0"
+      })
+  void aggregatesCountEachOfManyEqualRows(String aggregate, String pattern, String expected) {
+    assertThat(
+            cluster.selectLines(
+                "SELECT (IF(%s = %s, 1, 0) AS ?isEqual) { GRAPH :g { %s } }"
+                    .formatted(aggregate, expected, pattern)))
+        .containsExactly("1");
+  }
+
   @Test
   void skipsTheRunsOfPredicatesInNamedGraphs() {
     String query = "SELECT DISTINCT ?p { GRAPH ?g { ?s ?p ?o } }";

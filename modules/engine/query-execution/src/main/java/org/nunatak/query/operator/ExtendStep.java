@@ -11,7 +11,6 @@ import org.nunatak.query.execution.Operator;
 import org.nunatak.query.execution.PipelineDriver;
 import org.nunatak.query.execution.Step;
 import org.nunatak.query.table.Batch;
-import org.nunatak.query.table.Buffers;
 import org.nunatak.query.table.SlotSet;
 
 /** Binds a variable to the value of a formula. A row that binds it to another term is dropped. */
@@ -19,6 +18,7 @@ public final class ExtendStep extends Step {
   private final int slot;
   private final Formula formula;
   private final boolean needsStoreIds;
+  private final int runColumn;
   private final @Nullable DecodedColumn decodedColumn;
 
   /** Whether the formula is a variable. */
@@ -29,6 +29,7 @@ public final class ExtendStep extends Step {
       int slot, Formula formula, boolean needsStoreIds, @Nullable DecodedColumn decodedColumn) {
     this.slot = slot;
     this.formula = formula;
+    this.runColumn = RunEvaluator.findRunColumn(formula);
     this.needsStoreIds = needsStoreIds;
     this.decodedColumn = decodedColumn;
     this.isCopy = formula.source().isVariable() && Operands.isVariable(formula.operands()[0]);
@@ -51,16 +52,13 @@ public final class ExtendStep extends Step {
 
   @Override
   protected Operator createOperator(PipelineDriver driver, Operator next) {
-    FormulaInputs inputs = new FormulaInputs(formula, driver.getWorker());
+    RunEvaluator evaluator =
+        new RunEvaluator(formula, runColumn, needsStoreIds, driver.getWorker());
     BatchWriter writer = new BatchWriter(driver, getLiveSlots(), next);
     Batch results = driver.getExecution().createBatch();
     return batch -> {
       int rowCount = batch.getRowCount();
-      long[] values =
-          isCopy
-              ? copyColumn(driver, batch)
-              : evaluateFormula(
-                  driver, inputs.getColumns(batch), rowCount, results.findColumn(slot));
+      long[] values = isCopy ? copyColumn(driver, batch) : evaluator.evaluateRows(batch);
       results.setColumn(slot, values);
       long[] existing = batch.findColumn(slot);
       if (existing == null) {
@@ -79,15 +77,5 @@ public final class ExtendStep extends Step {
     return needsStoreIds
         ? driver.getBindings().terms().canonicalizeIds(ids, batch.getRowCount())
         : ids;
-  }
-
-  private long[] evaluateFormula(
-      PipelineDriver driver, long[][] columns, int rowCount, long @Nullable [] buffer) {
-    long[] values = Buffers.ensureLength(buffer, rowCount);
-    formula
-        .expression()
-        .evaluate(columns, rowCount, values, driver.getBindings().terms(), needsStoreIds);
-
-    return values;
   }
 }

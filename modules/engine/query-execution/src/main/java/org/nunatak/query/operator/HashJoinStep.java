@@ -130,7 +130,13 @@ public final class HashJoinStep extends Step {
           probe =
               interval == null
                   ? new JoinProbe(
-                      driver, getTable(driver), tableSlots, writer, overlapSlots, ignoresDuplicates)
+                      driver,
+                      getTable(driver),
+                      tableSlots,
+                      writer,
+                      overlapSlots,
+                      ignoresDuplicates,
+                      Ints.contains(getLiveSlots(), Batch.WEIGHT_SLOT))
                   : getIntervalTable(driver, interval).createProbe(driver, writer);
         }
         return probe.pushBatch(batch);

@@ -22,11 +22,13 @@ final class JoinProbe implements Operator, BoundMasks.MaskConsumer {
   private final int[] keySlots;
   private final @Nullable SlotSet overlapSlots;
   private final boolean stopsAtFirstMatch;
+  private final boolean acceptsWeights;
   private final long[][] inputColumns;
   private final Batch matches;
   private @Nullable JoinIndex index;
   private int indexBoundMask;
   private long[] positions = Buffers.NO_LONGS;
+  private long[] weights = Buffers.NO_LONGS;
   private long[] tableValues = Buffers.NO_LONGS;
   private int[] foundRows = Buffers.NO_INTS;
   private int[] ranks = Buffers.NO_INTS;
@@ -44,7 +46,9 @@ final class JoinProbe implements Operator, BoundMasks.MaskConsumer {
       int[] slots,
       BatchWriter writer,
       @Nullable SlotSet overlapSlots,
-      boolean stopsAtFirstMatch) {
+      boolean stopsAtFirstMatch,
+      boolean acceptsWeights) {
+    this.acceptsWeights = acceptsWeights;
     this.driver = driver;
     this.table = table;
     this.slots = slots;
@@ -75,12 +79,29 @@ final class JoinProbe implements Operator, BoundMasks.MaskConsumer {
     int foundCount = index.findRanks(positions, rowCount, foundRows, ranks);
     boolean isExact =
         overlapSlots == null && index.getKeyPositions().isExact(table.getSharedCount());
-    if (isExact && (index.isUnique() || stopsAtFirstMatch)) {
+    boolean hasOneMatch = index.isUnique() || stopsAtFirstMatch;
+    boolean countsMatches =
+        isExact
+            && !hasOneMatch
+            && acceptsWeights
+            && slots.length == table.getSharedCount()
+            && batch.findColumn(Batch.WEIGHT_SLOT) == null;
+    matches.setColumn(Batch.WEIGHT_SLOT, countsMatches ? countMatches(index, foundCount) : null);
+    if (isExact && (hasOneMatch || countsMatches)) {
       int[] rows = foundCount == rowCount ? Batch.ALL_ROWS : foundRows;
       gatherMatches(index, ranks, foundCount, boundMask);
       return writer.pushRows(batch, rows, matches, Batch.ALL_ROWS, foundCount);
     }
     return expandRanks(index, batch, foundCount, isExact);
+  }
+
+  /** Matches that bind no further variable are equal, so one row with a weight stands for them. */
+  private long[] countMatches(JoinIndex source, int foundCount) {
+    weights = Buffers.ensureLength(weights, foundCount);
+    for (int i = 0; i < foundCount; i++) {
+      weights[i] = (long) source.getStart(ranks[i] + 1) - source.getStart(ranks[i]);
+    }
+    return weights;
   }
 
   private boolean expandRanks(JoinIndex source, Batch batch, int foundCount, boolean isExact) {

@@ -120,7 +120,7 @@ public final class KeyedJoinStep extends Step {
             return table.addRows(part);
           });
       driver.getWorker().addWork(table.getRowCount());
-      return new JoinProbe(driver, table, tableSlots, writer, null, false).pushBatch(rows);
+      return new JoinProbe(driver, table, tableSlots, writer, null, false, false).pushBatch(rows);
     }
   }
 

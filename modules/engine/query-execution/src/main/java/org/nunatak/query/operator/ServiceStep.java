@@ -287,7 +287,7 @@ public final class ServiceStep extends Step {
           inputs.stream()
               .flatMapToInt(input -> requireNonNull(rowsByInput.get(input)).intStream())
               .toArray();
-      return new JoinProbe(driver, table, service.slots(), writer, null, false)
+      return new JoinProbe(driver, table, service.slots(), writer, null, false, false)
           .pushBatch(batch.selectRows(rows, rows.length));
     }
   }
