@@ -105,3 +105,9 @@ It now remembers every kind that it has seen, and waits for it.
 
 The scrub reads through the page cache. A flush still halts the node if the file that it has just written is damaged, or a
 history file that a concurrent copy makes current again.
+
+## Another node's manifest
+
+`verify --nodes 8` keeps one sample of each kind of file, and so replaced a node's statement manifest with that of another node. The node copied the keys of the missing
+segments, but served its other ranges as empty, since the manifest listed no file for them. Queries lacked rows. Three nodes never showed it, because they store the same ranges.
+The checkpoint now names its node. The write-ahead log does not, so another node's file with the same number and a fitting position would still be replayed.

@@ -121,7 +121,7 @@ final class ReplicaRecovery {
     if (termCounts == null) {
       checkLexiconWithoutCounts(store, lexicon, applier.getState());
       store.replaceRecoveredMetadata(
-          SavedCheckpoint.of(checkpoint.replica(), lexicon, checkpoint.lineage()).encode());
+          SavedCheckpoint.of(checkpoint.replica(), lexicon, checkpoint.lineage(), nodeId).encode());
     } else {
       reopenShortShards(applier, lexicon, lexiconDirectory, termCounts);
     }
@@ -172,7 +172,14 @@ final class ReplicaRecovery {
   private SavedCheckpoint readCheckpoint(StatementStore store) {
     byte[] metadata = store.getRecoveredMetadata();
     if (metadata != null) {
-      return SavedCheckpoint.decode(metadata);
+      SavedCheckpoint checkpoint = SavedCheckpoint.decode(metadata);
+      // Another node's manifest lists no file for this node's ranges, which would seem empty.
+      if (checkpoint.nodeId() != 0 && checkpoint.nodeId() != nodeId) {
+        throw new CorruptDataException(
+            "the manifest of the statement store belongs to node %d, expected %d"
+                .formatted(checkpoint.nodeId(), nodeId));
+      }
+      return checkpoint;
     }
     Disk walDirectory = directory.disk().openDirectory(ReplicaDirectory.WAL);
     if (ReplicaDirectory.ALL.stream().allMatch(directory::isEmpty)) {

@@ -159,7 +159,7 @@ final class ReplicaRewinder {
   private void writeCheckpoint() {
     environment.checkSuccess(
         store.checkpoint(
-            new SavedCheckpoint(checkpoint, termCounts, Lineage.UNKNOWN).encode(),
+            new SavedCheckpoint(checkpoint, termCounts, Lineage.UNKNOWN, storage.nodeId).encode(),
             lexicon.checkpoint()));
   }
 }

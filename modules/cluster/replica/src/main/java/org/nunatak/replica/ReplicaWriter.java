@@ -272,7 +272,9 @@ final class ReplicaWriter {
     prerequisites.add(storage.lexicon.checkpoint(lastDeliverySync));
     Futures.onCompletion(
         storage.store.checkpoint(
-            SavedCheckpoint.of(checkpoint, storage.lexicon, applier.getState().lineage()).encode(),
+            SavedCheckpoint.of(
+                    checkpoint, storage.lexicon, applier.getState().lineage(), storage.nodeId)
+                .encode(),
             CompletableFuture.allOf(prerequisites.toArray(CompletableFuture<?>[]::new))),
         loop,
         _ -> {

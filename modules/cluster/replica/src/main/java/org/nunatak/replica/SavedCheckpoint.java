@@ -8,6 +8,7 @@ import org.nunatak.protocol.Lineage;
 import org.nunatak.runtime.Codec;
 import org.nunatak.runtime.Codecs;
 import org.nunatak.runtime.FileFormat;
+import org.nunatak.runtime.Since;
 import org.nunatak.term.TermIds;
 
 /**
@@ -16,32 +17,43 @@ import org.nunatak.term.TermIds;
  * @param termCounts for each shard, the number of terms that the lexicon had made durable; null in
  *     a checkpoint of an earlier version of the program, which consists of {@code replica} alone
  * @param lineage see {@link AppliedState}
+ * @param nodeId the node whose ranges the files hold, or 0 before cluster version 4
  */
-record SavedCheckpoint(ReplicaCheckpoint replica, long @Nullable [] termCounts, Lineage lineage) {
+record SavedCheckpoint(
+    ReplicaCheckpoint replica,
+    long @Nullable [] termCounts,
+    Lineage lineage,
+    @Since(4) long nodeId) {
   /** The contents of version 1. */
   private record FirstVersion(ReplicaCheckpoint replica, long @Nullable [] termCounts) {}
 
   static final SavedCheckpoint INITIAL =
-      new SavedCheckpoint(ReplicaCheckpoint.INITIAL, new long[TermIds.SHARD_COUNT], Lineage.EMPTY);
+      new SavedCheckpoint(
+          ReplicaCheckpoint.INITIAL, new long[TermIds.SHARD_COUNT], Lineage.EMPTY, 0);
 
   private static final FileFormat FIRST_FORMAT = new FileFormat("replica-checkpoint", 1);
   private static final FileFormat FORMAT = new FileFormat("replica-checkpoint", 2);
   private static final Codec<SavedCheckpoint> CODEC = Codecs.of(SavedCheckpoint.class);
 
-  static SavedCheckpoint of(ReplicaCheckpoint replica, Lexicon lexicon, Lineage lineage) {
+  SavedCheckpoint {
+    nodeId = replica.metadata().getClusterVersion() < 4 ? 0 : nodeId;
+  }
+
+  static SavedCheckpoint of(
+      ReplicaCheckpoint replica, Lexicon lexicon, Lineage lineage, long nodeId) {
     long[] termCounts = new long[TermIds.SHARD_COUNT];
     Arrays.setAll(termCounts, lexicon::getTermCount);
-    return new SavedCheckpoint(replica, termCounts, lineage);
+    return new SavedCheckpoint(replica, termCounts, lineage, nodeId);
   }
 
   static SavedCheckpoint decode(byte[] bytes) {
     if (!FORMAT.hasHeader(bytes)) {
-      return new SavedCheckpoint(ReplicaCheckpoint.CODEC.decode(bytes), null, Lineage.EMPTY);
+      return new SavedCheckpoint(ReplicaCheckpoint.CODEC.decode(bytes), null, Lineage.EMPTY, 0);
     }
     byte[] payload = Arrays.copyOfRange(bytes, FileFormat.HEADER_BYTES, bytes.length);
     if (Arrays.equals(FIRST_FORMAT.createHeader(), Arrays.copyOf(bytes, FileFormat.HEADER_BYTES))) {
       FirstVersion first = Codecs.of(FirstVersion.class).decode(payload);
-      return new SavedCheckpoint(first.replica(), first.termCounts(), Lineage.EMPTY);
+      return new SavedCheckpoint(first.replica(), first.termCounts(), Lineage.EMPTY, 0);
     }
     FORMAT.checkHeader(bytes, "the checkpoint in the statement manifest");
     return CODEC.decode(payload);

@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.jena.graph.NodeFactory;
 import org.junit.jupiter.api.Test;
@@ -28,6 +29,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.gateway.bulk.BulkCommits;
 import org.nunatak.node.Node;
 import org.nunatak.protocol.ClusterSettings;
+import org.nunatak.protocol.Keyspace;
+import org.nunatak.protocol.Range;
 import org.nunatak.protocol.TermShards;
 import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.Disk;
@@ -37,6 +40,7 @@ import org.nunatak.runtime.lifecycle.NodeStateFile;
 import org.nunatak.runtime.lifecycle.NodeStateFile.Flag;
 import org.nunatak.simulatedruntime.SimulatedDisk;
 import org.nunatak.simulatedruntime.Simulation;
+import org.nunatak.storage.key.Key;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermIds;
 
@@ -80,6 +84,46 @@ final class ReplicaRepairTest {
       assertThat(victim.getMachine().getDisk().getFileSizes().keySet())
           .noneMatch(path -> path.contains("damaged"));
     }
+  }
+
+  @Test
+  void aNodeWithTheManifestOfAnotherCopiesAllItsRanges() {
+    List<Member> members = startCluster(6, 3);
+    Member writer = members.get(1);
+    writeUntilAllFilesExist(writer);
+    members.forEach(member -> simulation.await(member.getSession().getNode().prepareShutdown()));
+    Range range =
+        writer
+            .getSession()
+            .getNode()
+            .getGateway()
+            .getClusterState()
+            .getRangeMap()
+            .findRange(Keyspace.POS, Key.MIN);
+    Map<Boolean, List<Member>> membersByOwnership =
+        members.stream()
+            .collect(Collectors.partitioningBy(member -> range.isStoredOn(member.getNodeId())));
+    Member owner = membersByOwnership.get(true).getLast();
+    Member other = membersByOwnership.get(false).getFirst();
+    owner.getMachine().crash();
+    owner.markCorrupt();
+
+    owner
+        .getMachine()
+        .getDisk()
+        .overwriteFile(
+            findLargestFile(owner, "statements/manifest"),
+            other.getMachine().getDisk().readFile(findLargestFile(other, "statements/manifest")));
+    context.cluster().startMember(owner);
+
+    simulation.runUntil(
+        () ->
+            owner.getMachine().getDisk().getFileSizes().keySet().stream()
+                .anyMatch(path -> path.contains("statements.damaged")),
+        Duration.ofSeconds(1));
+    assertThat(owner.getMachine().getDisk().getFileSizes().keySet())
+        .anyMatch(path -> path.contains("statements.damaged"));
+    recovery.checkRecovery();
   }
 
   @Test
