@@ -27,3 +27,6 @@ for warmup_seconds in 25 2 2; do
   "$nunatak" shapes unbind urn:shapes >/dev/null
   run_commits unbound 2
 done
+run_commits beside-bind 0 &
+time "$nunatak" shapes bind urn:shapes --graph default >/dev/null
+wait

@@ -151,6 +151,32 @@ class ShaclTest {
   }
 
   @Test
+  void refusesEitherALoadOrARetractionDuringItsValidation() throws Exception {
+    assertStatus(sendUpdate(0, "INSERT DATA { :lab a :Agent }"), 204);
+    AtomicBoolean isAnswered = new AtomicBoolean();
+    assertThat(
+            runConcurrently(
+                List.of(
+                    () -> {
+                      try {
+                        return sendTurtle("POST", "default", ":trial :sponsor :lab ." + PADDING)
+                            .statusCode();
+                      } finally {
+                        isAnswered.set(true);
+                      }
+                    },
+                    () -> {
+                      while (!isAnswered.get()
+                          && Thread.getAllStackTraces().keySet().stream()
+                              .noneMatch(thread -> thread.getName().startsWith("shacl-"))) {
+                        Thread.sleep(5);
+                      }
+                      return sendUpdate(1, "DELETE DATA { :lab a :Agent }").statusCode();
+                    })))
+        .containsExactlyInAnyOrder(204, 422);
+  }
+
+  @Test
   void bindsOnlyToConformingDataAndKeepsItsCopyOfTheShapes() throws Exception {
     assertThat(admin.sendRequest("GET", "/shapes").body()).contains("\"modified\":false");
     sendTurtle(

@@ -32,7 +32,7 @@ final class FocusValidator implements AutoCloseable {
   private static final int BYTES_PER_VISIT = 96;
 
   /** Larger changes fill their rounds anyway, so predicting their reads would gain nothing. */
-  static final int PREDICTED_ADD_LIMIT = 256;
+  private static final int PREDICTED_ADD_LIMIT = 256;
 
   /** A focus node of a shape in one graph. */
   record Focus(Node shape, long nodeId, long graphId) {}

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Maps;
 import java.time.Duration;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -27,6 +26,9 @@ import org.nunatak.storage.key.Key;
 final class LongValidation implements AutoCloseable {
   /** A step of this duration may run while the leader holds back commits. */
   private static final Duration SHORT_STEP = Duration.ofMillis(50);
+
+  /** One step that is slower than the one before may be noise. */
+  private static final int SLOWER_STEP_LIMIT = 3;
 
   private static final Duration SNAPSHOT_TIMEOUT = Duration.ofSeconds(30);
 
@@ -56,15 +58,16 @@ final class LongValidation implements AutoCloseable {
    * steps become shorter. Returns the validated position, or throws {@code SHAPE_VIOLATION}.
    */
   long validateThrough(long position) {
-    Duration previousStep = ChronoUnit.FOREVER.getDuration();
     Duration step = runStep(position);
-    while (step.compareTo(SHORT_STEP) > 0 && step.compareTo(previousStep) < 0) {
-      previousStep = step;
+    int slowerStepCount = 0;
+    while (step.compareTo(SHORT_STEP) > 0 && slowerStepCount < SLOWER_STEP_LIMIT) {
+      Duration previousStep = step;
       step =
           runStep(
               Futures.await(
                   context.gateway.requestTimestamp(SnapshotService.NO_TICKET, SNAPSHOT_TIMEOUT),
                   deadline));
+      slowerStepCount += step.compareTo(previousStep) >= 0 ? 1 : 0;
     }
     return requireNonNull(validatedSnapshot).getTimestamp();
   }
@@ -126,7 +129,7 @@ final class LongValidation implements AutoCloseable {
     } else if (previous == null) {
       graphPatterns = scan.validateLoad(requireNonNull(load).loadId());
     } else if (graphPatterns.length > 0) {
-      scan.validateDifference(previous.getTimestamp(), DataSource.listQuads(listDependencies()));
+      scan.validateDifference(previous.getTimestamp(), graphPatterns);
     }
     report.checkConforming(
         load == null

@@ -2,6 +2,7 @@ package org.nunatak.shacl;
 
 import com.google.common.primitives.Longs;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -95,15 +96,23 @@ final class ParallelScan {
   }
 
   /**
-   * Validates the focus nodes that commits after {@code afterTimestamp} affect by the predicates
-   * and graphs of {@code patterns}.
+   * Validates the focus nodes that commits after {@code afterTimestamp} affect in the graphs of
+   * {@code graphPatterns}. It scans by subject, so that the changes of a node share a page and one
+   * validation.
    */
-  void validateDifference(long afterTimestamp, List<Key> patterns) {
-    long[] graphIds = patterns.stream().mapToLong(Key::fourth).sorted().distinct().toArray();
-    scanSpans(
+  void validateDifference(long afterTimestamp, long[] graphPatterns) {
+    long[] graphIds = DataSource.listQuads(graphPatterns).stream().mapToLong(Key::fourth).toArray();
+    boolean includesAll = Longs.contains(graphIds, PatternSet.WILDCARD);
+    scanBoundGraphs(
         new QuadPages.Changed(afterTimestamp),
-        Longs.contains(graphIds, PatternSet.WILDCARD) ? ALL_GRAPHS : graphIds,
-        listPredicateSpans(patterns.stream().mapToLong(Key::second)));
+        includesAll || Longs.contains(graphIds, IndexOrder.DEFAULT_GRAPH)
+            ? List.of(Span.ofAll(Keyspace.SPO))
+            : List.of(),
+        includesAll
+            ? listNamedGraphSpans()
+            : Arrays.stream(graphIds)
+                .mapToObj(id -> ClusterData.createSpan(Keyspace.GSPO, id))
+                .toList());
   }
 
   private void scanBoundGraphs(

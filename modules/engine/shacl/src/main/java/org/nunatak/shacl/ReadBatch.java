@@ -2,6 +2,8 @@ package org.nunatak.shacl;
 
 import com.google.common.base.Preconditions;
 import com.google.common.collect.ListMultimap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -38,7 +40,7 @@ final class ReadBatch {
   private final PatternSet readSet;
   private final MemoryAccount memory;
   private final Map<Key, Set<Key>> quadsByPattern = new HashMap<>();
-  private final Map<Long, Node> nodesById = new HashMap<>();
+  private final Long2ObjectMap<Node> nodesById = new Long2ObjectOpenHashMap<>();
   private final Map<Node, Long> idsByNode = new HashMap<>();
   private final Set<Key> missedPatterns = new HashSet<>();
 

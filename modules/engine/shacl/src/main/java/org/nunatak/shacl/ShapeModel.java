@@ -2,6 +2,8 @@ package org.nunatak.shacl;
 
 import static java.util.Objects.requireNonNull;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -27,7 +29,7 @@ final class ShapeModel {
   final Shapes shapes;
   final Dependencies dependencies;
   private final Map<Node, Long> idsByConstant = new HashMap<>();
-  private final Map<Long, Node> constantsById = new HashMap<>();
+  private final Long2ObjectMap<Node> constantsById = new Long2ObjectOpenHashMap<>();
 
   /** The latest reads of superclasses. Prefetching them saves a round for each level of classes. */
   private final Set<Key> hierarchyPatterns = new LinkedHashSet<>();

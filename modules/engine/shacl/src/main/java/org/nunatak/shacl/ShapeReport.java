@@ -84,7 +84,7 @@ public final class ShapeReport {
   }
 
   /** Returns whether the validation stopped, so that there may be further results. */
-  public synchronized boolean isFull() {
+  synchronized boolean isFull() {
     return hasHiddenResults || results.size() >= resultLimit;
   }
 

@@ -55,7 +55,8 @@ final class TransactionChecker implements ShapeChecker {
     }
     EarlyLookup lookup =
         earlyLookup != null ? earlyLookup : context.gateway.startEarlyLookup(transaction.terms());
-    return CompletableFuture.runAsync(() -> prepareInitialCheck(rules), Thread::startVirtualThread)
+    return CompletableFuture.runAsync(
+            () -> prepareInitialCheck(rules, lookup), Thread::startVirtualThread)
         .thenCompose(_ -> context.gateway.commit(checked, lookup, deadline));
   }
 
@@ -64,11 +65,13 @@ final class TransactionChecker implements ShapeChecker {
    * snapshot, the rules or the update's reads may be outdated, or its idempotency key may have an
    * outcome.
    */
-  private void prepareInitialCheck(ShapeRules rules) {
+  private void prepareInitialCheck(ShapeRules rules, @Nullable EarlyLookup lookup) {
     try {
       initialCheck =
           validateAt(
-              rules, Math.max(context.gateway.getKnownTimestamp(), transaction.baseSnapshot()));
+              rules,
+              Math.max(context.gateway.getKnownTimestamp(), transaction.baseSnapshot()),
+              lookup);
     } catch (StoreException failure) {
       if (failure.getCode() != StoreException.Code.SHAPE_VIOLATION
           && failure.getCode() != StoreException.Code.SNAPSHOT_COLLECTED) {
@@ -90,7 +93,12 @@ final class TransactionChecker implements ShapeChecker {
           Submission.ShapeCheck.createUnconditional(localRules.position()));
     }
     return CompletableFuture.supplyAsync(
-        () -> validateAt(context.gateway.getShapeRules().fetchRules(position, deadline), position),
+        () -> {
+          try (Snapshot _ = Futures.await(context.gateway.openPeerSnapshot(position))) {
+            return validateAt(
+                context.gateway.getShapeRules().fetchRules(position, deadline), position, null);
+          }
+        },
         Thread::startVirtualThread);
   }
 
@@ -112,7 +120,8 @@ final class TransactionChecker implements ShapeChecker {
         .anyMatch(binding -> isUnknown || ShapeContext.isBound(binding, name));
   }
 
-  private Submission.ShapeCheck validateAt(ShapeRules rules, long position) {
+  private Submission.ShapeCheck validateAt(
+      ShapeRules rules, long position, @Nullable EarlyLookup lookup) {
     ClusterData base = new ClusterData(context.gateway, position, null, false, deadline);
     Map<Long, Node> graphNames = context.readGraphNames(streamGraphIds(), base);
     streamGraphIds()
@@ -130,9 +139,9 @@ final class TransactionChecker implements ShapeChecker {
     }
     PatternSet readSet = new PatternSet(READ_PATTERN_LIMIT);
     ShapeReport report = ShapeReport.createForWrite(readableGraphs);
-    try (Snapshot _ = Futures.await(context.gateway.openPeerSnapshot(position));
-        MemoryAccount memory = deadline.getMemory().openChild("SHACL validation")) {
-      TransactionData data = new TransactionData(base, transaction, models.values(), memory);
+    try (MemoryAccount memory = deadline.getMemory().openChild("SHACL validation")) {
+      TransactionData data =
+          new TransactionData(base, transaction, lookup, models.values(), memory);
       Map<Long, Node> terms = new HashMap<>(data.nodesById);
       terms.putAll(
           context.readGraphNames(

@@ -13,7 +13,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.apache.jena.graph.Node;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.commit.Transaction;
+import org.nunatak.gateway.dictionary.EarlyLookup;
+import org.nunatak.gateway.dictionary.NewTermFinder;
 import org.nunatak.gateway.dictionary.RequestDictionary;
 import org.nunatak.gateway.dictionary.TermResolver;
 import org.nunatak.protocol.Futures;
@@ -41,14 +44,17 @@ final class TransactionData implements DataSource {
   final Map<Long, Node> nodesById = new HashMap<>();
 
   private final ClusterData base;
+  private final @Nullable EarlyLookup earlyLookup;
   private final ListMultimap<Key, Key> addsByPattern = ArrayListMultimap.create();
 
   TransactionData(
       ClusterData base,
       Transaction transaction,
+      @Nullable EarlyLookup earlyLookup,
       Collection<ShapeModel> models,
       MemoryAccount memory) {
     this.base = base;
+    this.earlyLookup = earlyLookup;
     long[] quads = Longs.concat(transaction.adds(), transaction.retractions());
     memory.reserveBytes((long) quads.length / IndexOrder.COLUMN_COUNT * BYTES_PER_CHANGE);
     long[] ids =
@@ -76,7 +82,7 @@ final class TransactionData implements DataSource {
         || terms.getByteCount() > SMALL_TERM_BYTES) {
       return dictionary.internTerms(terms);
     }
-    CompletableFuture<long[]> lookup = resolver.findIds(terms, base.timestamp());
+    CompletableFuture<long[]> lookup = findIds(terms);
     TermBatch usedTerms = dictionary.getTerms(usedIds, usedIds.length, SMALL_TERM_BYTES);
     if (usedTerms.getCount() < usedIds.length) {
       return dictionary.internTerms(terms);
@@ -101,6 +107,22 @@ final class TransactionData implements DataSource {
     }
     idsByNode.forEach((node, id) -> nodesById.put(id, node));
     return ids;
+  }
+
+  /**
+   * Shares the commit's own lookup, unless that is too old to prove a term absent at the snapshot.
+   */
+  private CompletableFuture<long[]> findIds(TermBatch terms) {
+    if (earlyLookup != null && earlyLookup.terms().equals(terms)) {
+      NewTermFinder.Result result = Futures.await(earlyLookup.result(), base.deadline());
+      if (result.newTerms() == null || result.newTerms().lookupPosition() >= base.timestamp()) {
+        return CompletableFuture.completedFuture(
+            Arrays.stream(Placeholders.resolve(earlyLookup.encoding().ids(), result.ids()))
+                .map(id -> Math.max(id, TermIds.UNBOUND))
+                .toArray());
+      }
+    }
+    return base.gateway().getTermResolver().findIds(terms, base.timestamp());
   }
 
   @Override

@@ -23,8 +23,8 @@ public final class QuadPageService implements QuadPages {
   private static final int WIDTH = IndexOrder.COLUMN_COUNT;
   private static final int PAGE_QUAD_LIMIT = 2048;
 
-  /** Bounds the time of a read whose rows are mostly in other graphs. */
-  private static final int VISITED_ROW_LIMIT = 1 << 18;
+  /** Bounds the time of a bulk read whose rows are mostly in other graphs. */
+  private static final int BULK_ROW_LIMIT = 1 << 18;
 
   private static final int CURSOR_ROW_COUNT = 32;
 
@@ -37,7 +37,7 @@ public final class QuadPageService implements QuadPages {
     shortRead =
         reader.register(
             RpcMethod.of("quads.readPage", Query.class, Page.class),
-            context.environment().getIoExecutor(),
+            Runnable::run,
             this::readLocalPage);
     bulkRead =
         reader.register(
@@ -55,7 +55,8 @@ public final class QuadPageService implements QuadPages {
   }
 
   private Page readLocalPage(LocalRead read, List<Span> spans, Query query) {
-    PageBuilder page = new PageBuilder(query.graphIds());
+    PageBuilder page =
+        new PageBuilder(query.graphIds(), query.isBulk() ? BULK_ROW_LIMIT : PAGE_QUAD_LIMIT);
     Map<IndexOrder, StatementCursor> cursors = new EnumMap<>(IndexOrder.class);
     long[][] columns = new long[WIDTH][CURSOR_ROW_COUNT];
     for (Span span : spans) {
@@ -129,16 +130,16 @@ public final class QuadPageService implements QuadPages {
     final List<Span> remainingSpans = new ArrayList<>();
     private final long[] graphIds;
     private final long[] quad = new long[WIDTH];
-    private int visitedRowCount;
+    private int remainingRowCount;
 
-    PageBuilder(long[] graphIds) {
+    PageBuilder(long[] graphIds, int rowLimit) {
+      remainingRowCount = rowLimit;
       this.graphIds = graphIds;
     }
 
     /** Returns false, and ends the page before {@code key}, if it is full. */
     boolean addRow(Span span, Key key, boolean isRetraction) {
-      if (visitedRowCount++ == VISITED_ROW_LIMIT
-          || adds.size() + retractions.size() == PAGE_QUAD_LIMIT * WIDTH) {
+      if (remainingRowCount-- == 0 || adds.size() + retractions.size() == PAGE_QUAD_LIMIT * WIDTH) {
         remainingSpans.add(Span.of(span.keyspace(), key, span.getEnd()));
         return false;
       }
