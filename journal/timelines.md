@@ -68,7 +68,7 @@ Each fork adds 16 bytes to the metadata and to every heartbeat. None is dropped,
 
 A node can outlive the restart of all voters, and would convert a new position with the old timeline until its next heartbeat. Waiting for all members, as a restore does,
 would keep a cluster with one dead node from starting. So heartbeats carry the timeline of the *appended* log, a node takes no snapshot of a term later than its last heartbeat's,
-and the leader and the relays refuse its submissions and snapshot requests until then. The lookups of an earlier outcome and of a time are not checked in this way.
+and the leader and the relays refuse its submissions and snapshot requests until then. Lookups of an outcome or a time, and submissions with staged terms, first lacked that check; a delayed lookup of a time then returned a timestamp that no node accepted.
 
 ## Remaining cases
 

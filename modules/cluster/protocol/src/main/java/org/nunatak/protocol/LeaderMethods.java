@@ -11,7 +11,10 @@ public final class LeaderMethods {
   public record LoadSamples(long loadId, long requestId, List<KeySample> samples) {}
 
   /** The arguments of {@link #FIND_OUTCOME}, with the meaning that they have in a submission. */
-  public record OutcomeQuery(TransactionId id, long firstAttemptPosition) {}
+  public record OutcomeQuery(TransactionId id, long firstAttemptPosition, long senderTerm) {}
+
+  /** The arguments of {@link #FIND_SNAPSHOT}. See {@link Submission#senderTerm}. */
+  public record TimeQuery(long epochMillis, long senderTerm) {}
 
   /** The arguments of {@link #READ_HISTORY}: the committed positions in (after, through]. */
   public record HistoryQuery(long afterPosition, long throughPosition) {}
@@ -115,8 +118,8 @@ public final class LeaderMethods {
       RpcMethod.ofBulk("leader.readHistory", HistoryQuery.class, HistoryPage.class);
 
   /** Returns the snapshot that a time, in milliseconds since the epoch, names. */
-  public static final RpcMethod<Long, Long> FIND_SNAPSHOT =
-      RpcMethod.ofControl("leader.findSnapshot", Long.class, Long.class);
+  public static final RpcMethod<TimeQuery, Long> FIND_SNAPSHOT =
+      RpcMethod.ofControl("leader.findSnapshot", TimeQuery.class, Long.class);
 
   public static final RpcMethod<long[], Empty> DECOMMISSION =
       RpcMethod.ofControl("leader.decommission", long[].class, Empty.class);

@@ -251,7 +251,11 @@ public final class Sequencer implements AutoCloseable {
         LeaderMethods.RESERVE_PATTERNS,
         (leader, request) -> leader.getAdmission().reservePatterns(request));
     register(
-        LeaderMethods.FIND_OUTCOME, (leader, query) -> leader.getAdmission().findOutcome(query));
+        LeaderMethods.FIND_OUTCOME,
+        (leader, query) -> {
+          Heartbeat.checkSenderTerm(query.senderTerm(), log.getTerm());
+          return leader.getAdmission().findOutcome(query);
+        });
     register(
         LeaderMethods.INTERN, (leader, terms) -> leader.getAdmission().getTerms().intern(terms));
     register(
@@ -290,7 +294,10 @@ public final class Sequencer implements AutoCloseable {
     register(LeaderMethods.READ_HISTORY, (_, query) -> historyServer.readHistory(query));
     register(
         LeaderMethods.FIND_SNAPSHOT,
-        (leader, epochMillis) -> leader.getTimes().findSnapshot(epochMillis, historyServer));
+        (leader, query) -> {
+          Heartbeat.checkSenderTerm(query.senderTerm(), log.getTerm());
+          return leader.getTimes().findSnapshot(query.epochMillis(), historyServer);
+        });
     VoterClocks.registerHandler(transport, wallClock, clockReference);
     transport.register(LeaderMethods.JOIN, loop, this::join);
     register(LeaderMethods.DECOMMISSION, (leader, id) -> leader.getMembership().decommission(id));
@@ -329,7 +336,7 @@ public final class Sequencer implements AutoCloseable {
             ioExecutor,
             () -> {
               leader.getService().checkActive();
-              return leader.getAdmission().submit(request);
+              return submit(leader, request);
             });
   }
 

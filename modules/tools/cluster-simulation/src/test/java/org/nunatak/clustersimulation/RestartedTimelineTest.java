@@ -7,11 +7,15 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.commit.Transaction;
+import org.nunatak.gateway.snapshot.CommitHistory;
 import org.nunatak.protocol.ClusterStatus;
+import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.protocol.Timeline;
 import org.nunatak.simulatedruntime.Simulation;
 import org.nunatak.storage.key.IndexOrder;
@@ -109,6 +113,44 @@ final class RestartedTimelineTest {
     assertThat(conversions)
         .anyMatch(entry -> entry.getKey() > lastPosition)
         .allMatch(entry -> timeline.toTimestamp(entry.getKey()) == entry.getValue());
+  }
+
+  @Test
+  void resolvesNoTimeForASurvivingNodeWithoutItsTimeline() {
+    long lastPosition = commitQuad();
+    Gateway gateway = client.getSession().getNode().getGateway();
+    CommitHistory history = gateway.getCommitHistory();
+    long epochMillis =
+        simulation
+            .await(history.readPage(lastPosition - 1, lastPosition))
+            .entries()
+            .getLast()
+            .attribution()
+            .epochMillis();
+    CompletableFuture<Void> delivery = new CompletableFuture<>();
+    TappedTransport transport = client.getSession().getTransport();
+    transport.setCallDelay(LeaderMethods.FIND_SNAPSHOT.name(), () -> delivery);
+    CompletableFuture<Map.Entry<Long, Long>> conversion =
+        history
+            .findSnapshot(epochMillis)
+            .thenApply(position -> Map.entry(position, getTimeline().toTimestamp(position)));
+
+    CompletableFuture<Void> reconnection = new CompletableFuture<>();
+    transport.setCallDelay("", () -> reconnection);
+    gateway.getLeaderTracker().setHeartbeatFilter(_ -> reconnection.isDone());
+    List<Member> voters = status.metadata().logVoters().stream().map(cluster::findMember).toList();
+    voters.forEach(member -> member.getMachine().kill());
+    voters.forEach(cluster::startMember);
+    voters.forEach(member -> member.getMachine().shiftWallClock(Duration.ofDays(14)));
+    simulation.runFor(Duration.ofMillis(1800));
+    delivery.complete(null);
+    simulation.runFor(Duration.ofMillis(300));
+    reconnection.complete(null);
+
+    Map.Entry<Long, Long> entry = simulation.await(conversion);
+    simulation.runFor(TIMEOUT);
+    assertThat(entry.getKey()).isGreaterThan(getTimeline().forks().getLast().basePosition());
+    assertThat(entry.getValue()).isEqualTo(getTimeline().toTimestamp(entry.getKey()));
   }
 
   private long commitQuad() {

@@ -161,9 +161,9 @@ final class LoadRequests {
             id, key, Attribution.NO_USER, context.startDeadline(CONTROL_TIMEOUT));
     return context
         .leader()
-        .call(
+        .callWithTerm(
             LeaderMethods.FIND_OUTCOME,
-            new LeaderMethods.OutcomeQuery(id, earliestPosition),
+            term -> new LeaderMethods.OutcomeQuery(id, earliestPosition, term),
             CONTROL_TIMEOUT)
         .thenApply(result -> {
           if (Committer.requirePosition(result, closedPosition) instanceof Submission.Absent) {

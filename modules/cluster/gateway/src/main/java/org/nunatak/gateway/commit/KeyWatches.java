@@ -134,9 +134,9 @@ final class KeyWatches {
       long afterPosition = getAbsentPosition();
       return context
           .leader()
-          .call(
+          .callWithTerm(
               LeaderMethods.FIND_OUTCOME,
-              new LeaderMethods.OutcomeQuery(id, afterPosition),
+              term -> new LeaderMethods.OutcomeQuery(id, afterPosition, term),
               timeout)
           .whenComplete((result, _) -> recordLookup(afterPosition, result))
           .thenApply(result -> result instanceof Submission.Unknown ? getKeptOutcome() : result);

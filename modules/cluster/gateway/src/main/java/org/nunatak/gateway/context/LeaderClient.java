@@ -86,6 +86,24 @@ public final class LeaderClient {
   }
 
   /**
+   * Like {@link #call}, for a request whose response has a position that clients see. Each attempt
+   * names the term of the last heartbeat, which has this node's timeline.
+   */
+  public <Q, R> CompletableFuture<R> callWithTerm(
+      RpcMethod<Q, R> method, LongFunction<Q> createRequest, Duration timeout) {
+    SubmissionAttempts attempts =
+        new SubmissionAttempts(new Deadline(timeout, loop::getNanoTime), null);
+    return start(
+        new Call<>(
+            method,
+            null,
+            _ -> createRequest.apply(leaderTracker.getTerm()),
+            false,
+            attempts,
+            ATTEMPT_TIMEOUT));
+  }
+
+  /**
    * Sends {@code submission} with the first position of {@code attempts}. Fails with {@code
    * UNAVAILABLE} only if none of {@code attempts} can be ordered.
    */

@@ -21,7 +21,10 @@ public final class CommitHistory {
    * {@code INVALID_INPUT} for a future one or one that a wrong cluster clock has invalidated.
    */
   public CompletableFuture<Long> findSnapshot(long epochMillis) {
-    return leader.call(LeaderMethods.FIND_SNAPSHOT, epochMillis, TIMEOUT);
+    return leader.callWithTerm(
+        LeaderMethods.FIND_SNAPSHOT,
+        term -> new LeaderMethods.TimeQuery(epochMillis, term),
+        TIMEOUT);
   }
 
   /** Returns a non-empty prefix of the interval between two issued snapshots. */
