@@ -17,7 +17,7 @@ Of each table below, only the chosen option was built.
 | **In the cluster's metadata** | One record gives the hold on the watermark, the progress on every node, and fencing: the leader accepts only a job's next version |
 
 The metadata holds only the request and a checkpoint. The plan and each finished range are objects in the storage. Objects are created only if absent, so a node
-that was wrongly thought dead can go on writing: both attempts adopt the first index, manifest or archive record. A restore stores its load's ID before it publishes, and the next owner aborts that load.
+that was wrongly thought dead can go on writing: both attempts adopt the first index, manifest or archive record. A restore stores its load's ID before it publishes, and the next owner or a cancellation aborts that load. A restore of graphs first lacked this, and could commit after its cancellation or twice; its next owner now adopts a published load.
 The timeout runs on another thread than the job, since a hard NFS mount blocks for good.
 
 ## One format
@@ -58,7 +58,8 @@ One run of `benchmarks/backup.sh`: 20 million triples, six nodes on 11 cores of 
 | Shared export | 17.3 | 16.1; 12.1 |
 | Shared restore | 17.7 | 24.9; 22.1 |
 
-Not reading the chain is what shortens the backup without changes, as the local one shows. The export's nodes took 4 to 20 CPU s, since a range is one task and this graph has few.
+Not reading the chain is what shortens the backup without changes, as the local one shows. But with only the sizes checked, one flipped bit made every later backup succeed and none of them restorable.
+So a backup now hashes the frames of the previous one, on all nodes for a shared one; the table is from before that. The export's nodes took 4 to 20 CPU s, since a range is one task and this graph has few.
 
 Two runs of four processes under several hundred commits/s checked the archive:
 

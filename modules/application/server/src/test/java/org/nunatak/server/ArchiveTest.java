@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -62,6 +63,30 @@ class ArchiveTest {
       Files.delete(MoreFiles.listFiles(root.resolve("archive")).stream().sorted().toList().get(1));
       assertThat(target.getClient().sendRequest("POST", request + "latest").body())
           .contains("has a gap after timestamp");
+    }
+  }
+
+  @Test
+  void aRolledBackClusterAddsNothingToTheLocation() throws Exception {
+    try (JobCluster cluster =
+        new JobCluster(directory, 1, Map.of("backup-roots", root.toString()))) {
+      String query = "?location=" + root + "/main";
+      long jobId = cluster.startJob("archive" + query);
+      cluster.awaitArchived(jobId, cluster.commitUpdate("INSERT DATA { <urn:a> <urn:p> 1 }"));
+      cluster.nodes.stopNode(0);
+      FileUtils.copyDirectory(directory.toFile(), root.resolve("copy").toFile());
+      cluster.nodes.startNodes(0);
+      // Without a new term, only the timestamps show the rollback.
+      cluster.awaitArchived(jobId, cluster.commitUpdate("INSERT DATA { <urn:a> <urn:p> 2 }"));
+      cluster.nodes.stopNode(0);
+      FileUtils.cleanDirectory(directory.toFile());
+      FileUtils.copyDirectory(root.resolve("copy").toFile(), directory.toFile());
+      cluster.nodes.startNodes(0);
+      cluster.commitUpdate("INSERT DATA { <urn:a> <urn:p> 3 }");
+
+      assertThat(cluster.awaitEnd(jobId).problem()).contains("commits that this cluster lacks");
+      assertThat(cluster.awaitEnd(cluster.startJob("backup" + query)).problem())
+          .contains("commits that this cluster lacks");
     }
   }
 

@@ -128,6 +128,8 @@ class BackupJobTest {
         if (release == 1) {
           source.commitUpdate("DROP ALL");
           source.awaitCollected(timestamp);
+          source.runJob("export" + query + "/export&snapshot=r0");
+          assertThat(readExport(root.resolve("export"))).isEqualTo(expectedLinesByName.get("r0"));
           source.runJob("backup" + query);
           jobId = source.startJob("archive" + query);
         }
@@ -164,6 +166,27 @@ class BackupJobTest {
     }
     assertThat(cluster.exportLines("")).isEmpty();
     assertThat(cluster.sendRequest("GET", "/roles")).isEqualTo(expectedRoles);
+  }
+
+  @Test
+  void refusesToExtendADamagedBackup() throws Exception {
+    try (JobCluster cluster =
+        new JobCluster(directory, 1, Map.of("backup-roots", root.toString()))) {
+      cluster.putGraph("urn:g", 0, 1);
+      cluster.runJob("backup?location=" + root);
+      List<Path> dataFiles = listFiles(root.resolve("1"), ".data");
+      assertThat(dataFiles).as("the files of terms and of statements").hasSizeGreaterThan(1);
+      for (Path dataFile : dataFiles) {
+        byte[] intact = Files.readAllBytes(dataFile);
+        byte[] damaged = intact.clone();
+        damaged[damaged.length - 1] ^= 1;
+        Files.write(dataFile, damaged);
+        assertThat(cluster.awaitEnd(cluster.startJob("backup?location=" + root)).problem())
+            .contains(dataFile.getFileName().toString(), "use another directory");
+        Files.write(dataFile, intact);
+      }
+      assertThat(cluster.runJob("backup?location=" + root).backupNumber()).isEqualTo(2);
+    }
   }
 
   @Test

@@ -1,5 +1,6 @@
 package org.nunatak.admin;
 
+import com.google.common.reflect.Reflection;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -10,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -24,6 +26,8 @@ import org.nunatak.admin.backup.BackupSummary;
 import org.nunatak.admin.backup.RestoreReport;
 import org.nunatak.admin.storage.StorageRoots;
 import org.nunatak.gateway.Gateway;
+import org.nunatak.gateway.bulk.BulkCommit;
+import org.nunatak.gateway.bulk.BulkCommits;
 import org.nunatak.gateway.commit.Transaction;
 import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.load.write.BulkWriter;
@@ -46,6 +50,10 @@ final class AdminCluster implements AutoCloseable {
   private static final int CHANGE_BUFFER_LIMIT = 50;
 
   final LocalCluster nodes;
+
+  /** Runs on the thread of each bulk write, once that has begun its load. */
+  volatile Consumer<BulkCommit> loadListener = _ -> {};
+
   private final Path directory;
   private final List<AdminService> services = new ArrayList<>();
   private final List<BackupService> backupServices = new ArrayList<>();
@@ -88,14 +96,33 @@ final class AdminCluster implements AutoCloseable {
   void startServices(int index) {
     Gateway gateway = nodes.getGateway(index);
     Disk scratch = new FileDisk(directory.resolve("scratch-" + index));
-    bulkWriters.add(new BulkWriters(gateway, scratch, 64 << 20));
+    bulkWriters.add(new BulkWriters(observeLoads(gateway), scratch, 64 << 20));
     services.add(new AdminService(gateway, bulkWriters.getLast(), CHANGE_BUFFER_LIMIT));
     backupServices.add(
         new BackupService(
             services.getLast(),
             bulkWriters.getLast(),
             new GraphScanner(gateway),
-            new StorageRoots(List.of(), null)));
+            new StorageRoots(List.of(directory.toString()), null)));
+  }
+
+  private Gateway observeLoads(Gateway gateway) {
+    BulkCommits commits =
+        Reflection.newProxy(
+            BulkCommits.class,
+            (_, method, arguments) -> {
+              Object result = method.invoke(gateway.getBulkCommits(), arguments);
+              if (result instanceof BulkCommit commit) {
+                loadListener.accept(commit);
+              }
+              return result;
+            });
+    return Reflection.newProxy(
+        Gateway.class,
+        (_, method, arguments) ->
+            method.getReturnType() == BulkCommits.class
+                ? commits
+                : method.invoke(gateway, arguments));
   }
 
   AdminService getService() {

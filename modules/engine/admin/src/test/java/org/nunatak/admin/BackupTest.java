@@ -83,7 +83,7 @@ class BackupTest {
       assertThat(target.exportText(OptionalLong.empty())).isEmpty();
     }
 
-    Path dataFile = findDataFile();
+    Path dataFile = findDataFile("backups");
     byte[] bytes = Files.readAllBytes(dataFile);
     bytes[bytes.length / 2] ^= 1;
     Files.write(dataFile, bytes);
@@ -198,19 +198,21 @@ class BackupTest {
       source.addBackup(backups);
       source.commitText(AdminCluster.generateQuads(500, 510), "");
 
-      Path dataFile = findDataFile();
+      Path dataFile = findDataFile("backups");
       byte[] intact = Files.readAllBytes(dataFile);
-      for (byte[] truncated : List.of(new byte[0], Arrays.copyOf(intact, intact.length - 1))) {
-        Files.write(dataFile, truncated);
+      byte[] flipped = intact.clone();
+      flipped[flipped.length / 2] ^= 1;
+      source.addBackup(new BackupDirectory(directory.resolve("other")));
+      byte[] foreign = Files.readAllBytes(findDataFile("other"));
+      for (byte[] damaged :
+          List.of(new byte[0], Arrays.copyOf(intact, intact.length - 1), flipped, foreign)) {
+        Files.write(dataFile, damaged);
+        assertThatThrownBy(backups::verifyBackups)
+            .hasMessageContaining(dataFile.getFileName().toString());
         assertThatThrownBy(() -> source.addBackup(backups))
             .isInstanceOf(CorruptDataException.class)
             .hasMessageContainingAll(dataFile.getFileName().toString(), "use another directory");
       }
-      byte[] flipped = intact.clone();
-      flipped[flipped.length / 2] ^= 1;
-      Files.write(dataFile, flipped);
-      assertThatThrownBy(backups::verifyBackups)
-          .hasMessageContainingAll(dataFile.getFileName().toString(), "checksum");
       Files.write(dataFile, intact);
       backups.verifyBackups();
       assertThat(source.addBackup(backups).number()).isEqualTo(3);
@@ -218,8 +220,8 @@ class BackupTest {
     assertRestores(backups, AdminCluster.generateQuads(0, 510));
   }
 
-  private Path findDataFile() throws IOException {
-    try (Stream<Path> files = Files.list(directory.resolve("backups/1"))) {
+  private Path findDataFile(String chainName) throws IOException {
+    try (Stream<Path> files = Files.list(directory.resolve(chainName, "1"))) {
       return files
           .filter(file -> file.toString().endsWith(".data"))
           .max(Comparator.comparingLong(file -> file.toFile().length()))

@@ -26,7 +26,7 @@ public record JobCoordinator(LeaderContext context) {
             "job %d was changed by another request".formatted(job.id()));
       }
       if (current == null || job.heldPosition() != current.heldPosition()) {
-        context.getState().checkReadable(job.heldPosition());
+        context.getState().checkRetained(job.heldPosition());
       }
       context.appender().append(new LogRecord.PutJob(job));
     }

@@ -3,6 +3,7 @@ package org.nunatak.admin.backup;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -38,6 +39,10 @@ final class ArchiveReader {
 
   List<String> listObjectNames() {
     return ids.stream().map(ArchiveRecord.Id::getObjectName).toList();
+  }
+
+  Optional<ArchiveRecord> findLastRecord() {
+    return ids.isEmpty() ? Optional.empty() : Optional.of(readRecord(ids.size() - 1));
   }
 
   /** Fails if an archive lacks a record before its last one. */
@@ -82,7 +87,20 @@ final class ArchiveReader {
         location,
         lastIndex,
         times.positions()[earlierCount] - 1,
-        earlierCount == 0 ? last.afterPosition() : times.positions()[earlierCount - 1]);
+        earlierCount == 0 ? findLastTimedPosition(lastIndex) : times.positions()[earlierCount - 1]);
+  }
+
+  /**
+   * Returns the start of the record at {@code index}, or of the records without times before it.
+   */
+  private long findLastTimedPosition(int index) {
+    int firstIndex = index;
+    while (firstIndex > 0
+        && ids.get(firstIndex).sequence() > 0
+        && readRecord(firstIndex - 1).times().positions().length == 0) {
+      firstIndex--;
+    }
+    return readRecord(firstIndex).afterPosition();
   }
 
   private JobRequest.Restore planReplay(
@@ -95,6 +113,11 @@ final class ArchiveReader {
         findFirstRecord(record ->
             record.getThroughTimestamp() > backupTimestamp
                 || hasLaterTerms(record, backup.getTermDigests()));
+    // The last round of a cancelled archive may end after the next archive has started.
+    long archiveId = ids.get(lastIndex).archiveId();
+    while (archiveId <= backupTimestamp && ids.get(firstIndex).archiveId() < archiveId) {
+      firstIndex++;
+    }
     if (readRecord(firstIndex).getAfterTimestamp() > backupTimestamp) {
       throw createGapError(firstIndex);
     }
@@ -161,10 +184,7 @@ final class ArchiveReader {
   }
 
   private ArchiveRecord readLastRecord() {
-    if (ids.isEmpty()) {
-      throw createInputError(store + " holds no archive");
-    }
-    return readRecord(ids.size() - 1);
+    return findLastRecord().orElseThrow(() -> createInputError(store + " holds no archive"));
   }
 
   private ArchiveRecord readRecord(int index) {

@@ -18,7 +18,6 @@ import org.nunatak.admin.storage.StorageRoots;
 import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.protocol.Timeline;
-import org.nunatak.runtime.StoreException;
 
 /**
  * One attempt at an archive job: it appends an {@link ArchiveRecord} in each round that has
@@ -78,7 +77,7 @@ final class ArchiveWriter {
 
   /** Ends only by a failure. */
   JobResult archiveChanges() {
-    checkHistory(last);
+    backupWriter.checkHistory(last);
     while (true) {
       Stopwatch stopwatch = Stopwatch.createStarted();
       long startMillis = System.currentTimeMillis();
@@ -110,7 +109,7 @@ final class ArchiveWriter {
       }
       // An earlier attempt wrote this record, and then failed to save its checkpoint.
       last = id.readRecord(store);
-      checkHistory(last);
+      backupWriter.checkHistory(last);
       recordCount++;
       position = Math.max(position, last.throughPosition());
     }
@@ -162,16 +161,6 @@ final class ArchiveWriter {
     }
     return new ArchiveRecord.Times(
         last.times().getEndMillis(), positions.toLongArray(), epochMillis.toLongArray());
-  }
-
-  /** Fails if the cluster has abandoned the history that {@code record} ends in. */
-  private void checkHistory(ArchiveRecord record) {
-    backupWriter.checkHistory(record.clusterId(), record.termDigests());
-    if (getTimeline().toTimestamp(record.throughPosition()) != record.getThroughTimestamp()) {
-      throw new StoreException(
-          StoreException.Code.INVALID_INPUT,
-          "the archive has commits that this cluster lacks, as after a start from older data directories; use another directory");
-    }
   }
 
   private Timeline getTimeline() {

@@ -203,14 +203,17 @@ public final class BackupDirectory {
   private byte[] encodeBase(int number) throws IOException {
     ByteArrayOutputStream request = new ByteArrayOutputStream();
     request.write(StreamedStore.FORMAT.createHeader());
+    Manifest base;
     try {
-      Manifest base = chain.findManifest(number);
-      for (String name : base == null ? List.<String>of() : base.listIndexNames()) {
-        frameReader.checkSizes(FrameIndex.FORMAT.readValue(store, name).frames());
-        copyObject(name, request);
-      }
+      base = chain.findManifest(number);
     } catch (CorruptDataException failure) {
       throw BackupChain.createExtensionError(failure);
+    }
+    if (base != null) {
+      base.groupIndexesBySpan().forEach(frameReader::verifyBase);
+      for (String name : base.listIndexNames()) {
+        copyObject(name, request);
+      }
     }
     if (number > 0) {
       copyObject(BackupChain.getManifestName(number), request);

@@ -10,6 +10,7 @@ import org.nunatak.admin.storage.ObjectStore;
 import org.nunatak.admin.storage.SharedLocation;
 import org.nunatak.admin.storage.StorageRoots;
 import org.nunatak.rpc.RpcMethod;
+import org.nunatak.runtime.WorkAccount;
 
 /** Writes and verifies backups on the nodes. Methods block. */
 final class BackupJobs {
@@ -18,6 +19,11 @@ final class BackupJobs {
   /** Verifies an index, or an archive record and its indexes. */
   record VerifyTask(SharedLocation location, String objectName) {}
 
+  /** Verifies frames that a new backup may reuse. */
+  record BaseTask(SharedLocation location, List<IndexReference> indexes) {}
+
+  private static final RpcMethod<BaseTask, Long> VERIFY_BASE =
+      RpcMethod.ofBulk("admin.verifyBase", BaseTask.class, Long.class);
   private static final RpcMethod<WriteTask, IndexWriter.Result> WRITE_INDEX =
       RpcMethod.ofBulk("admin.writeIndex", WriteTask.class, IndexWriter.Result.class);
   private static final RpcMethod<VerifyTask, Long> VERIFY_OBJECT =
@@ -35,6 +41,14 @@ final class BackupJobs {
     dispatcher.registerTask(
         WRITE_INDEX,
         request -> indexWriter.writeIndex(roots.openStore(request.location()), request.task()));
+    dispatcher.registerTask(
+        VERIFY_BASE,
+        task -> {
+          long byteCount =
+              new FrameReader(roots.openStore(task.location())).verifyBase(task.indexes());
+          indexWriter.workAccount().acquireNanos(byteCount * WorkAccount.NANOS_PER_BYTE);
+          return byteCount;
+        });
     dispatcher.registerTask(VERIFY_OBJECT, this::verifyObject);
   }
 
@@ -45,7 +59,23 @@ final class BackupJobs {
         BackupWriter.Plan.FORMAT.computeIfAbsent(
             store,
             shared.markerName(),
-            () -> writer.planBackup(store, job.getId(), position, job.getState().start()));
+            () -> {
+              // A restore orders the backups and records by timestamp, so they must be of one
+              // history.
+              new ArchiveReader(store).findLastRecord().ifPresent(writer::checkHistory);
+              return writer.planBackup(store, job.getId(), position, job.getState().start());
+            });
+    Manifest base = new BackupChain(store).findManifest(plan.number() - 1);
+    if (base != null) {
+      var _ =
+          dispatcher.runTasks(
+              job,
+              VERIFY_BASE,
+              base.groupIndexesBySpan().stream()
+                  .map(indexes -> new BaseTask(shared, indexes))
+                  .toList(),
+              _ -> List.of());
+    }
     Workers workers = new Workers(writer.reads().getGateway());
     Manifest manifest =
         writer.writeBackup(

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
@@ -27,6 +28,8 @@ import org.nunatak.load.write.BulkWriter;
 import org.nunatak.load.write.BulkWriters;
 import org.nunatak.load.write.GraphScanner;
 import org.nunatak.protocol.Attribution;
+import org.nunatak.protocol.ClusterJob;
+import org.nunatak.protocol.Futures;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.WorkClass;
@@ -214,7 +217,8 @@ public final class BackupService implements AutoCloseable {
       case JobRequest.Archive request -> runArchive(job, request);
       case JobRequest.Restore request ->
           new RestoreAttempt(job, request, admin, roots, restoreLoader).restoreBackup();
-      case JobRequest.RestoreGraphs request -> restoreGraphs(job, request);
+      case JobRequest.RestoreGraphs request ->
+          findEarlierResult(job, request).orElseGet(() -> restoreGraphs(job, request));
     };
   }
 
@@ -229,6 +233,33 @@ public final class BackupService implements AutoCloseable {
     return new ArchiveWriter(job, request, roots, backupWriter, changeCollector).archiveChanges();
   }
 
+  /** Returns the result of an earlier attempt that has committed, or else aborts its load. */
+  private Optional<JobResult> findEarlierResult(RunningJob job, JobRequest.RestoreGraphs request) {
+    if (job.getState().checkpoint()
+            instanceof JobCheckpoint.RestoreGraphs(long loadId, long statementCount)
+        && loadId != 0) {
+      try {
+        long position =
+            Futures.await(
+                reads
+                    .getGateway()
+                    .getBulkCommits()
+                    .resumeLoad(loadId)
+                    .abortLoad(
+                        new StoreException(
+                            StoreException.Code.CANCELLED, "a later attempt has begun")));
+        return Optional.of(
+            new JobResult(request.backupNumber(), reads.toTimestamp(position), statementCount, 0));
+      } catch (StoreException failure) {
+        if (failure.getCode() != StoreException.Code.CANCELLED) {
+          throw failure;
+        }
+      }
+      job.saveCheckpoint(new JobCheckpoint.RestoreGraphs(0, 0), ClusterJob.NO_HOLD);
+    }
+    return Optional.empty();
+  }
+
   private JobResult restoreGraphs(RunningJob job, JobRequest.RestoreGraphs request) {
     ObjectStore store = roots.openStore(request.location());
     Manifest manifest = new BackupChain(store).readManifest(request.backupNumber());
@@ -240,6 +271,11 @@ public final class BackupService implements AutoCloseable {
         job.recordProgress();
         job.checkOwned();
       }
+      // The checkpoint fails after a cancellation, and if another node has taken the job over.
+      writer.setPublicationGuard(loadId ->
+          job.saveCheckpoint(
+              new JobCheckpoint.RestoreGraphs(loadId, restorer.getStatementCount()),
+              ClusterJob.NO_HOLD));
       RestoreReport report =
           restorer.replaceGraphs(
               new BackupFrame.EndRestore(manifest.getTermDigests()),

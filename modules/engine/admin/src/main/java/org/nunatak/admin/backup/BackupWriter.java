@@ -73,8 +73,17 @@ record BackupWriter(AdminReads reads, TermReader termReader) {
         catalog.readShapeBindings());
   }
 
+  /** Fails if the cluster has abandoned the history that {@code record} ends in. */
+  void checkHistory(ArchiveRecord record) {
+    checkHistory(record.clusterId(), record.termDigests());
+    if (reads.toTimestamp(record.throughPosition()) != record.getThroughTimestamp()) {
+      throw createRefusal(
+          "the archive has commits that this cluster lacks, as after a start from older data directories");
+    }
+  }
+
   /** Fails unless stored data with this origin and these terms is of this cluster. */
-  void checkHistory(long storedClusterId, List<ShardDigest> termDigests) {
+  private void checkHistory(long storedClusterId, List<ShardDigest> termDigests) {
     long clusterId = reads.getGateway().getClusterId();
     if (storedClusterId != clusterId) {
       throw createRefusal(
@@ -165,12 +174,11 @@ record BackupWriter(AdminReads reads, TermReader termReader) {
           contents.add(
               new Manifest.NamedContents(
                   name,
-                  runTasks(
-                      createNamedTasks(
-                          name,
-                          contents.isEmpty()
-                              ? statementIndexes
-                              : contents.getLast().statementIndexes()))));
+                  writeNamedSnapshot(
+                      name,
+                      contents.isEmpty()
+                          ? statementIndexes
+                          : contents.getLast().statementIndexes())));
         } catch (StoreException failure) {
           // A snapshot whose name has been dropped meanwhile is omitted.
           if (new ClusterCatalog(reads.getGateway()).listNames(plan.position()).contains(name)) {
@@ -181,25 +189,18 @@ record BackupWriter(AdminReads reads, TermReader termReader) {
       return contents.reversed();
     }
 
-    private List<IndexWriter.Task> createNamedTasks(
+    private List<IndexReference> writeNamedSnapshot(
         SnapshotName name, List<IndexReference> laterIndexes) {
       for (Manifest.NamedContents stored :
           base == null ? List.<Manifest.NamedContents>of() : base.namedSnapshots()) {
         if (stored.name().equals(name)) {
-          return stored.statementIndexes().stream()
-              .map(index ->
-                  new IndexWriter.Task(
-                      IndexWriter.Task.UNCHANGED,
-                      index.span(),
-                      formatIndexName("unchanged", 0),
-                      List.of(index),
-                      new long[0]))
-              .toList();
+          return stored.statementIndexes();
         }
       }
-      return createStatementTasks(
-          reads.getGateway().getTimelines().getTimeline().toPosition(name.timestamp()),
-          laterIndexes);
+      return runTasks(
+          createStatementTasks(
+              reads.getGateway().getTimelines().getTimeline().toPosition(name.timestamp()),
+              laterIndexes));
     }
 
     private List<IndexWriter.Task> createStatementTasks(

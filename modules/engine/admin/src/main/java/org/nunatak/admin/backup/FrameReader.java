@@ -51,8 +51,18 @@ record FrameReader(ObjectStore store) {
     }
   }
 
+  /** Reads the frames of {@code indexes}, which a new backup may reuse, and returns their size. */
+  long verifyBase(List<IndexReference> indexes) {
+    try {
+      return verifyFrames(
+          indexes.stream().flatMap(index -> index.readFrames(store).stream()).distinct().toList());
+    } catch (CorruptDataException failure) {
+      throw BackupChain.createExtensionError(failure);
+    }
+  }
+
   /** Checks that the objects of {@code frames} exist and are long enough, without reading them. */
-  void checkSizes(List<FrameReference> frames) {
+  private void checkSizes(List<FrameReference> frames) {
     frames.stream()
         .collect(Collectors.toMap(FrameReference::objectName, FrameReference::getEnd, Math::max))
         .forEach((objectName, end) -> {
@@ -70,10 +80,13 @@ record FrameReader(ObjectStore store) {
     List<FrameReference> frames = FrameIndex.FORMAT.readValue(store, indexName).frames();
     checkSizes(frames);
     String directory = indexName.substring(0, indexName.indexOf('/') + 1);
-    List<FrameReference> ownFrames =
-        frames.stream().filter(frame -> frame.objectName().startsWith(directory)).toList();
-    readEncodedFrames(ownFrames, _ -> {});
-    return ownFrames.stream().mapToLong(FrameReference::length).sum();
+    return verifyFrames(
+        frames.stream().filter(frame -> frame.objectName().startsWith(directory)).toList());
+  }
+
+  private long verifyFrames(List<FrameReference> frames) {
+    readEncodedFrames(frames, _ -> {});
+    return frames.stream().mapToLong(FrameReference::length).sum();
   }
 
   private CorruptDataException createTruncationError(String objectName) {

@@ -50,6 +50,10 @@ final class GraphRestorer {
     }
   }
 
+  long getStatementCount() {
+    return Arrays.stream(statementCounts).sum();
+  }
+
   /** Commits the statements of all frames so far. */
   RestoreReport replaceGraphs(
       BackupFrame.EndRestore contents, GraphScanner scanner, String user, Deadline deadline) {
@@ -74,7 +78,7 @@ final class GraphRestorer {
           });
       return new RestoreReport(
           reads.toTimestamp(writer.commit(base.getTimestamp(), null, user, deadline)),
-          Arrays.stream(statementCounts).sum(),
+          getStatementCount(),
           contents.getTermCount());
     }
   }

@@ -10,7 +10,6 @@ import org.nunatak.admin.TermReader;
 import org.nunatak.admin.storage.ObjectStore;
 import org.nunatak.lexicon.ShardDigest;
 import org.nunatak.protocol.Span;
-import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.WorkAccount;
 import org.nunatak.term.TermBatch;
 
@@ -24,14 +23,11 @@ record IndexWriter(
   /**
    * Backs up {@code span} at {@code position} as the index {@code indexName}.
    *
-   * @param position {@link #UNCHANGED} if the only base has the same snapshot
-   * @param bases the indexes whose frames need not be written again
+   * @param bases the verified indexes whose frames need not be written again
    * @param termCounts the length of each shard of a lexicon span
    */
   record Task(
-      long position, Span span, String indexName, List<IndexReference> bases, long[] termCounts) {
-    static final long UNCHANGED = -1;
-  }
+      long position, Span span, String indexName, List<IndexReference> bases, long[] termCounts) {}
 
   record Result(IndexReference index, long addedByteCount) {}
 
@@ -46,16 +42,8 @@ record IndexWriter(
     if (store.getSize(task.indexName()) != ObjectStore.ABSENT) {
       return createResult(task, FrameIndex.FORMAT.readValue(store, task.indexName()));
     }
-    List<FrameReference> baseFrames;
-    try {
-      baseFrames = task.bases().stream().flatMap(base -> base.readFrames(store).stream()).toList();
-      new FrameReader(store).checkSizes(baseFrames);
-    } catch (CorruptDataException failure) {
-      throw BackupChain.createExtensionError(failure);
-    }
-    if (task.position() == Task.UNCHANGED) {
-      return new Result(task.bases().getFirst(), 0);
-    }
+    List<FrameReference> baseFrames =
+        task.bases().stream().flatMap(base -> base.readFrames(store).stream()).toList();
     FrameWriter writer =
         new FrameWriter(store, task.indexName().substring(0, task.indexName().indexOf('/') + 1));
     FrameIndex index =

@@ -1,7 +1,10 @@
 package org.nunatak.admin.backup;
 
 import com.google.common.collect.Streams;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.nunatak.admin.storage.ObjectFormat;
 import org.nunatak.lexicon.ShardDigest;
 import org.nunatak.protocol.AccessRules;
@@ -46,13 +49,25 @@ record Manifest(
 
   /** Returns the names of all stored indexes. */
   List<String> listIndexNames() {
+    return streamStoredIndexes().map(IndexReference::objectName).distinct().toList();
+  }
+
+  /** Returns all stored indexes, grouped by their span, within which they share most frames. */
+  List<List<IndexReference>> groupIndexesBySpan() {
+    return List.copyOf(
+        streamStoredIndexes()
+            .distinct()
+            .collect(
+                Collectors.groupingBy(
+                    IndexReference::span, LinkedHashMap::new, Collectors.toList()))
+            .values());
+  }
+
+  private Stream<IndexReference> streamStoredIndexes() {
     return Streams.concat(
             termIndexes.stream(),
             statementIndexes.stream(),
             namedSnapshots.stream().flatMap(named -> named.statementIndexes().stream()))
-        .filter(index -> !index.isEmpty())
-        .map(IndexReference::objectName)
-        .distinct()
-        .toList();
+        .filter(index -> !index.isEmpty());
   }
 }

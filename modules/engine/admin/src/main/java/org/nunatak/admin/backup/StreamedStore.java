@@ -111,11 +111,10 @@ final class StreamedStore implements ObjectStore {
     throw new UnsupportedOperationException("the client sends no data object");
   }
 
-  /** The client has checked the sizes of its data objects. */
   @Override
   public long getSize(String name) {
     byte[] contents = metadataByName.get(name);
-    return contents != null ? contents.length : isData(name) ? Long.MAX_VALUE : ABSENT;
+    return contents != null ? contents.length : ABSENT;
   }
 
   @Override

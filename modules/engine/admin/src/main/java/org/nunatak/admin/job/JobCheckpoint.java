@@ -17,6 +17,14 @@ public sealed interface JobCheckpoint {
       implements JobCheckpoint {}
 
   /**
+   * A restore of graphs.
+   *
+   * @param loadId the load that the job may have asked to publish, or 0
+   */
+  @Tag(0xB113)
+  record RestoreGraphs(long loadId, long statementCount) implements JobCheckpoint {}
+
+  /**
    * An archive that has every commit acknowledged before {@code epochMillis}.
    *
    * @param backupNumber the backup at which it starts

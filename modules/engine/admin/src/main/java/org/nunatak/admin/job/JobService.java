@@ -14,11 +14,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.admin.AdminReads;
 import org.nunatak.admin.AdminService;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.protocol.Attribution;
 import org.nunatak.protocol.ClusterJob;
+import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.Heartbeat;
+import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.runtime.AuditLog;
 import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.StoreException;
@@ -111,13 +114,17 @@ public final class JobService implements AutoCloseable {
     return table.listJobs().stream().map(JobReport::describeJob).toList();
   }
 
-  /** Ends the job unless it has ended. Returns null if it is unknown. */
+  /**
+   * Ends the job unless it has ended, after which it commits nothing. Returns null if it is
+   * unknown. Fails with {@code CONFLICT} if it has begun its only commit.
+   */
   public @Nullable JobReport cancelJob(long jobId) {
     ClusterJob job = table.findJob(jobId);
     if (job == null) {
       return null;
     }
     while (isRunning(job)) {
+      preventCommit(job);
       try {
         table.putJob(
             jobId,
@@ -150,6 +157,22 @@ public final class JobService implements AutoCloseable {
 
   private static boolean isRunning(ClusterJob job) {
     return JobState.decodeState(job).status() == JobState.Status.RUNNING;
+  }
+
+  /** A later load needs the next version of {@code job}, which a cancellation takes. */
+  private void preventCommit(ClusterJob job) {
+    JobCheckpoint checkpoint = JobState.decodeState(job).checkpoint();
+    if (checkpoint instanceof JobCheckpoint.RestoreGraphs graphs && graphs.loadId() != 0) {
+      throw new StoreException(
+          StoreException.Code.CONFLICT,
+          "job %d has begun to commit, and cannot be cancelled".formatted(job.id()));
+    }
+    if (checkpoint instanceof JobCheckpoint.Restore restore && restore.loadId() != 0) {
+      Futures.await(
+          gateway
+              .getLeaderClient()
+              .call(LeaderMethods.ABORT_LOAD, restore.loadId(), AdminReads.READ_TIMEOUT));
+    }
   }
 
   private void checkAdmissible(JobRequest request) {

@@ -12,6 +12,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntFunction;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.bulk.BulkCommit;
 import org.nunatak.gateway.bulk.BulkCommits;
@@ -61,6 +62,7 @@ public final class BulkWriter implements AutoCloseable {
 
   private boolean isReplacement;
   private volatile GraphScope readableGraphs = GraphScope.NONE;
+  private volatile LongConsumer publicationGuard = _ -> {};
   private final LongSet replacedGraphIds = new LongOpenHashSet();
 
   BulkWriter(BulkWriters node, RunFile file) {
@@ -97,6 +99,13 @@ public final class BulkWriter implements AutoCloseable {
   /** Sets the shapes graphs whose results a validation report may show. Initially none. */
   public void setReadableGraphs(GraphScope graphs) {
     readableGraphs = graphs;
+  }
+
+  /**
+   * Sets the receiver of the load's ID just before its publication. If it throws, nothing commits.
+   */
+  public void setPublicationGuard(LongConsumer guard) {
+    publicationGuard = guard;
   }
 
   private void checkOpen() {
@@ -145,7 +154,9 @@ public final class BulkWriter implements AutoCloseable {
         node.getGateway().getBulkCommits().beginLoad(finishSorting(), Duration.ZERO);
     List<Receipt> receipts;
     try {
-      receipts = stage(Futures.await(commit.getLoadId(), deadline), deadline);
+      long loadId = Futures.await(commit.getLoadId(), deadline);
+      receipts = stage(loadId, deadline);
+      publicationGuard.accept(loadId);
       deadline.beginCommit();
     } catch (RuntimeException | Error failure) {
       commit.abortLoad(StoreException.from(failure));

@@ -1,0 +1,145 @@
+package org.nunatak.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.nunatak.admin.job.JobReport;
+import org.nunatak.admin.job.JobRequest;
+import org.nunatak.admin.job.JobService;
+import org.nunatak.admin.job.JobState;
+import org.nunatak.gateway.bulk.BulkCommit;
+import org.nunatak.protocol.ClusterJob;
+import org.nunatak.protocol.LeaderMethods;
+import org.nunatak.runtime.Codec;
+import org.nunatak.runtime.Codecs;
+
+/** A job that restores graphs commits at most once, and only while it runs. */
+@Timeout(120)
+class GraphRestoreJobTest {
+  private static final String STATEMENT = "<urn:s> <urn:p> <urn:o> .\n";
+  private static final Codec<JobState> STATE_CODEC = Codecs.of(JobState.class);
+
+  @TempDir Path directory;
+  private final CompletableFuture<BulkCommit> pausedLoad = new CompletableFuture<>();
+  private final CompletableFuture<Void> resumption = new CompletableFuture<>();
+  private AdminCluster cluster;
+  private JobService jobs;
+  private JobRequest restore;
+
+  @BeforeEach
+  void backUpAndRetractStatement() throws InterruptedException {
+    cluster = new AdminCluster(directory, 2);
+    jobs = cluster.getBackupService().getJobs();
+    String location = directory.resolve("backups").toString();
+    awaitSuccess(startJob(new JobRequest.Backup(location, cluster.commitText(STATEMENT, ""))));
+    cluster.commitText("", STATEMENT);
+    restore = new JobRequest.RestoreGraphs(location, 1, new GraphSelection(true, List.of()));
+  }
+
+  @AfterEach
+  void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void commitsNothingAfterACancellation() {
+    long jobId = startPausedRestore();
+    assertThat(jobs.cancelJob(jobId).status()).isEqualTo("cancelled");
+    assertResumedLoadFails();
+  }
+
+  @Test
+  void aFormerOwnerCommitsNothing() throws InterruptedException {
+    long jobId = startPausedRestore();
+    transferJob(jobId);
+    awaitSuccess(jobId);
+    assertThat(cluster.exportText(OptionalLong.empty())).isEqualTo(STATEMENT);
+    cluster.commitText("", STATEMENT);
+    assertResumedLoadFails();
+  }
+
+  @Test
+  void theNextOwnerAdoptsACommitWhoseResultWasNotStored() throws InterruptedException {
+    JobReport first = awaitSuccess(startJob(restore));
+    cluster.commitText("", STATEMENT);
+    transferJob(first.id());
+    assertThat(awaitSuccess(first.id()).result()).isEqualTo(first.result());
+    assertThat(cluster.exportText(OptionalLong.empty())).isEmpty();
+  }
+
+  private long startJob(JobRequest request) {
+    return jobs.startJob(request, ClusterJob.NO_HOLD, "admin", AdminCluster.TIMEOUT).id();
+  }
+
+  private long startPausedRestore() {
+    cluster.loadListener =
+        load -> {
+          if (pausedLoad.complete(load)) {
+            resumption.join();
+          }
+        };
+    long jobId = startJob(restore);
+    // The node has then applied its claim of the job.
+    pausedLoad.join().getLoadId().join();
+    return jobId;
+  }
+
+  private void assertResumedLoadFails() {
+    resumption.complete(null);
+    assertThatThrownBy(pausedLoad.join().getOutcome()::join).hasMessageContaining("no longer runs");
+    assertThat(cluster.exportText(OptionalLong.empty())).isEmpty();
+  }
+
+  /** Lets the second node continue from the job's last checkpoint. */
+  private void transferJob(long jobId) throws InterruptedException {
+    ClusterJob job = getJob(jobId);
+    JobState state = STATE_CODEC.decode(job.state());
+    JobState running =
+        new JobState(
+            state.request(),
+            state.start(),
+            state.outageTimeoutMillis(),
+            JobState.Status.RUNNING,
+            "",
+            state.tasks(),
+            state.checkpoint(),
+            null);
+    ClusterJob transferred =
+        new ClusterJob(
+            jobId,
+            job.version() + 1,
+            cluster.nodes.getGateway(1).getNodeId(),
+            job.heldPosition(),
+            STATE_CODEC.encode(running));
+    cluster
+        .getGateway()
+        .getLeaderClient()
+        .call(LeaderMethods.PUT_JOB, transferred, AdminCluster.TIMEOUT)
+        .join();
+    while (getJob(jobId).version() < transferred.version()) {
+      Thread.sleep(10);
+    }
+  }
+
+  private ClusterJob getJob(long jobId) {
+    return cluster.getGateway().getClusterState().getMetadata().findJob(jobId);
+  }
+
+  private JobReport awaitSuccess(long jobId) throws InterruptedException {
+    while (STATE_CODEC.decode(getJob(jobId).state()).status() == JobState.Status.RUNNING) {
+      Thread.sleep(10);
+    }
+    JobReport job = jobs.listJobs().getLast();
+    assertThat(job.status()).as(job.problem()).isEqualTo("succeeded");
+    return job;
+  }
+}
