@@ -54,7 +54,7 @@ final class GapFiller {
         new RangeCopy.Shared(
             context,
             limits,
-            new FetchDelays(context),
+            new FetchDelays(context.loop()::getNanoTime, context::getCopyAccount),
             new TransferTimeouts(context.loop()::getNanoTime, MIN_CALL_TIMEOUT),
             this::advanceCopies);
   }
