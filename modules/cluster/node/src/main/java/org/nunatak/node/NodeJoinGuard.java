@@ -4,6 +4,7 @@ import java.util.concurrent.CompletableFuture;
 import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.NodeInfo;
 import org.nunatak.rpc.Peer;
+import org.nunatak.runtime.StoreException;
 import org.nunatak.sequencer.JoinGuard;
 
 /** Refuses a second process with a member's ID, and any peer of a standalone node. */
@@ -11,6 +12,10 @@ record NodeJoinGuard(long clusterId, NodeSettings settings, Discovery discovery)
     implements JoinGuard {
   @Override
   public CompletableFuture<Void> checkJoin(Peer joining, ClusterState state) {
+    // A founder may send its own request before its membership is committed.
+    if (settings.isStandalone() && state.getNodes().isEmpty()) {
+      throw new StoreException(StoreException.Code.UNAVAILABLE, "the cluster is being created");
+    }
     NodeInfo recorded = state.findNode(joining.nodeId());
     if (recorded == null) {
       settings.checkPeersAllowed();
