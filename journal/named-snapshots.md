@@ -25,6 +25,7 @@ refuses the name instead of answering wrongly.
 
 The leader orders names and watermarks in one log, and refuses a name for a position that its last appended watermark excludes. No replica can therefore collect
 a snapshot before it knows the name. A gateway resolves a name from its own replica once that has applied a current snapshot, and asks the leader only if it lags.
+The metadata also keeps the last 64 dropped names, since a delayed repetition of a creation would otherwise undo a drop.
 A read before the watermark pins nothing; otherwise a steady stream of such reads would stop all collection.
 
 Without names, expired history files are deleted unread, as before. With names, `HistoryFilter` reads each once and keeps:

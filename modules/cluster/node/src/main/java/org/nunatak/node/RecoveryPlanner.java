@@ -231,7 +231,8 @@ final class RecoveryPlanner {
             metadata.roles(),
             listKeptSnapshots(),
             metadata.shapePosition(),
-            metadata.shapeBindings()),
+            metadata.shapeBindings(),
+            metadata.droppedSnapshots()),
         reports.stream()
             .map(report ->
                 new RecoveryPlan.Survivor(

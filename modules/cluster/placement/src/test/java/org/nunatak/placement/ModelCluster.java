@@ -89,6 +89,7 @@ final class ModelCluster implements ClusterObservation {
                 List.of(),
                 List.of(),
                 0,
+                List.of(),
                 List.of()));
     for (int index = 1; index < nodeCount; index++) {
       addNode("zone" + index % zoneCount);

@@ -17,6 +17,8 @@ import org.nunatak.runtime.Since;
  * @param namedSnapshots in ascending order of their positions
  * @param accessRevision with {@code roles}, the {@link AccessRules}
  * @param shapePosition with {@code shapeBindings}, the {@link ShapeRules}
+ * @param droppedSnapshots the last ones, newest first, which a repeated request must not create
+ *     again
  */
 public record ClusterMetadata(
     int replicationFactor,
@@ -32,7 +34,8 @@ public record ClusterMetadata(
     @Since(4) List<AccessRules.GraphRole> roles,
     @Since(4) List<NamedSnapshot> namedSnapshots,
     @Since(4) long shapePosition,
-    @Since(4) List<ShapeRules.Binding> shapeBindings) {
+    @Since(4) List<ShapeRules.Binding> shapeBindings,
+    @Since(4) List<NamedSnapshot> droppedSnapshots) {
   public @Nullable ClusterJob findJob(long jobId) {
     return jobs.stream().filter(job -> job.id() == jobId).findAny().orElse(null);
   }

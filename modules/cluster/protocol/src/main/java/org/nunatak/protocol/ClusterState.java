@@ -22,7 +22,7 @@ public final class ClusterState {
       of(
           new ClusterMetadata(
               0, List.of(), List.of(), List.of(), List.of(), 0, 0, List.of(), List.of(), 0,
-              List.of(), List.of(), 0, List.of()));
+              List.of(), List.of(), 0, List.of(), List.of()));
 
   /** A smaller cluster has no dedicated voters. */
   public static final int MIN_LARGE_NODE_COUNT = 19;
@@ -61,6 +61,7 @@ public final class ClusterState {
     AccessRules accessRules = metadata.getAccessRules();
     ShapeRules shapeRules = metadata.getShapeRules();
     List<NamedSnapshot> namedSnapshots = metadata.namedSnapshots();
+    List<NamedSnapshot> droppedSnapshots = metadata.droppedSnapshots();
     long watermark = metadata.watermark();
     int finalizedVersion = metadata.finalizedVersion();
     switch (record) {
@@ -96,7 +97,10 @@ public final class ClusterState {
       case LogRecord.SetAccessRules(AccessRules rules) -> accessRules = rules;
       case LogRecord.SetShapeBindings(List<ShapeRules.Binding> bindings) ->
           shapeRules = new ShapeRules(position, bindings);
-      case LogRecord.SetNamedSnapshots(List<NamedSnapshot> all) -> namedSnapshots = all;
+      case LogRecord.SetNamedSnapshots(List<NamedSnapshot> all) -> {
+        namedSnapshots = all;
+        droppedSnapshots = listDroppedSnapshots(all);
+      }
       case LogRecord.SetWatermark(long timestamp) -> watermark = timestamp;
       case LogRecord.SetClusterVersion(int version) -> finalizedVersion = version;
     }
@@ -115,8 +119,17 @@ public final class ClusterState {
             accessRules.roles(),
             namedSnapshots,
             shapeRules.position(),
-            shapeRules.bindings()),
+            shapeRules.bindings(),
+            droppedSnapshots),
         ranges);
+  }
+
+  private List<NamedSnapshot> listDroppedSnapshots(List<NamedSnapshot> keptSnapshots) {
+    Set<NamedSnapshot> keptSet = Set.copyOf(keptSnapshots);
+    return Stream.concat(metadata.namedSnapshots().stream(), metadata.droppedSnapshots().stream())
+        .filter(named -> !keptSet.contains(named))
+        .limit(NamedSnapshot.MAX_DROPPED_COUNT)
+        .toList();
   }
 
   public ClusterMetadata getMetadata() {

@@ -111,7 +111,8 @@ final class ReplicaRewinder {
                 .filter(named -> named.position() <= position)
                 .toList(),
             metadata.shapePosition(),
-            metadata.shapeBindings()),
+            metadata.shapeBindings(),
+            metadata.droppedSnapshots()),
         state.coverage().stored().subtract(keptSpans).getSpans().stream()
             .map(span -> new Gap(span, 0, position))
             .toList(),

@@ -49,6 +49,7 @@ final class InitialMetadata {
         List.of(),
         List.of(),
         0,
+        List.of(),
         List.of());
   }
 

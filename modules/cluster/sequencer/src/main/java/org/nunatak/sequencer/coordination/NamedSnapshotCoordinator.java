@@ -43,6 +43,9 @@ public record NamedSnapshotCoordinator(
     if (snapshot.position() == 0) {
       throw new StoreException(StoreException.Code.INVALID_INPUT, "snapshot 0 cannot be named");
     }
+    if (metadata.droppedSnapshots().contains(snapshot)) {
+      return waitForVisibility();
+    }
     for (NamedSnapshot existing : metadata.namedSnapshots()) {
       if (existing.equals(snapshot)) {
         return waitForVisibility();

@@ -135,6 +135,7 @@ final class RelayPlannerTest {
             List.of(),
             List.of(),
             0,
+            List.of(),
             List.of()));
   }
 }
