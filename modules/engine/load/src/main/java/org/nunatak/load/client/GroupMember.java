@@ -31,7 +31,7 @@ final class GroupMember implements AutoCloseable {
 
   private final List<LoadConnection> nodes;
   private final Consumer<StoreException> failureListener;
-  private final CompletableFuture<Long> baseSnapshot = new CompletableFuture<>();
+  private final CompletableFuture<GroupState> parsedState = new CompletableFuture<>();
   private final CompletableFuture<Long> loadId = new CompletableFuture<>();
   private final CompletableFuture<Long> timestamp = new CompletableFuture<>();
   private final Membership membership;
@@ -51,7 +51,7 @@ final class GroupMember implements AutoCloseable {
   private boolean isClosed;
 
   private volatile int nodeIndex;
-  private volatile GroupState groupState = new GroupState(0, 0, 0, 0, null, 0, null);
+  private volatile GroupState groupState = new GroupState(0, 0, 0, 0, 0, null, 0, null);
 
   /** Prefers earlier {@code nodes}. */
   GroupMember(
@@ -73,8 +73,8 @@ final class GroupMember implements AutoCloseable {
   }
 
   /** Waits until all members of a joined load have parsed their input. */
-  long awaitBaseSnapshot() {
-    return Futures.await(baseSnapshot);
+  GroupState awaitParsedState() {
+    return Futures.await(parsedState);
   }
 
   /**
@@ -197,7 +197,7 @@ final class GroupMember implements AutoCloseable {
       return new StoreException(newState.failure().code(), newState.failure().message());
     }
     if (newState.baseSnapshot() != 0) {
-      baseSnapshot.complete(newState.baseSnapshot());
+      parsedState.complete(newState);
     }
     if (!hasSeenAllMembers
         && membership.count() > 1
@@ -234,7 +234,7 @@ final class GroupMember implements AutoCloseable {
 
   private void fail(StoreException failure) {
     failureListener.accept(failure);
-    baseSnapshot.completeExceptionally(failure);
+    parsedState.completeExceptionally(failure);
     loadId.completeExceptionally(failure);
     timestamp.completeExceptionally(failure);
   }

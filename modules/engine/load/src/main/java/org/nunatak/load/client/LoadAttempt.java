@@ -1,5 +1,6 @@
 package org.nunatak.load.client;
 
+import org.nunatak.load.protocol.LoadMethods.GroupState;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.time.Duration;
@@ -277,12 +278,16 @@ final class LoadAttempt implements AutoCloseable {
 
   private void retractGraphs(long[] graphIds) throws InterruptedException {
     long snapshot = 0;
-    if (options.getLoaderCount() > 1) {
+    boolean matchesBlankNodes = true;
+    Membership membership = options.membership();
+    if (membership != null && membership.count() > 1) {
       // The retractions of all loaders are validated against one snapshot.
       // Sorting need not wait for them.
       runOnSessions(session -> addSamples(session, new KeySampler()));
       phase = Phase.PREPARING;
-      snapshot = group.awaitBaseSnapshot();
+      GroupState state = group.awaitParsedState();
+      snapshot = state.baseSnapshot();
+      matchesBlankNodes = state.matchingShard() == membership.index();
     }
     RemoteSession session = sessions.acquireSession(0);
     retractingSession = session;
@@ -300,17 +305,17 @@ final class LoadAttempt implements AutoCloseable {
                   new GraphRetraction(session.getSessionId(), batch, snapshot)),
               0L);
     }
-    sendBlankQuads(session);
+    sendBlankQuads(session, matchesBlankNodes);
   }
 
-  private void sendBlankQuads(RemoteSession session) {
-    hasSentAllBlankQuads = blankQuads.isComplete();
+  private void sendBlankQuads(RemoteSession session, boolean matchesBlankNodes) {
+    hasSentAllBlankQuads = matchesBlankNodes && blankQuads.isComplete();
     boolean isMatched = hasSentAllBlankQuads;
     for (SignedQuads batch : blankQuads.listBatches()) {
       QuadAddition request = new QuadAddition(session.getSessionId(), batch, hasSentAllBlankQuads);
       isMatched &= !Objects.equals(callSession(session, LoadMethods.ADD_QUADS, request), false);
     }
-    if (!isMatched && earlierStatementCount > 0) {
+    if (matchesBlankNodes && !isMatched && earlierStatementCount > 0) {
       warningListener.accept(
           "too little memory to compare the blank nodes, so all their statements are replaced");
     }

@@ -208,6 +208,8 @@ public final class LoadMethods {
    *
    * @param baseSnapshot where replaced graphs are read: the latest snapshot of the members' inputs,
    *     or 0 until all are parsed
+   * @param matchingShard valid with {@code baseSnapshot}: the only shard that may keep stored blank
+   *     nodes, since two could give the same one to different nodes of their inputs
    * @param load present once its ranges are prepared for staging. The outcome says nothing about
    *     any other load
    * @param timestamp the commit timestamp, or 0 until the load is published
@@ -217,6 +219,7 @@ public final class LoadMethods {
       int parsedCount,
       int stagedCount,
       long baseSnapshot,
+      int matchingShard,
       @Nullable GroupLoad load,
       long timestamp,
       @Nullable Failure failure) {}

@@ -133,6 +133,7 @@ final class LoadGroup {
         getInputs().size(),
         getStagedData().size(),
         getBaseSnapshot(),
+        findFirstReplacingShard(),
         getOfferedLoad(membership),
         timestamp,
         failure);
@@ -166,6 +167,16 @@ final class LoadGroup {
     return inputs.size() < memberCount
         ? 0
         : inputs.stream().mapToLong(InputSummary::snapshot).max().orElse(0);
+  }
+
+  private int findFirstReplacingShard() {
+    for (MemberState state : statesByShard.values()) {
+      InputSummary input = state.input();
+      if (input != null && (input.replacesNamedGraphs() || input.replacedGraph() != null)) {
+        return state.membership().index();
+      }
+    }
+    return 0;
   }
 
   private void checkNotReleased() {

@@ -145,6 +145,25 @@ class BulkLoadTest {
     assertThat(Sets.difference(replaced, Set.copyOf(original))).hasSize(2);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void joinedReplacementsKeepTheirBlankNodesDistinct(int firstReplacingShard) {
+    loadText(createOptions(false, null, null), "_:a <urn:p> <urn:o> .\n");
+    List<String> original = cluster.readGraph(0, GRAPH);
+
+    Futures.await(
+        Futures.collect(
+            startLoaders(
+                3,
+                index ->
+                    createOptions(
+                        index >= firstReplacingShard, null, new Membership("night", index, 3)),
+                _ -> "_:a <urn:p> <urn:o> .\n")));
+
+    assertThat(cluster.readGraph(0, GRAPH)).hasSize(3).containsAll(original);
+    assertThat(warnings).isEmpty();
+  }
+
   @Test
   void aReplacementSucceedsWhileAStatementIsWrittenAfterEachRead() {
     List<String> statements = createStatements(0, 100);
