@@ -122,7 +122,7 @@ final class Leadership {
   }
 
   AccessCoordinator getAccess() {
-    return new AccessCoordinator(context);
+    return new AccessCoordinator(context, acknowledgements);
   }
 
   NamedSnapshotCoordinator getNamedSnapshots() {

@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.gateway.access.AccessService;
 import org.nunatak.gateway.snapshot.SnapshotService;
 import org.nunatak.protocol.AccessRules;
+import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.GraphPermissions;
 import org.nunatak.protocol.GraphScope;
 import org.nunatak.runtime.StoreException;
@@ -44,6 +46,28 @@ final class AccessRulesTest {
         .isFalse();
     simulation.runFor(Duration.ofSeconds(3));
     assertThat(simulation.await(requestRules(isolated))).isEqualTo(createRules(2));
+  }
+
+  /** No commit follows the change, so only the change itself can advance the snapshot. */
+  @Test
+  void aNodeThatAppliesTheLogLateConfirmsTheAcknowledgedRules() {
+    RunContext context = SettledCluster.startCluster(Scenario.createLarge(1, 9)).context();
+    Simulation simulation = context.simulation();
+    List<Member> members = context.cluster().listMembers();
+
+    for (int revision = 1; revision <= 2 * members.size(); revision++) {
+      Member lagging = members.get(revision % members.size());
+      AccessService other = getService(members.get((revision + 1) % members.size()));
+      AccessRules rules = createRules(revision);
+      simulation.getNetwork().partition(List.of(lagging.getMachine()));
+      assertThat(simulation.await(other.commitRules(rules, TIMEOUT))).isTrue();
+      simulation.getNetwork().heal();
+
+      assertThat(
+              simulation.await(
+                  Futures.collect(members.stream().map(AccessRulesTest::requestRules).toList())))
+          .containsOnly(rules);
+    }
   }
 
   static AccessRules createRules(long revision) {

@@ -74,8 +74,9 @@ public record AccessService(GatewayContext context, SnapshotService snapshots)
       change.accept(rolesByName);
       AccessRules changed =
           new AccessRules(current.revision() + 1, List.copyOf(rolesByName.values()));
-      if (changed.roles().equals(current.roles())
-          || Futures.await(commitRules(changed, deadline.getRemaining()))) {
+      // This node may have applied an equal change that no snapshot includes yet.
+      AccessRules rules = changed.roles().equals(current.roles()) ? current : changed;
+      if (Futures.await(commitRules(rules, deadline.getRemaining()))) {
         return;
       }
     }

@@ -14,7 +14,6 @@ import org.nunatak.protocol.NamedSnapshot;
 import org.nunatak.protocol.NamedSnapshotMethods;
 import org.nunatak.protocol.NodeInfo;
 import org.nunatak.protocol.NodeStatistics;
-import org.nunatak.protocol.Submission;
 import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.sequencer.committed.CommittedLog;
@@ -111,9 +110,6 @@ public record NamedSnapshotCoordinator(
 
   /** Completes once every new snapshot includes all appended records. */
   private CompletableFuture<Empty> waitForVisibility() {
-    return acknowledgements
-        .waitForDurability(
-            new Submission.Committed(context.appender().getLastPosition(), null), List.of())
-        .thenApply(_ -> Empty.INSTANCE);
+    return acknowledgements.waitForVisibility(context.appender().getLastPosition());
   }
 }

@@ -9,6 +9,7 @@ import org.nunatak.protocol.Range;
 import org.nunatak.protocol.RangeMap;
 import org.nunatak.protocol.Submission;
 import org.nunatak.runtime.CommitTimer;
+import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.sequencer.committed.CommittedLog;
 import org.nunatak.sequencer.snapshot.SnapshotIssuer;
@@ -83,6 +84,12 @@ public final class AcknowledgementTracker {
       durablePositions.clear();
     }
     return entry.future;
+  }
+
+  /** Completes once every new snapshot includes {@code position}, which need touch no range. */
+  public CompletableFuture<Empty> waitForVisibility(long position) {
+    return waitForDurability(new Submission.Committed(position, null), List.of())
+        .thenApply(_ -> Empty.INSTANCE);
   }
 
   /** Acknowledges what has become durable. Called after each report and each log commit. */
