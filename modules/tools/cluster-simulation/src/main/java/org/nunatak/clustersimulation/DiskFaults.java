@@ -17,6 +17,8 @@ import org.nunatak.simulatedruntime.Simulation;
 
 /** Faults that damage a disk. Those that lose synced data are for a fully replicated cluster. */
 final class DiskFaults {
+  static final String FULL_DISK_EVENT = "full disk";
+
   private record Backup(long nodeId, SimulatedDisk disk, Runnable deviceRollback) {}
 
   /** Shorter than an election timeout. */
@@ -45,7 +47,7 @@ final class DiskFaults {
     }
     member.setFailingDisk(true);
     if (random.nextBoolean()) {
-      context.recorder().traceEvent("full disk", member);
+      context.recorder().traceEvent(FULL_DISK_EVENT, member);
       disk.setCapacityBytes(disk.getUsedBytes() + random.nextInt(5000));
     } else {
       context.recorder().traceEvent("failed sync", member);

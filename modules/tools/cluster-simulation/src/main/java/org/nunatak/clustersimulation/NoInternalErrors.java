@@ -37,7 +37,9 @@ final class NoInternalErrors {
         switch (failure.getCode()) {
           case CONFLICT, SNAPSHOT_COLLECTED, UNAVAILABLE, TIMEOUT, CANCELLED -> true;
           case LIMIT_EXCEEDED ->
-              String.valueOf(failure.getMessage()).contains("merging the staged loads needs");
+              context.recorder().getCounts().containsKey(DiskFaults.FULL_DISK_EVENT)
+                  && String.valueOf(failure.getMessage())
+                      .contains("merging the staged loads needs");
           case INTERNAL ->
               context.cluster().listMembers().stream().anyMatch(Member::isCorrupt)
                   && String.valueOf(failure.getMessage())
