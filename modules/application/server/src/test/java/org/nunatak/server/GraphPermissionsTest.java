@@ -334,7 +334,8 @@ class GraphPermissionsTest {
     assertThatThrownBy(() ->
             own.call(
                 LoadMethods.RESERVE_GRAPHS,
-                new LoadMethods.GraphReservation(1, new long[] {hiddenGraphId}),
+                new LoadMethods.GraphReservation(
+                    new LoadMethods.GroupLoad(1, List.of(1L), ""), new long[] {hiddenGraphId}),
                 Duration.ZERO))
         .hasMessageStartingWith("403");
     assertThatThrownBy(() -> own.call(LoadMethods.COUNT_RETRACTIONS, hiddenCommit, Duration.ZERO))

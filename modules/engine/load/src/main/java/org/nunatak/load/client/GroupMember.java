@@ -32,7 +32,7 @@ final class GroupMember implements AutoCloseable {
   private final List<LoadConnection> nodes;
   private final Consumer<StoreException> failureListener;
   private final CompletableFuture<GroupState> parsedState = new CompletableFuture<>();
-  private final CompletableFuture<Long> loadId = new CompletableFuture<>();
+  private final CompletableFuture<GroupLoad> chosenLoad = new CompletableFuture<>();
   private final CompletableFuture<Long> timestamp = new CompletableFuture<>();
   private final Membership membership;
   private final long processId = ThreadLocalRandom.current().nextLong();
@@ -41,7 +41,7 @@ final class GroupMember implements AutoCloseable {
   private @Nullable InputSummary input;
   private @Nullable Samples samples;
   private @Nullable GroupLoad load;
-  private @Nullable StagedData stagedData;
+  private @Nullable List<StagedData> stagedData;
   private @Nullable String abortReason;
   private @Nullable Thread reporter;
 
@@ -78,19 +78,19 @@ final class GroupMember implements AutoCloseable {
   }
 
   /**
-   * Returns the ID of the load. After {@link #reportInput}, it waits until all members have sorted
-   * their input; before, only until all have joined.
+   * Returns the load. After {@link #reportInput}, it waits until all members have sorted their
+   * input; before, only until all have joined.
    */
-  long awaitLoadId(Samples newSamples) {
+  GroupLoad awaitLoad(Samples newSamples) {
     synchronized (this) {
       samples = newSamples;
       reportState();
     }
-    return Futures.await(loadId);
+    return Futures.await(chosenLoad);
   }
 
   /** Waits until all members have staged their input, and returns the commit timestamp. */
-  long awaitCommit(StagedData newStagedData) {
+  long awaitCommit(List<StagedData> newStagedData) {
     synchronized (this) {
       stagedData = newStagedData;
       reportState();
@@ -207,7 +207,7 @@ final class GroupMember implements AutoCloseable {
     }
     if (load == null && newState.load() != null) {
       load = newState.load();
-      loadId.complete(load.loadId());
+      chosenLoad.complete(load);
       reportState();
     }
     if (newState.timestamp() != 0) {
@@ -235,7 +235,7 @@ final class GroupMember implements AutoCloseable {
   private void fail(StoreException failure) {
     failureListener.accept(failure);
     parsedState.completeExceptionally(failure);
-    loadId.completeExceptionally(failure);
+    chosenLoad.completeExceptionally(failure);
     timestamp.completeExceptionally(failure);
   }
 

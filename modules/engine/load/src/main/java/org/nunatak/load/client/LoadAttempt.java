@@ -1,6 +1,5 @@
 package org.nunatak.load.client;
 
-import org.nunatak.load.protocol.LoadMethods.GroupState;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.time.Duration;
@@ -15,7 +14,6 @@ import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -23,13 +21,14 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.nunatak.gateway.bulk.BulkCommits.RetractionCheck;
 import org.nunatak.load.client.BulkLoad.Result;
 import org.nunatak.load.client.LoadProgress.Phase;
 import org.nunatak.load.protocol.LoadMethods;
 import org.nunatak.load.protocol.LoadMethods.GraphName;
 import org.nunatak.load.protocol.LoadMethods.GraphReservation;
 import org.nunatak.load.protocol.LoadMethods.GraphRetraction;
+import org.nunatak.load.protocol.LoadMethods.GroupLoad;
+import org.nunatak.load.protocol.LoadMethods.GroupState;
 import org.nunatak.load.protocol.LoadMethods.InputSummary;
 import org.nunatak.load.protocol.LoadMethods.Membership;
 import org.nunatak.load.protocol.LoadMethods.NodeList;
@@ -67,7 +66,7 @@ final class LoadAttempt implements AutoCloseable {
   private final SessionPool sessions;
   private final GroupMember group;
   private volatile @Nullable RemoteSession retractingSession;
-  private final AtomicLong earlyLoadId = new AtomicLong();
+  private volatile @Nullable GroupLoad earlyLoad;
 
   /** Whether {@link #retractingSession} was told that it has all quads with blank nodes. */
   private boolean hasSentAllBlankQuads;
@@ -127,7 +126,7 @@ final class LoadAttempt implements AutoCloseable {
   }
 
   Result run() throws InterruptedException {
-    StagedData stagedData;
+    List<StagedData> stagedData;
     try {
       stagedData = stageInput();
     } catch (RuntimeException | InterruptedException failure) {
@@ -166,9 +165,9 @@ final class LoadAttempt implements AutoCloseable {
     sessions.close();
   }
 
-  private StagedData stageInput() throws InterruptedException {
+  private List<StagedData> stageInput() throws InterruptedException {
     InputGraphs graphs = new InputGraphs(options, internTargetGraph());
-    long loadId = 0;
+    GroupLoad load = null;
     boolean hasReportedInput = false;
     while (true) {
       phase = Phase.PARSING;
@@ -188,18 +187,18 @@ final class LoadAttempt implements AutoCloseable {
       }
       if (reservesGraphs && needsRetraction()) {
         // Other writers need not wait while the input is staged.
-        loadId = stageSessions(loadId, this::hasSentInput);
-        if (!hasSentInput()) {
+        load = stageSessions(load, this::hasSentInput);
+        if (load == null || !hasSentInput()) {
           continue;
         }
         callAnySession(
-            LoadMethods.RESERVE_GRAPHS, new GraphReservation(loadId, graphs.listReplacedGraphs()));
+            LoadMethods.RESERVE_GRAPHS, new GraphReservation(load, graphs.listReplacedGraphs()));
       }
       // Reading the graphs last shortens the time in which a commit can conflict with the load.
       if (needsRetraction()) {
         retractGraphs(graphs.listReplacedGraphs());
       }
-      loadId = stageSessions(loadId, this::isComplete);
+      load = stageSessions(load, this::isComplete);
       if (isComplete()) {
         senders.forEach(DocumentSender::checkCoverage);
         return collectStagedData();
@@ -207,33 +206,36 @@ final class LoadAttempt implements AutoCloseable {
     }
   }
 
-  /** Begins the load if {@code knownLoadId} is 0 and it {@code isReady}. Returns its ID, or 0. */
-  private long stageSessions(long knownLoadId, BooleanSupplier isReady) {
+  /** Begins the load if {@code knownLoad} is null and it {@code isReady}. Returns it, or null. */
+  private @Nullable GroupLoad stageSessions(
+      @Nullable GroupLoad knownLoad, BooleanSupplier isReady) {
     KeySampler sampler = new KeySampler();
-    if (knownLoadId == 0) {
+    if (knownLoad == null) {
       runOnSessions(session -> addSamples(session, sampler));
       if (!isReady.getAsBoolean()) {
-        return 0;
+        return null;
       }
       phase = Phase.PREPARING;
     }
-    long loadId =
-        knownLoadId != 0
-            ? knownLoadId
-            : group.awaitLoadId(new Samples(sampler.getSamples(BulkWriter.SAMPLE_COUNT)));
+    GroupLoad load =
+        knownLoad != null
+            ? knownLoad
+            : group.awaitLoad(new Samples(sampler.getSamples(BulkWriter.SAMPLE_COUNT)));
     phase = Phase.STAGING;
-    runOnSessions(session -> session.stage(loadId));
-    return loadId;
+    runOnSessions(session -> session.stage(load));
+    return load;
   }
 
   /** Makes the parts of {@code session} outlast its node. The first call begins the load. */
   private void stageEarly(RemoteSession session) {
-    if (earlyLoadId.get() == 0) {
+    GroupLoad load = earlyLoad;
+    if (load == null) {
       KeySampler sampler = new KeySampler();
       addSamples(session, sampler);
-      earlyLoadId.set(group.awaitLoadId(new Samples(sampler.getSamples(BulkWriter.SAMPLE_COUNT))));
+      load = group.awaitLoad(new Samples(sampler.getSamples(BulkWriter.SAMPLE_COUNT)));
+      earlyLoad = load;
     }
-    session.stage(earlyLoadId.get());
+    session.stage(load);
     // The retracting session holds the snapshot that the publication is validated against.
     if (!session.equals(retractingSession)) {
       session.close();
@@ -335,19 +337,11 @@ final class LoadAttempt implements AutoCloseable {
     }
   }
 
-  private StagedData collectStagedData() {
-    List<StagedData> parts =
-        sessions.listSessions().stream()
-            .map(RemoteSession::getStagedData)
-            .filter(Objects::nonNull)
-            .toList();
-    return new StagedData(
-        parts.stream().flatMap(part -> part.receipts().stream()).toList(),
-        parts.stream()
-            .map(StagedData::check)
-            .filter(Objects::nonNull)
-            .reduce(RetractionCheck::combineWith)
-            .orElse(null));
+  private List<StagedData> collectStagedData() {
+    return sessions.listSessions().stream()
+        .map(RemoteSession::getStagedData)
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   private boolean isComplete() {

@@ -10,6 +10,7 @@ import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.load.protocol.DiskSpaceFailures;
 import org.nunatak.load.protocol.LoadMethods;
+import org.nunatak.load.protocol.LoadMethods.GroupLoad;
 import org.nunatak.load.protocol.LoadMethods.OpenedSession;
 import org.nunatak.load.protocol.LoadMethods.SessionProgress;
 import org.nunatak.load.protocol.LoadMethods.StagedData;
@@ -104,8 +105,8 @@ final class RemoteSession {
     return stagedData;
   }
 
-  void stage(long loadId) {
-    stagedData = call(LoadMethods.STAGE_SESSION, new Staging(getSessionId(), loadId), _ -> {});
+  void stage(GroupLoad load) {
+    stagedData = call(LoadMethods.STAGE_SESSION, new Staging(getSessionId(), load), _ -> {});
   }
 
   /**

@@ -5,6 +5,7 @@ import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.jena.graph.NodeFactory;
 import org.jspecify.annotations.Nullable;
@@ -33,12 +34,20 @@ public record RdfSource(
     long lineOffset,
     List<JsonLdContext> contexts) {
   private static final int SCOPE_BYTES = 12;
+  private static final Pattern SCOPE_PATTERN =
+      Pattern.compile("[0-9a-f]{0," + 2 * SCOPE_BYTES + "}");
   private static final int MAX_MESSAGE_LENGTH = 400;
   private static final SecureRandom RANDOM = new SecureRandom();
 
   public RdfSource {
     checkAbsolute("base", baseIri);
     checkAbsolute("graph", graphIri);
+    // A loader chooses the scope, and results and exports write labels without escaping.
+    if (!SCOPE_PATTERN.matcher(blankNodeScope).matches()) {
+      throw new StoreException(
+          StoreException.Code.INVALID_INPUT,
+          "expected a blank node scope that matches " + SCOPE_PATTERN);
+    }
   }
 
   /** Describes a whole document, whose blank nodes differ from all others. */

@@ -114,7 +114,7 @@ public final class LoadMethods {
   /** {@code isComplete} is that of all {@link BlankQuads} of the loader. */
   public record QuadAddition(long sessionId, SignedQuads batch, boolean isComplete) {}
 
-  public record GraphReservation(long loadId, long[] graphIds) {}
+  public record GraphReservation(GroupLoad load, long[] graphIds) {}
 
   /**
    * The outcome of parsing a part.
@@ -161,12 +161,25 @@ public final class LoadMethods {
 
   public record Samples(List<KeySample> samples) {}
 
-  public record Staging(long sessionId, long loadId) {}
+  public record Staging(long sessionId, GroupLoad load) {}
 
-  public record StagedData(List<Receipt> receipts, @Nullable RetractionCheck check) {}
+  /** What one session has staged. {@code signature} is empty unless its user is restricted. */
+  public record StagedData(
+      List<Receipt> receipts, @Nullable RetractionCheck check, String signature) {}
 
   /** One of the {@code count} loaders of the load {@code groupName}; {@code index} starts at 0. */
-  public record Membership(String groupName, int index, int count) {}
+  public record Membership(String groupName, int index, int count) {
+    private static final int MAX_COUNT = 10_000;
+
+    public Membership {
+      if (index < 0 || index >= count || count > MAX_COUNT) {
+        throw new StoreException(
+            StoreException.Code.INVALID_INPUT,
+            "the shard is %d/%d, expected I/N with 0 <= I < N <= %d"
+                .formatted(index, count, MAX_COUNT));
+      }
+    }
+  }
 
   /**
    * A load that was begun for exactly the given processes, and is published only with the data of
@@ -200,7 +213,7 @@ public final class LoadMethods {
       @Nullable InputSummary input,
       @Nullable Samples samples,
       @Nullable GroupLoad load,
-      @Nullable StagedData stagedData,
+      @Nullable List<StagedData> stagedData,
       @Nullable String failure) {}
 
   /**

@@ -117,7 +117,9 @@ final class LoadGroup {
     }
     addMember(state);
     if (!isEnding) {
-      pinBaseSnapshot(state.stagedData());
+      if (state.stagedData() != null) {
+        state.stagedData().forEach(this::pinBaseSnapshot);
+      }
       advance(state);
     }
     if (!hadBaseSnapshot && getBaseSnapshot() != 0) {
@@ -140,8 +142,8 @@ final class LoadGroup {
   }
 
   /** A loader that has staged its input no longer replaces the session that holds the snapshot. */
-  private void pinBaseSnapshot(@Nullable StagedData stagedData) {
-    if (stagedData != null && stagedData.check() != null) {
+  private void pinBaseSnapshot(StagedData stagedData) {
+    if (stagedData.check() != null) {
       baseSnapshots.pinSnapshot(stagedData.check().baseSnapshot());
     }
   }
@@ -187,9 +189,7 @@ final class LoadGroup {
   }
 
   private void checkMembership(Membership membership) {
-    if (membership.count() != memberCount
-        || membership.index() < 0
-        || membership.index() >= memberCount) {
+    if (membership.count() != memberCount) {
       throw new StoreException(
           StoreException.Code.INVALID_INPUT,
           "shard %d/%d does not fit the load '%s', which has %d shards"
@@ -288,7 +288,7 @@ final class LoadGroup {
       }
     } else if (getStagedData().size() == memberCount) {
       isEnding = true;
-      publishLoad(commit, getStagedData());
+      publishLoad(commit, getStagedData().stream().flatMap(List::stream).toList());
     }
   }
 
@@ -404,7 +404,7 @@ final class LoadGroup {
     notifyAll();
   }
 
-  private List<StagedData> getStagedData() {
+  private List<List<StagedData>> getStagedData() {
     return statesByShard.values().stream()
         .map(MemberState::stagedData)
         .filter(Objects::nonNull)

@@ -78,6 +78,9 @@ final class LoadGroups implements AutoCloseable {
     if (state.load() != null) {
       signer.checkLoad(state.load(), user);
     }
+    if (state.stagedData() != null) {
+      state.stagedData().forEach(data -> signer.checkStagedData(data, state.load(), user));
+    }
     Report report =
         new Report(state, user.name(), user.access().writable(), user.access().readable());
     if (state.membership().count() == 1) {

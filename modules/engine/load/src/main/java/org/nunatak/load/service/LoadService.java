@@ -126,25 +126,23 @@ public final class LoadService implements AutoCloseable {
     bind(LoadMethods.GET_SNAPSHOT, (_, _, _) -> requestTimestamp());
     bind(LoadMethods.COUNT_RETRACTIONS, (timestamp, _, user) -> countRetractions(timestamp, user));
     bind(LoadMethods.SORT_SESSION, (sessionId, _, user) -> getSession(sessionId, user).sort());
-    bind(
-        LoadMethods.STAGE_SESSION,
-        (request, _, user) ->
-            getSession(request.sessionId(), user).stage(request.loadId(), user.access()));
+    bind(LoadMethods.STAGE_SESSION, (request, _, user) -> stageSession(request, user));
     bind(
         LoadMethods.CLOSE_SESSION,
         (sessionId, _, user) -> closeSession(new SessionKey(user.name(), sessionId)));
-    bind(LoadMethods.SYNCHRONIZE, (state, _, user) -> synchronizeGroup(state, user));
+    bind(LoadMethods.SYNCHRONIZE, (state, _, user) -> groups.synchronize(state, user));
   }
 
-  private LoadMethods.GroupState synchronizeGroup(LoadMethods.MemberState state, LoadUser user) {
-    if (state.stagedData() != null && state.stagedData().check() != null) {
-      user.access()
-          .checkWritableIds(state.stagedData().check().replacedGraphIds(), gateway.getDictionary());
-    }
-    return groups.synchronize(state, user);
+  private LoadMethods.StagedData stageSession(LoadMethods.Staging request, LoadUser user) {
+    signer.checkLoad(request.load(), user);
+    return signer.signStagedData(
+        getSession(request.sessionId(), user).stage(request.load().loadId(), user.access()),
+        request.load(),
+        user);
   }
 
   private Empty reserveGraphs(LoadMethods.GraphReservation request, LoadUser user) {
+    signer.checkLoad(request.load(), user);
     user.access().checkWritableIds(request.graphIds(), gateway.getDictionary());
     Futures.await(
         gateway
@@ -152,7 +150,9 @@ public final class LoadService implements AutoCloseable {
             .retryAsync(
                 RetryPolicy.BULK,
                 () ->
-                    gateway.getBulkCommits().reserveGraphs(request.loadId(), request.graphIds())));
+                    gateway
+                        .getBulkCommits()
+                        .reserveGraphs(request.load().loadId(), request.graphIds())));
     return Empty.INSTANCE;
   }
 

@@ -225,7 +225,8 @@ final class LoadSession implements AutoCloseable {
     writeBlankQuads();
     Futures.await(gateway.getBulkCommits().awaitRanges(stagedLoadId));
     StagedData stagedData =
-        new StagedData(writer.stage(stagedLoadId), writer.getRetractionCheck(getBaseSnapshot()));
+        new StagedData(
+            writer.stage(stagedLoadId), writer.getRetractionCheck(getBaseSnapshot()), "");
     phase = "staged";
     writer.close();
     return stagedData;

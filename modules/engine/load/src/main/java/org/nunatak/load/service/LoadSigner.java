@@ -7,8 +7,12 @@ import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.gateway.bulk.BulkCommits.Receipt;
+import org.nunatak.gateway.bulk.BulkCommits.RetractionCheck;
 import org.nunatak.load.protocol.LoadMethods.GroupLoad;
 import org.nunatak.load.protocol.LoadMethods.SignedQuads;
+import org.nunatak.load.protocol.LoadMethods.StagedData;
 import org.nunatak.protocol.GraphScope;
 import org.nunatak.runtime.Codec;
 import org.nunatak.runtime.Codecs;
@@ -24,6 +28,9 @@ public final class LoadSigner {
 
   record UserQuads(String user, long[] quads) {}
 
+  record StagedContent(GroupLoad load, List<Receipt> receipts, @Nullable RetractionCheck check) {}
+
+  private static final Codec<StagedContent> STAGED_CODEC = Codecs.of(StagedContent.class);
   private static final Codec<SignedContent> CODEC = Codecs.of(SignedContent.class);
   private static final Codec<UserQuads> QUAD_CODEC = Codecs.of(UserQuads.class);
   private static final int BATCH_LENGTH = IndexOrder.COLUMN_COUNT << 14;
@@ -38,7 +45,7 @@ public final class LoadSigner {
   String signLoad(long loadId, String user, GraphScope writableGraphs) {
     return writableGraphs.includesAll()
         ? ""
-        : hmac.hashBytes(CODEC.encode(new SignedContent(loadId, user, writableGraphs))).toString();
+        : signContent("load", CODEC.encode(new SignedContent(loadId, user, writableGraphs)));
   }
 
   void checkLoad(GroupLoad load, LoadUser user) {
@@ -47,6 +54,29 @@ public final class LoadSigner {
       throw new StoreException(
           StoreException.Code.FORBIDDEN,
           "this load was not begun for user %s with the current write grants and node certificate"
+              .formatted(user.name()));
+    }
+  }
+
+  StagedData signStagedData(StagedData data, GroupLoad load, LoadUser user) {
+    StagedContent content = new StagedContent(load, data.receipts(), data.check());
+    return user.isRestricted()
+        ? new StagedData(
+            data.receipts(), data.check(), signContent("staged", STAGED_CODEC.encode(content)))
+        : data;
+  }
+
+  /**
+   * With receipts of its own choice, a user could publish only some index orders. Without the
+   * check, its retractions would never conflict.
+   */
+  void checkStagedData(StagedData data, @Nullable GroupLoad load, LoadUser user) {
+    if (user.isRestricted()
+        && (load == null
+            || !isEqual(signStagedData(data, load, user).signature(), data.signature()))) {
+      throw new StoreException(
+          StoreException.Code.FORBIDDEN,
+          "these segments were not staged in this load for user %s with the current node certificate"
               .formatted(user.name()));
     }
   }
@@ -73,8 +103,17 @@ public final class LoadSigner {
 
   private String computeSignature(long[] quads, LoadUser user) {
     return user.isRestricted()
-        ? hmac.hashBytes(QUAD_CODEC.encode(new UserQuads(user.name(), quads))).toString()
+        ? signContent("quads", QUAD_CODEC.encode(new UserQuads(user.name(), quads)))
         : "";
+  }
+
+  /** {@code type} keeps the signature of one kind of content from being valid for another. */
+  private String signContent(String type, byte[] content) {
+    return hmac.newHasher()
+        .putString(type, StandardCharsets.UTF_8)
+        .putBytes(content)
+        .hash()
+        .toString();
   }
 
   private static boolean isEqual(String expected, String signature) {

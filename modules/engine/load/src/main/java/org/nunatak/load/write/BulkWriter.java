@@ -205,11 +205,16 @@ public final class BulkWriter implements AutoCloseable {
   }
 
   private List<Receipt> stage(long loadId, Deadline deadline) {
-    finishSorting();
-    return runs.isEmpty()
+    List<RunFile.Run> sortedRuns;
+    // The sort of a concurrent add may have written the runs of only some index orders.
+    synchronized (this) {
+      finishSorting();
+      sortedRuns = List.copyOf(runs);
+    }
+    return sortedRuns.isEmpty()
         ? List.of()
         : new RunMerger(node, file, deadline, isClosed::get, stagedRowCount::add)
-            .stageRuns(loadId, List.copyOf(runs), sampler);
+            .stageRuns(loadId, sortedRuns, sampler);
   }
 
   /** Returns the condition for publishing the retractions, or null if there are none. */
