@@ -97,9 +97,9 @@ class FunctionsTest {
         "ASK { FILTER NOT EXISTS { BIND(xsd:integr(1) AS ?n) } }; #integr",
         "ASK { FILTER(<java:java.lang.String>()) }; java:java.lang.String",
         "ASK { FILTER(math:pow(2)) }; #pow> does not take 1",
-        "ASK { ?o <bif:contains> 'a' }; bif:contains",
+        "ASK { ?o <bif:xcontains> 'a' }; bif:xcontains",
         "ASK { ?o bif:contains 'a' }; bif:contains",
-        "ASK { ?s text:query (:label 'a') }; text#query",
+        "ASK { ?s text:query (:label 'a~1') }; a~1",
         "ASK { GRAPH ?g { ?s :label/<bif:contains> 'a' } }; bif:contains",
         "DELETE { ?s ?p ?o } WHERE { ?s ?p ?o FILTER(!:f(?o)) }; example.org/f",
       })

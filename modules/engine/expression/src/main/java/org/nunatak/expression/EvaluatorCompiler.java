@@ -219,6 +219,10 @@ final class EvaluatorCompiler {
           compileUnary(
               compileArguments(call),
               (time, r) -> accessor.field().getFieldOfType(accessor.type(), time, r));
+      case WordFunction function ->
+          compileVariadic(
+              reserveCopies(StringReservation.EXPANSION_COPY_COUNT, compileArguments(call)),
+              new WordEvaluator(frame, function)::computeResult);
       case Functions.Builtin builtin -> {
         List<Evaluator> operands = compileArguments(call);
         yield switch (builtin) {

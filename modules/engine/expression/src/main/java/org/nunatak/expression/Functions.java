@@ -37,7 +37,7 @@ public final class Functions {
   static final String MATH_NAMESPACE = "http://www.w3.org/2005/xpath-functions/math#";
 
   /** How a function is evaluated. */
-  sealed interface Definition {}
+  sealed interface Definition permits Alias, XPath, TimeAccessor, Builtin, WordFunction {}
 
   /** As the expression that {@code rewrite} builds from the arguments. */
   record Alias(Function<List<Expr>, Expr> rewrite) implements Definition {}
@@ -65,6 +65,7 @@ public final class Functions {
   static {
     define(Expression.SCOPED_BLANK_NODE_IRI, 2, Builtin.SCOPED_BLANK_NODE);
     define(Expression.EQUALITY_KEY_IRI, 1, Builtin.EQUALITY_KEY);
+    defineWordFunctions();
     defineNumericFunctions();
     defineStringFunctions();
     defineTemporalFunctions();
@@ -98,6 +99,10 @@ public final class Functions {
   }
 
   private static @Nullable Definition findDefinition(String iri, int argumentCount) {
+    if (iri.equals(WordFunction.SCORE.getIri())
+        && argumentCount >= WordFunction.COMMON_ARGUMENT_COUNT) {
+      return WordFunction.SCORE;
+    }
     if (iri.equals(FN_NAMESPACE + "concat")) {
       return new Alias(Functions::createConcatenation);
     }
@@ -113,6 +118,17 @@ public final class Functions {
     arguments.forEach(argument ->
         strings.add(new E_Function(XsdType.NAMESPACE + "string", new ExprList(argument))));
     return new E_StrConcat(strings);
+  }
+
+  private static void defineWordFunctions() {
+    int argumentCount = WordFunction.COMMON_ARGUMENT_COUNT;
+    define(WordFunction.MATCHES.getIri(), argumentCount, WordFunction.MATCHES);
+    define(WordFunction.HAS_PHRASE.getIri(), argumentCount + 1, WordFunction.HAS_PHRASE);
+    Alias contains =
+        new Alias(a ->
+            WordFunction.MATCHES.createCall(
+                a.get(0), a.get(1), WordQuery.Dialect.VIRTUOSO, List.of()));
+    WordFunction.VIRTUOSO_IRIS.forEach(iri -> define(iri, 2, contains));
   }
 
   private static void defineNumericFunctions() {

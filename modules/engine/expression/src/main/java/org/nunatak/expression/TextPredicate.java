@@ -29,10 +29,11 @@ public record TextPredicate(
     STARTS_WITH,
     ENDS_WITH,
     EQUALS,
-    MATCHES
+    MATCHES,
+    MATCHES_WORDS
   }
 
-  /** Text that occurs, apart from case, in a string. */
+  /** Text that occurs, apart from case and accents, in a string. */
   public record Fragment(String text, boolean isAtStart, boolean isAtEnd) {}
 
   /** Returns the predicate that {@code expr} is, or null if it has another form. */
@@ -44,6 +45,8 @@ public record TextPredicate(
       case E_Regex call -> createPredicate(Operator.MATCHES, call.getArgs());
       case E_Function call when Functions.getDefinition(call) == Functions.Builtin.MATCHES ->
           createPredicate(Operator.MATCHES, call.getArgs());
+      case E_Function call when Functions.getDefinition(call) == WordFunction.MATCHES ->
+          createPredicate(Operator.MATCHES_WORDS, call.getArgs());
       case E_Equals call -> createPredicate(Operator.EQUALS, call.getArgs());
       default -> null;
     };
@@ -55,6 +58,10 @@ public record TextPredicate(
    * @param values the text of each of {@link #arguments}
    */
   public List<List<Fragment>> findFragments(List<String> values) {
+    if (operator == Operator.MATCHES_WORDS) {
+      return WordQuery.parseQuery(values.getFirst(), WordQuery.Dialect.fromName(values.get(1)))
+          .findFragments();
+    }
     if (operator != Operator.MATCHES) {
       return List.of(
           List.of(

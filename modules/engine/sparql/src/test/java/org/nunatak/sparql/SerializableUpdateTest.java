@@ -263,6 +263,11 @@ class SerializableUpdateTest {
                 "INSERT { :x :y ?s } WHERE { ?s :label ?label FILTER(CONTAINS(?label, 'kinase')) }",
                 loadedSnapshot))
         .isTrue();
+    assertThat(
+            hasConflict(
+                "INSERT { :x :y ?s } WHERE { ?s <http://jena.apache.org/text#query> (:label 'kinase' 1) }",
+                loadedSnapshot))
+        .isTrue();
   }
 
   @Test

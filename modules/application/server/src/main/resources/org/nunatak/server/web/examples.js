@@ -18,6 +18,10 @@ SELECT ?resource ?label WHERE {
   ?resource rdfs:label ?label
   FILTER CONTAINS(LCASE(?label), "kinase")
 } LIMIT 100`,
+  "Ranked text search": `PREFIX text: <http://jena.apache.org/text#>
+SELECT ?subject ?score ?text WHERE {
+  (?subject ?score ?text) text:query ("protein kinas*" 20)
+} ORDER BY DESC(?score)`,
   "Ancestors of classes": `PREFIX rdfs: <http://www.w3.org/2000/01/rdf-schema#>
 SELECT ?class (COUNT(?ancestor) AS ?ancestors) WHERE {
   { SELECT DISTINCT ?class WHERE { ?class rdfs:subClassOf [] } LIMIT 100 }

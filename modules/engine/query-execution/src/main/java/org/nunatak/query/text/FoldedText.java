@@ -2,7 +2,7 @@ package org.nunatak.query.text;
 
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import org.nunatak.expression.CaseConversion;
+import org.nunatak.expression.TextFolding;
 import org.nunatak.expression.TextPredicate.Fragment;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBatchBuilder;
@@ -10,9 +10,9 @@ import org.nunatak.term.TermBytes;
 import org.nunatak.term.Words;
 
 /**
- * Text without case: UTF-8 between a start and an end marker. Each character is folded by itself,
- * and to the same bytes as its LCASE, its UCASE and its case variants in regular expressions. So a
- * text that contains a fragment in any of those senses contains it after folding.
+ * Text without case and accents: UTF-8 between a start and an end marker. Each character is folded
+ * by itself, and to the same bytes as its LCASE, its UCASE and its case variants in regular
+ * expressions. So a text that contains a fragment in any of those senses contains it after folding.
  */
 final class FoldedText {
   // Bytes that do not occur in UTF-8.
@@ -86,14 +86,8 @@ final class FoldedText {
     }
   }
 
-  /** The last step is by character, because the lower case of a sigma depends on its position. */
   static String foldCharacters(String text) {
-    StringBuilder folded = new StringBuilder(text.length());
-    String lowerCaseText = CaseConversion.convertCase(text, false, () -> {});
-    CaseConversion.convertCase(lowerCaseText, true, () -> {})
-        .codePoints()
-        .forEach(codePoint -> folded.appendCodePoint(Character.toLowerCase(codePoint)));
-    return folded.toString();
+    return TextFolding.foldText(text, () -> {});
   }
 
   /**

@@ -49,6 +49,7 @@ record TextQuery(List<List<byte[]>> alternatives, boolean appliesToAllTerms) {
       List<byte[]> longest =
           fragments.stream()
               .map(FoldedText::foldFragment)
+              .filter(text -> text.length > 0)
               .sorted(Comparator.comparingInt((byte[] text) -> -text.length))
               .limit(MAX_FRAGMENT_COUNT)
               .map(text -> Arrays.copyOf(text, Math.min(text.length, MAX_FRAGMENT_LENGTH)))

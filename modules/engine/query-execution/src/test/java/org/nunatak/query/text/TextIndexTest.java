@@ -46,7 +46,7 @@ class TextIndexTest {
   @TempDir Path directory;
 
   private final Random random = new Random(1);
-  private final Map<Long, String> lowerCaseTextsById = new HashMap<>();
+  private final Map<Long, String> foldedTextsById = new HashMap<>();
   private SystemEnvironment environment;
   private Lexicon lexicon;
   private TextIndex index;
@@ -233,7 +233,7 @@ class TextIndexTest {
     for (int element = 0; element < count; element++) {
       Node node = nodes.get(element);
       String text = node.isURI() ? node.getURI() : node.getLiteralLexicalForm();
-      lowerCaseTextsById.put(ids[element], text.toLowerCase(Locale.ROOT));
+      foldedTextsById.put(ids[element], text.toLowerCase(Locale.ROOT).replace('é', 'e'));
     }
   }
 
@@ -244,11 +244,11 @@ class TextIndexTest {
       BitSet shards = selectAllShards();
       shards.clear(0, trial % 2 * random.nextInt(TermIds.SHARD_COUNT));
       long[] bounds = searchShards(fragment, shards, 1 << 20);
-      String expectedText = text.toLowerCase(Locale.ROOT);
+      String expectedText = text.toLowerCase(Locale.ROOT).replace('é', 'e');
       String markedText =
           (fragment.isAtStart() ? "^" : "") + expectedText + (fragment.isAtEnd() ? "$" : "");
       Set<Long> expectedIds =
-          lowerCaseTextsById.entrySet().stream()
+          foldedTextsById.entrySet().stream()
               .filter(entry -> entry.getValue().contains(expectedText))
               .filter(entry -> ("^" + entry.getValue() + "$").contains(markedText))
               .map(Map.Entry::getKey)

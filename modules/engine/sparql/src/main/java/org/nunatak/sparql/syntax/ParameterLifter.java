@@ -87,7 +87,8 @@ final class ParameterLifter extends TransformCopy {
     Op pattern =
         SolutionKeys.compilePattern(
             AssignmentInliner.inlineAssignments(
-                EqualityChains.mergeChains(ChainBalancer.balanceChains(source))));
+                EqualityChains.mergeChains(
+                    TextSearchRewriter.rewriteSearches(ChainBalancer.balanceChains(source)))));
     Op lifted = Transformer.transform(this, new ExpressionLifter(), pattern);
     liftedPatterns.add(lifted);
     return liftedMarkers.isEmpty() ? pattern : lifted;

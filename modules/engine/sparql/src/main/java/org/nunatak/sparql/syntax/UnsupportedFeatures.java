@@ -100,7 +100,7 @@ final class UnsupportedFeatures extends TransformCopy {
       throw new StoreException(
           StoreException.Code.INVALID_INPUT,
           ("<%s> is a magic predicate of another store and is not supported; search text with"
-                  + " FILTER and CONTAINS or REGEX, or match stored statements with"
+                  + " text:query or bif:contains outside a property path, or match stored statements with"
                   + " ?s ?p ?o FILTER(?p = <%<s>)")
               .formatted(predicate.getURI()));
     }

@@ -1,0 +1,300 @@
+package org.nunatak.sparql.syntax;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.jena.graph.Node;
+import org.apache.jena.graph.Triple;
+import org.apache.jena.query.Query;
+import org.apache.jena.query.SortCondition;
+import org.apache.jena.sparql.ARQConstants;
+import org.apache.jena.sparql.algebra.Op;
+import org.apache.jena.sparql.algebra.TransformCopy;
+import org.apache.jena.sparql.algebra.op.OpBGP;
+import org.apache.jena.sparql.algebra.op.OpDistinct;
+import org.apache.jena.sparql.algebra.op.OpExtend;
+import org.apache.jena.sparql.algebra.op.OpFilter;
+import org.apache.jena.sparql.algebra.op.OpGraph;
+import org.apache.jena.sparql.algebra.op.OpGroup;
+import org.apache.jena.sparql.algebra.op.OpJoin;
+import org.apache.jena.sparql.algebra.op.OpLeftJoin;
+import org.apache.jena.sparql.algebra.op.OpOrder;
+import org.apache.jena.sparql.algebra.op.OpProject;
+import org.apache.jena.sparql.algebra.op.OpSlice;
+import org.apache.jena.sparql.algebra.op.OpTable;
+import org.apache.jena.sparql.algebra.op.OpUnion;
+import org.apache.jena.sparql.core.BasicPattern;
+import org.apache.jena.sparql.core.Var;
+import org.apache.jena.sparql.core.VarExprList;
+import org.apache.jena.sparql.expr.E_Equals;
+import org.apache.jena.sparql.expr.E_Function;
+import org.apache.jena.sparql.expr.E_Lang;
+import org.apache.jena.sparql.expr.E_LangMatches;
+import org.apache.jena.sparql.expr.E_OneOf;
+import org.apache.jena.sparql.expr.Expr;
+import org.apache.jena.sparql.expr.ExprAggregator;
+import org.apache.jena.sparql.expr.ExprFunctionN;
+import org.apache.jena.sparql.expr.ExprList;
+import org.apache.jena.sparql.expr.ExprTransformCopy;
+import org.apache.jena.sparql.expr.ExprVar;
+import org.apache.jena.sparql.expr.NodeValue;
+import org.apache.jena.sparql.expr.aggregate.AggCount;
+import org.apache.jena.sparql.expr.aggregate.AggSum;
+import org.apache.jena.vocabulary.RDF;
+import org.nunatak.expression.Calls;
+import org.nunatak.expression.WordFunction;
+import org.nunatak.expression.WordQuery;
+import org.nunatak.expression.WordQuery.Dialect;
+import org.nunatak.query.algebra.CompilationDeadline;
+import org.nunatak.runtime.StoreException;
+
+/**
+ * Rewrites {@code text:query} and {@code bif:contains} to standard operators, so that snapshots,
+ * permissions and the validation of updates apply to a search as to any triple pattern.
+ *
+ * <pre>
+ * (?s ?score) text:query (:p "words" 20)
+ *
+ * SELECT ?s ?score { ?s :p ?literal FILTER(matches(?literal, "words"))
+ *                    BIND(score(?literal, "words") AS ?score) }
+ * ORDER BY DESC(?score) ?literal ?s LIMIT 20
+ * </pre>
+ */
+final class TextSearchRewriter extends TransformCopy {
+  private static final int MAX_SEARCH_COUNT = 64;
+
+  private int searchCount;
+  private int variableCount;
+
+  private TextSearchRewriter() {}
+
+  static Op rewriteSearches(Op pattern) {
+    TextSearchRewriter rewriter = new TextSearchRewriter();
+    Op rewritten = LocalTransformer.transformPattern(rewriter, new CallChecker(), pattern);
+    return rewriter.searchCount == 0 ? pattern : rewritten;
+  }
+
+  @Override
+  public Op transform(OpBGP bgp) {
+    List<Triple> searches =
+        bgp.getPattern().getList().stream().filter(TextSearchRewriter::isSearch).toList();
+    if (searches.isEmpty()) {
+      return bgp;
+    }
+    searchCount += searches.size();
+    if (searchCount > MAX_SEARCH_COUNT) {
+      throw new StoreException(
+          StoreException.Code.LIMIT_EXCEEDED,
+          "the query exceeds the limit of %d text searches".formatted(MAX_SEARCH_COUNT));
+    }
+
+    Set<Triple> triples = new LinkedHashSet<>(bgp.getPattern().getList());
+    searches.forEach(triples::remove);
+    Op result = OpTable.unit();
+    ExprList conditions = new ExprList();
+    for (Triple search : searches) {
+      CompilationDeadline.checkActive();
+      if (search.getPredicate().hasURI(TextQueryCall.IRI)) {
+        TextQueryCall call =
+            TextQueryCall.parseCall(
+                extractList(search.getSubject(), bgp, triples),
+                extractList(search.getObject(), bgp, triples));
+        result = OpJoin.createReduce(result, createRankedSearch(call));
+      } else if (triples.stream().map(Triple::getObject).anyMatch(search.getSubject()::equals)) {
+        conditions.add(createContainsCondition(search));
+      } else {
+        result = OpJoin.createReduce(result, createLiteralSearch(search));
+      }
+    }
+    if (!triples.isEmpty()) {
+      result = OpJoin.createReduce(result, new OpBGP(BasicPattern.wrap(List.copyOf(triples))));
+    }
+    return OpFilter.filterBy(conditions, result);
+  }
+
+  private static boolean isSearch(Triple triple) {
+    Node predicate = triple.getPredicate();
+    return predicate.hasURI(TextQueryCall.IRI)
+        || (predicate.isURI() && WordFunction.VIRTUOSO_IRIS.contains(predicate.getURI()));
+  }
+
+  /**
+   * Returns the members of the list {@code head} in {@code bgp}, and removes its cells from {@code
+   * remainingTriples}. Any other node is a list of itself.
+   */
+  private static List<Node> extractList(Node head, OpBGP bgp, Set<Triple> remainingTriples) {
+    Map<List<Node>, Triple> cells = new HashMap<>();
+    for (Triple triple : bgp.getPattern()) {
+      if (Var.isBlankNodeVar(triple.getSubject())) {
+        cells.put(List.of(triple.getSubject(), triple.getPredicate()), triple);
+      }
+    }
+    List<Node> members = new ArrayList<>();
+    for (Node cell = head; !cell.equals(RDF.Nodes.nil); ) {
+      Triple first = cells.remove(List.of(cell, RDF.Nodes.first));
+      Triple rest = cells.remove(List.of(cell, RDF.Nodes.rest));
+      if (first == null || rest == null) {
+        if (members.isEmpty()) {
+          return List.of(head);
+        }
+        throw TextQueryCall.createError("a list of text:query does not end with rdf:nil");
+      }
+      remainingTriples.remove(first);
+      remainingTriples.remove(rest);
+      members.add(first.getObject());
+      cell = rest.getObject();
+    }
+    return List.copyOf(members);
+  }
+
+  private static Expr createContainsCondition(Triple search) {
+    if (!search.getSubject().isVariable()) {
+      throw TextQueryCall.createError("the subject of bif:contains must be a variable");
+    }
+    return WordFunction.MATCHES.createCall(
+        new ExprVar(search.getSubject()),
+        NodeValue.makeString(checkContainsSearch(search.getObject())),
+        Dialect.VIRTUOSO,
+        List.of());
+  }
+
+  private static String checkContainsSearch(Node search) {
+    String text = TextQueryCall.getSearchText(search, "bif:contains");
+    WordQuery.parseQuery(text, Dialect.VIRTUOSO);
+    return text;
+  }
+
+  /**
+   * Binds the subject of {@code search} to each matching literal of the active or a named graph.
+   */
+  private Op createLiteralSearch(Triple search) {
+    Op pattern = createTriplePattern(createVariable(), createVariable(), search.getSubject());
+    Op graphMatches = OpFilter.filter(createContainsCondition(search), pattern);
+    Op matches = OpUnion.create(graphMatches, new OpGraph(createVariable(), graphMatches));
+    return OpDistinct.create(new OpProject(matches, List.of(Var.alloc(search.getSubject()))));
+  }
+
+  private Op createRankedSearch(TextQueryCall call) {
+    WordQuery query = WordQuery.parseQuery(call.search(), Dialect.JENA);
+    List<Node> outputs = padOutputs(call.outputs());
+    Op matches = createMatches(call, outputs);
+    if (call.outputs().size() == 1 && call.limit() <= 0) {
+      return matches;
+    }
+
+    List<Var> counts = List.of();
+    if (query.hasAlternatives()) {
+      OpProject statistics = createStatistics(call, query);
+      counts = statistics.getVars();
+      matches = OpJoin.create(statistics, matches);
+    }
+    Var score = Var.alloc(outputs.get(TextQueryCall.SCORE_INDEX));
+    Node literal = outputs.get(TextQueryCall.LITERAL_INDEX);
+    List<Expr> countArguments = counts.stream().<Expr>map(ExprVar::new).toList();
+    Op scored =
+        OpExtend.create(
+            matches, score, createCall(WordFunction.SCORE, call, literal, countArguments));
+    if (call.limit() <= 0) {
+      return scored;
+    }
+
+    // Terms break ties, so that the selection depends neither on IDs nor on the plan.
+    List<Var> variables = call.outputs().stream().filter(Node::isVariable).map(Var::alloc).toList();
+    Set<Var> keys = new LinkedHashSet<>(List.of(score, Var.alloc(literal)));
+    keys.addAll(variables);
+    List<SortCondition> order =
+        keys.stream()
+            .map(key ->
+                new SortCondition(
+                    key, key.equals(score) ? Query.ORDER_DESCENDING : Query.ORDER_DEFAULT))
+            .toList();
+    return new OpSlice(
+        new OpProject(new OpOrder(scored, order), variables), Query.NOLIMIT, call.limit());
+  }
+
+  /** Counts the visible matches, and those with each phrase. */
+  private OpProject createStatistics(TextQueryCall call, WordQuery query) {
+    List<Node> outputs = padOutputs(List.of());
+    List<ExprAggregator> counts = new ArrayList<>();
+    counts.add(new ExprAggregator(createVariable(), new AggCount()));
+    for (int index = 0; index < query.phrases().size(); index++) {
+      Expr hasPhrase =
+          createCall(
+              WordFunction.HAS_PHRASE,
+              call,
+              outputs.get(TextQueryCall.LITERAL_INDEX),
+              List.of(NodeValue.makeInteger(index)));
+      counts.add(new ExprAggregator(createVariable(), new AggSum(hasPhrase)));
+    }
+    return new OpProject(
+        OpGroup.create(createMatches(call, outputs), new VarExprList(), counts),
+        counts.stream().map(ExprAggregator::getVar).toList());
+  }
+
+  /** Returns the pattern that binds {@code outputs}, except the score, for each match. */
+  private static Op createMatches(TextQueryCall call, List<Node> outputs) {
+    Node literal = outputs.get(TextQueryCall.LITERAL_INDEX);
+    Node property = outputs.get(TextQueryCall.PROPERTY_INDEX);
+    ExprList conditions = new ExprList(createCall(WordFunction.MATCHES, call, literal, List.of()));
+    if (call.properties().size() == 1 && call.outputs().size() <= TextQueryCall.PROPERTY_INDEX) {
+      property = call.properties().getFirst();
+    } else if (!call.properties().isEmpty()) {
+      List<Expr> properties = call.properties().stream().<Expr>map(NodeValue::makeNode).toList();
+      conditions.add(new E_OneOf(new ExprVar(property), new ExprList(properties)));
+    }
+    if (!call.language().isEmpty()) {
+      Expr language = new E_Lang(new ExprVar(literal));
+      conditions.add(
+          call.language().equals("none")
+              ? new E_Equals(language, NodeValue.makeString(""))
+              : new E_LangMatches(language, NodeValue.makeString(call.language())));
+    }
+
+    Op pattern = createTriplePattern(outputs.getFirst(), property, literal);
+    Op matches = OpFilter.filterBy(conditions, pattern);
+    return call.outputs().size() > TextQueryCall.GRAPH_INDEX
+        ? OpLeftJoin.createLeftJoin(
+            matches, new OpGraph(outputs.get(TextQueryCall.GRAPH_INDEX), pattern), new ExprList())
+        : matches;
+  }
+
+  private static Expr createCall(
+      WordFunction function, TextQueryCall call, Node literal, List<Expr> furtherArguments) {
+    return function.createCall(
+        new ExprVar(literal), NodeValue.makeString(call.search()), Dialect.JENA, furtherArguments);
+  }
+
+  private static Op createTriplePattern(Node subject, Node predicate, Node object) {
+    return new OpBGP(BasicPattern.wrap(List.of(Triple.create(subject, predicate, object))));
+  }
+
+  private List<Node> padOutputs(List<Node> outputs) {
+    List<Node> padded = new ArrayList<>(outputs);
+    while (padded.size() <= TextQueryCall.PROPERTY_INDEX) {
+      padded.add(createVariable());
+    }
+    return padded;
+  }
+
+  /** The name cannot occur in a query, and {@code SELECT *} omits it. */
+  private Var createVariable() {
+    return Var.alloc(ARQConstants.allocVarMarker + "text" + variableCount++);
+  }
+
+  /** Refuses a malformed constant search in the function form, even if no row reaches the call. */
+  private static final class CallChecker extends ExprTransformCopy {
+    @Override
+    public Expr transform(ExprFunctionN function, ExprList arguments) {
+      if (function instanceof E_Function call
+          && WordFunction.VIRTUOSO_IRIS.contains(call.getFunctionIRI())
+          && arguments.size() == 2
+          && arguments.get(1).isConstant()) {
+        checkContainsSearch(arguments.get(1).getConstant().asNode());
+      }
+      return Calls.replaceArguments(function, arguments.getList());
+    }
+  }
+}

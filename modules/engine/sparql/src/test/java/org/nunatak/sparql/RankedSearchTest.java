@@ -1,0 +1,179 @@
+package org.nunatak.sparql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.nunatak.query.distributed.DistributionMode;
+import org.nunatak.runtime.StoreException;
+
+/** {@code text:query} and {@code bif:contains}, on five nodes of which none has all terms. */
+class RankedSearchTest {
+  private static final String PREFIXES =
+      "PREFIX text: <http://jena.apache.org/text#> PREFIX bif: <bif:> ";
+
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void loadLabels(@TempDir Path directory) {
+    cluster = new TestCluster(directory, 5, DifferentialTest.createSettings(128 << 10), _ -> false);
+    String labels =
+        IntStream.range(0, 12_000)
+            .mapToObj(index -> ":s%d :label 'Protein p%<d' .\n".formatted(index))
+            .collect(Collectors.joining());
+    cluster.runUpdate(
+        """
+        INSERT DATA { %s
+          :a :label 'Kinase' ; :group 1 .
+          :b :label 'tyrosine kinase'@en ; :group 2 .
+          :c :label 'Kinase of the IL-6 receptor, not of tyrosine' .
+          :d :label 'IL-60 kinases' , :kinase , 'kinase'^^:type .
+          :e :label 'Sjögren Straße'@de , 'BRCA1/BRCA2' .
+          :f :title 'A kinase' , '蛋白激酶' , 'Me\\u0301nie\\u0300re' .
+          :h :label 'orphan receptor' .
+          GRAPH :one { :g :label 'receptor' } GRAPH :two { :h :label 'orphan receptor' } }
+        """
+            .formatted(labels));
+    cluster.getCluster().waitUntilSettled();
+  }
+
+  @AfterAll
+  static void closeCluster() {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          ?s text:query 'kinase' | a b c f
+          ?s text:query (:label 'KINASE') | a b c
+          ?s text:query (:label :title 'kinase' 3) | a b f
+          ?s text:query (:label 'kinase' 2) ; :group 2 | b
+          ?s text:query (:title 'kinase' 1) | f
+          ?s text:query (:label 'kinas*') | a b c d
+          ?s text:query 'IL-6' | c
+          ?s text:query 'brca1' | e
+          ?s text:query 'sjogren AND STRASSE' | e
+          ?s text:query 'ménière' | f
+          ?s text:query '激酶' | f
+          ?s text:query '"tyrosine kinase"' | b
+          ?s text:query '+tyrosine +kinase' | b c
+          ?s text:query 'kinase -tyrosine' | a f
+          ?s text:query '(orphan OR kinase) AND receptor' | c h
+          ?s text:query (:label 'protein orphan' 1) | h
+          ?s text:query ('kinase' 'lang:en') | b
+          ?s text:query 'kinase'@en | b
+          (?s ?score ?l ?g) text:query 'receptor' FILTER(?g = :two) | h
+          (?s ?score ?l ?g ?p) text:query (:label 'receptor orphan' 1) FILTER(?p = :label) | h
+          GRAPH :two { ?s text:query ('receptor' 1) } | h
+          GRAPH ?g { (?s ?score) text:query 'receptor orphan' } | g h
+          ?s :group ?n FILTER NOT EXISTS { ?s text:query 'tyrosine' } | a
+          ?s :group 1 . :b text:query ('tyrosine' 5) | a
+          ?s :label ?l . ?l bif:contains 'tyrosine kinase' | b c
+          ?s :label ?l . ?l bif:contains "'tyrosine kin*' or orphan" | b h
+          ?s :label ?l . ?l bif:contains 'kinase and not tyrosine' | a
+          GRAPH ?g { ?s ?p ?l } ?l bif:contains 'receptor' | g h
+          ?s :label ?l FILTER(bif:contains(?l, '"IL-6"')) | c
+          ?s ?p ?l FILTER(REGEX(STR(?l), '\\u0301.*nie')) | f
+          """)
+  void findsExpectedSubjects(String pattern, String expectedNames) {
+    String query = "SELECT * { %s } ORDER BY ?s".formatted(pattern);
+    assertThat(selectSubjects(query, OptionalLong.empty())).isEqualTo(expectedNames);
+
+    List<String> expectedRows = cluster.selectLines(PREFIXES + query);
+    cluster.getCoordinators().forEach(stages -> stages.setMode(DistributionMode.ALWAYS));
+    try {
+      assertThat(cluster.selectLines(PREFIXES + query)).isEqualTo(expectedRows);
+    } finally {
+      cluster.getCoordinators().forEach(stages -> stages.setMode(DistributionMode.AUTO));
+    }
+  }
+
+  @Test
+  void ranksRareWordsAndShortTextsFirst() {
+    String query =
+        "SELECT * { (?s ?score) text:query (:label 'kinase orphan') } ORDER BY DESC(?score)";
+    assertThat(selectSubjects(query, OptionalLong.empty())).isEqualTo("h a b c");
+  }
+
+  @Test
+  void usesTextIndex() {
+    assertThat(cluster.explainQuery(PREFIXES + "SELECT * { ?s text:query (:label 'sjogren' 5) }"))
+        .contains("[key range]");
+  }
+
+  @Test
+  void findsExactlyTheMatchesOfItsSnapshot() {
+    String query = "SELECT * { ?s text:query (:label 'fresh' 1) }";
+    long first = cluster.runUpdate("INSERT DATA { :x :label 'a fresh label' }");
+    long second = cluster.runUpdate("INSERT DATA { :y :label 'fresh' }");
+    assertThat(selectSubjects(query, OptionalLong.empty())).isEqualTo("y");
+
+    cluster.runUpdate(
+        PREFIXES
+            + "INSERT DATA { :z :label 'fresh, uncommitted' } ; DELETE { ?s :label ?l }"
+            + " WHERE { (?s ?score ?l) text:query (:label 'fresh' 2) }");
+    assertThat(selectSubjects(query, OptionalLong.empty())).isEqualTo("x");
+    assertThat(selectSubjects(query, OptionalLong.of(first))).isEqualTo("x");
+    assertThat(selectSubjects(query, OptionalLong.of(second))).isEqualTo("y");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          ?s text:query 'a AND' | 'a AND' at character 6
+          ?s text:query '(a' | expected ')'
+          ?s text:query 'a)' | has no '('
+          ?s text:query '"a' | closing quote
+          ?s text:query '' | expected a word
+          ?s text:query '-a' | not excluded
+          ?s text:query '*ase' | only at the end
+          ?s text:query 'a~2' | '~' is not supported
+          ?s text:query (:label) | no search string
+          ?s text:query (:label ?words) | ?words
+          ?s text:query ('a' 'highlight:') | highlight:
+          (?s 1) text:query 'a' | subject of text:query
+          ?s ?p ?o . ?o bif:contains 'a near b' | NEAR
+          ?s :absent ?o FILTER(bif:contains(?o, 'a or')) | 'a or'
+          """)
+  void refusesMalformedSearch(String pattern, String expectedMessage) {
+    assertRefusal(pattern, StoreException.Code.INVALID_INPUT, expectedMessage);
+  }
+
+  @Test
+  void refusesOversizedSearch() {
+    for (String search : List.of("a".repeat(3000), "a ".repeat(65), "(".repeat(40))) {
+      assertRefusal(
+          "?s text:query '%s'".formatted(search), StoreException.Code.LIMIT_EXCEEDED, "limit");
+    }
+  }
+
+  private static void assertRefusal(String pattern, StoreException.Code code, String message) {
+    assertThatThrownBy(() -> cluster.selectLines(PREFIXES + "SELECT * { " + pattern + " }"))
+        .isInstanceOfSatisfying(
+            StoreException.class, failure -> assertThat(failure.getCode()).isEqualTo(code))
+        .hasMessageContaining(message);
+  }
+
+  private static String selectSubjects(String query, OptionalLong snapshot) {
+    return cluster.selectRows(PREFIXES + query, TestCluster.createOptions(snapshot, null)).stream()
+        .map(row -> row.get("s").getLocalName())
+        .collect(Collectors.joining(" "));
+  }
+}
