@@ -26,9 +26,13 @@ final class BufferedOutput {
   }
 
   void writeBytes(byte[] bytes, int length) {
+    writeBytes(bytes, 0, length);
+  }
+
+  void writeBytes(byte[] bytes, int start, int length) {
     for (int offset = 0; offset < length; ) {
       int copyLength = Math.min(length - offset, buffer.remaining());
-      buffer.put(bytes, offset, copyLength);
+      buffer.put(bytes, start + offset, copyLength);
       offset += copyLength;
       flushIfFull();
     }

@@ -61,6 +61,15 @@ final class MemoryRun implements TermRun {
     return ends[count] + (long) count * INDEX_BYTES_PER_TERM;
   }
 
+  /** Returns the array that has all terms so far, each from its {@link #getStart}. */
+  byte[] getData() {
+    return data;
+  }
+
+  int getStart(int offset) {
+    return ends[offset];
+  }
+
   boolean isFull() {
     int count = getTermCount();
     return count == MAX_TERM_COUNT || ends[count] >= MAX_BYTE_COUNT;

@@ -93,9 +93,10 @@ final class SegmentWriter {
     for (TermRun run : runs) {
       for (; offset < run.getTermCount(); offset += stride) {
         buffers.term.length = 0;
-        run.readTerm((int) offset, buffers.term, buffers);
-        samples.add(
-            Arrays.copyOf(buffers.term.bytes, Math.min(buffers.term.length, MAX_SAMPLE_LENGTH)));
+        if (run.tryReadTerm((int) offset, MAX_COMPRESSED_TERM_BYTES, buffers.term, buffers)) {
+          samples.add(
+              Arrays.copyOf(buffers.term.bytes, Math.min(buffers.term.length, MAX_SAMPLE_LENGTH)));
+        }
       }
       offset -= run.getTermCount();
     }
@@ -121,37 +122,53 @@ final class SegmentWriter {
         buffers.term.length = 0;
         buffers.codes.length = 0;
         run.prefetchScan(0, offset);
-        run.readTerm(offset, buffers.term, buffers);
-        boolean isLiteral = SymbolTables.isLiteral(buffers.term.bytes[0]);
-        writeTerm(
-            run.getFirstIndex() + offset,
-            isLiteral,
-            buffers.codes.length > 0 && (isLiteral ? reusesLiterals : reusesResources));
+        long index = run.getFirstIndex() + offset;
+        if (run instanceof MemoryRun heapRun) {
+          // Without a copy, since one term may take a fifth of the heap.
+          writeTerm(
+              index,
+              heapRun.getData(),
+              heapRun.getStart(offset),
+              heapRun.getStart(offset + 1),
+              /* isEncoded= */ false);
+        } else {
+          run.readTerm(offset, buffers.term, buffers);
+          boolean isLiteral = SymbolTables.isLiteral(buffers.term.bytes[0]);
+          writeTerm(
+              index,
+              buffers.term.bytes,
+              0,
+              buffers.term.length,
+              buffers.codes.length > 0 && (isLiteral ? reusesLiterals : reusesResources));
+        }
       }
     }
     finishRun(shard, firstIndex);
   }
 
-  /** Writes the term in {@link #buffers}, whose codes are current if {@code isEncoded}. */
-  private void writeTerm(long index, boolean isLiteral, boolean isEncoded) {
-    ByteSink term = buffers.term;
+  /** Writes {@code bytes[start, end)}, whose codes are in {@link #buffers} if {@code isEncoded}. */
+  private void writeTerm(long index, byte[] bytes, int start, int end, boolean isEncoded) {
+    boolean isLiteral = SymbolTables.isLiteral(bytes[start]);
     ByteSink codes = buffers.codes;
-    long hash = TermBytes.computeHash(term.bytes, 0, term.length);
+    long hash = TermBytes.computeHash(bytes, start, end);
     hashes.add((int) hash);
     runHashSum += ShardDigest.hashEntry(index, hash);
     if (hashes.size() % PrefixHashSums.STEP_TERM_COUNT == 0) {
       prefixHashSums.add(runHashSum);
     }
     SymbolTable.Encoder encoder = isLiteral ? literalEncoder : resourceEncoder;
-    if (term.length > MAX_COMPRESSED_TERM_BYTES && !isEncoded) {
+    if (end - start > MAX_COMPRESSED_TERM_BYTES && !isEncoded) {
       encoder = null;
     }
     if (encoder != null && !isEncoded) {
       codes.length = 0;
-      encoder.encode(term.bytes, 0, term.length, codes);
+      encoder.encode(bytes, start, end, codes);
     }
-    boolean isRaw = encoder == null || codes.length >= term.length;
-    blocks.addTerm(isRaw ? term : codes, isRaw, isLiteral);
+    if (encoder == null || codes.length >= end - start) {
+      blocks.addTerm(bytes, start, end - start, /* isRaw= */ true, isLiteral);
+    } else {
+      blocks.addTerm(codes.bytes, 0, codes.length, /* isRaw= */ false, isLiteral);
+    }
     if (blocks.getTermCount() == TermBlock.TERM_COUNT) {
       writeBlock();
     }

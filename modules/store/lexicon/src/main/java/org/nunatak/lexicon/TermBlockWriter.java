@@ -28,18 +28,18 @@ final class TermBlockWriter {
     return termCount;
   }
 
-  void addTerm(ByteSink stored, boolean isRaw, boolean isLiteral) {
-    lengths[termCount] = (byte) Math.min(stored.length, REFERENCE_LENGTH);
+  void addTerm(byte[] bytes, int start, int length, boolean isRaw, boolean isLiteral) {
+    lengths[termCount] = (byte) Math.min(length, REFERENCE_LENGTH);
     flags |= ((isRaw ? 1 : 0) | (isLiteral ? 1 << TERM_COUNT : 0)) << termCount;
     termCount++;
-    if (stored.length < REFERENCE_LENGTH) {
-      block.put(stored.bytes, 0, stored.length);
+    if (length < REFERENCE_LENGTH) {
+      block.put(bytes, start, length);
     } else {
       // The low bits of the term's offset stand in for its distance until the block's end is known.
       referenceOffsets.add(block.position());
-      block.putInt((int) output.getOffset()).putInt(stored.length);
-      block.putInt(Checksums.computeChecksum(stored.bytes, 0, stored.length));
-      output.writeBytes(stored.bytes, stored.length);
+      block.putInt((int) output.getOffset()).putInt(length);
+      block.putInt(Checksums.computeChecksum(bytes, start, length));
+      output.writeBytes(bytes, start, length);
     }
   }
 

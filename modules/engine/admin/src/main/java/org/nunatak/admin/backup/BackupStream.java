@@ -1,16 +1,23 @@
 package org.nunatak.admin.backup;
 
+import com.google.common.io.ByteStreams;
+import com.google.common.io.CountingInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
 import java.util.zip.Deflater;
 import java.util.zip.DeflaterOutputStream;
+import java.util.zip.Inflater;
 import java.util.zip.InflaterInputStream;
 import java.util.zip.ZipException;
+import org.apache.commons.io.input.TeeInputStream;
 import org.nunatak.runtime.Checksums;
 import org.nunatak.runtime.Codec;
 import org.nunatak.runtime.Codecs;
@@ -28,18 +35,10 @@ final class BackupStream {
   private static final int FRAME_HEADER_BYTES = 2 * Integer.BYTES;
   static final int FRAME_BYTE_LIMIT = 256 << 20;
 
-  /** A frame and its stored form. */
-  record EncodedFrame(BackupFrame frame, byte[] header, byte[] payload) {
-    void writeBytes(OutputStream output) throws IOException {
-      output.write(header);
-      output.write(payload);
-    }
-  }
-
   /** Receives the frames of a stream in order. */
   @FunctionalInterface
   interface FrameConsumer {
-    void acceptFrame(EncodedFrame encoded) throws IOException;
+    void acceptFrame(BackupFrame frame) throws IOException;
   }
 
   private BackupStream() {}
@@ -55,12 +54,27 @@ final class BackupStream {
   static <T extends BackupFrame> T readFrames(
       InputStream input, String name, int byteLimit, Class<T> endType, FrameConsumer consumer)
       throws IOException {
+    return readFrames(input, name, byteLimit, endType, OutputStream.nullOutputStream(), consumer);
+  }
+
+  /**
+   * Also writes the stored form of each frame to {@code storedFrames}, before it passes the frame
+   * on.
+   */
+  static <T extends BackupFrame> T readFrames(
+      InputStream input,
+      String name,
+      int byteLimit,
+      Class<T> endType,
+      OutputStream storedFrames,
+      FrameConsumer consumer)
+      throws IOException {
     FORMAT.checkHeader(input.readNBytes(FileFormat.HEADER_BYTES), name);
     while (true) {
-      EncodedFrame encoded = readFrame(input, name, byteLimit);
-      consumer.acceptFrame(encoded);
-      if (endType.isInstance(encoded.frame())) {
-        return endType.cast(encoded.frame());
+      BackupFrame frame = readFrame(new TeeInputStream(input, storedFrames), name, byteLimit);
+      consumer.acceptFrame(frame);
+      if (endType.isInstance(frame)) {
+        return endType.cast(frame);
       }
     }
   }
@@ -68,11 +82,10 @@ final class BackupStream {
   static BackupFrame decodeFrame(ByteBuffer encoded, int byteLimit) {
     try {
       return readFrame(
-              new ByteArrayInputStream(
-                  encoded.array(), encoded.arrayOffset() + encoded.position(), encoded.remaining()),
-              "the backup",
-              byteLimit)
-          .frame();
+          new ByteArrayInputStream(
+              encoded.array(), encoded.arrayOffset() + encoded.position(), encoded.remaining()),
+          "the backup",
+          byteLimit);
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
@@ -100,7 +113,7 @@ final class BackupStream {
   }
 
   /** Reads the next frame, or throws {@link CorruptDataException} if it is damaged or absent. */
-  private static EncodedFrame readFrame(InputStream input, String name, int byteLimit)
+  private static BackupFrame readFrame(InputStream input, String name, int byteLimit)
       throws IOException {
     ByteBuffer header = ByteBuffer.wrap(readBytes(input, FRAME_HEADER_BYTES, name));
     int length = header.getInt(0);
@@ -108,17 +121,36 @@ final class BackupStream {
       throw new CorruptDataException("%s has a frame of %d bytes".formatted(name, length));
     }
     checkFrameSize(length, byteLimit, name);
-    byte[] payload = readBytes(input, length, name);
-    if (header.getInt(Integer.BYTES) != Checksums.computeChecksum(payload, 0, length)) {
+    return CODEC.decode(
+        inflatePayload(input, length, header.getInt(Integer.BYTES), name, byteLimit));
+  }
+
+  /** Inflates while it reads, because the heap fits only two copies of the longest frame. */
+  private static byte[] inflatePayload(
+      InputStream input, int length, int expectedChecksum, String name, int byteLimit)
+      throws IOException {
+    CountingInputStream counted = new CountingInputStream(ByteStreams.limit(input, length));
+    CheckedInputStream payload = new CheckedInputStream(counted, new CRC32C());
+    byte[] encoding = {};
+    IOException inflationFailure = null;
+    try (Inflater inflater = new Inflater()) {
+      encoding = new InflaterInputStream(payload, inflater, 1 << 16).readNBytes(byteLimit + 1);
+    } catch (ZipException | EOFException failure) {
+      inflationFailure = failure;
+    }
+    ByteStreams.exhaust(payload);
+    if (counted.getCount() < length) {
+      throw new CorruptDataException(name + " is truncated");
+    }
+    if ((int) payload.getChecksum().getValue() != expectedChecksum) {
       throw new CorruptDataException("a frame of %s fails its checksum".formatted(name));
     }
-    try (InputStream inflated = new InflaterInputStream(new ByteArrayInputStream(payload))) {
-      byte[] encoding = inflated.readNBytes(byteLimit + 1);
-      checkFrameSize(encoding.length, byteLimit, name);
-      return new EncodedFrame(CODEC.decode(encoding), header.array(), payload);
-    } catch (ZipException failure) {
-      throw new CorruptDataException("a frame of %s is not zlib data".formatted(name), failure);
+    if (inflationFailure != null) {
+      throw new CorruptDataException(
+          "a frame of %s is not zlib data".formatted(name), inflationFailure);
     }
+    checkFrameSize(encoding.length, byteLimit, name);
+    return encoding;
   }
 
   static void checkFrameSize(int byteCount, int byteLimit, String name) {

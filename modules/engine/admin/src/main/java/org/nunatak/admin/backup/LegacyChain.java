@@ -1,6 +1,7 @@
 package org.nunatak.admin.backup;
 
 import java.io.BufferedInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -72,7 +73,8 @@ final class LegacyChain {
       LegacyManifest manifest = readManifest(number);
       String name = getDataPath(number).toString();
       LegacyManifest streamManifest =
-          readDataFile(number, encoded -> verifier.verifyFrame(encoded.frame(), name));
+          readDataFile(
+              number, OutputStream.nullOutputStream(), frame -> verifier.verifyFrame(frame, name));
       if (!Arrays.equals(MANIFEST_CODEC.encode(streamManifest), MANIFEST_CODEC.encode(manifest))) {
         throw new CorruptDataException(
             "%s does not belong to %d%s".formatted(name, number, MANIFEST_SUFFIX));
@@ -90,7 +92,8 @@ final class LegacyChain {
     LegacyRollbackCheck rollbackCheck = new LegacyRollbackCheck();
     for (int number = 1; number <= lastNumber; number++) {
       try {
-        readDataFile(number, encoded -> rollbackCheck.checkFrame(encoded.frame()));
+        readDataFile(
+            number, OutputStream.nullOutputStream(), frame -> rollbackCheck.checkFrame(frame));
       } catch (LegacyRollbackCheck.RollbackException failure) {
         throw new StoreException(
             StoreException.Code.INVALID_INPUT,
@@ -129,28 +132,32 @@ final class LegacyChain {
     Set<String> missingHashes = new HashSet<>(manifest.segmentHashes());
     LegacyVerifier verifier = new LegacyVerifier();
     String name = "backup " + number;
+    ByteArrayOutputStream storedFrame = new ByteArrayOutputStream();
     for (int earlier = 1; earlier <= number; earlier++) {
       readDataFile(
           earlier,
-          encoded -> {
+          storedFrame,
+          frame -> {
             boolean isNeeded =
-                switch (encoded.frame()) {
+                switch (frame) {
                   case BackupFrame.Terms _ -> true;
-                  case BackupFrame.Statements frame ->
-                      missingHashes.remove(LegacyManifest.hashSegment(frame.segment()));
+                  case BackupFrame.Statements statements ->
+                      missingHashes.remove(LegacyManifest.hashSegment(statements.segment()));
                   default -> false;
                 };
             if (isNeeded) {
-              verifier.verifyFrame(encoded.frame(), name);
-              encoded.writeBytes(output);
+              verifier.verifyFrame(frame, name);
+              storedFrame.writeTo(output);
             }
+            storedFrame.reset();
           });
     }
     verifier.verifyFrame(new BackupFrame.End(manifest), name);
     return verifier.getTermDigests();
   }
 
-  private LegacyManifest readDataFile(int number, BackupStream.FrameConsumer consumer)
+  private LegacyManifest readDataFile(
+      int number, OutputStream storedFrames, BackupStream.FrameConsumer consumer)
       throws IOException {
     try (InputStream input = new BufferedInputStream(Files.newInputStream(getDataPath(number)))) {
       return BackupStream.readFrames(
@@ -158,6 +165,7 @@ final class LegacyChain {
               getDataPath(number).toString(),
               BackupStream.FRAME_BYTE_LIMIT,
               BackupFrame.End.class,
+              storedFrames,
               consumer)
           .manifest();
     }

@@ -30,12 +30,12 @@ final class RestoreStream {
         STREAM_NAME,
         getFrameByteLimit(nodeCount),
         BackupFrame.EndRestore.class,
-        encoded -> {
-          if (encoded.frame() instanceof BackupFrame.End) {
+        frame -> {
+          if (frame instanceof BackupFrame.End) {
             throw new CorruptDataException(
                 "the restore command and the node must be of the same release");
           }
-          consumer.accept(encoded.frame());
+          consumer.accept(frame);
         });
   }
 }

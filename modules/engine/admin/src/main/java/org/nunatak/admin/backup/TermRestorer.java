@@ -14,6 +14,8 @@ import org.nunatak.gateway.Gateway;
 import org.nunatak.load.write.ReplicaDiskSpace;
 import org.nunatak.protocol.TermShards;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.runtime.memory.MemoryAccount;
+import org.nunatak.runtime.memory.NodeMemory;
 import org.nunatak.runtime.memory.SizeLimit;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermIds;
@@ -87,6 +89,9 @@ final class TermRestorer {
                 () -> mintBatch(shard, firstIndex, batch), Thread::startVirtualThread);
       }
     }
+    MemoryAccount memory = gateway.getMemory().openRequest(NodeMemory.INTERNAL_USER);
+    memory.forceReserveBytes(byteCount);
+    result.whenComplete((_, _) -> memory.close());
     lastMintByShard.set(shard, result);
     pendingMints.add(new PendingMint(result, byteCount));
     pendingByteCount += byteCount;
