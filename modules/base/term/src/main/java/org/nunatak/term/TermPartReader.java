@@ -47,11 +47,16 @@ public final class TermPartReader {
       pieces.add(readPrefix(ids, start + count, start + minCount));
     }
     long byteCount = pieces.stream().mapToLong(TermBatch::getByteCount).sum();
-    resizeReservation(reservedBytes + byteCount);
-    TermBatchBuilder part = new TermBatchBuilder(minCount, Math.toIntExact(byteCount));
-    pieces.forEach(part::addTerms);
+    TermBatch part =
+        reservation.copyBytes(
+            byteCount,
+            () -> {
+              TermBatchBuilder builder = new TermBatchBuilder(minCount, Math.toIntExact(byteCount));
+              pieces.forEach(builder::addTerms);
+              return builder.buildView();
+            });
     resizeReservation(byteCount);
-    return part.buildView();
+    return part;
   }
 
   /** Reads at least one term, and adds its bytes to the reservation. */

@@ -54,6 +54,28 @@ class TermPartReaderTest {
   }
 
   @Test
+  void readsARowWithATermOfNearlyAFifthOfTheHeap() {
+    int heapBytes = 64 << 20;
+    TermBatchBuilder builder = new TermBatchBuilder();
+    builder.appendByte(TermBytes.STRING).appendDigits(1, 100).finishTerm();
+    builder.appendByte(TermBytes.STRING).appendDigits(2, heapBytes / 5 - 1000).finishTerm();
+    builder.appendByte(TermBytes.STRING).appendDigits(3, 2000).finishTerm();
+    TermBatch expected = builder.buildView();
+    MemoryDictionary dictionary = new MemoryDictionary();
+    long[] ids = dictionary.internTerms(expected);
+    NodeMemory memory = new NodeMemory(heapBytes);
+
+    try (HeapReservation reservation = new HeapReservation(startRequest(memory))) {
+      TermPartReader reader = new TermPartReader(dictionary, reservation);
+
+      assertThat(reader.readPart(ids, 0, 2, 2).isEqual(1, expected, 1)).isTrue();
+      assertThatThrownBy(() -> reader.readPart(ids, 0, 3, 3))
+          .hasMessageContaining("exceeds its memory limit");
+    }
+    assertThat(memory.getRequestBytes()).isZero();
+  }
+
+  @Test
   void readsOneTermOfUpToTheThreadLimit() {
     int heapBytes = 64 << 20;
     TermBatchBuilder builder = new TermBatchBuilder();

@@ -1,5 +1,6 @@
 package org.nunatak.runtime.memory;
 
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.Deadline;
 
@@ -44,6 +45,27 @@ public final class HeapReservation implements AutoCloseable {
       growGrant(getRequiredGrant(usedBytes + byteCount) - grantedBytes);
     }
     usedBytes += byteCount;
+  }
+
+  /**
+   * Runs {@code copier}, which copies {@code byteCount} reserved bytes and drops the originals.
+   * Both together may exceed the limit of a step, but not that of a request.
+   */
+  public <T> T copyBytes(long byteCount, Supplier<T> copier) {
+    if (byteCount <= getRemainingBytes() || byteCount > deadline.getMemory().getLimitBytes() / 2) {
+      reserveBytes(byteCount);
+      try {
+        return copier.get();
+      } finally {
+        releaseBytes(byteCount);
+      }
+    }
+    RequestAccount request = deadline.getMemory();
+    try (RequestAccount copy = request.getNode().openRequest(request.getUser())) {
+      copy.setDeadline(deadline);
+      copy.reserveBytes(byteCount);
+      return copier.get();
+    }
   }
 
   public void releaseBytes(long byteCount) {
