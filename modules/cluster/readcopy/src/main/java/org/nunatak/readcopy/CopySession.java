@@ -67,6 +67,7 @@ final class CopySession implements AutoCloseable {
   private final CopyContext context;
   private final ColumnTermFetcher columnTermFetcher;
   private final MemoryAccount termIdMemory;
+  private final MemoryAccount versionMemory;
   private final VersionFetcher versionFetcher;
   private final TermFileFetcher termFileFetcher;
   private final LoadPrefetcher loadPrefetcher;
@@ -109,6 +110,8 @@ final class CopySession implements AutoCloseable {
 
     termIdMemory =
         environment.getMemory().getSystemAccount().openChild("IDs of terms to copy", shareBytes);
+    versionMemory =
+        environment.getMemory().getSystemAccount().openChild("memtables and queued log of copies");
     columnTermFetcher =
         new ColumnTermFetcher(
             context, sources, statements, columnTerms, budget, fillAccount, termIdMemory);
@@ -199,6 +202,7 @@ final class CopySession implements AutoCloseable {
     changes.close();
     columnTerms.close();
     termIdMemory.close();
+    versionMemory.close();
   }
 
   /** Runs on the replica's apply loop, which must never wait for the copies. */
@@ -269,6 +273,7 @@ final class CopySession implements AutoCloseable {
     }
     statements.tick(columnTermFetcher.getScannedTimestamp());
 
+    versionMemory.forceSetBytes(statements.getStore().getMemtableBytes() + queuedBytes.get());
     ClusterState state = context.getState();
     // The replica offers a record before it applies it, so the state is no newer than this.
     loadPrefetcher.removeEndedLoads(state, offeredPosition);

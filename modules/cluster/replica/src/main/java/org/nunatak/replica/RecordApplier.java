@@ -19,6 +19,8 @@ import org.nunatak.protocol.SpanSet;
 import org.nunatak.protocol.TermShards;
 import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.DamagedReplicaException;
+import org.nunatak.runtime.memory.MemoryAccount;
+import org.nunatak.runtime.memory.NodeMemory;
 import org.nunatak.runtime.memory.SizeLimit;
 import org.nunatak.storage.StatementStore;
 import org.nunatak.storage.file.StoreDamage;
@@ -58,7 +60,7 @@ final class RecordApplier {
   /** The term batches since {@link #startTermRecording}; null if one is missing. */
   private @Nullable List<TermBatch> recordedTerms;
 
-  private long recordedByteCount;
+  private final MemoryAccount recordingMemory;
 
   /** Creates an applier. {@code isReplicated} tells whether peers may have this node's data. */
   RecordApplier(
@@ -66,7 +68,9 @@ final class RecordApplier {
       boolean isReplicated,
       StatementStore store,
       Lexicon lexicon,
-      SavedCheckpoint saved) {
+      SavedCheckpoint saved,
+      NodeMemory memory) {
+    recordingMemory = memory.getSystemAccount().openChild("terms recorded during a copy");
     this.isReplicated = isReplicated;
     this.nodeId = nodeId;
     this.store = store;
@@ -202,14 +206,19 @@ final class RecordApplier {
 
   /** Starts to remember the term batches that a copy taken from now on may lack. */
   void startTermRecording() {
+    discardRecording();
     recordedTerms = new ArrayList<>();
-    recordedByteCount = 0;
+  }
+
+  private void discardRecording() {
+    recordedTerms = null;
+    recordingMemory.shrinkTo(0);
   }
 
   /** Returns the recorded term batches, or null if the recording is incomplete. */
   @Nullable List<TermBatch> stopTermRecording() {
     List<TermBatch> batches = recordedTerms;
-    recordedTerms = null;
+    discardRecording();
     return batches;
   }
 
@@ -237,7 +246,7 @@ final class RecordApplier {
   private void applyReset(LogFetch.Reset reset) {
     publish(ClusterState.of(reset.metadata()), state.coverage());
     SpanSet assigned = getAssignedSpans();
-    recordedTerms = null;
+    discardRecording();
     openGaps(assigned.intersect(state.coverage().stored()), state.position(), reset.position());
     changeStoredSpans(assigned, reset.position());
     updateWatermark();
@@ -305,9 +314,9 @@ final class RecordApplier {
   private void internTerms(LogRecord.Intern batch, SearchStarts starts) {
     if (recordedTerms != null) {
       recordedTerms.add(batch.terms());
-      recordedByteCount += batch.terms().getByteCount();
-      if (recordedByteCount > RECORDED_BYTE_LIMIT) {
-        recordedTerms = null;
+      recordingMemory.forceReserveBytes(batch.terms().getByteCount());
+      if (recordingMemory.getUsedBytes() > RECORDED_BYTE_LIMIT) {
+        discardRecording();
       }
     }
     while (true) {
@@ -359,7 +368,7 @@ final class RecordApplier {
     if (!missingSpans.isEmpty()) {
       checkReplaceable(
           missingSpans, "terms that a load has staged in the write-ahead log", position);
-      recordedTerms = null;
+      discardRecording();
       openGaps(missing.intersect(state.coverage().served()), position - 1, position);
     }
   }
@@ -430,7 +439,7 @@ final class RecordApplier {
     if (addedSpans.isEmpty() && removedSpans.isEmpty()) {
       return;
     }
-    recordedTerms = null;
+    discardRecording();
     publish(
         state.cluster(), state.coverage().withStored(newStored).addGaps(addedSpans, 0, position));
     dropStatements(removedSpans);

@@ -112,7 +112,9 @@ final class ReplicaRecovery {
     RecreatedDirectory lexiconDirectory = new RecreatedDirectory(disk, ReplicaDirectory.LEXICON);
     Lexicon lexicon = LexiconStore.open(environment, lexiconDirectory, lexiconBytes);
     closeActions.add(lexicon::close);
-    RecordApplier applier = new RecordApplier(nodeId, isReplicated, store, lexicon, checkpoint);
+    RecordApplier applier =
+        new RecordApplier(
+            nodeId, isReplicated, store, lexicon, checkpoint, environment.getMemory());
     if (verifiesAllFiles) {
       store.verifyAllFiles();
       lexicon.verifyAllFiles();

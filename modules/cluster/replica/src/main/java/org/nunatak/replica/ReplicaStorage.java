@@ -79,6 +79,7 @@ public final class ReplicaStorage implements AutoCloseable {
 
   @Override
   public void close() {
+    applier.stopTermRecording();
     wal.close();
     lexicon.close();
     store.close();

@@ -296,6 +296,11 @@ public final class LsmStore implements StatementStore {
   }
 
   @Override
+  public long getMemtableBytes() {
+    return countMemtableBytes(true);
+  }
+
+  @Override
   public boolean isFull() {
     // A merge of memtable runs briefly doubles their size.
     return 2 * countMemtableBytes(true) > memtableByteLimit;

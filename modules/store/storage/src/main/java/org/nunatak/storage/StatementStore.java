@@ -98,6 +98,9 @@ public interface StatementStore extends StoreMaintenance, VerifiableFiles, AutoC
   /** Returns whether a checkpoint would release a significant amount of memory or disk space. */
   boolean needsCheckpoint();
 
+  /** Returns the heap of the memtables, including those that are being flushed. */
+  long getMemtableBytes();
+
   /** Returns whether the caller must stop adding versions until a checkpoint completes. */
   boolean isFull();
 

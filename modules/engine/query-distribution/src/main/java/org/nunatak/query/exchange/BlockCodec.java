@@ -18,6 +18,7 @@ import org.nunatak.runtime.Codecs;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermIds;
+import org.nunatak.term.TermPartReader;
 
 /**
  * Packs up to {@link Batch#MAX_ROW_COUNT} rows into a block of words.
@@ -49,6 +50,10 @@ final class BlockCodec {
     this.constants = Suppliers.memoize(() -> new LongOpenHashSet(constants));
     this.format = format;
     this.terms = terms;
+  }
+
+  long getBufferBytes() {
+    return (long) Long.BYTES * words.length;
   }
 
   static int getWordCount(long header) {
@@ -218,13 +223,13 @@ final class BlockCodec {
     if (distinctIds.isEmpty()) {
       return NO_BYTES;
     }
-    TermBatch columnTerms =
-        terms.getTerms(distinctIds.elements(), distinctIds.size(), MAX_COLUMN_TERM_BYTES);
+    int byteLimit = distinctIds.size() == 1 ? MAX_COLUMN_TERM_BYTES : TermPartReader.PART_BYTES;
+    TermBatch columnTerms = terms.getTerms(distinctIds.elements(), distinctIds.size(), byteLimit);
     if (columnTerms.getCount() < distinctIds.size()) {
       throw new StoreException(
           StoreException.Code.LIMIT_EXCEEDED,
           "%d terms exceed the limit of %d bytes for a block between stages"
-              .formatted(distinctIds.size(), MAX_COLUMN_TERM_BYTES));
+              .formatted(distinctIds.size(), byteLimit));
     }
     return TERM_CODEC.encode(columnTerms);
   }

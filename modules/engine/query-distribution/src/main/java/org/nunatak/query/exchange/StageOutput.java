@@ -85,6 +85,8 @@ public final class StageOutput implements AutoCloseable {
     private final int[] batchCounts = new int[buffers.size()];
     private int[] destinations = Buffers.NO_INTS;
     private int[] positions = Buffers.NO_INTS;
+    private long columnBytes;
+    private long reservedBytes;
 
     Writer(Worker worker) {
       this.worker = worker;
@@ -142,10 +144,27 @@ public final class StageOutput implements AutoCloseable {
         }
         long[][] columns = pendingColumns[destination];
         for (int column = 0; batchCounts[destination] > 0 && column < columns.length; column++) {
+          long[] oldValues = columns[column];
           columns[column] =
               Buffers.ensureLength(
-                  columns[column], pendingCounts[destination] + batchCounts[destination]);
+                  oldValues, pendingCounts[destination] + batchCounts[destination]);
+          columnBytes +=
+              (long) Long.BYTES
+                  * (columns[column].length - (oldValues == null ? 0 : oldValues.length));
         }
+      }
+      reserveBuffers();
+    }
+
+    private void reserveBuffers() {
+      long byteCount = columnBytes + codec.getBufferBytes();
+      if (byteCount > reservedBytes) {
+        worker
+            .getExecution()
+            .getMemory()
+            .getResidentAccount()
+            .reserveBytes(byteCount - reservedBytes);
+        reservedBytes = byteCount;
       }
     }
 
@@ -173,6 +192,7 @@ public final class StageOutput implements AutoCloseable {
         writeRows(target, laterRows, rowCount - half);
         return;
       }
+      reserveBuffers();
       target.appendBlocks(block, BlockCodec.getWordCount(block[0]));
     }
   }
