@@ -89,7 +89,7 @@ record AdminRoutes(
         "GET",
         "/changes",
         Role.READ,
-        createHandler("changes", CHANGE_READ_BYTES, (exchange, _) -> sendChanges(exchange)),
+        createHandler("changes", CHANGE_READ_BYTES, this::sendChanges),
         "after",
         "snapshot",
         "graph",
@@ -113,7 +113,9 @@ record AdminRoutes(
 
   Routes.Handler createExportHandler(int emptyGraphStatus) {
     return createHandler(
-        "export", SCAN_BYTES, (exchange, _) -> exportStatements(exchange, emptyGraphStatus));
+        "export",
+        SCAN_BYTES,
+        (exchange, deadline) -> exportStatements(exchange, deadline, emptyGraphStatus));
   }
 
   /** Returns a handler that runs {@code operation} with its memory and a deadline. */
@@ -126,7 +128,8 @@ record AdminRoutes(
         // These operations are costly to repeat, and some take effect in several steps.
         registration.getDeadline().preventShedding();
         for (String parameterName : SNAPSHOT_PARAMETERS) {
-          timeResolver.resolveParameter(exchange.getParameters(), parameterName);
+          timeResolver.resolveParameter(
+              exchange.getParameters(), parameterName, registration.getDeadline());
         }
         operation.run(exchange, registration.getDeadline());
       }
@@ -159,17 +162,18 @@ record AdminRoutes(
         : new GraphSelection(exchange.getParameters().getFlag("default"), graphIris);
   }
 
-  private void exportStatements(HttpExchange exchange, int emptyGraphStatus) {
+  private void exportStatements(HttpExchange exchange, Deadline deadline, int emptyGraphStatus) {
     GraphSelection graphs = findGraphSelection(exchange);
     try (Snapshot snapshot = openSnapshot(exchange)) {
       OutputStream body = exchange.openResponseBody("application/n-quads");
       if (graphs == null) {
-        service.exportStatements(snapshot, exchange.getAccess().readable(), body);
+        service.exportStatements(snapshot, exchange.getAccess().readable(), deadline, body);
       } else {
         graphExporter.exportGraphs(
             snapshot,
             graphs,
             exchange.getAccess().readable(),
+            deadline,
             body,
             message -> new HttpException(emptyGraphStatus, message));
       }
@@ -186,7 +190,7 @@ record AdminRoutes(
     long targetSnapshot = exchange.getParameters().getRequiredLong("to");
     UndoReport report =
         undoService.revertToSnapshot(
-            findPosition(targetSnapshot),
+            findPosition(targetSnapshot, deadline),
             graphs,
             exchange.getPrincipal().name(),
             exchange.getAccess(),
@@ -210,7 +214,7 @@ record AdminRoutes(
     }
     UndoReport report =
         undoService.undoCommit(
-            findPosition(commitTimestamp),
+            findPosition(commitTimestamp, deadline),
             exchange.getPrincipal().name(),
             exchange.getAccess(),
             deadline);
@@ -229,7 +233,7 @@ record AdminRoutes(
     }
   }
 
-  private void sendChanges(HttpExchange exchange) {
+  private void sendChanges(HttpExchange exchange, Deadline deadline) {
     Parameters parameters = exchange.getParameters();
     long afterTimestamp = parameters.getRequiredLong("after");
     ChangeFilter filter =
@@ -239,7 +243,7 @@ record AdminRoutes(
             parameters.get("predicate"),
             parameters.get("user"),
             parameters.get("net") == null || parameters.getFlag("net"));
-    try (Snapshot after = service.openSnapshot(OptionalLong.of(findPosition(afterTimestamp)));
+    try (Snapshot after = openSnapshotAt(OptionalLong.of(afterTimestamp), deadline);
         Snapshot through = openSnapshot(exchange)) {
       if (through.getTimestamp() < after.getTimestamp()) {
         throw new HttpException(
@@ -252,6 +256,7 @@ record AdminRoutes(
           through,
           filter,
           exchange.getAccess().readable(),
+          deadline,
           exchange.openResponseBody(PatchParser.MEDIA_TYPE),
           exchange::tryReserveMemory);
     }
@@ -267,8 +272,7 @@ record AdminRoutes(
             null,
             true);
     try (Snapshot from =
-            service.openSnapshot(
-                OptionalLong.of(findPosition(parameters.getRequiredLong("from"))));
+            openSnapshotAt(OptionalLong.of(parameters.getRequiredLong("from")), deadline);
         Snapshot to = openSnapshot(exchange, "to")) {
       service.writeDifference(
           from,
@@ -292,8 +296,15 @@ record AdminRoutes(
             .strip();
   }
 
-  private long findPosition(long timestamp) {
-    return Futures.await(timelines.findPosition(timestamp, RunningRequests.TRANSFER_TIMEOUT));
+  private long findPosition(long timestamp, Deadline deadline) {
+    return Futures.await(timelines.findPosition(timestamp, deadline.getRemaining()), deadline);
+  }
+
+  private Snapshot openSnapshotAt(OptionalLong timestamp, Deadline deadline) {
+    return service
+        .getReads()
+        .openSnapshot(
+            timestamp.stream().map(value -> findPosition(value, deadline)).findAny(), deadline);
   }
 
   Snapshot openSnapshot(HttpExchange exchange) {
@@ -302,7 +313,7 @@ record AdminRoutes(
 
   private Snapshot openSnapshot(HttpExchange exchange, String parameterName) {
     OptionalLong timestamp = exchange.getParameters().getLong(parameterName);
-    Snapshot snapshot = service.openSnapshot(timestamp.stream().map(this::findPosition).findAny());
+    Snapshot snapshot = openSnapshotAt(timestamp, exchange.getDeadline());
     exchange.setSnapshot(timelines.toTimestamp(snapshot.getTimestamp()));
     exchange.setHeader("Cache-Control", "no-store");
     return snapshot;

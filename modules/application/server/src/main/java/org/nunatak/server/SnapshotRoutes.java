@@ -46,7 +46,7 @@ record SnapshotRoutes(Gateway gateway, SnapshotTimeResolver resolver) {
   private void createSnapshot(HttpExchange exchange) throws IOException {
     exchange.requireEmptyBody();
     String name = exchange.getParameters().getRequired("name");
-    resolver.resolveParameter(exchange.getParameters(), "snapshot");
+    resolver.resolveParameter(exchange.getParameters(), "snapshot", exchange.getDeadline());
     try (Snapshot snapshot = openSnapshot(exchange.getParameters().getLong("snapshot"))) {
       NamedSnapshot named =
           new NamedSnapshot(name, snapshot.getTimestamp(), System.currentTimeMillis());
@@ -60,7 +60,9 @@ record SnapshotRoutes(Gateway gateway, SnapshotTimeResolver resolver) {
   }
 
   private void dropSnapshot(HttpExchange exchange) {
-    NamedSnapshot named = resolver.findNamedSnapshot(exchange.getParameters().getRequired("name"));
+    NamedSnapshot named =
+        resolver.findNamedSnapshot(
+            exchange.getParameters().getRequired("name"), exchange.getDeadline());
     Futures.await(gateway.getNamedSnapshots().dropSnapshot(named, TIMEOUT));
     logAction(exchange, "drop-snapshot", createReport(named, null));
     exchange.setStatus(204);

@@ -18,10 +18,13 @@ import java.util.stream.Stream;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.read.RangeReader;
 import org.nunatak.gateway.snapshot.Snapshot;
+import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.Range;
 import org.nunatak.protocol.Span;
 import org.nunatak.rpc.RpcMethod;
+import org.nunatak.runtime.Deadline;
+import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.ThreadClass;
 import org.nunatak.runtime.ThreadPools;
 import org.nunatak.storage.key.Key;
@@ -67,10 +70,20 @@ public final class AdminReads implements AutoCloseable {
 
   /** Pins {@code timestamp}, or the current snapshot if it is empty. */
   public Snapshot openSnapshot(OptionalLong timestamp) {
-    return waitFor(
+    return openSnapshot(timestamp, Deadline.createUnlimited());
+  }
+
+  public Snapshot openSnapshot(OptionalLong timestamp, Deadline deadline) {
+    CompletableFuture<Snapshot> opening =
         timestamp.isPresent()
             ? gateway.openSnapshotAt(timestamp.getAsLong(), READ_TIMEOUT)
-            : gateway.openSnapshot(READ_TIMEOUT));
+            : gateway.openSnapshot(READ_TIMEOUT);
+    try {
+      return waitFor(opening, deadline);
+    } catch (StoreException failure) {
+      opening.thenAccept(Snapshot::close);
+      throw failure;
+    }
   }
 
   /** Returns the number of concurrent reads that keeps all nodes busy. */
@@ -95,10 +108,20 @@ public final class AdminReads implements AutoCloseable {
   /** Returns the response for the part of {@code span} that is in its first range. */
   public <Q, R> R readFirstRange(
       RangeReader.Operation<Q, R> operation, long snapshot, Span span, Q request) {
+    return readFirstRange(operation, snapshot, span, request, Deadline.createUnlimited());
+  }
+
+  <Q, R> R readFirstRange(
+      RangeReader.Operation<Q, R> operation,
+      long snapshot,
+      Span span,
+      Q request,
+      Deadline deadline) {
+    deadline.checkActive();
     List<Span> spans = List.of(span.intersect(findFirstRange(span).span()));
     // The range may split before the read is routed.
     return Collections.min(
-            waitFor(operation.read(snapshot, spans, _ -> request, READ_TIMEOUT)),
+            waitFor(operation.read(snapshot, spans, _ -> request, READ_TIMEOUT), deadline),
             Comparator.comparing(part -> part.spans().getFirst().getStart()))
         .response();
   }
@@ -139,6 +162,12 @@ public final class AdminReads implements AutoCloseable {
     } catch (CompletionException failure) {
       throw failure.getCause() instanceof RuntimeException cause ? cause : failure;
     }
+  }
+
+  /** Like the other form, but stops waiting when {@code deadline} passes or is cancelled. */
+  static <T> T waitFor(CompletableFuture<T> future, Deadline deadline) {
+    Futures.await(future.handle((_, _) -> true), deadline);
+    return waitFor(future);
   }
 
   @Override

@@ -7,6 +7,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.access.GraphFilter;
+import org.nunatak.gateway.dictionary.RequestDictionary;
 import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.load.write.BulkWriters;
 import org.nunatak.protocol.Attribution;
@@ -69,12 +70,15 @@ public final class AdminService implements AutoCloseable {
   }
 
   /** Writes all statements as N-Quads. */
-  public void exportStatements(Snapshot snapshot, GraphScope readableGraphs, OutputStream output) {
-    GraphFilter filter = new GraphFilter(readableGraphs, reads.getGateway().getDictionary());
-    QuadWriter writer = new QuadWriter(reads.getGateway(), output, /* bracketsBlankNodes= */ false);
+  public void exportStatements(
+      Snapshot snapshot, GraphScope readableGraphs, Deadline deadline, OutputStream output) {
+    GraphFilter filter = new GraphFilter(readableGraphs, createDictionary(deadline));
+    QuadWriter writer =
+        new QuadWriter(reads.getGateway(), output, /* bracketsBlankNodes= */ false, deadline);
     statementReader.readSegments(
         snapshot.getTimestamp(),
         Span.ofAll(Keyspace.SPO),
+        deadline,
         segment -> {
           snapshot.renewPin();
           writer.writeQuads(filter.selectQuads(StatementReader.decodeQuads(segment)), _ -> {});
@@ -126,18 +130,20 @@ public final class AdminService implements AutoCloseable {
       Snapshot through,
       ChangeFilter filter,
       GraphScope readableGraphs,
+      Deadline deadline,
       OutputStream output,
       LongPredicate memoryReserver) {
     ChangeFeed.Window window = new ChangeFeed.Window(after.getTimestamp(), through.getTimestamp());
     Gateway gateway = reads.getGateway();
     AttributionReader attributions =
-        new AttributionReader(gateway.getCommitHistory(), window.through());
-    PatchWriter writer = new PatchWriter(gateway, output);
+        new AttributionReader(gateway.getCommitHistory(), window.through(), deadline);
+    PatchWriter writer = new PatchWriter(gateway, output, deadline);
     String user = filter.user();
-    GraphFilter graphFilter = new GraphFilter(readableGraphs, gateway.getDictionary());
+    GraphFilter graphFilter = new GraphFilter(readableGraphs, createDictionary(deadline));
     changeFeed.readChanges(
         window,
-        ChangeSelector.resolveFilter(filter, gateway.getDictionary(), window.through()),
+        ChangeSelector.resolveFilter(filter, createDictionary(deadline), window.through()),
+        deadline,
         change -> {
           if (!graphFilter.includesGraph(change.quad().fourth())) {
             return;
@@ -163,11 +169,11 @@ public final class AdminService implements AutoCloseable {
       Deadline deadline,
       OutputStream output) {
     Gateway gateway = reads.getGateway();
-    PatchWriter writer = new PatchWriter(gateway, output);
-    GraphFilter graphFilter = new GraphFilter(readableGraphs, gateway.getDictionary());
+    PatchWriter writer = new PatchWriter(gateway, output, deadline);
+    GraphFilter graphFilter = new GraphFilter(readableGraphs, createDictionary(deadline));
     ChangeSelector selector =
         ChangeSelector.resolveFilter(
-            filter, gateway.getDictionary(), Math.max(from.getTimestamp(), to.getTimestamp()));
+            filter, createDictionary(deadline), Math.max(from.getTimestamp(), to.getTimestamp()));
     differenceReader.readDifferences(
         from.getTimestamp(),
         to.getTimestamp(),
@@ -178,6 +184,10 @@ public final class AdminService implements AutoCloseable {
                 .filter(change -> graphFilter.includesGraph(change.quad().fourth()))
                 .forEach(change -> writer.addChange(change, null)));
     writer.finish();
+  }
+
+  private RequestDictionary createDictionary(Deadline deadline) {
+    return new RequestDictionary(reads.getGateway().getTermResolver(), deadline);
   }
 
   @Override

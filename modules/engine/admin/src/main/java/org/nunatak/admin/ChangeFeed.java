@@ -9,6 +9,7 @@ import java.util.function.Supplier;
 import org.nunatak.gateway.read.RangeReader;
 import org.nunatak.protocol.Span;
 import org.nunatak.rpc.RpcMethod;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.storage.key.Key;
 import org.nunatak.storage.read.StoreView;
 
@@ -49,6 +50,7 @@ final class ChangeFeed {
   void readChanges(
       Window window,
       ChangeSelector selector,
+      Deadline deadline,
       Consumer<Change> consumer,
       LongPredicate memoryReserver) {
     // A name keeps its snapshot, but not the commits after it.
@@ -57,14 +59,14 @@ final class ChangeFeed {
     for (long after = window.after(); after < window.through(); ) {
       buffer.changes.clear();
       buffer.window = new Window(after, window.through());
-      scanChanges(selector, buffer::getWindow, buffer::addChange);
+      scanChanges(selector, deadline, buffer::getWindow, buffer::addChange);
       if (buffer.window.through() > after) {
         buffer.changes.sort(Comparator.comparingLong(Change::timestamp));
         buffer.changes.forEach(consumer);
         after = buffer.window.through();
       } else {
         Window commit = new Window(after, after + 1);
-        scanChanges(selector, () -> commit, consumer);
+        scanChanges(selector, deadline, () -> commit, consumer);
         after++;
       }
     }
@@ -72,7 +74,10 @@ final class ChangeFeed {
 
   /** Scans in key order, and stops if the window, which may shrink, becomes empty. */
   private void scanChanges(
-      ChangeSelector selector, Supplier<Window> windowSupplier, Consumer<Change> consumer) {
+      ChangeSelector selector,
+      Deadline deadline,
+      Supplier<Window> windowSupplier,
+      Consumer<Change> consumer) {
     for (Span span : selector.listSpans()) {
       AdminReads.scanSpan(
           span,
@@ -83,7 +88,11 @@ final class ChangeFeed {
             }
             StoreView.VersionChunk chunk =
                 reads.readFirstRange(
-                    versionRead, window.through(), remainder, new Request(window, selector));
+                    versionRead,
+                    window.through(),
+                    remainder,
+                    new Request(window, selector),
+                    deadline);
             ChangeChunks.decodeChunk(chunk, span.keyspace().getOrder(), consumer);
             return chunk.end();
           });

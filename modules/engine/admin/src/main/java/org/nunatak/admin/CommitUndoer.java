@@ -55,7 +55,7 @@ final class CommitUndoer {
 
   /** The snapshot {@code position - 1} must be pinned. */
   UndoReport undoCommit(long position, String user, GraphAccess access, Deadline deadline) {
-    try (Snapshot base = reads.openSnapshot(OptionalLong.empty());
+    try (Snapshot base = reads.openSnapshot(OptionalLong.empty(), deadline);
         InverseChanges inverse = new InverseChanges()) {
       Request request = new Request(position, findUndoneGraphs(position, access, deadline));
       scanCommit(request, base, deadline, inverse);
@@ -73,7 +73,7 @@ final class CommitUndoer {
       } catch (StoreException failure) {
         if (failure.getCode() == StoreException.Code.CONFLICT) {
           // Names the commit after the base snapshot that caused the conflict.
-          try (Snapshot current = reads.openSnapshot(OptionalLong.empty())) {
+          try (Snapshot current = reads.openSnapshot(OptionalLong.empty(), deadline)) {
             scanCommit(request, current, deadline, null);
           }
         }
@@ -93,10 +93,10 @@ final class CommitUndoer {
     AdminReads.scanSpan(
         Span.ofAll(Keyspace.SPO),
         remainder -> {
-          deadline.checkActive();
           StoreView.VersionChunk changes =
               reads
-                  .readFirstRange(commitRead, position, remainder, new Request(position, null))
+                  .readFirstRange(
+                      commitRead, position, remainder, new Request(position, null), deadline)
                   .changes();
           ChangeChunks.decodeChunk(
               changes,
@@ -122,11 +122,11 @@ final class CommitUndoer {
     AdminReads.scanSpan(
         Span.ofAll(Keyspace.SPO),
         remainder -> {
-          deadline.checkActive();
           CheckedChunk chunk =
-              reads.readFirstRange(commitRead, snapshot.getTimestamp(), remainder, request);
+              reads.readFirstRange(
+                  commitRead, snapshot.getTimestamp(), remainder, request, deadline);
           if (chunk.conflictPosition() != 0) {
-            throw createConflict(request.position(), chunk.conflictPosition());
+            throw createConflict(request.position(), chunk.conflictPosition(), deadline);
           }
           if (inverse != null) {
             ChangeChunks.decodeChunk(chunk.changes(), IndexOrder.SPO, inverse::invertChange);
@@ -135,9 +135,9 @@ final class CommitUndoer {
         });
   }
 
-  private StoreException createConflict(long position, long conflictPosition) {
+  private StoreException createConflict(long position, long conflictPosition, Deadline deadline) {
     Attribution attribution =
-        new AttributionReader(reads.getGateway().getCommitHistory(), conflictPosition)
+        new AttributionReader(reads.getGateway().getCommitHistory(), conflictPosition, deadline)
             .findAttribution(conflictPosition);
     return new StoreException(
         StoreException.Code.CONFLICT,

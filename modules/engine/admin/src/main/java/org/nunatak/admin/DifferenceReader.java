@@ -48,10 +48,13 @@ final class DifferenceReader {
       AdminReads.scanSpan(
           span,
           remainder -> {
-            deadline.checkActive();
             VersionChunk chunk =
                 reads.readFirstRange(
-                    differenceRead, Math.max(fromSnapshot, toSnapshot), remainder, request);
+                    differenceRead,
+                    Math.max(fromSnapshot, toSnapshot),
+                    remainder,
+                    request,
+                    deadline);
             List<Change> changes = new ArrayList<>();
             ChangeChunks.decodeChunk(
                 chunk,

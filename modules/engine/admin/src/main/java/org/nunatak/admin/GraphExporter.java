@@ -3,9 +3,11 @@ package org.nunatak.admin;
 import java.io.OutputStream;
 import java.util.function.Function;
 import org.nunatak.gateway.Gateway;
+import org.nunatak.gateway.dictionary.RequestDictionary;
 import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.load.write.GraphScanner;
 import org.nunatak.protocol.GraphScope;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.term.TermIds;
 
@@ -21,6 +23,7 @@ public record GraphExporter(Gateway gateway, GraphScanner scanner) {
       Snapshot snapshot,
       GraphSelection graphs,
       GraphScope readableGraphs,
+      Deadline deadline,
       OutputStream output,
       Function<String, RuntimeException> errorFactory) {
     for (int index = 0; index < graphs.graphIris().size(); index++) {
@@ -28,26 +31,31 @@ public record GraphExporter(Gateway gateway, GraphScanner scanner) {
         throw errorFactory.apply(graphs.describeEmptyGraph(index));
       }
     }
-    QuadWriter writer = new QuadWriter(gateway, output, /* bracketsBlankNodes= */ false);
-    long[] graphIds = graphs.findNamedGraphIds(gateway.getDictionary(), snapshot.getTimestamp());
+    QuadWriter writer = new QuadWriter(gateway, output, /* bracketsBlankNodes= */ false, deadline);
+    long[] graphIds =
+        graphs.findNamedGraphIds(
+            new RequestDictionary(gateway.getTermResolver(), deadline), snapshot.getTimestamp());
     for (int index = 0; index < graphs.graphIris().size(); index++) {
       // An earlier failure for an IRI without an ID would tell that no hidden graph mentions it.
-      if (graphIds[index] == TermIds.UNBOUND || !writeGraph(snapshot, graphIds[index], writer)) {
+      if (graphIds[index] == TermIds.UNBOUND
+          || !writeGraph(snapshot, graphIds[index], writer, deadline)) {
         throw errorFactory.apply(graphs.describeEmptyGraph(index));
       }
     }
     if (graphs.includesDefaultGraph() && readableGraphs.includesDefaultGraph()) {
-      writeGraph(snapshot, IndexOrder.DEFAULT_GRAPH, writer);
+      writeGraph(snapshot, IndexOrder.DEFAULT_GRAPH, writer, deadline);
     }
     writer.flush();
   }
 
   /** Returns whether the graph has statements. */
-  private boolean writeGraph(Snapshot snapshot, long graphId, QuadWriter writer) {
+  private boolean writeGraph(
+      Snapshot snapshot, long graphId, QuadWriter writer, Deadline deadline) {
     boolean[] hasStatements = {false};
     scanner.scanGraphs(
         new long[] {graphId},
         snapshot.getTimestamp(),
+        deadline,
         quads -> {
           snapshot.renewPin();
           hasStatements[0] |= quads.length > 0;

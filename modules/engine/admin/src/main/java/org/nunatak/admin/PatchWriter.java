@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.protocol.Attribution;
 import org.nunatak.protocol.Timeline;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.term.TermBatch;
 
 /** Writes changes as RDF Patch: per commit, its headers and one transaction. */
@@ -26,10 +27,10 @@ final class PatchWriter {
 
   private long openPosition = -1;
 
-  PatchWriter(Gateway gateway, OutputStream output) {
+  PatchWriter(Gateway gateway, OutputStream output, Deadline deadline) {
     timeline = gateway.getTimelines().getTimeline();
     // Jena's reader drops the first character of a label that is not in angle brackets.
-    writer = new QuadWriter(gateway, output, /* bracketsBlankNodes= */ true);
+    writer = new QuadWriter(gateway, output, /* bracketsBlankNodes= */ true, deadline);
   }
 
   /** Adds a change that is no older than the previous one. */

@@ -3,9 +3,9 @@ package org.nunatak.admin;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.time.temporal.ChronoUnit;
 import java.util.function.IntConsumer;
 import org.nunatak.gateway.Gateway;
+import org.nunatak.gateway.dictionary.RequestDictionary;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.memory.HeapReservation;
 import org.nunatak.runtime.memory.NodeMemory;
@@ -31,23 +31,28 @@ public final class QuadWriter {
   private final NodeMemory memory;
   private final NTriplesOutput output;
   private final boolean bracketsBlankNodes;
+  private final Deadline deadline;
 
   /** With {@code bracketsBlankNodes}, blank nodes have the form {@code <_:label>} of RDF Patch. */
-  public QuadWriter(Gateway gateway, OutputStream stream, boolean bracketsBlankNodes) {
+  public QuadWriter(
+      Gateway gateway, OutputStream stream, boolean bracketsBlankNodes, Deadline deadline) {
+    this.deadline = deadline;
+    deadline.preventShedding();
     this.bracketsBlankNodes = bracketsBlankNodes;
-    dictionary = gateway.getDictionary();
+    dictionary = new RequestDictionary(gateway.getTermResolver(), deadline);
     memory = gateway.getMemory();
     output = new NTriplesOutput(stream);
   }
 
   /** Writes {@code quads}, and calls {@code prefixWriter} with each one's index before its line. */
   public void writeQuads(long[] quads, IntConsumer prefixWriter) {
-    RequestAccount account = memory.openRequest(NodeMemory.INTERNAL_USER);
+    // A separate account, so that the other reservations of the request keep their wait timeout.
+    RequestAccount account = memory.openRequest(deadline.getMemory().getUser().getName());
     account.setWaitTimeout(STALL_TIMEOUT);
-    Deadline deadline = Deadline.startRequest(ChronoUnit.FOREVER.getDuration(), account);
-    deadline.preventShedding();
+    Deadline stepDeadline = Deadline.startRequest(deadline.getRemaining(), account);
+    account.setDeadline(deadline);
     try (account;
-        HeapReservation reservation = new HeapReservation(deadline)) {
+        HeapReservation reservation = new HeapReservation(stepDeadline)) {
       TermPartReader reader = new TermPartReader(dictionary, reservation);
       for (int start = 0; start < quads.length; ) {
         int end = Math.min(quads.length, start + BATCH_QUAD_COUNT * IndexOrder.COLUMN_COUNT);

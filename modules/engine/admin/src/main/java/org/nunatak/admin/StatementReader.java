@@ -9,6 +9,7 @@ import org.nunatak.gateway.read.RangeReader;
 import org.nunatak.protocol.Span;
 import org.nunatak.replica.LocalRead;
 import org.nunatak.rpc.RpcMethod;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.Empty;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
@@ -43,11 +44,15 @@ public final class StatementReader {
 
   /** Passes the segments of an SPO span to {@code consumer} in key order. */
   public void readSegments(long snapshot, Span span, Consumer<byte[]> consumer) {
+    readSegments(snapshot, span, Deadline.createUnlimited(), consumer);
+  }
+
+  void readSegments(long snapshot, Span span, Deadline deadline, Consumer<byte[]> consumer) {
     AdminReads.scanSpan(
         span,
         remainder -> {
           Segments response =
-              reads.readFirstRange(segmentRead, snapshot, remainder, Empty.INSTANCE);
+              reads.readFirstRange(segmentRead, snapshot, remainder, Empty.INSTANCE, deadline);
           response.segments().forEach(consumer);
           return response.end();
         });

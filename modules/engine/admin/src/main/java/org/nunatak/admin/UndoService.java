@@ -30,8 +30,8 @@ public final class UndoService {
    * @throws StoreException {@code CONFLICT} if a later commit wrote one of those statements
    */
   public UndoReport undoCommit(long position, String user, GraphAccess access, Deadline deadline) {
-    try (Snapshot _ = reads.openSnapshot(OptionalLong.of(position));
-        Snapshot _ = reads.openSnapshot(OptionalLong.of(position - 1))) {
+    try (Snapshot _ = reads.openSnapshot(OptionalLong.of(position), deadline);
+        Snapshot _ = reads.openSnapshot(OptionalLong.of(position - 1), deadline)) {
       return undoer.undoCommit(position, user, access, deadline);
     }
   }
@@ -46,8 +46,8 @@ public final class UndoService {
     if (graphs != null) {
       graphs.checkWritable(access);
     }
-    try (Snapshot target = reads.openSnapshot(OptionalLong.of(timestamp));
-        Snapshot base = reads.openSnapshot(OptionalLong.empty());
+    try (Snapshot target = reads.openSnapshot(OptionalLong.of(timestamp), deadline);
+        Snapshot base = reads.openSnapshot(OptionalLong.empty(), deadline);
         BulkWriter writer = bulkWriters.createWriter()) {
       long[] graphIds = graphs == null ? null : findRevertedGraphIds(graphs, access, base);
       return reverter.revertStatements(

@@ -188,7 +188,7 @@ final class AdminCluster implements AutoCloseable {
   String exportText(OptionalLong timestamp) {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     try (Snapshot snapshot = getService().openSnapshot(timestamp)) {
-      getService().exportStatements(snapshot, GraphScope.ALL, output);
+      getService().exportStatements(snapshot, GraphScope.ALL, Deadline.createUnlimited(), output);
     }
     return output.toString(StandardCharsets.UTF_8);
   }

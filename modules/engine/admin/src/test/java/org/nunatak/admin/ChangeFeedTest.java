@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.protocol.GraphScope;
+import org.nunatak.runtime.Deadline;
 
 class ChangeFeedTest {
   @TempDir Path directory;
@@ -167,7 +168,16 @@ class ChangeFeedTest {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     try (Snapshot after = cluster.getService().openSnapshot(OptionalLong.of(afterTimestamp));
         Snapshot through = cluster.getService().openSnapshot(OptionalLong.of(throughTimestamp))) {
-      cluster.getService().writeChanges(after, through, filter, GraphScope.ALL, output, _ -> false);
+      cluster
+          .getService()
+          .writeChanges(
+              after,
+              through,
+              filter,
+              GraphScope.ALL,
+              Deadline.createUnlimited(),
+              output,
+              _ -> false);
     }
     return output.toString(StandardCharsets.UTF_8);
   }

@@ -75,6 +75,7 @@ public final class HttpExchange {
   private @Nullable GrantPrediction grantPrediction;
   private @Nullable Parameters parameters;
   private @Nullable Continuation continuation;
+  private @Nullable Deadline deadline;
   private String operation = "other";
   private String description = "";
   private volatile Duration ownSnapshotLifetime = Duration.ZERO;
@@ -341,8 +342,14 @@ public final class HttpExchange {
 
   /** Makes {@code deadline} bound the reads of the request and the writes of the response. */
   public void setDeadline(Deadline deadline) {
+    this.deadline = deadline;
     requestBody.setDeadline(deadline);
     responseBody.setDeadline(deadline);
+  }
+
+  /** Returns the argument of {@link #setDeadline}, or else an unlimited deadline. */
+  public Deadline getDeadline() {
+    return Objects.requireNonNullElseGet(deadline, Deadline::createUnlimited);
   }
 
   /** Runs {@code action}, which must not block, if the client disconnects before the response. */

@@ -94,6 +94,10 @@ public record GraphStoreRoutes(
       GraphHandler handler)
       throws IOException {
     try (var registration = runningRequests.registerRequest(exchange, defaultTimeout)) {
+      if (exchange.getMethod().equals("GET") || exchange.getMethod().equals("HEAD")) {
+        timeResolver.resolveParameter(
+            exchange.getParameters(), "snapshot", registration.getDeadline());
+      }
       String baseIri = Objects.requireNonNullElse(graphIri, ProtocolOptions.BASE_IRI);
       handler.handle(
           exchange,
@@ -135,7 +139,7 @@ public record GraphStoreRoutes(
   /** Sends the store, which only quads can express, or one graph. */
   private void handleGet(HttpExchange exchange) throws IOException, InterruptedException {
     Parameters parameters = exchange.getParameters();
-    timeResolver.resolveParameter(parameters, "snapshot");
+
     if (!isDirect(exchange)
         && parameters.get("graph") == null
         && parameters.get("default") == null) {

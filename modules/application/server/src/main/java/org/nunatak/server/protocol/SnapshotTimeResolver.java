@@ -10,6 +10,7 @@ import org.nunatak.gateway.snapshot.NamedSnapshotService;
 import org.nunatak.gateway.snapshot.TimelineService;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.NamedSnapshot;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.server.http.HttpException;
 import org.nunatak.server.http.Parameters;
 
@@ -19,8 +20,8 @@ public record SnapshotTimeResolver(
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   /** Returns the snapshot that has {@code name}, or throws a 404. Blocks. */
-  public NamedSnapshot findNamedSnapshot(String name) {
-    return Futures.await(namedSnapshots.findSnapshot(name, TIMEOUT))
+  public NamedSnapshot findNamedSnapshot(String name, Deadline deadline) {
+    return Futures.await(namedSnapshots.findSnapshot(name, TIMEOUT), deadline)
         .orElseThrow(() ->
             new HttpException(
                 404, "no snapshot is named '%s'".formatted(Ascii.truncate(name, 80, "..."))));
@@ -30,15 +31,15 @@ public record SnapshotTimeResolver(
    * Replaces a time or a name in the parameter {@code name} by the timestamp of its snapshot.
    * Blocks.
    */
-  public void resolveParameter(Parameters parameters, String name) {
+  public void resolveParameter(Parameters parameters, String name, Deadline deadline) {
     String value = parameters.get(name);
     if (value == null || Longs.tryParse(value) != null) {
       return;
     }
     long position =
         NamedSnapshot.isValidName(value)
-            ? findNamedSnapshot(value).position()
-            : Futures.await(history.findSnapshot(parseTime(name, value)));
+            ? findNamedSnapshot(value, deadline).position()
+            : Futures.await(history.findSnapshot(parseTime(name, value)), deadline);
     parameters.setValue(name, Long.toString(timelines.toTimestamp(position)));
   }
 

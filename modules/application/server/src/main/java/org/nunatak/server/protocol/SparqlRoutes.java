@@ -132,7 +132,8 @@ public record SparqlRoutes(
     var registration = runningRequests.registerRequest(exchange, settings.getDefaultTimeout());
     CompletableFuture<?> result;
     try {
-      timeResolver.resolveParameter(exchange.getParameters(), "snapshot");
+      timeResolver.resolveParameter(
+          exchange.getParameters(), "snapshot", registration.getDeadline());
       GrantPrediction prediction = exchange.getGrantPrediction();
       GraphAccess access = prediction != null ? prediction.access() : exchange.getAccess();
       result =

@@ -29,6 +29,7 @@ import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.Span;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.runtime.Codecs;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.FileFormat;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.WorkClass;
@@ -131,7 +132,8 @@ final class ExportJobs {
 
   private Result exportSpan(ObjectStore store, Task task) {
     FileSequence files = new FileSequence(store, task.number());
-    QuadWriter writer = new QuadWriter(gateway, files, /* bracketsBlankNodes= */ false);
+    QuadWriter writer =
+        new QuadWriter(gateway, files, /* bracketsBlankNodes= */ false, Deadline.createUnlimited());
     long[] statementCounts = new long[Math.max(1, task.graphIds().length)];
     admin
         .getStatementReader()

@@ -21,6 +21,7 @@ import org.nunatak.protocol.RetryPolicy;
 import org.nunatak.protocol.Span;
 import org.nunatak.replica.LocalRead;
 import org.nunatak.rpc.RpcMethod;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.Empty;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
@@ -54,20 +55,26 @@ public final class GraphScanner implements AutoCloseable {
 
   /** Passes the quads of {@code graphIds}, which ascend, to {@code consumer}. Blocks. */
   public void scanGraphs(long[] graphIds, long snapshot, Consumer<long[]> consumer) {
+    scanGraphs(graphIds, snapshot, Deadline.createUnlimited(), consumer);
+  }
+
+  public void scanGraphs(
+      long[] graphIds, long snapshot, Deadline deadline, Consumer<long[]> consumer) {
     List<Span> namedSpans = new ArrayList<>();
     for (long graphId : graphIds) {
       if (graphId == IndexOrder.DEFAULT_GRAPH) {
-        scanSpans(List.of(Span.ofAll(Keyspace.SPO)), snapshot, consumer);
+        scanSpans(List.of(Span.ofAll(Keyspace.SPO)), snapshot, deadline, consumer);
       } else {
         namedSpans.add(
             Span.of(Keyspace.GSPO, new Key(graphId, 0, 0, 0), new Key(graphId + 1, 0, 0, 0)));
       }
     }
-    scanSpans(namedSpans, snapshot, consumer);
+    scanSpans(namedSpans, snapshot, deadline, consumer);
   }
 
   /** Reads one range at a time, which bounds the pages in memory. */
-  private void scanSpans(List<Span> spans, long snapshot, Consumer<long[]> consumer) {
+  private void scanSpans(
+      List<Span> spans, long snapshot, Deadline deadline, Consumer<long[]> consumer) {
     RangeMap rangeMap = gateway.getClusterState().getRangeMap();
     Map<Span, List<Span>> spansByRange = new LinkedHashMap<>();
     for (Span span : spans) {
@@ -83,14 +90,16 @@ public final class GraphScanner implements AutoCloseable {
         .values()
         .forEach(rangeSpans -> requests.addAll(Lists.partition(rangeSpans, REQUEST_SPAN_COUNT)));
     while (!requests.isEmpty()) {
+      deadline.checkActive();
       List<Span> requestedSpans = List.copyOf(requests.remove());
       CompletableFuture<List<RangeReader.Part<Page>>> parts =
           gateway
               .getRetrier()
               .retryAsync(
                   RetryPolicy.BULK,
+                  deadline,
                   () -> pageRead.read(snapshot, requestedSpans, _ -> Empty.INSTANCE, PAGE_TIMEOUT));
-      for (RangeReader.Part<Page> part : Futures.await(parts)) {
+      for (RangeReader.Part<Page> part : Futures.await(parts, deadline)) {
         consumer.accept(part.response().quads());
         if (!part.response().remainingSpans().isEmpty()) {
           requests.add(part.response().remainingSpans());
