@@ -116,6 +116,28 @@ every class under `GRAPH ?g` (`drugs-any-graph`, 12 s in 0.3.0) had gone with it
 | A scan of named graphs that hold half of the store uses the order that its consumer asks for | `predicates` | 5.4 million rows; one per run |
 | A UNION on remote data requests the first lookups of 16 later branches as forwarded reads. A thread per branch would also cover variable predicates, but would send a message per branch where one star now serves all | Three branches, 9 nodes | One round |
 
+## Sparqloscope
+
+Its generator produced 103 of its 105 queries for the graph of 20 million triples. It needs `allowed-remote-hosts` for its own `SERVICE`, a `timeout` without a unit, and integer offsets.
+The machine was overloaded, so these are CPU times of one node's process (`time_queries.py --pid`). On 96 queries, Virtuoso 7.2.16 took 5.8 times as much in the geometric mean,
+in one run. Of the other seven, it failed four, and three only measure large results. Elapsed times were too noisy to compare.
+
+Ten answers differed. Four queries have several right answers. Three count `+` paths, where a separate closure in Python agreed with ours. Virtuoso sums booleans,
+which is a type error, and leaves `SUM(?o + ?o)` and a `MIN` of strings unbound.
+
+| Change | Query | CPU ms before | After (three alternating runs) |
+|---|---|---|---|
+| A join may start at the matches of a selective EXISTS (`SemiJoinPlanner`) | 3.3 million rows tested against one | 31, 52, 54 | 2.6, 3.1, 3.5 |
+| A formula is evaluated once per run of equal values (`RunEvaluator`) | `SUM(ABS(?o))` of 1.3 million | 52, 52, 79 | 12, 14, 14 |
+| SUM and AVG add a run at once | `SUM(?o)` | 13, 14, 38 | 11, 11, 11 |
+| Under a count, a hash join returns equal matches as one weighted row | Star of two many-valued predicates | 88, 158, 209 | 74, 108, 119 |
+
+Four queries still take 3 to 5 times Virtuoso's CPU time. Three build a hash table of 3.3 million types for 1.3 million probes, which an order by subject
+would merge (see [pso-order.md](pso-order.md)); the fourth was not analyzed. Distinct subjects and objects still read all 20 million rows.
+
+BSBM's 16 instances (`instantiate_bsbm.py`, 5 million triples) were at worst 1.2 times slower than on Virtuoso where the answers agreed. Virtuoso returned no rows for query 5, and timed out on query 4.
+On `ontology-queries.txt`, Fuseki gave our answer to each of the 20 queries that it finished; 2 timed out, and its run was ended before the last 10.
+
 ## A difference that was Jena's
 
 One random query on the large graph returned 77 rows against Jena's 36. On a smaller graph with the same query,

@@ -89,6 +89,10 @@ The cost in peak rate is within the noise of these runs. Nodes with at most 4 co
 still: 12 nodes on 8 cores served 429, 754 and about 1,100 queries/s in three successive 25 s runs by
 default, and 498, 1,350 and 1,847 with those limits.
 
+A profile of large queries had `Unsafe` and `VarHandle` methods as its leading leaves, which suggested that `MaxInlineLevel=4` left calls in
+the decoding loops. With frames marked as inlined or not, such calls took 2.7% of the samples under Sparqloscope, and 0.4% at level 15; the rest were inlined.
+A warm pass took 8.9 to 10.3 s of CPU time at level 4, and 7.9 to 10.5 s at level 15, on a busy machine. The limit stayed.
+
 An AOT cache with method profiles, trained on the same workload, cut the start from 4.0 s to 2.9 s, but
 the first window was no better (one run). It would add a training run to every build, and was dropped.
 The first 10 s under full load are still overloaded with every option but C1.

@@ -35,3 +35,6 @@ and loading its cluster took 4 s, and stopping it 2.3 s.
 A node is away for 22 s longer, so a cluster that restarts as a whole is fast sooner without it. It is meant for single
 restarts under load, and is on by default only for a node with at least 1 GiB of data. Stages, spills and large hash joins are
 not part of the workload. Other durations, and machines with few cores, were not measured.
+
+Making every tenth query a scan with a join and an aggregate did not help. The first pass of Sparqloscope on 20 million triples took 17.6 and 15.3 s
+of CPU time outside the compilers, against 15.5 and 18.0 s without those queries, and about 9 s warm. It was not kept.
