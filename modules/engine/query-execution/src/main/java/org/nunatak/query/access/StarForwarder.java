@@ -65,8 +65,11 @@ final class StarForwarder {
         spans.add(star.createSpan(order, node));
       }
     }
-    spans.removeIf(
-        span -> rangeMap.findRange(span.keyspace(), span.getStart()).isStoredOn(address.nodeId()));
+    // The coordinator has omitted the nodes that it serves, which a replica being filled does not.
+    if (address.nodeId() != gateway.getNodeId()) {
+      spans.removeIf(span ->
+          rangeMap.findRange(span.keyspace(), span.getStart()).isStoredOn(address.nodeId()));
+    }
     Map<Peer, List<Span>> spansByPeer = reads.assignSpans(spans, address.snapshot());
     boolean mayForward = spansByPeer.size() == 1;
     List<Announcement> announcements = new ArrayList<>();
