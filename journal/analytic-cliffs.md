@@ -136,7 +136,7 @@ Four queries still take 3 to 5 times Virtuoso's CPU time. Three build a hash tab
 would merge (see [pso-order.md](pso-order.md)); the fourth was not analyzed. Distinct subjects and objects still read all 20 million rows.
 
 BSBM's 16 instances (`instantiate_bsbm.py`, 5 million triples) were at worst 1.2 times slower than on Virtuoso where the answers agreed. Virtuoso returned no rows for query 5, and timed out on query 4.
-On `ontology-queries.txt`, Fuseki gave our answer to each of the 20 queries that it finished; 2 timed out, and its run was ended before the last 10.
+On `ontology-queries.txt`, Fuseki gave our answer to each of the 19 queries that it finished; 3 timed out, and its run was ended before the last 10.
 
 ## A difference that was Jena's
 
