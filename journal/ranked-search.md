@@ -30,3 +30,20 @@ So the words of a conjunction weigh the same, and only a search with alternative
 The average length is a constant for the same reasons.
 
 The search string is not lifted into a parameter, because the rewrite depends on it. Each new search is parsed and planned.
+
+## Results
+
+`benchmarks/compare_text_search.py` on the definitions of the Relation Ontology, against Fuseki 5.6.0 with jena-text's default
+analyzer; 40 searches of each kind. Jena keeps `part_of` as one word, where we find its parts.
+
+| Kind | Equal match sets | Jena's top 20 that ours have |
+|---|---|---|
+| Word | 36 | 91% |
+| Prefix, which Jena does not score | 34 | 50% |
+| Phrase | 40 | 95% |
+| AND | 39 | 93% |
+| OR | 36 | 89% |
+| NOT | 38 | 94% |
+
+4 million generated triples on 4 cold nodes of a busy machine, top 20, last three requests: a rare word in any property took 10 to 26 ms.
+A word in 58,827 of 102,805 titles took 216 to 279 ms. So the target of 20 ms at 20 million literals is out of reach for common words.

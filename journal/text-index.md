@@ -87,9 +87,17 @@ b1556bb with `--text-index` off and on, three alternating runs on the same 3 nod
 The slowest commit was slower in each pair, and p99 in two of three; the cause was not examined. These cores had idle
 time. The index takes about 7% of a node's CPU time for a load (3.9 of 55 s, from separate runs).
 
+## Surviving a restart
+
+A rebuild at each start took minutes of one background thread at production size. Full segments are now named files. Each holds the
+digest of every shard's indexed prefix, computed from the very terms that the builder read, and a fingerprint of its predecessor.
+
+The first search of a shard compares that digest with the lexicon's, and again after any shard was dropped. On a difference the query scans
+and the index is rebuilt. Comparing at the start was rejected: the node may still be replaying its log, and shards that have moved away
+cannot be compared, so most restarts would discard the index. The files are not fsynced, which would compete with commits; a start reads
+them once to verify their checksums instead.
+
 ## Not built
 
-- Files that survive a restart. They would need a format and a proof that they belong to this cluster's
-  lexicon. The price is a rebuild at each start, minutes of one background thread at production size.
 - A search looks a few grams up in every segment, of about 2 MB of text, so a small part of its time follows the store.
 - Required text inside groups, as in `(kinase|receptor)`, and filters on subjects.

@@ -74,7 +74,10 @@ final class DataServices implements AutoCloseable {
     new LoadRoutes(loadService).addTo(routes);
 
     QueryEngine queryEngine =
-        new QueryEngine(gateway, dataDirectory.createScratchDirectory("query"));
+        new QueryEngine(
+            gateway,
+            dataDirectory.createScratchDirectory("query"),
+            dataDirectory.getScratchPath("text-index"));
 
     closer.register(queryEngine::close);
     TextSearch textSearch = queryEngine.getTextSearch();

@@ -71,11 +71,13 @@ public final class QueryEngine implements AutoCloseable {
   private final TextSearch textSearch;
   private volatile BiFunction<Snapshot, Deadline, QueryTerms> termsFactory;
 
-  public QueryEngine(Gateway gateway, Path spillDirectory) {
+  public QueryEngine(Gateway gateway, Path spillDirectory, Path textIndexDirectory) {
     this(
         gateway,
         MemoryLimits.forNode(gateway.getMemory(), spillDirectory),
-        LongUnaryOperator.identity());
+        LongUnaryOperator.identity(),
+        Runtime.getRuntime().availableProcessors(),
+        textIndexDirectory);
   }
 
   /**
@@ -92,6 +94,20 @@ public final class QueryEngine implements AutoCloseable {
       MemoryLimits memoryLimits,
       LongUnaryOperator rowCountAdjuster,
       int coreCount) {
+    this(
+        gateway,
+        memoryLimits,
+        rowCountAdjuster,
+        coreCount,
+        memoryLimits.spillDirectory().resolve("text-index-" + gateway.getNodeId()));
+  }
+
+  private QueryEngine(
+      Gateway gateway,
+      MemoryLimits memoryLimits,
+      LongUnaryOperator rowCountAdjuster,
+      int coreCount,
+      Path textIndexDirectory) {
     this.rowCountAdjuster = rowCountAdjuster;
     this.gateway = gateway;
     this.memoryLimits = memoryLimits;
@@ -112,7 +128,7 @@ public final class QueryEngine implements AutoCloseable {
         (snapshot, deadline) ->
             new QueryTerms(gateway.getDictionary(), snapshot.getTimestamp(), deadline);
 
-    this.textSearch = new TextSearch(gateway, memoryLimits.spillDirectory());
+    this.textSearch = new TextSearch(gateway, textIndexDirectory);
     this.coordinator = new StageCoordinator(gateway);
     this.stageServer =
         new StageServer(

@@ -87,11 +87,16 @@ public final class DataDirectory implements AutoCloseable {
   /** Returns an empty directory for spill and sort files. */
   public Path createScratchDirectory(String name) throws IOException {
     checkOwnership();
-    Path scratchDirectory = directory.resolve("scratch").resolve(name);
+    Path scratchDirectory = getScratchPath(name);
     if (Files.exists(scratchDirectory)) {
       MoreFiles.deleteRecursively(scratchDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
     }
     return Files.createDirectories(scratchDirectory);
+  }
+
+  /** Returns a directory for expendable files, which may hold those of an earlier process. */
+  public Path getScratchPath(String name) {
+    return directory.resolve("scratch").resolve(name);
   }
 
   /** Like {@link #createScratchDirectory}, with the ownership check of {@link #getDisk}. */

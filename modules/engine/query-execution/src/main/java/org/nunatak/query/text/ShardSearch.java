@@ -48,7 +48,8 @@ final class ShardSearch {
     this.query = query;
     this.matchLimit = matchLimit;
     // The candidates come from all shards of the node, also those that other replicas search.
-    long indexedShardCount = LongStream.of(index.termCounts()).filter(count -> count > 0).count();
+    long indexedShardCount =
+        LongStream.of(index.prefixes().termCounts()).filter(count -> count > 0).count();
     candidateLimit =
         (long) CANDIDATES_PER_MATCH
             * matchLimit
@@ -145,7 +146,7 @@ final class ShardSearch {
 
   /** The counter is in the high bits of an ID, so the newest terms of a kind are one interval. */
   private void addUnindexedTerms() {
-    long[] indexedCounts = index.termCounts();
+    long[] indexedCounts = index.prefixes().termCounts();
     int[] newShards =
         shards.stream()
             .filter(shard -> shard != TEMPLATE_SHARD && countUnindexedTerms(shard) > 0)
@@ -179,12 +180,12 @@ final class ShardSearch {
   }
 
   private long countUnindexedTerms(int shard) {
-    return lexicon.getTermCount(shard) - index.termCounts()[shard];
+    return lexicon.getTermCount(shard) - index.prefixes().termCounts()[shard];
   }
 
   private void scanUnindexedTerms(int shard) {
     long endCounter = lexicon.getTermCount(shard);
-    for (long counter = index.termCounts()[shard]; counter < endCounter; ) {
+    for (long counter = index.prefixes().termCounts()[shard]; counter < endCounter; ) {
       TermBatch terms = lexicon.readTerms(shard, counter, READ_BYTES);
       if (terms.getCount() == 0) {
         return;

@@ -2,26 +2,23 @@ package org.nunatak.query.text;
 
 import com.google.common.collect.ImmutableList;
 import java.io.IOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.IntStream;
 import org.nunatak.lexicon.Lexicon;
-import org.nunatak.query.table.DerivedFiles;
+import org.nunatak.lexicon.ShardDigest;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermIds;
 
 /**
- * The trigram index of a prefix of each lexicon shard on this node. A shard is the same sequence of
- * terms wherever and whenever it is stored, so an entry never becomes wrong, not even when its
- * shard is dropped. Full segments are mapped temporary files, and each start builds them again.
+ * The trigram index of a prefix of each lexicon shard on this node. Full segments are files that
+ * survive a restart. The lexicon may have been rolled back or replaced since they were written, so
+ * a search first calls {@link #validateShards}.
  *
  * <p>One thread extends the index. Any thread may read its {@link State}.
  */
@@ -34,65 +31,110 @@ final class TextIndex {
   /**
    * An immutable version of the index.
    *
-   * @param termCounts for each shard, the length of the prefix that the segments cover
+   * @param prefixes the terms that the segments cover
    */
-  record State(List<TextSegment> segments, long[] termCounts) {
-    static final State EMPTY = new State(List.of(), new long[TermIds.SHARD_COUNT]);
+  record State(List<TextSegment> segments, ShardPrefixes prefixes) {
+    static final State EMPTY = new State(List.of(), ShardPrefixes.EMPTY);
 
     long getByteCount() {
       return segments.stream().mapToLong(segment -> segment.bytes().getMemory().byteSize()).sum();
     }
   }
 
-  /** The mapping of a full segment, and the prefixes that the earlier segments cover. */
-  private record SegmentFile(Arena arena, long[] previousTermCounts) {}
+  /** The result of comparing the indexed terms with the lexicon. */
+  enum Validity {
+    VALID,
+    /** A shard was dropped during the comparison. */
+    UNKNOWN,
+    STALE
+  }
 
-  private final List<SegmentFile> files = new ArrayList<>();
   private final Lexicon lexicon;
-  private final Path directory;
 
   /**
    * The full segments. The current state adds small ones on the heap, which a full one replaces.
    */
-  private State sealed = State.EMPTY;
+  private final SegmentFiles files;
+
+  /** For each shard, 1 + the lexicon's drop count when its digest last agreed; otherwise 0. */
+  private final AtomicLongArray validatedEpochs = new AtomicLongArray(TermIds.SHARD_COUNT);
 
   private volatile State current = State.EMPTY;
 
   TextIndex(Lexicon lexicon, Path directory) {
     this.lexicon = lexicon;
-    this.directory = directory;
+    this.files = new SegmentFiles(directory);
+  }
+
+  /** Opens the segments of an earlier process. Must precede all other changes. */
+  void openStoredSegments() throws IOException {
+    try {
+      files.openStoredFiles();
+    } finally {
+      publishFiles();
+    }
   }
 
   State getState() {
     return current;
   }
 
-  /** Forgets all segments, so that they are built again. */
-  void discardSegments() {
+  /**
+   * Returns whether {@code state} was built from the terms that {@code shards} hold. Thread-safe.
+   */
+  Validity validateShards(State state, BitSet shards) {
+    long epoch = 1 + lexicon.getDropCount();
+    for (int shard : shards.stream().toArray()) {
+      ShardDigest indexed = state.prefixes.getDigest(shard);
+      if (indexed.termCount() > 0 && validatedEpochs.get(shard) != epoch) {
+        ShardDigest stored = lexicon.computeDigest(shard, indexed.termCount());
+        if (!stored.equals(indexed)) {
+          return epoch == 1 + lexicon.getDropCount() ? Validity.STALE : Validity.UNKNOWN;
+        }
+        validatedEpochs.set(shard, epoch);
+      }
+    }
+    return Validity.VALID;
+  }
+
+  /** Deletes all segments, so that they are built again. */
+  void discardSegments() throws IOException {
     shrinkFiles(0);
     current = State.EMPTY;
   }
 
-  long getFileBytes() {
-    return sealed.getByteCount();
-  }
-
-  /**
-   * Deletes the newest segments until the files fit {@code byteLimit}. A search that still reads
-   * one fails with an {@link IllegalStateException}.
-   */
-  void shrinkFiles(long byteLimit) {
-    while (!files.isEmpty() && getFileBytes() > byteLimit) {
-      SegmentFile file = files.removeLast();
-      sealed =
-          new State(List.copyOf(sealed.segments.subList(0, files.size())), file.previousTermCounts);
-      current = sealed;
-      file.arena.close();
+  /** Unmaps all segments and keeps their files. */
+  void closeSegments() {
+    current = State.EMPTY;
+    while (files.getFileCount() > 0) {
+      files.closeLastFile();
     }
   }
 
+  long getFileBytes() {
+    return files.getByteCount();
+  }
+
+  /**
+   * Deletes the newest segments until the files have at most {@code byteLimit} bytes. A search that
+   * still reads one throws an {@link IllegalStateException}.
+   */
+  void shrinkFiles(long byteLimit) throws IOException {
+    while (files.getFileCount() > 0 && getFileBytes() > byteLimit) {
+      current =
+          new State(
+              files.listSegments().subList(0, files.getFileCount() - 1),
+              files.getPreviousPrefixes());
+      files.deleteLastFile();
+    }
+  }
+
+  private void publishFiles() {
+    current = new State(files.listSegments(), files.getPrefixes());
+  }
+
   long countUnindexedTerms() {
-    long[] termCounts = current.termCounts;
+    long[] termCounts = current.prefixes.termCounts();
     return listShards()
         .mapToLong(shard -> Math.max(0, lexicon.getTermCount(shard) - termCounts[shard]))
         .sum();
@@ -115,7 +157,7 @@ final class TextIndex {
     }
     long textByteCount = 0;
     for (TextSegment small :
-        current.segments.subList(sealed.segments.size(), current.segments.size())) {
+        current.segments.subList(files.getFileCount(), current.segments.size())) {
       termCount += small.termCount();
       textByteCount += small.textByteCount();
     }
@@ -125,24 +167,30 @@ final class TextIndex {
     if (!replacesSmallSegments && !allowsSmallSegment) {
       return false;
     }
-    State base = replacesSmallSegments ? sealed : current;
-    long[] termCounts = base.termCounts.clone();
-    TextSegmentBuilder builder = readTerms(termCounts);
+    ShardPrefixes prefixes =
+        (replacesSmallSegments ? files.getPrefixes() : current.prefixes).createCopy();
+    TextSegmentBuilder builder = readTerms(prefixes);
     if (builder.isEmpty()) {
       return false;
     }
-    boolean isSealed = builder.isFull() && base.segments.size() == sealed.segments.size();
-    TextSegment segment = isSealed ? moveToFile(builder.buildSegment()) : builder.buildSegment();
-    current =
-        new State(
-            ImmutableList.<TextSegment>builder().addAll(base.segments).add(segment).build(),
-            termCounts);
-    sealed = isSealed ? current : sealed;
+
+    TextSegment segment = builder.buildSegment();
+    if (builder.isFull()
+        && (replacesSmallSegments || current.segments.size() == files.getFileCount())) {
+      files.appendSegment(segment, prefixes);
+      publishFiles();
+    } else {
+      List<TextSegment> base = replacesSmallSegments ? files.listSegments() : current.segments;
+      current =
+          new State(
+              ImmutableList.<TextSegment>builder().addAll(base).add(segment).build(), prefixes);
+    }
     return true;
   }
 
   /** Advances the shortest prefix first, so that the unindexed terms have one interval of IDs. */
-  private TextSegmentBuilder readTerms(long[] termCounts) {
+  private TextSegmentBuilder readTerms(ShardPrefixes prefixes) {
+    long[] termCounts = prefixes.termCounts();
     TextSegmentBuilder builder = new TextSegmentBuilder();
     Queue<Integer> shards =
         new PriorityQueue<>(Comparator.comparingLong(shard -> termCounts[shard]));
@@ -151,7 +199,7 @@ final class TextIndex {
       int shard = shards.remove();
       TermBatch terms = lexicon.readTerms(shard, termCounts[shard], SLICE_BYTES);
       if (terms.getCount() > 0) {
-        termCounts[shard] += builder.addTerms(shard, termCounts[shard], terms);
+        prefixes.appendTerms(shard, terms, builder.addTerms(shard, termCounts[shard], terms));
         if (terms.getStart(terms.getCount()) >= SLICE_BYTES) {
           shards.add(shard);
         }
@@ -162,22 +210,5 @@ final class TextIndex {
 
   private static IntStream listShards() {
     return IntStream.range(0, TermIds.SHARD_COUNT);
-  }
-
-  /** The mapping outlives the file's name, and ends when the segment is removed. */
-  @SuppressWarnings("MustBeClosedChecker") // shrinkFiles closes the arena.
-  private TextSegment moveToFile(TextSegment segment) throws IOException {
-    try (FileChannel file = DerivedFiles.createFile(directory, "text-")) {
-      ByteBuffer bytes = segment.bytes().getMemory().asByteBuffer();
-      while (bytes.hasRemaining()) {
-        // The channel copies a heap buffer to a direct one of the same size, which it keeps.
-        int length = file.write(bytes.slice().limit(Math.min(bytes.remaining(), 1 << 16)));
-        bytes.position(bytes.position() + length);
-      }
-      Arena arena = Arena.ofShared();
-      MemorySegment mapping = file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), arena);
-      files.add(new SegmentFile(arena, sealed.termCounts));
-      return segment.withMemory(mapping);
-    }
   }
 }

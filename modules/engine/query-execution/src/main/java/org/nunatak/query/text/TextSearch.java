@@ -71,11 +71,12 @@ public final class TextSearch implements AutoCloseable {
           ThreadClass.REQUEST.createDaemonFactory("text-search-"));
   private final RangeReader.Operation<Request, Matches> operation;
   private final LongAdder searchCount = new LongAdder();
-  private final AtomicBoolean isDamaged = new AtomicBoolean();
+  private final AtomicBoolean needsRebuild = new AtomicBoolean();
   private volatile boolean isEnabled = true;
+  private boolean hasOpenedIndex;
   private long nextUpdateNanos = System.nanoTime();
 
-  /** Keeps the index in temporary files in {@code directory}. */
+  /** Keeps the index in {@code directory}. */
   public TextSearch(Gateway gateway, Path directory) {
     this.gateway = gateway;
     index = new TextIndex(gateway.getLocalLexicon(), directory);
@@ -157,6 +158,13 @@ public final class TextSearch implements AutoCloseable {
         request.matchLimit * shards.cardinality() / TermIds.SHARD_COUNT + MATCH_LIMIT_MARGIN;
     TextIndex.State state = index.getState();
     try {
+      TextIndex.Validity validity = index.validateShards(state, shards);
+      if (validity != TextIndex.Validity.VALID) {
+        if (validity == TextIndex.Validity.STALE && !needsRebuild.getAndSet(true)) {
+          LOGGER.info("rebuilding the text index, whose terms differ from those of the lexicon");
+        }
+        return new Matches(null);
+      }
       return new Matches(
           new ShardSearch(lexicon, state, shards, request.query, matchLimit).findMatches());
     } catch (DamagedReplicaException failure) {
@@ -164,7 +172,7 @@ public final class TextSearch implements AutoCloseable {
     } catch (CorruptDataException | InternalError failure) {
       // The JVM reports a disk error under a mapping as an InternalError.
       LOGGER.warn("rebuilding the text index, which cannot be read: {}", failure.getMessage());
-      isDamaged.set(true);
+      needsRebuild.set(true);
       return new Matches(null);
     } catch (IllegalStateException failure) {
       if (index.getState().segments().containsAll(state.segments())) {
@@ -178,16 +186,22 @@ public final class TextSearch implements AutoCloseable {
   private void updateIndex() {
     WorkAccount account = gateway.getBackgroundScheduler().getAccount(WorkClass.TEXT_INDEX);
     try {
+      if (!hasOpenedIndex) {
+        hasOpenedIndex = true;
+        index.openStoredSegments();
+      }
+      if (needsRebuild.get()) {
+        index.discardSegments();
+        needsRebuild.set(false);
+      }
       boolean hasAdded = true;
       while (hasAdded
+          && !needsRebuild.get()
           && enforceDiskLimit()
           && System.nanoTime() - nextUpdateNanos >= 0
           && account.getDelayNanos() == 0
           && isEnabled
           && !updateExecutor.isShutdown()) {
-        if (isDamaged.getAndSet(false)) {
-          index.discardSegments();
-        }
         long startNanos = System.nanoTime();
         // A load needs the cores, and no query can match its new terms before it is published.
         boolean isLoading = !gateway.getClusterState().getLoads().isEmpty();
@@ -210,7 +224,7 @@ public final class TextSearch implements AutoCloseable {
   }
 
   /** Shrinks the index to its limit, and returns whether there is space for another segment. */
-  private boolean enforceDiskLimit() {
+  private boolean enforceDiskLimit() throws IOException {
     long byteLimit =
         gateway.getDerivedSpace().updateLimit(DerivedSpace.Kind.TEXT_INDEX, index.getFileBytes());
     index.shrinkFiles(byteLimit);
@@ -222,6 +236,6 @@ public final class TextSearch implements AutoCloseable {
     // The update may be writing to a directory that the caller is about to delete.
     updateExecutor.close();
     searchExecutor.shutdown();
-    index.discardSegments();
+    index.closeSegments();
   }
 }

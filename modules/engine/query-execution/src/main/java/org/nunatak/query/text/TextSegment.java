@@ -1,6 +1,5 @@
 package org.nunatak.query.text;
 
-import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
 import org.nunatak.term.TermIds;
@@ -62,11 +61,6 @@ record TextSegment(
   /** Returns the bytes of a bitmap of {@code termCount} terms. */
   static int getBitmapLength(int termCount) {
     return Math.ceilDiv(termCount, Long.SIZE) * Long.BYTES;
-  }
-
-  TextSegment withMemory(MemorySegment copy) {
-    return new TextSegment(
-        new CheckedBytes(copy), bucketBits, termCount, textByteCount, sliceStarts, sliceKeys);
   }
 
   /**

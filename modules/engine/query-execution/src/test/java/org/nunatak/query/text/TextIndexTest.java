@@ -106,6 +106,74 @@ class TextIndexTest {
   }
 
   @Test
+  void reopensItsFilesAndExtendsThem() throws IOException {
+    buildTwoFiles();
+    long unindexedTermCount = index.countUnindexedTerms();
+
+    reopenIndex();
+
+    assertThat(index.countUnindexedTerms()).isEqualTo(unindexedTermCount);
+    assertThat(index.addSegment()).isTrue();
+    assertThat(validateAllShards()).isEqualTo(TextIndex.Validity.VALID);
+    checkSearches();
+  }
+
+  @Test
+  void detectsRolledBackAndDivergedShard() throws IOException {
+    buildTwoFiles();
+    assertThat(validateAllShards()).isEqualTo(TextIndex.Validity.VALID);
+    TermBatch shard = lexicon.readTerms(7, 0, Integer.MAX_VALUE);
+
+    lexicon.dropShard(7);
+    lexicon.intern(shard.viewTerm(0));
+    assertThat(validateAllShards()).isEqualTo(TextIndex.Validity.STALE);
+
+    lexicon.intern(shard.viewTerm(2));
+    lexicon.intern(shard);
+    reopenIndex();
+    index.addSegment();
+    assertThat(validateAllShards()).isEqualTo(TextIndex.Validity.STALE);
+
+    index.discardSegments();
+    assertThat(directory.resolve("index")).isEmptyDirectory();
+  }
+
+  @Test
+  void reopensOnlyIntactConsecutiveFiles() throws IOException {
+    buildTwoFiles();
+    Path secondFile = directory.resolve("index/segment-1");
+    byte[] damaged = Files.readAllBytes(secondFile);
+    damaged[damaged.length / 2] ^= 1;
+    byte[] misplaced = Files.readAllBytes(directory.resolve("index/segment-0"));
+
+    for (byte[] contents : List.of(damaged, misplaced, new byte[0])) {
+      index.closeSegments();
+      Files.write(secondFile, contents);
+      reopenIndex();
+      assertThat(index.getState().segments()).hasSize(1);
+      assertThat(secondFile).doesNotExist();
+    }
+    assertThat(index.addFullSegment()).isTrue();
+    checkSearches();
+  }
+
+  private void buildTwoFiles() throws IOException {
+    addTerms(100_000);
+    assertThat(index.addFullSegment()).isTrue();
+    assertThat(index.addFullSegment()).isTrue();
+  }
+
+  private void reopenIndex() throws IOException {
+    index.closeSegments();
+    index = new TextIndex(lexicon, directory.resolve("index"));
+    index.openStoredSegments();
+  }
+
+  private TextIndex.Validity validateAllShards() {
+    return index.validateShards(index.getState(), selectAllShards());
+  }
+
+  @Test
   void staysExactWhenItShrinksAndGrowsAgain() throws IOException {
     addTerms(150_000);
     assertThat(index.addFullSegment()).isTrue();
