@@ -34,7 +34,7 @@ The search string is not lifted into a parameter, because the rewrite depends on
 ## Results
 
 `benchmarks/compare_text_search.py` on the definitions of the Relation Ontology, against Fuseki 5.6.0 with jena-text's default
-analyzer; 40 searches of each kind. Jena keeps `part_of` as one word, where we find its parts.
+analyzer; 40 searches of each kind. The differences examined come from words such as `part_of` and `organism's`, which Jena keeps whole.
 
 | Kind | Equal match sets | Jena's top 20 that ours have |
 |---|---|---|
