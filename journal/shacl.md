@@ -55,3 +55,32 @@ The last runs under a reservation. A binding uses the same steps, so it is insta
 
 A binding copies the shapes into the log. With live shapes, each edit would need a full validation within its commit, and a write grant on that graph would disable them.
 Each data graph is validated alone. With a union, the mere refusal of a write would tell a restricted user about hidden graphs.
+
+## Measurements
+
+The shapes are `benchmarks/shapes.trig`, which cover every statement of the commits of `bench`. The nodes had no read copies and 2 ms of added round trip. The machine was
+saturated by other work, so the counts are reliable and the times are not.
+
+| Commits, alternating runs | Unbound | Bound |
+|---|---|---|
+| p50 at 200/s; `benchmarks/shacl.sh`, 4 processes | 17.5, 15.0, 16.2 ms | 26.8, 25.0, 24.7 ms |
+| p50 at 1,000/s; 6 nodes in one process, 2 million statements | 24.6, 20.6 ms | 33.3, 27.1 ms |
+| p50 at 2,000/s; the same, which got about 5 cores | 24.6, 20.9, 20.9, 25.5 ms | 244, 110, 180, 41 ms |
+| CPU per commit in the last two of those | 1.8 ms | 2.5 ms |
+
+So the rate holds, but twice the p50 at that rate is not shown. Before the JIT compiler had warmed up, that process fell seconds behind at 1,200/s.
+In a profile, Jena's evaluation was about a fifth of the validation's samples; routing, seeks and term lookups were most of the rest.
+
+| Change | Before | After |
+|---|---|---|
+| Share the commit's own term lookup: `findIds` calls per commit | 0.95 | 0.07. There remain 1.4 reads of statements and 0.4 of terms |
+| Catch up by subject instead of by predicate, and go on after one slower step (not measured apart): `bind` beside 2,000 commits/s | 26 s, with a stall of 1.0 s | 11.5 s; 0.16 s |
+| The same: a load of 400,000 statements beside 1,500 commits/s | 19.5 s; 2.4 s | 13.8 s; 0.15 s |
+
+A wrong guess: that scanning only the shapes' predicates would make catching up cheap. It validated each node once per changed predicate.
+
+Without commits, `bind` on the 2 million statements took 5 s and 17 CPU seconds, and their load 11 s instead of 7 to 9. One node does all of that validation, which will not do for hundreds of millions
+of bound statements. Its pages are independent, so the next step is to send them to the nodes that store them.
+
+Twelve clients raced links against types on five processes for 30 s, while one node was paused and another killed: 3,513 commits and 1,007 violations. All 600 sampled commit snapshots conformed,
+no refused write was applied, and no acknowledged one was lost.
