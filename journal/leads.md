@@ -99,6 +99,41 @@ Only read, or not tried:
 - The first seed only ever joins a cluster. After `recover`, an emptied one can join the old cluster if only a removed node calls it.
 - A late node racing the first write; forwarded queries with credentials; a cloned snapshot delegate; the editor in a browser; rolling upgrades.
 
+## Timelines, jobs and named snapshots
+
+Another independent tester (a model) read these and the changes to the log. Reading led to every fix below but the last. A scenario ran once, on real processes, unless its row says otherwise.
+
+| Promise | Fault | Result |
+|---|---|---|
+| A cancelled restore commits nothing | `DELETE /jobs` while a restore of graphs sorts | It committed, twice in two tries; fixed (`GraphRestoreJobTest`) |
+| A job has one owner | Its node is paused until another has completed it, and a client has edited the graph | The former owner committed again, and undid the edit; the same fix |
+| A backup that succeeds can be restored | A flipped bit in the previous backup (tests) | Each later backup reused that frame; fixed |
+| A timestamp keeps its meaning | A lookup of a time is delayed across the restart of all voters (simulation) | It gave a timestamp of no history; fixed, and by the code for outcomes and staged terms too |
+| A name works wherever a timestamp does | A shared export or backup at a name before the watermark | 410; fixed |
+| A location holds one history | A backup after a rollback that the archive has outrun (test) | It was accepted, which by the code blocks restores to a point; now refused |
+| A restore to a time has exactly its commits | A record whose times the log had all released; a cancelled archive that overlaps the next (constructed records) | The plan took the first as earlier, and the second as a gap; both fixed |
+| A drop lasts | A repeated creation (simulation) | The name returned; fixed for the last 64 drops |
+| Reads are exact and current; names last; restores equal their source | Six nodes with commits, replacements, drops and backups, under pauses, kills and restarts of all voters. Then four restores to a point, each killed three times | Held: 22,700 current reads, 197 queries and differences at names |
+| Forwarded queries keep promises 2 and 3 | Pauses of 0.1 to 3 s of one or two nodes | Held in 18,500 reads, mostly forwarded; also a revert of 12,000 statements to an old name |
+| Damage gives no wrong answer | All history files of one node are damaged, ten times | Repaired. Of 24 large reads just after the damage, 7 got 503 or were aborted. Two earlier mismatches were probably such errors, but their status was not recorded |
+| Timestamps of 0.3.0 keep working | Upgrade, kill of all nodes, restart | Held for reads, keyed retries and the feed |
+| Long terms fit small heaps | 51 literals of 3 to 5 MB through each kind of job on nodes of 400m, and restored with 256m | Held |
+| Conditional updates are serializable; `recover` keeps names | Ten clients race with new terms, under pauses. Three drops, a kill of all nodes, and `recover` of one zone | Held. The archive failed as documented, and still restored |
+| A whole restore survives its owner | 48 pauses in 7 runs, with 24 names | All names were exact. In the first run, a former owner ended within 0.4 s of resuming, without a log line. Its exit status was not recorded, and the cause is unknown |
+| The log's delivery may change its path | 33 seeds of the simulation, at least 9 of a size that can switch | Held; the switches were not counted |
+| A standalone node starts without an error | None | 2 of 4 first starts logged a refusal of their own join; changed by the code, without a test |
+
+The changed tests were compared with their earlier versions. `BackupTest` had lost its refusals of a flipped bit and of a foreign file, and the scheduler's test covered neither a source's delay nor the
+limit on waiting term batches. All four are tested again. The cases of `N.verification` and of requests without digests left with their code. No test converts `guaranteed-load-rate` and a node's share of it into cores any more.
+
+Only read, or not tried:
+
+- A restore to a time trusts the recorded times. It does not know the intervals in which two clocks disagreed or a clock was corrected, which the running cluster refuses. A missing time fails it only during the replay.
+- A `backup` without `--shared` does not compare the cluster with an archive in its directory.
+- A restore fails if the names of its backup and the later ones exceed 1,000 together.
+- A cancellation aborts the load of a whole restore; no test hits that moment.
+- Late versions during `HistoryFilter` were only read. Not tried: S3, dedicated relays, a wiped disk or a move during a drop, and forced stages at old names.
+
 ## Not tried
 
 Most suspected crashes and hangs of the first tests are untried. The testers of this release's fixes added these, from reading the code or from single runs:
@@ -122,4 +157,4 @@ The independent tests of 0.4.0's mechanisms, and their authors, left these:
 
 - The check of term IDs from a peer with lost commits does not cover the results of stages.
 - A lexicon checkpoint [now waits](bugs/new-lexicon-ahead-of-log.md) for the write-ahead log. By the code, terms still escape the history check if a crash interrupts the checkpoint, that log is then damaged, and the cluster loses those commits.
-- Nobody but their author has aimed faults at undo, patches and forwarded lookups.
+- Nobody but their author has aimed faults at undo and patches.
