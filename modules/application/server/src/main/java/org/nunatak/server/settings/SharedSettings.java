@@ -435,7 +435,7 @@ public final class SharedSettings {
       paramLabel = "COUNT",
       defaultValue = "16",
       description =
-          "Number of nodes above which the log, progress reports and snapshot requests pass through relays.")
+          "Number of nodes above which heartbeats, frequent commits and frequent snapshot requests pass through relays. Above twice as many, the log always does.")
   public int relayThreshold;
 
   @Option(
