@@ -42,3 +42,8 @@ took 11 to 20 ms, and the median machine lost half a core. The run had no idle s
 
 There was no wrong answer, failed query or election. In bare round trips, a query beside commits fell from about 4.7 to 2.2, and a commit alone stayed at 8. Copies settled in about 110 s, but took a third of the nodes' CPU time meanwhile.
 [Row terms](row-terms.md#a-disk-budget) still never rested. A large query's page requests grew with the square of the node count.
+
+## 201 machines, first run
+
+**Question.** Which of the stand-in's targets hold with 2 billion triples, and what is the next bottleneck? Dedicated relays, the column coordinator with 183 storage nodes, and exchanges between that many have run only in
+models and in the simulation. Copies that exceed a machine's memory, and the peak, need the real size.
