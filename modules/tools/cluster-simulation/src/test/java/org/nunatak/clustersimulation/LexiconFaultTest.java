@@ -206,6 +206,49 @@ final class LexiconFaultTest {
     fixture.assertSameIdsOnAllNodes();
   }
 
+  /** The leader is among the isolated nodes, and the next outage may begin before a gap closes. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void termsKeepTheirIdsThroughAlternatingOutagesMovesAndADiskLoss(long seed) {
+    Fixture fixture = new Fixture(seed, 3);
+    Simulation simulation = fixture.simulation;
+    RandomGenerator random = simulation.getRandom();
+    List<Member> members = List.copyOf(fixture.cluster.listMembers());
+    for (int step = 0; step < 9; step++) {
+      if (step == 2 || step == 5) {
+        fixture.cluster.addMember();
+      }
+      simulation.getNetwork().partition(List.of(members.get(step % 3).getMachine()));
+      for (int batch = 0; batch < 5; batch++) {
+        TermBatch terms = CommitTraffic.createTerms("interned", fixture.createdTermCount, 1_500);
+        fixture.createdTermCount += 1_000;
+        members
+            .get((step + 1 + batch % 2) % 3)
+            .getSession()
+            .call("intern", gateway -> gateway.getTermResolver().internTerms(terms))
+            .thenAccept(ids -> fixture.batches.add(new InternedBatch(terms, ids)));
+        simulation.runFor(Duration.ofMillis(random.nextInt(1_000)));
+      }
+      simulation.getNetwork().heal();
+      simulation.runFor(Duration.ofMillis(random.nextInt(600)));
+    }
+    Member wiped = members.get(random.nextInt(2));
+    wiped.getMachine().crash();
+    fixture.cluster.startWipedMember(wiped);
+    simulation.runFor(SUSPICION_DELAY);
+    fixture.settled.recovery().awaitSettled();
+
+    assertThat(fixture.batches).hasSizeGreaterThan(20);
+    for (InternedBatch batch : List.copyOf(fixture.batches)) {
+      long[] ids =
+          simulation.await(
+              wiped
+                  .getSession()
+                  .call("intern", gateway -> gateway.getTermResolver().internTerms(batch.terms())));
+      assertThat(ids).isEqualTo(batch.ids());
+    }
+  }
+
   private static List<Map.Entry<String, Long>> listTermFiles(Member member) {
     return member.getMachine().getDisk().getFileSizes().entrySet().stream()
         .filter(file -> file.getKey().contains("/lexicon/") && file.getKey().endsWith(".terms"))
