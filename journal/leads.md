@@ -134,6 +134,27 @@ Only read, or not tried:
 - A cancellation aborts the load of a whole restore; no test hits that moment.
 - Late versions during `HistoryFilter` were only read. Not tried: S3, dedicated relays, a wiped disk or a move during a drop, and forced stages at old names.
 
+## Staged terms, permissions, replacements and stages
+
+A tester (a model) who wrote none of these read them, and then aimed faults at real processes unless noted.
+
+| Promise | Test | Result |
+|---|---|---|
+| A term has one ID, and a load survives a minority | Two loaders with the same terms, beside alternating pauses and kills of three nodes and a joining fourth; then an emptied disk. In the simulation, partitions and two joins with 24 seeds | Held. Without the rule on missed batches, 2 of 6 seeds fail (`LexiconFaultTest`) |
+| `recover` works from a replica that staging skipped | The others were killed before it had copied the terms | Held in one run. It reported the rewind, and the terms were minted again |
+| A restricted user gets the answers of a store with only that user's graphs | A user of a provider mock on 7 nodes, 16,700 responses: forwarded, staged and text queries, updates, `/diff`, `/snapshots`, exports and changes. Also jobs and invalid tokens | Held but for the order of rows, which [reveals hidden terms even to a reader](graph-permissions.md#leaks-beside-the-read-path). Open |
+| A revocation holds on every node | Requests to a node that was paused during it | [Broken; fixed](bugs/new-revocation-not-in-snapshot.md) |
+| A load is atomic, and labels are valid | Altered load messages of a restricted user, in one process | A load was published in one index order, and a blank node label held a line of N-Quads. Fixed (`LoadMessageTest`). Invalid key samples split no lexicon shard |
+| A replaced graph is isomorphic to its input | Random components across two graphs, after `COPY`, with kills, three racing keyed `PUT`s, too little memory, and concurrent edits | [Broken for joined loaders; fixed](bugs/new-joined-replacement-merges-blank-nodes.md). The rest held |
+| Stages change no answer | 25 large queries on 5 nodes against one node of 0.3.0, with six clients, six kills and two pauses; forced stages on 1 million triples, and chosen ones on 4 million. Zero-length paths from a constant that a racing commit mints | Held, and no query failed |
+
+Only read, or not tried:
+
+- Fixed from the code: `/load/stage` and `/load/reserve` took any load ID; a reported shard count sized a map on the leader; a part sent during its session's staging could be staged in only some orders. The last has no test.
+- The kills were not timed to a replanning, a split partition or a gather. That code was read.
+- Restricted queries on dedicated voters, key rotation at the provider, and roles in a restored backup.
+- `NoInternalErrors` had come to accept a load's lack of space in any run; it now requires a full disk. `TermPredictionTest` and `LongTermDeliveryTest` have other triggers and the same assertions.
+
 ## Not tried
 
 Most suspected crashes and hangs of the first tests are untried. The testers of this release's fixes added these, from reading the code or from single runs:

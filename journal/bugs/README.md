@@ -254,3 +254,5 @@ One file per bug. Those that are still open, wholly or in part, are in the [know
 
 - [The web page changed literals, repeated updates and cancelled other users' queries](new-web-page-changes-data.md)
 - [A power loss kept terms of entries that it discarded](new-lexicon-ahead-of-log.md)
+- [A lagging node kept a revoked grant](new-revocation-not-in-snapshot.md)
+- [A joined replacement merged blank nodes and lost statements](new-joined-replacement-merges-blank-nodes.md)
