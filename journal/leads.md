@@ -154,6 +154,7 @@ Only read, or not tried:
 - The kills were not timed to a replanning, a split partition or a gather. That code was read.
 - Restricted queries on dedicated voters, key rotation at the provider, and roles in a restored backup.
 - `NoInternalErrors` had come to accept a load's lack of space in any run; it now requires a full disk. `TermPredictionTest` and `LongTermDeliveryTest` have other triggers and the same assertions.
+- `NodeSelectorTest` had lost its check of the number of hash nodes, which `HashNodeCountTest` restores. `StageTasksTest` and `DistributedQueryTest` are as strict as before.
 
 ## Not tried
 

@@ -83,7 +83,7 @@ public final class StagePlanner {
    * Returns the best number of receivers for {@code rowCount} rows of work. With n receivers, each
    * has 1/n of the work and each sender makes n calls; the sum is least where the two are equal.
    */
-  private static int countHashNodes(double rowCount) {
+  static int countHashNodes(double rowCount) {
     return (int) Math.max(1, Math.ceil(Math.sqrt(rowCount / ROWS_PER_CALL)));
   }
 
