@@ -16,9 +16,6 @@ import org.nunatak.storage.segment.Block;
 
 /** The memory and spill files of one query. Thread-safe. Closing it releases all of them. */
 public final class QueryMemory implements AutoCloseable, TermMemory {
-  /** Unmapping and deleting gigabytes takes seconds, for which no client should wait. */
-  private static final long MIN_DEFERRED_DELETION_BYTES = 32 << 20;
-
   private static final long MIN_OPTIONAL_PARTITION_BYTES = 2 << 20;
 
   private final MemoryLimits limits;
@@ -126,6 +123,7 @@ public final class QueryMemory implements AutoCloseable, TermMemory {
           "the intermediate results of the query exceed its spill limit of %d bytes"
               .formatted(limits.spillByteLimit()));
     }
+    SpillFileDeleter.INSTANCE.awaitCapacity(deadline);
     residentAccount.reserveBytes(SpillFile.computeHeapBytes(byteCount));
     SpillFile file =
         SpillFile.createFile(limits.spillDirectory(), wordCount, this::deleteSpillFile);
@@ -139,23 +137,14 @@ public final class QueryMemory implements AutoCloseable, TermMemory {
     if (spillFiles.remove(file)) {
       spillByteCount -= file.getMemory().byteSize();
       residentAccount.releaseBytes(SpillFile.computeHeapBytes(file.getMemory().byteSize()));
-      deleteFiles(List.of(file), file.getMemory().byteSize());
-    }
-  }
-
-  private static void deleteFiles(List<SpillFile> files, long byteCount) {
-    Runnable deletion = () -> files.forEach(SpillFile::deleteFile);
-    if (byteCount < MIN_DEFERRED_DELETION_BYTES) {
-      deletion.run();
-    } else {
-      Thread.ofPlatform().name("spill-deletion").daemon().start(deletion);
+      SpillFileDeleter.INSTANCE.deleteFile(file);
     }
   }
 
   @Override
   public synchronized void close() {
     if (!spillFiles.isEmpty()) {
-      deleteFiles(List.copyOf(spillFiles), spillByteCount);
+      spillFiles.forEach(SpillFileDeleter.INSTANCE::deleteFile);
       spillFiles.clear();
     }
     tableAccount.close();

@@ -8,16 +8,20 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.nunatak.runtime.Deadline;
 
 class SpillFileTest {
   private static final int WORD_COUNT = 5000;
@@ -32,6 +36,25 @@ class SpillFileTest {
   @AfterEach
   void deleteFile() {
     file.releaseMemory();
+  }
+
+  @Test
+  void aBacklogOfDeletionsDelaysOnlyNewFiles(@TempDir Path directory) {
+    List<Runnable> deletions = new ArrayList<>();
+    SpillFileDeleter deleter = new SpillFileDeleter(deletions::add);
+    Deadline cancelled = Deadline.createUnlimited();
+    cancelled.cancel();
+    List<SpillFile> files =
+        Stream.generate(() -> SpillFile.createFile(directory, 1, deleter::deleteFile))
+            .limit(SpillFileDeleter.MAX_QUEUED_FILE_COUNT + 1)
+            .toList();
+
+    files.forEach(SpillFile::releaseMemory);
+    assertThatThrownBy(() -> deleter.awaitCapacity(cancelled)).hasMessageContaining("cancelled");
+
+    deletions.forEach(Runnable::run);
+    deleter.awaitCapacity(cancelled);
+    assertThat(files).noneMatch(deleted -> deleted.getMemory().scope().isAlive());
   }
 
   @Test
