@@ -104,7 +104,8 @@ public final class QueryScheduler implements AutoCloseable {
     int longQueryLimit = Math.max(MIN_LONG_QUERY_LIMIT, MAX_LONG_QUERIES_PER_CORE * coreCount);
     this.longQuerySlots = FairSlots.createForLongQueries(longQueryLimit);
 
-    this.startPermits = new StartPermits(coreCount, overloadController::isServingClients);
+    this.startPermits =
+        new StartPermits(coreCount, longQueryLimit, overloadController::isServingClients);
     this.helpers =
         createPool(
             "query-helper-",

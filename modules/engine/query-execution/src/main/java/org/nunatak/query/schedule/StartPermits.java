@@ -8,6 +8,7 @@ import java.util.SequencedMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.nunatak.runtime.Deadline;
+import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.admission.UserUsage;
 
 /**
@@ -18,12 +19,14 @@ import org.nunatak.runtime.admission.UserUsage;
  */
 final class StartPermits {
   private final int permitCount;
+  private final int queueLimit;
   private final BooleanSupplier isEnforced;
 
   /** The first {@link #permitCount} queries of a user hold the permits. Each has its thread. */
   private final Map<UserUsage, SequencedMap<RunningQuery, Thread>> queuesByUser = new HashMap<>();
 
-  StartPermits(int permitCount, BooleanSupplier isEnforced) {
+  StartPermits(int permitCount, int queueLimit, BooleanSupplier isEnforced) {
+    this.queueLimit = queueLimit;
     this.permitCount = permitCount;
     this.isEnforced = isEnforced;
   }
@@ -31,9 +34,15 @@ final class StartPermits {
   /** Waits until {@code query} may start. The caller releases the permit even if this throws. */
   void acquirePermit(RunningQuery query) {
     synchronized (this) {
-      queuesByUser
-          .computeIfAbsent(query.getUser(), _ -> new LinkedHashMap<>())
-          .put(query, Thread.currentThread());
+      SequencedMap<RunningQuery, Thread> queue =
+          queuesByUser.computeIfAbsent(query.getUser(), _ -> new LinkedHashMap<>());
+      if (queue.size() >= queueLimit) {
+        throw new StoreException(
+            StoreException.Code.UNAVAILABLE,
+            "the user has the node's limit of %d running and queued long queries"
+                .formatted(queueLimit));
+      }
+      queue.put(query, Thread.currentThread());
     }
     while (isEnforced.getAsBoolean() && !hasPermit(query)) {
       query.getDeadline().markLongRequest();

@@ -63,7 +63,7 @@ class CoreShareTest {
 
   @Test
   void aHeavyQueryWaitsOnlyForThoseOfItsOwnUser() throws Exception {
-    StartPermits permits = new StartPermits(1, () -> true);
+    StartPermits permits = new StartPermits(1, 3, () -> true);
     try (QueryScheduler scheduler =
         new QueryScheduler(1, 1 << 30, () -> 1, new OverloadController(() -> 0, 1))) {
       RunningQuery first = startLongQuery(scheduler, "alice");
@@ -82,6 +82,19 @@ class CoreShareTest {
           .isInstanceOf(TimeoutException.class);
       permits.releasePermit(first);
       second.get(1, TimeUnit.MINUTES);
+    }
+  }
+
+  @Test
+  void aHeavyQueryBehindAFullQueueIsRefusedAtOnce() {
+    StartPermits permits = new StartPermits(1, 1, () -> true);
+    try (QueryScheduler scheduler =
+        new QueryScheduler(1, 1 << 30, () -> 1, new OverloadController(() -> 0, 1))) {
+      permits.acquirePermit(startLongQuery(scheduler, "alice"));
+
+      assertThatThrownBy(() -> permits.acquirePermit(startLongQuery(scheduler, "alice")))
+          .hasMessageContaining("limit of 1 running and queued");
+      permits.acquirePermit(startLongQuery(scheduler, "bob"));
     }
   }
 
