@@ -15,6 +15,7 @@ import org.nunatak.server.settings.SharedSettings;
 /** Derives the JVM options of a node from its memory and cores. See journal/jvm-options.md. */
 final class JvmOptions {
   private static final int SMALL_CORE_COUNT = 4;
+  private static final long MIN_OPTIMIZED_HEAP_BYTES = 160 << 20;
   private static final long SMALL_HEAP_BYTES = 512 << 20;
   private static final long LARGE_HEAP_BYTES = 4L << 30;
   private static final long FILE_MAPPING_COUNT = 32_768;
@@ -40,6 +41,7 @@ final class JvmOptions {
     }
     options.addAll(listHeapOptions(heapBytes, localNodeCount, getMachineBytes()));
     options.addAll(listInliningOptions(settings));
+    options.addAll(listFootprintOptions(heapBytes));
     if (listAdditionalOptions().stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
       options.addAll(listCollectorOptions(heapBytes, readMappingLimit()));
     }
@@ -52,7 +54,7 @@ final class JvmOptions {
             // At the default, the classes that a failover loads can trigger a full collection.
             "-XX:MetaspaceSize=128m",
             "-XX:TrimNativeHeapInterval=10000",
-            "-XX:+UseTransparentHugePages",
+
             // A write to the mapped statistics file can stall a safepoint behind a busy disk.
             "-XX:+PerfDisableSharedMem",
             "-Djdk.nio.maxCachedBufferSize=262144",
@@ -101,6 +103,13 @@ final class JvmOptions {
 
   private static long getMachineBytes() {
     return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+  }
+
+  /** On the smallest nodes, the optimizing compiler would exceed the JVM's part of the memory. */
+  private static List<String> listFootprintOptions(long heapBytes) {
+    return heapBytes < MIN_OPTIMIZED_HEAP_BYTES
+        ? List.of("-XX:TieredStopAtLevel=1", "-XX:CompileThresholdScaling=10")
+        : List.of("-XX:+UseTransparentHugePages");
   }
 
   /** Less inlining saves a third to two thirds of the compilation that slows a fresh node. */
