@@ -119,8 +119,8 @@ final class DataServices implements AutoCloseable {
     SnapshotTimeResolver timeResolver =
         new SnapshotTimeResolver(
             gateway.getCommitHistory(), gateway.getTimelines(), gateway.getNamedSnapshots());
-    new SnapshotRoutes(gateway, timeResolver).addTo(routes);
-    routes.setGrantAuthorizer(new GrantAuthorizer(gateway.getAccess()));
+    new SnapshotRoutes(gateway, timeResolver, runningRequests).addTo(routes);
+    routes.setGrantAuthorizer(new GrantAuthorizer(gateway.getAccess(), gateway.getMemory()));
     routes.setTicketSource(gateway::getSnapshotTicket);
     routes.setKeyWatcher(
         () -> gateway.getLeaderTracker().getExpiredKeyPosition().orElse(Routes.NO_POSITION),

@@ -11,25 +11,37 @@ import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.NamedSnapshot;
 import org.nunatak.protocol.NamedSnapshotMethods;
 import org.nunatak.runtime.AuditLog;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.server.http.HttpExchange;
 import org.nunatak.server.http.Role;
 import org.nunatak.server.http.Routes;
+import org.nunatak.server.monitoring.RunningRequests;
 import org.nunatak.server.monitoring.SnapshotReport;
 import org.nunatak.server.protocol.SnapshotTimeResolver;
 
 /** Creates, lists and drops named snapshots. */
-record SnapshotRoutes(Gateway gateway, SnapshotTimeResolver resolver) {
+record SnapshotRoutes(
+    Gateway gateway, SnapshotTimeResolver resolver, RunningRequests runningRequests) {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   void addTo(Routes routes) {
-    routes.add("GET", "/snapshots", Role.READ, this::listSnapshots);
-    routes.add("POST", "/snapshots", Role.WRITE, this::createSnapshot, "name", "snapshot");
-    routes.add("DELETE", "/snapshots", Role.ADMIN, this::dropSnapshot, "name");
+    routes.add("GET", "/snapshots", Role.READ, addDeadline(this::listSnapshots));
+    routes.add(
+        "POST", "/snapshots", Role.WRITE, addDeadline(this::createSnapshot), "name", "snapshot");
+    routes.add("DELETE", "/snapshots", Role.ADMIN, addDeadline(this::dropSnapshot), "name");
+  }
+
+  private Routes.Handler addDeadline(Routes.Handler handler) {
+    return exchange -> {
+      try (var _ = runningRequests.registerRequest(exchange, TIMEOUT)) {
+        handler.handle(exchange);
+      }
+    };
   }
 
   private void listSnapshots(HttpExchange exchange) throws IOException {
     NamedSnapshotMethods.Listing listing =
-        Futures.await(gateway.getNamedSnapshots().fetchListing(TIMEOUT));
+        Futures.await(gateway.getNamedSnapshots().fetchListing(TIMEOUT), exchange.getDeadline());
     exchange.setHeader("Cache-Control", "no-store");
     exchange.sendJson(
         new SnapshotReport.Listing(
@@ -47,10 +59,12 @@ record SnapshotRoutes(Gateway gateway, SnapshotTimeResolver resolver) {
     exchange.requireEmptyBody();
     String name = exchange.getParameters().getRequired("name");
     resolver.resolveParameter(exchange.getParameters(), "snapshot", exchange.getDeadline());
-    try (Snapshot snapshot = openSnapshot(exchange.getParameters().getLong("snapshot"))) {
+    try (Snapshot snapshot =
+        openSnapshot(exchange.getParameters().getLong("snapshot"), exchange.getDeadline())) {
       NamedSnapshot named =
           new NamedSnapshot(name, snapshot.getTimestamp(), System.currentTimeMillis());
-      Futures.await(gateway.getNamedSnapshots().createSnapshot(named, TIMEOUT));
+      Futures.await(
+          gateway.getNamedSnapshots().createSnapshot(named, TIMEOUT), exchange.getDeadline());
       SnapshotReport report = createReport(named, 0L);
       logAction(exchange, "create-snapshot", report);
       exchange.setSnapshot(report.snapshot());
@@ -63,19 +77,20 @@ record SnapshotRoutes(Gateway gateway, SnapshotTimeResolver resolver) {
     NamedSnapshot named =
         resolver.findNamedSnapshot(
             exchange.getParameters().getRequired("name"), exchange.getDeadline());
-    Futures.await(gateway.getNamedSnapshots().dropSnapshot(named, TIMEOUT));
+    Futures.await(gateway.getNamedSnapshots().dropSnapshot(named, TIMEOUT), exchange.getDeadline());
     logAction(exchange, "drop-snapshot", createReport(named, null));
     exchange.setStatus(204);
   }
 
-  private Snapshot openSnapshot(OptionalLong timestamp) {
+  private Snapshot openSnapshot(OptionalLong timestamp, Deadline deadline) {
     return Futures.await(
         timestamp.isEmpty()
-            ? gateway.openSnapshot(TIMEOUT)
+            ? gateway.openSnapshot(deadline.getRemaining())
             : gateway
                 .getTimelines()
-                .findPosition(timestamp.getAsLong(), TIMEOUT)
-                .thenCompose(position -> gateway.openSnapshotAt(position, TIMEOUT)));
+                .findPosition(timestamp.getAsLong(), deadline.getRemaining())
+                .thenCompose(
+                    position -> gateway.openSnapshotAt(position, deadline.getRemaining())));
   }
 
   private SnapshotReport createReport(NamedSnapshot named, @Nullable Long retainedBytes) {

@@ -31,6 +31,7 @@ import org.nunatak.load.service.LoadSigner;
 import org.nunatak.node.LocalCluster;
 import org.nunatak.protocol.AccessRules;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.runtime.memory.NodeMemory;
 import org.nunatak.server.files.DataDirectory;
 import org.nunatak.server.http.AccessPolicy;
 import org.nunatak.server.http.ConnectionTimeouts;
@@ -184,7 +185,8 @@ class GrantPredictionTest {
 
   private static void setCurrentRules(Supplier<AccessRules> rules) {
     ROUTES.setGrantAuthorizer(
-        new GrantAuthorizer(new LaggingSource(new CompletableFuture<>(), rules)));
+        new GrantAuthorizer(
+            new LaggingSource(new CompletableFuture<>(), rules), NodeMemory.getStandalone()));
   }
 
   private static AccessRules createRules(long revision, String graphIri) {

@@ -1,10 +1,11 @@
 package org.nunatak.server.http;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.ImmutableSetMultimap;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.nunatak.gateway.access.GraphAccess;
 import org.nunatak.gateway.access.RuleSource;
 import org.nunatak.gateway.snapshot.SnapshotService;
@@ -13,6 +14,8 @@ import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.GraphPermissions;
 import org.nunatak.protocol.GraphScope;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.runtime.memory.AccountedCache;
+import org.nunatak.runtime.memory.NodeMemory;
 
 /** Resolves the grants of restricted users, from rules that are confirmed for each request. */
 public final class GrantAuthorizer {
@@ -36,16 +39,37 @@ public final class GrantAuthorizer {
 
   private static final String QUERY_PATH = "/sparql";
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
-  private static final int CACHED_PRINCIPAL_LIMIT = 1024;
+  private static final int CACHE_HEAP_DIVISOR = 64;
+  private static final long BYTES_PER_STRING = 48;
 
   private record Resolution(long revision, GraphPermissions permissions) {}
 
   private final RuleSource ruleSource;
-  private final Cache<Principal, Resolution> resolutions =
-      Caffeine.newBuilder().maximumSize(CACHED_PRINCIPAL_LIMIT).executor(Runnable::run).build();
+  private final AccountedCache<Principal, Resolution> resolutions;
 
-  public GrantAuthorizer(RuleSource ruleSource) {
+  public GrantAuthorizer(RuleSource ruleSource, NodeMemory memory) {
     this.ruleSource = ruleSource;
+    resolutions =
+        new AccountedCache<>(
+            memory,
+            "grants",
+            memory.getHeapBytes() / CACHE_HEAP_DIVISOR,
+            GrantAuthorizer::estimateBytes);
+  }
+
+  private static long estimateBytes(Principal principal, Resolution resolution) {
+    GraphScope readable = resolution.permissions.readable();
+    GraphScope writable = resolution.permissions.writable();
+    return Stream.of(
+            List.of(principal.name()),
+            principal.groups(),
+            readable.iris(),
+            readable.prefixes(),
+            writable.iris(),
+            writable.prefixes())
+        .flatMap(Collection::stream)
+        .mapToLong(text -> BYTES_PER_STRING + text.length())
+        .sum();
   }
 
   /**
@@ -116,12 +140,12 @@ public final class GrantAuthorizer {
   }
 
   private GraphPermissions resolvePermissions(Principal principal, AccessRules rules) {
-    Resolution resolution = resolutions.getIfPresent(principal);
+    Resolution resolution = resolutions.findValue(principal);
     if (resolution == null || resolution.revision != rules.revision()) {
       resolution =
           new Resolution(
               rules.revision(), rules.resolvePermissions(principal.name(), principal.groups()));
-      resolutions.put(principal, resolution);
+      resolutions.putValue(principal, resolution);
     }
     return resolution.permissions;
   }
