@@ -52,6 +52,19 @@ The priority of term reads was not measured alone.
 
 **Cost.** The user with 500 connections gets 5,500 to 6,100 queries/s instead of 11,600 while a light user is active.
 
+## Deleting spill files
+
+With 2,000 connections of `benchmarks/overload.py mixed`, a node of `4g` on 11 busy cores answered almost nothing. The guess was exports that compute on virtual threads.
+In three thread dumps, 31 of 35 carriers were instead closing the arena of a spill file. That waits in native code until every thread of the JVM has run, including those at nice 15.
+Only files from 32 MiB on had been deleted by another thread; now one thread deletes all, and a backlog of 256 delays new files. A user's queue for start permits got a limit in the same step, so neither was measured alone.
+
+| Per flood | Point queries answered meanwhile | Time to a 503: median; longest, s |
+|---|---|---|
+| Before | 15, 1, 1 | 12.4; 19.9, and 1.4; 19.5, and 9.0; 19.8, where the client stops at 20 |
+| After | 138, 210, 66 | 6.6; 10.7, and 1.5; 2.9, and 9.6; 14.1 |
+
+Only the second flood of each row met a warm JVM.
+
 ## Open
 
 - The goal was a p99 within twice that of an idle cluster; it is 3 to 40 times. Beside heavy queries, each node still spent about 5% of its time in or before safepoints, which took up to 90 ms.

@@ -29,28 +29,43 @@ would have refused texts that fit. It is now 200 bytes per token and 12 per char
 
 `benchmarks/overload.py ... mixed` on one node with a million triples. Live heap is that after a full collection, sampled every 5 s; the system reserve is mostly unused here.
 
-| `--memory`; heap; connections | Most live heap | Reserved at that sample | Leaked | Point queries meanwhile | Anonymous resident memory |
-|---|---|---|---|---|---|
-| `256m`; 120 MiB; 300, three times | 72 MiB | 77 MiB | 0 | 641 answered, 3 got 503 | Up to 272 MiB |
-| `4g`; 3,000 MiB; 2,000, twice | 743 MiB | 1,452 MiB | 0 | 135 answered | Up to 3,307 MiB |
+| `--memory`; heap; connections | Most live heap | Reserved at that sample | Leaked | Point queries meanwhile |
+|---|---|---|---|---|
+| `256m`; 120 MiB; 300, three times | 72 MiB | 77 MiB | 0 | 641 answered, 3 got 503 |
+| `4g`; 3,000 MiB; 2,000, twice | 743 MiB | 1,452 MiB | 0 | 135 answered |
 
 Peak rate of short queries on one node with three cores, alternating: 13.9, 15.5 and 16.1 thousand per second on 0.3.0, and 18.2, 14.3 and 11.3 now.
 The machine was too busy for that to resolve 3%. In a profile at that peak, accounts, admission and the query scheduler together had 80 of 4,042 Java samples, or 2%, including the cache lookups and scheduling that 0.3.0 has too.
+
+## Resident memory
+
+The same mix; the peak of anonymous resident memory, sampled every 0.1 s, without a cap by the operating system. One run of two or three floods each. `4g` peaked at 3,359 MiB.
+
+| `256m` with | MiB |
+|---|---|
+| The options of larger nodes; 5 MiB are the JVM's memory tracking | 296 |
+| Only the C1 compiler. C2's arenas had peaked at 34 MiB | 261 |
+| Also no huge pages, and either trimming every second, or one compiler thread and no huge methods | 257; 257 |
+| C1, no huge pages, and ten times the compilation thresholds (chosen below a heap of 160 MiB) | 241 |
+
+C1 alone costs [a quarter of the peak rate](jvm-options.md). A smaller heap would instead have lowered the limits on stored terms.
 
 ## Found afterwards
 
 - An independent tester (a model) ended a node of `320m` with 40 staged queries beside 12 large updates, in two of two runs. The heap held pages that a stage had fetched
   without a window, the locks of spill files, and 18 MiB of decoded records behind a cache of 4 MiB. Counting the first two, and weighing cached terms by their decoded size, did not suffice:
   a node still ended in two of five runs. Samples of old objects then showed the replica's version batch with its sorted copy, the leader's conflict window, and short buffers of each stage.
-  With those counted too, no node ended in six runs, and at most 122 of 139 MiB survived a full collection. But three runs without any of these changes also ended none, so `mixed_memory_pressure` stays a known issue.
+  With those counted too, no node ended in six runs, and at most 122 of 139 MiB survived a full collection. But three runs without any of these changes also ended none, so the test proves little.
   On such a heap the program itself takes most of the headroom.
+- Later dumps of that mix, in which no node ended, had 94 MiB live with 105 reserved. The largest holders outside the accounts were the buffers of stage writers (3.4 MiB), of expressions (2.8) and of result writers (1.4).
+  Retained stage outputs are tables, which are counted and spill. Stage writers now reserve their buffers, and the terms of a block shrink with the heap, from 1 MiB to 256 KiB.
+  Terms recorded during a copy and the memtables of read copies are counted too. The most heap after a full collection was 113 and 108 of 139 MiB before, and 105, 112, 103, 107 and 111 after: a small gain at most.
 - Optional memory could fill the limit of a request or its user, so that a query which could have spilled got 413. It now gets at most 15% of the heap, or half of a user's limit.
 
 ## Open
 
-- At `256m` the JVM itself takes about 150 MiB instead of the planned 102, so the process exceeds its setting. A smaller heap would lower the limits on stored terms.
-- Memtables are reserved at their full size, and not by their use. Terms recorded during a copy (up to 1/16 of the heap), the memtables of read copies,
-  shard tails, Bloom filters and a restore's large frames keep to their own sizes, but come out of the headroom.
-- `LargeBufferPermit` and `MatcherStacks` are still semaphores of the process.
-- A wait ends within a second, but a request can start to wait late. With 2,000 heavy requests of one user on eight cores, 503s came after up to 20 s.
+- Memtables are reserved at their full size, and not by their use. Shard tails, Bloom filters, up to 20 KiB per reader of a restricted user, and a restore's frame while it is inflated
+  keep to their own sizes, but come out of the headroom.
+- `LargeBufferPermit` and `MatcherStacks` are still semaphores of the process. The latter allows 64 MiB of stacks, which a node of `256m` has no room for.
+- A wait ends within a second, but a request can start to wait late. With 2,000 heavy requests of one user, 503s still come [after seconds](fair-shares.md#deleting-spill-files).
 - A first try for `DuplicateFilterMemoryTest`, ending trials once the query's memory is half full, was dropped unmeasured: it has the defect of [an earlier attempt](bugs/new-partition-arrays.md).

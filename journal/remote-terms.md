@@ -77,7 +77,7 @@ for 6 s and another killed (one run). No answer was wrong or failed, the longest
 
 ## Memory
 
-Received pages and inline blocks are now reserved. That did not end `test_mixed_memory_pressure`, in which a node ran out of heap in three of four runs. In a dump
+Received pages and inline blocks are now reserved. That [alone](memory-accounts.md#found-afterwards) did not end `test_mixed_memory_pressure`, in which a node ran out of heap in three of four runs. In a dump
 of 134 MiB, memtables held 32 and `VersionBatch` 25, against 6 for inline blocks. The encoding buffers of `BlockCodec` (3 MiB there) and pages on their sender are still in no account.
 
 ## Remaining design, by expected gain

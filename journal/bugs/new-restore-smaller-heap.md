@@ -30,13 +30,20 @@ A fifth for several nodes was tried too: with four incompressible terms of that 
 
 **Cost.** Reading and minting no longer overlap for frames above 1/64 of the heap. Decoding a term of more than 128 KiB of codes takes one more pass.
 
-**Still open.** With four incompressible terms of 30 MiB, just below a sixth, the endpoint of five nodes of `400m` without read copies ended in two of three restores,
-once while it decoded a lookup and once while it read a frame. Once log entries were stored without copies, one of four restores failed, and none of three with read copies.
-Terms of 23 MiB passed three of three. A lower limit would again refuse backups of earlier releases.
+## Five copies of a sixth of the heap
 
-**Not changed.** A query that returns such a term can still get 413; `export` returns it, and `load` refuses that export. `term_above_limit` in `tests/known-issues` shows both.
-`long_term_restore` has the setup that ended the endpoint. No node ended in three runs of it, nor in three with other sizes; no cause was removed on purpose, so the issue stays open.
+With four incompressible terms of 30 MiB, the endpoint of five nodes of `400m` still ended in some runs. Terms of 23 MiB passed, but a lower limit would again refuse backups of earlier releases.
+
+**Cause.** A heap dump had two copies of the previous term, in its run and in the buffer of the flush, beside those of the next frame: its stored form, the inflated pieces, and the array for them.
+
+**Fix.** A frame is inflated while it is read. A flush writes terms from their run, and samples none that it will store raw. A frame is reserved until it is minted.
+The fullest node keeps three copies, 106 of 181 MiB; the one that ended had 138 and needed 30 more.
+
+**Queries.** Joining the terms of a row needed twice their size within a quarter of the heap. The copy now has its own reservation, up to a fifth.
+
+**Not changed.** `load` refuses the export of such a term, which `term_above_limit` shows. With the limit of a restore, any writer could make nodes hold several terms of that size at once,
+whereas a restore sends one at a time. Accepting only stored terms would help no other cluster, and would still send each oversized literal to a replica.
 
 ## Tests
 
-`AdminCommandsTest.restoresAndExportsTermsAboveAnEighthOfTheHeap`, `TermPartReaderTest.readsOneTermOfUpToTheThreadLimit`, which both failed with the old limits; `BackupStreamTest`, and the testers' scenarios.
+`AdminCommandsTest.restoresAndExportsTermsAboveAnEighthOfTheHeap`, `TermPartReaderTest.readsOneTermOfUpToTheThreadLimit`, which both failed with the old limits; `BackupStreamTest`, `long_term_restore` in `tests/known-issues/fixed`, and the testers' scenarios.

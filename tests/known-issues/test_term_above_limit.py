@@ -1,4 +1,4 @@
-"""A node exports a restored literal above its term limit, but a query and a load refuse it."""
+"""A node exports a restored literal above its term limit, but a load refuses it."""
 
 from harness import Harness
 from long_terms import create_backup
