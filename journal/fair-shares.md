@@ -69,6 +69,8 @@ Only the second flood of each row met a warm JVM.
 
 - The goal was a p99 within twice that of an idle cluster; it is 3 to 40 times. Beside heavy queries, each node still spent about 5% of its time in or before safepoints, which took up to 90 ms.
   Without class unloading in G1's remark pause, p99 was 114, 388, 42 and 68 ms: no gain. ZGC, which larger nodes use, was not measured.
+  In a later run on a busy machine, query p99 was 10 ms alone, 157 beside heavy queries and 632 beside slow readers. Safepoints took 0.1%, 6.4% and 3.6% of the time, and at most 36, 133 and 89 ms.
+  So they can explain the delay beside heavy queries, but not that beside slow readers. Under a third of their time was spent reaching them.
 - Permits are per coordinator, so a flood that is spread over many nodes runs that many more stages.
 - A leader still hands over when it takes itself for slower than equally busy voters.
 - A slow reader keeps a blocked thread and its buffers, though no permit and no part of the cores.
