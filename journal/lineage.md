@@ -68,4 +68,8 @@ the last leader about a position from the start of the run. The fault then faile
 ## A source point at a new leader's empty entry
 
 A shift of the simulation's timing made `DivergedNodeTest` fail. The reader had applied only the new leader's empty first entry, at the position of the lost batch. Its own lineage still
-attributed that position to the old leadership, so it confirmed and forgot the peer's point, and kept the lost term IDs. `SourceGuard` now trusts the node's own lineage only once that names the leader.
+attributed that position to the old leadership, so it confirmed and forgot the peer's point, and kept the lost term IDs. The first fix made `SourceGuard` distrust that lineage.
+But every remote read had the same hole: such a replica served the snapshot at that position to a reader whose commit there was lost (`ForwardedReadTest`).
+
+So that state no longer exists, and the first fix is deleted. Voters withhold a new leader's empty entries until its first record is committed, and no batch of a voter or relay ends between them.
+Withholding all trailing empty entries was rejected: a change of voters is one too, and reads at its position would wait for the next record.

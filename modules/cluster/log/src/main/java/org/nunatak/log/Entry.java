@@ -41,7 +41,7 @@ record Entry(long position, long term, long hash, byte[] payload, @Nullable Vote
   }
 
   LogEntry toLogEntry() {
-    return new LogEntry(position, hash, payload);
+    return new LogEntry(position, hash, payload, payload.length == 0 && voters == null);
   }
 
   private static long computeHash(long previousHash, long term, byte[] payload) {

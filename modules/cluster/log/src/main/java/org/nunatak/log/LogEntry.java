@@ -5,5 +5,11 @@ package org.nunatak.log;
  *
  * @param position the position, consecutive from 1
  * @param hash a hash of this payload and of all earlier ones
+ * @param startsTerm whether this is the empty entry that a leader appends at its election
  */
-public record LogEntry(long position, long hash, byte[] payload) {}
+public record LogEntry(long position, long hash, byte[] payload, boolean startsTerm) {
+  /** Creates an entry for a reader that does not distinguish terms. */
+  public LogEntry(long position, long hash, byte[] payload) {
+    this(position, hash, payload, false);
+  }
+}

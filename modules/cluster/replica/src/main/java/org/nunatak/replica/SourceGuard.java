@@ -33,10 +33,7 @@ final class SourceGuard {
 
   private boolean acceptPoint(Lineage.Point point, Heartbeat heartbeat) {
     AppliedState state = context.getState();
-    long leadershipId = heartbeat.lineage().getLastLeadershipId();
-    // Until a leadership's first record, the node attributes its empty entries to the previous one.
-    if (point.position() <= state.position()
-        && state.lineage().getLastLeadershipId() == leadershipId) {
+    if (point.position() <= state.position()) {
       if (state.contradictsPoint(point)) {
         haltNode(point);
         return false;
@@ -45,6 +42,7 @@ final class SourceGuard {
       confirmedChecks.remove(point.leadershipId());
       return true;
     }
+    long leadershipId = heartbeat.lineage().getLastLeadershipId();
     return switch (heartbeat.lineage().checkPoint(point)) {
       case CONFIRMED -> true;
       case CONTRADICTED -> {

@@ -7,6 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.gateway.read.ForwardedReads;
 import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.Keyspace;
@@ -58,12 +60,13 @@ final class ForwardedReadTest {
     assertRefused();
   }
 
-  @Test
-  void replicaRefusesAReaderThatKnowsLostCommits() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void replicaRefusesAReaderThatKnowsLostCommits(int positionOffset) {
     Session reader = findFollower(false);
     context.simulation().runFor(Duration.ofSeconds(1));
-    // The position of the next leadership's first record, which follows an empty entry.
-    long snapshot = reader.getNode().getGateway().getAppliedPosition() + 2;
+    // The position of the next leadership's empty entry, or of its first record.
+    long snapshot = reader.getNode().getGateway().getAppliedPosition() + positionOffset;
     reader.getNode().getGateway().getLeaderTracker().observeSnapshot(snapshot + 100);
     sendRead(reader, findFollower(true), snapshot);
     context.simulation().runFor(Duration.ofMillis(5));

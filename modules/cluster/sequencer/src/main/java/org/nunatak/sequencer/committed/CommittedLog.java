@@ -15,7 +15,7 @@ import org.nunatak.protocol.LogRecord;
 
 /**
  * What a voter derives from the committed log. Confined to the log's event loop, apart from {@link
- * #getHead} and {@link #getRecord}.
+ * #getHead}, {@link #getDeliverableHead} and {@link #getRecord}.
  */
 public final class CommittedLog {
   /**
@@ -38,6 +38,10 @@ public final class CommittedLog {
   private long lastChangePosition;
   private long lastPublishPosition;
   private volatile Head head = new Head(0, 0, ClusterState.EMPTY, null);
+  private volatile Head deliverableHead = head;
+  private long lastRecordPosition;
+  private long lastRecordHash;
+  private boolean hasTermWithoutRecord;
 
   /** Applies {@code entries} and releases the part of {@code log} that they make obsolete. */
   public void apply(List<LogEntry> entries, ReplicatedLog log) {
@@ -52,8 +56,12 @@ public final class CommittedLog {
       position = entry.position();
       if (entry.payload().length == 0) {
         lineages.applyEmptyEntry(entry);
+        hasTermWithoutRecord |= entry.startsTerm();
         continue;
       }
+      hasTermWithoutRecord = false;
+      lastRecordPosition = position;
+      lastRecordHash = entry.hash();
       LogPayload payload = LogPayload.CODEC.decode(entry.payload());
       if (payload instanceof LogPayload.AttributedRecord attributed) {
         times.addRecord(attributed, position, deliveredBytes);
@@ -92,11 +100,23 @@ public final class CommittedLog {
               entries.getLast().hash(),
               state,
               lineages.isComplete() ? lineages.getLineage() : null);
+      deliverableHead =
+          hasTermWithoutRecord
+              ? new Head(lastRecordPosition, lastRecordHash, state, head.lineage())
+              : head;
     }
   }
 
   public Head getHead() {
     return head;
+  }
+
+  /**
+   * Returns the last entry that replicas may apply. A new leader's empty entries wait for its first
+   * record, without which a replica would attribute them to the previous leadership.
+   */
+  public Head getDeliverableHead() {
+    return deliverableHead;
   }
 
   /** Returns the record of a committed entry that has a payload. */

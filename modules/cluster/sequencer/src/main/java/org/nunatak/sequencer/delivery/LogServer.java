@@ -97,7 +97,7 @@ public final class LogServer {
 
   /** Answers {@code fetch}, on {@code slowExecutor} if that would hold up the calling thread. */
   private void filterEntries(Fetch fetch, Executor slowExecutor) {
-    List<LogEntry> entries = readEntries(fetch.request());
+    List<LogEntry> entries = log.readBatch(fetch.request().afterPosition() + 1);
     long byteCount = countBytes(entries);
     Executor executor =
         byteCount > ServedLog.BATCH_BYTE_LIMIT
@@ -106,10 +106,6 @@ public final class LogServer {
                 ? Runnable::run
                 : slowExecutor;
     executor.execute(() -> fetch.future().complete(createBatch(fetch, entries)));
-  }
-
-  private List<LogEntry> readEntries(LogFetch request) {
-    return log.readEntries(request.afterPosition() + 1, ServedLog.BATCH_BYTE_LIMIT);
   }
 
   private static long countBytes(List<LogEntry> entries) {

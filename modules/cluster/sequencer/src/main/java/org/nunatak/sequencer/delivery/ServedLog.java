@@ -1,6 +1,7 @@
 package org.nunatak.sequencer.delivery;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.log.LogEntry;
 import org.nunatak.protocol.ClusterState;
@@ -24,6 +25,29 @@ public interface ServedLog {
 
   /** See {@link ReplicatedLog#read}. */
   List<LogEntry> readEntries(long position, int byteLimit);
+
+  /**
+   * Returns the entries of one delivery, from {@code position} to at most {@link #getLastPosition}.
+   * The byte limit does not separate empty entries from the record that names their leadership.
+   */
+  default List<LogEntry> readBatch(long position) {
+    long lastPosition = getLastPosition();
+    if (position > lastPosition) {
+      return List.of();
+    }
+    List<LogEntry> entries = readEntries(position, BATCH_BYTE_LIMIT);
+    while (!entries.isEmpty()
+        && entries.getLast().payload().length == 0
+        && entries.getLast().position() < lastPosition) {
+      List<LogEntry> nextEntries = readEntries(position + entries.size(), 0);
+      if (nextEntries.isEmpty()) {
+        // The log has released the entries.
+        return List.of();
+      }
+      entries = Stream.concat(entries.stream(), nextEntries.stream()).toList();
+    }
+    return entries.subList(0, (int) Math.min(entries.size(), lastPosition + 1 - position));
+  }
 
   /** Returns the record of an entry that has a payload. */
   IndexedRecord getRecord(LogEntry entry);

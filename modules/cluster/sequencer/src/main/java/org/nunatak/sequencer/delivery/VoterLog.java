@@ -23,7 +23,7 @@ public final class VoterLog implements ServedLog {
 
   @Override
   public long getLastPosition() {
-    CommittedLog.Head head = committedLog.getHead();
+    CommittedLog.Head head = committedLog.getDeliverableHead();
     return head.state().getNodes().isEmpty() ? 0 : head.position();
   }
 
@@ -34,7 +34,7 @@ public final class VoterLog implements ServedLog {
 
   @Override
   public LogFetch.@Nullable Response findAlternativeResponse(LogFetch request) {
-    CommittedLog.Head head = committedLog.getHead();
+    CommittedLog.Head head = committedLog.getDeliverableHead();
     Lineage lineage = head.lineage();
     if (lineage == null) {
       return new LogFetch.Unavailable();

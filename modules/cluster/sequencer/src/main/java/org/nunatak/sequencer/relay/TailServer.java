@@ -48,14 +48,12 @@ public final class TailServer {
     if (lastPosition - request.afterPosition() <= RelayLog.ENTRY_LIMIT) {
       List<LogEntry> previous = log.readEntries(request.afterPosition(), 0);
       if (!previous.isEmpty() && previous.getFirst().hash() == request.afterHash()) {
-        return createTail(
-            log.readEntries(request.afterPosition() + 1, ServedLog.BATCH_BYTE_LIMIT), true);
+        return createTail(log.readBatch(request.afterPosition() + 1), true);
       }
     }
     // Some history lets the relay serve members that are slightly behind.
     List<LogEntry> entries =
-        log.readEntries(
-            Math.max(1, lastPosition - ServedLog.RECENT_ENTRY_COUNT), ServedLog.BATCH_BYTE_LIMIT);
+        log.readBatch(Math.max(1, lastPosition - ServedLog.RECENT_ENTRY_COUNT));
     return createTail(entries.isEmpty() ? log.readEntries(lastPosition, 0) : entries, false);
   }
 
