@@ -30,6 +30,9 @@ final class CommitValidator {
   private final ConflictWindow changes = new ConflictWindow();
   private final ReorderWindow reorders;
 
+  /** Exists only while shapes are bound, so that other clusters do not pay for it. */
+  private @Nullable EffectiveChangeWindow effectiveChanges;
+
   CommitValidator(LeaderContext context, ReservationTable reservations) {
     this.context = context;
     this.reservations = reservations;
@@ -82,7 +85,23 @@ final class CommitValidator {
     }
     reorders.addCommit(submission.reads(), writes, isReordered, position);
     reservations.recordWrite(submission, position);
+    recordEffectiveChanges(submission, writes, position);
     return position;
+  }
+
+  private void recordEffectiveChanges(Submission submission, WriteSet writes, long position) {
+    if (context.getState().getMetadata().shapeBindings().isEmpty()) {
+      effectiveChanges = null;
+      return;
+    }
+    if (effectiveChanges == null) {
+      effectiveChanges = new EffectiveChangeWindow(position - 1);
+    }
+    if (submission.record() instanceof LogRecord.Publish) {
+      effectiveChanges.addLoad(writes, position);
+    } else {
+      effectiveChanges.addCommit(writes, position);
+    }
   }
 
   CompletableFuture<Submission.Result> requireValidation(
@@ -121,8 +140,12 @@ final class CommitValidator {
 
   /** Returns whether the rules and the reads of {@code check} are certainly unchanged. */
   boolean isCheckCurrent(Submission.ShapeCheck check, long reservationId) {
+    long[] patterns =
+        reservations.removeUnchangedPatterns(reservationId, check.patterns(), check.position());
     return check.rulesPosition() == context.getState().getMetadata().shapePosition()
-        && !mayHaveChanged(reservationId, check.patterns(), check.position());
+        && !(effectiveChanges == null
+            ? changes.mayHaveChanged(patterns, check.position())
+            : effectiveChanges.mayHaveChanged(patterns, check.position()));
   }
 
   private boolean mayHaveStaleReads(Submission submission) {
@@ -156,6 +179,7 @@ final class CommitValidator {
   }
 
   long estimateBytes() {
-    return changes.estimateBytes();
+    return changes.estimateBytes()
+        + (effectiveChanges == null ? 0 : effectiveChanges.estimateBytes());
   }
 }
