@@ -209,6 +209,20 @@ class ShaclTest {
     assertThat(getTimestamp(client.sendUpdate(update))).isEqualTo(timestamp);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void returnsTheFirstOutcomeOfAnUpdateThatHasBecomeValid(boolean isLoad) throws Exception {
+    TestClient client = admin.withHeaders("Idempotency-Key", "refused-" + isLoad);
+    String update =
+        PREFIXES + "INSERT DATA { :trial :sponsor :lab ." + (isLoad ? PADDING : "") + " }";
+    HttpResponse<String> refusal = client.sendUpdate(update);
+    assertViolation(refusal);
+    assertStatus(sendUpdate(1, "INSERT DATA { :lab a :Agent }"), 204);
+    HttpResponse<String> retry = client.sendUpdate(update);
+    assertViolation(retry);
+    assertThat(retry.body()).isEqualTo(refusal.body());
+  }
+
   @Test
   void showsARestrictedUserNothingOfHiddenGraphs() throws Exception {
     CLUSTER.addUser("ada", Role.RESTRICTED);

@@ -32,7 +32,13 @@ public sealed interface LogRecord extends LogPayload {
 
   /** Records that a transaction was aborted, so that a retry gets the same answer. */
   @Tag(0x1DC0)
-  record Abort(TransactionId id, String message) implements Outcome {}
+  record Abort(TransactionId id, String message, @Since(4) boolean isShapeViolation)
+      implements Outcome {
+    /** Creates the record of a conflict. */
+    public Abort(TransactionId id, String message) {
+      this(id, message, false);
+    }
+  }
 
   /**
    * Mints the absent terms in batch order.

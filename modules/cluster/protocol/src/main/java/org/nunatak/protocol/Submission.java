@@ -208,7 +208,8 @@ public record Submission(
   public record Committed(long timestamp, @Nullable RequestBinding binding) implements Outcome {}
 
   /** The first outcome for the ID is an abort. */
-  public record Aborted(long timestamp, @Nullable RequestBinding binding, String message)
+  public record Aborted(
+      long timestamp, @Nullable RequestBinding binding, String message, boolean isShapeViolation)
       implements Outcome {}
 
   /** There is no outcome for the ID up to {@code position}. Only a lookup gets this answer. */

@@ -7,6 +7,7 @@ import com.google.common.primitives.Longs;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.jena.riot.out.NodeFmtLib;
@@ -232,7 +233,11 @@ public final class CommitAttempt {
     outcome.checkBinding(binding);
     return switch (outcome) {
       case Submission.Aborted aborted ->
-          throw new StoreException(StoreException.Code.CONFLICT, aborted.message());
+          throw new StoreException(
+              aborted.isShapeViolation()
+                  ? StoreException.Code.SHAPE_VIOLATION
+                  : StoreException.Code.CONFLICT,
+              aborted.message());
       case Submission.Committed commit -> {
         context.leaderTracker().observeSnapshot(commit.timestamp());
         yield commit;
@@ -284,8 +289,9 @@ public final class CommitAttempt {
             collisions.isEmpty()
                 ? staleReads.thenCompose(differences ->
                     differences.isEmpty()
-                        ? validateShapes(validation.position())
-                            .thenCompose(_ ->
+                        ? validateShapes(
+                            validation.position(),
+                            () ->
                                 submitUntilFinal(
                                     request, progress.addValidation(validation), startNanos))
                         : handleConflict(
@@ -304,10 +310,33 @@ public final class CommitAttempt {
   /**
    * Runs after the other validations, because the changes of a stale update may well be invalid.
    */
-  private CompletableFuture<Void> validateShapes(long position) {
-    return shapeChecker == null
-        ? CompletableFuture.completedFuture(null)
-        : shapeChecker.validateChanges(position).thenAccept(check -> shapeCheck = check);
+  private CompletableFuture<Long> validateShapes(
+      long position, Supplier<CompletableFuture<Long>> nextSubmission) {
+    if (shapeChecker == null) {
+      return nextSubmission.get();
+    }
+    return shapeChecker
+        .validateChanges(position)
+        .handle((check, error) -> {
+          if (error != null) {
+            return handleShapeFailure(StoreException.from(error));
+          }
+          shapeCheck = check;
+          return nextSubmission.get();
+        })
+        .thenCompose(outcome -> outcome);
+  }
+
+  /**
+   * Logs a violation as the outcome of a client key, so that no delayed attempt commits after it.
+   */
+  private CompletableFuture<Long> handleShapeFailure(StoreException failure) {
+    if (failure.getCode() != StoreException.Code.SHAPE_VIOLATION || !id.isClientKey()) {
+      throw failure;
+    }
+    return submitRecord(
+            new LogRecord.Abort(id, requireNonNull(failure.getMessage()), true), 0, null, null)
+        .thenApply(result -> getCommit(result).timestamp());
   }
 
   private CompletableFuture<List<Key>> findStaleReads(

@@ -191,7 +191,7 @@ public final class WriteAdmission {
   private static Submission.Outcome createResult(
       LogRecord.Outcome record, @Nullable RequestBinding binding, long position) {
     return record instanceof LogRecord.Abort abort
-        ? new Submission.Aborted(position, binding, abort.message())
+        ? new Submission.Aborted(position, binding, abort.message(), abort.isShapeViolation())
         : new Submission.Committed(position, binding);
   }
 
