@@ -22,8 +22,9 @@ A miss returns the commit's own adds, so the types of new values are fetched in 
 
 | Fault | Found by | Answer |
 |---|---|---|
-| `sh:closed` in a property shape closes the focus node | The property test, at seed 79 | Refused |
-| `sh:property` of a targeted or nested property shape applies to the focus node | Reading; `ShapeSyntaxTest` confirms it | Refused |
+| `sh:closed` in a property shape closes the focus node | The property test, at seed 79 | `ConstraintCorrections` replaces the constraint |
+| `sh:property` of a targeted or nested property shape applies to the focus node | Reading | The same |
+| Lengths count UTF-16 code units; NaN exceeds all numbers; an IRI is `sh:lessThanOrEquals` itself | An independent test of 18 edge cases | The same |
 | The test for a class target reads all subclasses | A count of rounds | Reads superclasses instead |
 | `sh:pattern` is Java's, with no timeout | Reading | The matcher of `REGEX` |
 | Compound paths run property functions; a negative count is accepted | Reading; a test | Refused |
@@ -45,6 +46,12 @@ So every state in log order is valid, whatever is reordered. The check names the
 
 The first validation uses the newest snapshot that the node has heard of, which saves a round trip. A violation there is not reported. The record is submitted with a check that cannot hold, the leader
 names a position, and the usual conflict checks run first. One mechanism thus covers a stale snapshot, stale rules, an update whose `WHERE` is outdated, and a repeated idempotency key. Its price: a refused write mints its terms.
+
+The leader at first counted every add as a change. Commits that each repeated `:acme a :Org` and read it for `sh:class` thus invalidated one another's checks, and ran one at a time under reservations:
+32 clients got 264 commits in 4 s, against 1,981 on an unbound graph. `EffectiveChangeWindow` omits the adds of the 16,384 statements that the leader last saw added and not retracted, which gave 1,519 against 1,796.
+It is a second window, because a retraction must still conflict with a repeated add.
+
+A violation with an idempotency key is logged like a conflict. Without that, a retry got 422, and the first attempt committed when its paused node resumed.
 
 ## Loads and bindings
 

@@ -36,7 +36,7 @@ final class ShapeModel {
 
   ShapeModel(Shapes shapes, Function<TermBatch, long[]> internTerms) {
     this.shapes = shapes;
-    shapes.getShapeMap().values().forEach(XPathPatternConstraint::replaceConstraints);
+    shapes.getShapeMap().values().forEach(ConstraintCorrections::correctShape);
     // Jena would copy the prefixes for each focus node.
     shapes.getGraph().getPrefixMapping().clearNsPrefixMap();
     dependencies = new Dependencies(shapes);

@@ -71,7 +71,7 @@ final class ShapeSyntax {
               + Objects.requireNonNullElse(failure.getMessage(), "it is nested too deeply"));
     }
     ShapeSyntax syntax = new ShapeSyntax(graph);
-    shapes.getTargetShapes().forEach(shape -> syntax.checkNesting(shape.getShapeNode(), false));
+    shapes.getTargetShapes().forEach(shape -> syntax.checkNesting(shape.getShapeNode()));
     return shapes;
   }
 
@@ -129,9 +129,6 @@ final class ShapeSyntax {
         && triple.getObject().isLiteral()
         && triple.getObject().getLiteralLexicalForm().startsWith("-")) {
       problem = "must not be negative";
-    } else if (name.equals("closed") && graph.contains(triple.getSubject(), SHACL.path, Node.ANY)) {
-      // Jena would close the focus node instead of the values of the path.
-      problem = "is not supported beside sh:path; write sh:node [ sh:closed ... ]";
     } else if (name.equals("targetNode") && triple.getObject().isBlank()) {
       problem = "must be an IRI or a literal";
     }
@@ -166,7 +163,7 @@ final class ShapeSyntax {
     }
   }
 
-  private void checkNesting(Node shape, boolean isValueOfProperty) {
+  private void checkNesting(Node shape) {
     if (!enclosingShapes.add(shape)) {
       throw createRefusal(describeShape(shape) + " is recursive, which is not supported");
     }
@@ -175,17 +172,8 @@ final class ShapeSyntax {
           "they exceed %d levels of nesting or %d nested shapes"
               .formatted(NESTING_LIMIT, REFERENCE_LIMIT));
     }
-    List<Node> properties = G.listSP(graph, shape, SHACL.property);
-    // Jena would apply these to the focus node instead of the values of the path.
-    if (!isValueOfProperty
-        && !properties.isEmpty()
-        && graph.contains(shape, SHACL.path, Node.ANY)) {
-      throw createRefusal(
-          describeShape(shape)
-              + " has sh:path and sh:property, which only a value of sh:property may; write sh:node [ sh:property ... ]");
-    }
-    properties.forEach(property -> checkNesting(property, true));
-    listOperandsByParameter(graph, shape).values().forEach(operand -> checkNesting(operand, false));
+    G.listSP(graph, shape, SHACL.property).forEach(this::checkNesting);
+    listOperandsByParameter(graph, shape).values().forEach(this::checkNesting);
     enclosingShapes.remove(shape);
   }
 

@@ -1,12 +1,8 @@
 package org.nunatak.shacl;
 
-import java.util.List;
-import java.util.Objects;
 import org.apache.jena.graph.Node;
 import org.apache.jena.shacl.engine.ValidationContext;
 import org.apache.jena.shacl.engine.constraint.PatternConstraint;
-import org.apache.jena.shacl.parser.Constraint;
-import org.apache.jena.shacl.parser.Shape;
 import org.apache.jena.shacl.validation.ReportItem;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.SharedRegularExpression;
@@ -19,7 +15,7 @@ final class XPathPatternConstraint extends PatternConstraint {
 
   private final SharedRegularExpression expression;
 
-  private XPathPatternConstraint(String pattern, String flags) {
+  XPathPatternConstraint(String pattern, String flags) {
     super(pattern, flags);
     SharedRegularExpression compiled = SharedRegularExpression.compilePattern(pattern, flags);
     if (compiled == null) {
@@ -27,20 +23,6 @@ final class XPathPatternConstraint extends PatternConstraint {
           "the pattern '%s' with the flags '%s' is ill-formed".formatted(pattern, flags));
     }
     expression = compiled;
-  }
-
-  /** Replaces Jena's constraints for sh:pattern in {@code shape}. */
-  static void replaceConstraints(Shape shape) {
-    for (Constraint constraint : List.copyOf(shape.getConstraints())) {
-      if (constraint instanceof PatternConstraint original) {
-        shape.getConstraints().remove(original);
-        shape
-            .getConstraints()
-            .add(
-                new XPathPatternConstraint(
-                    original.getPattern(), Objects.requireNonNullElse(original.getFlagsStr(), "")));
-      }
-    }
   }
 
   @Override

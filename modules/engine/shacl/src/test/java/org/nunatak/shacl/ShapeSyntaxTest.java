@@ -1,11 +1,7 @@
 package org.nunatak.shacl;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.apache.jena.graph.Graph;
-import org.apache.jena.shacl.ShaclValidator;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.nunatak.runtime.StoreException;
@@ -29,27 +25,16 @@ class ShapeSyntaxTest {
           sh:property [ sh:path :p; sh:maxCount -1 ]             | sh:maxCount
           sh:property [ sh:path :p, :q ]                         | ill-formed
           sh:property [ sh:class :C ]                            | ill-formed
-          sh:property [ sh:path :p; sh:closed true ]             | write sh:node
           sh:property [ sh:path ( :p rdfs:member ) ]             | property function
           sh:pattern "("                                         | ill-formed
           sh:nodeKind :Other                                     | ill-formed
           sh:property [ sh:path _:p ] . _:p sh:inversePath _:p   | ill-formed
           sh:in _:list . _:list rdf:first 1; rdf:rest _:list     | cycle
-          sh:path :p; sh:property [ sh:path :q; sh:minCount 1 ]  | write sh:node
           """)
   void refusesWhatItWouldNotEnforce(String constraint, String expectedMessage) {
     assertThatThrownBy(
             () -> new MemoryData().createModel(":S sh:targetClass :C; " + constraint + " ."))
         .isInstanceOf(StoreException.class)
         .hasMessageContaining(expectedMessage);
-  }
-
-  /** Once this fails, the refusal of such shapes can go. */
-  @Test
-  void jenaMisappliesThePropertiesOfATargetedPropertyShape() {
-    Graph graph =
-        MemoryData.parseTurtle(
-            ":S sh:targetNode :a; sh:path :p; sh:property [ sh:path :q; sh:minCount 1 ] . :a :p :b; :q 1 .");
-    assertThat(ShaclValidator.get().conforms(graph, graph)).isTrue();
   }
 }
