@@ -245,6 +245,7 @@ class DistributedQueryTest {
     PreparedQuery query =
         cluster.prepareQuery(
             "SELECT (MAX(CONCAT(STR(?a), STR(?d))) AS ?n) { ?a :knows ?b . ?b :knows ?c . ?c :knows ?d FILTER (isBlank(?a) = true) FILTER (isBlank(?b) = true) FILTER (isBlank(?c) = true) }");
+    waitForStagedPlan(query);
     assertThat(
             cluster.<String>runRequest(
                 List.of(), request -> cluster.getEngine().analyzeQuery(query, request)))
@@ -253,6 +254,17 @@ class DistributedQueryTest {
             cluster.<String>runRequest(
                 List.of(), request -> cluster.getEngine().analyzeQuery(query, request)))
         .doesNotContain("Gather");
+  }
+
+  /** Until the join sizes are measured in the background, a plan on guessed sizes has no stages. */
+  private static void waitForStagedPlan(PreparedQuery query) {
+    Deadline deadline = new Deadline(EngineCluster.TIMEOUT);
+    while (!cluster
+        .<String>runRequest(List.of(), request -> cluster.getEngine().explainQuery(query, request))
+        .contains("Gather")) {
+      deadline.checkActive();
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
+    }
   }
 
   @Test
