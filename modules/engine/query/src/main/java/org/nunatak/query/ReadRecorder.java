@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.expression.QueryTerms;
 import org.nunatak.protocol.PatternSet;
 import org.nunatak.protocol.Placeholders;
 import org.nunatak.query.access.RecordingSource;
@@ -101,6 +102,13 @@ public final class ReadRecorder implements RecordingSource.Listener {
     lookups = null;
   }
 
+  /** Records a read of all statements of a subject that has no ID, for which no query runs. */
+  public synchronized void recordAbsentSubject(long localId, QueryTerms terms) {
+    long[] pattern = PatternSet.createUniversalPattern();
+    pattern[Pattern.Quad.SUBJECT] = replaceLocalId(localId, terms);
+    patterns.addPatterns(pattern);
+  }
+
   /** Ends the current query, whose local IDs must still be valid. */
   synchronized void finishQuery(LogicalQuery query, Bindings bindings) {
     List<long[]> triplePatterns = listTriplePatterns(query, bindings);
@@ -185,7 +193,7 @@ public final class ReadRecorder implements RecordingSource.Listener {
     long[] pattern = PatternSet.createUniversalPattern();
     for (int column = 0; column < WIDTH; column++) {
       if (Operands.isConstant(operands[column])) {
-        pattern[column] = replaceLocalId(bindings.getConstant(operands[column]), bindings);
+        pattern[column] = replaceLocalId(bindings.getConstant(operands[column]), bindings.terms());
       }
     }
     int graph = operands[Pattern.Quad.GRAPH];
@@ -196,16 +204,16 @@ public final class ReadRecorder implements RecordingSource.Listener {
       return;
     }
     for (long graphId : graphIds) {
-      pattern[Pattern.Quad.GRAPH] = replaceLocalId(graphId, bindings);
+      pattern[Pattern.Quad.GRAPH] = replaceLocalId(graphId, bindings.terms());
       result.add(pattern.clone());
     }
   }
 
-  private long replaceLocalId(long id, Bindings bindings) {
+  private long replaceLocalId(long id, QueryTerms terms) {
     if (!TermIds.isLocal(id)) {
       return id;
     }
-    TermBatch term = bindings.terms().getTerms(new long[] {id}, 1, TERM_BYTE_LIMIT);
+    TermBatch term = terms.getTerms(new long[] {id}, 1, TERM_BYTE_LIMIT);
     return term.getCount() == 0 ? PatternSet.WILDCARD : findPlaceholder(term, 0);
   }
 

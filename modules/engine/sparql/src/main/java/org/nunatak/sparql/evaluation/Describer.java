@@ -2,6 +2,7 @@ package org.nunatak.sparql.evaluation;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.apache.jena.sparql.algebra.Op;
 import org.apache.jena.sparql.algebra.Table;
@@ -35,9 +36,14 @@ final class Describer {
   private final RowTable resources;
 
   private final long[][] newResource = new long[1][1];
+  private final LongConsumer absentResourceListener;
 
-  /** {@code memory} holds the set of resources, which spills like other query state. */
-  Describer(QueryMemory memory) {
+  /**
+   * @param memory holds the set of resources, which spills like other query state
+   * @param absentResourceListener receives the local IDs of resources, which are not looked up
+   */
+  Describer(QueryMemory memory, LongConsumer absentResourceListener) {
+    this.absentResourceListener = absentResourceListener;
     resources = new RowTable(memory, 1);
   }
 
@@ -57,7 +63,11 @@ final class Describer {
   }
 
   void addResource(long id) {
-    if (id == TermIds.UNBOUND || TermIds.isLocal(id) || TermIds.isLiteral(id)) {
+    if (id == TermIds.UNBOUND || TermIds.isLiteral(id)) {
+      return;
+    }
+    if (TermIds.isLocal(id)) {
+      absentResourceListener.accept(id);
       return;
     }
     newResource[0][0] = id;

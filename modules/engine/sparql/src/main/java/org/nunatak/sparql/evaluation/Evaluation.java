@@ -93,6 +93,13 @@ public final class Evaluation {
     return this;
   }
 
+  /** Records that the result assumes no statement to have the subject {@code localId}. */
+  void recordAbsentSubject(long localId) {
+    if (readRecorder != null) {
+      readRecorder.recordAbsentSubject(localId, terms);
+    }
+  }
+
   public QueryTerms getTerms() {
     return terms;
   }

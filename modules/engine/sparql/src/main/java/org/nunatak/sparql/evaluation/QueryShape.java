@@ -180,7 +180,7 @@ public final class QueryShape {
         nodes.stream().mapToInt(syntax.parameters()::indexOf).filter(index -> index >= 0).toArray();
     return (evaluation, format, sink) -> {
       try (QueryMemory memory = evaluation.createMemory()) {
-        Describer describer = new Describer(memory);
+        Describer describer = new Describer(memory, evaluation::recordAbsentSubject);
         Arrays.stream(evaluation.getTerms().resolveTerms(constants))
             .forEach(describer::addResource);
         for (int index : parameterIndexes) {

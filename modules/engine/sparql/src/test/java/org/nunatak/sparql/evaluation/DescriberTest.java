@@ -20,7 +20,7 @@ class DescriberTest {
     Deadline deadline = Deadline.startRequest(Duration.ofHours(1), node.openRequest("tester"));
     try (QueryMemory memory =
         new QueryMemory(MemoryLimits.forNode(node, directory), new ArrayPool(node), deadline)) {
-      Describer describer = new Describer(memory);
+      Describer describer = new Describer(memory, _ -> {});
       for (int index = 0; index < 200_000; index++) {
         describer.addResource(IriTemplates.getFirstId(0) + index);
       }
