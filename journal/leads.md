@@ -156,6 +156,21 @@ Only read, or not tried:
 - `NoInternalErrors` had come to accept a load's lack of space in any run; it now requires a full disk. `TermPredictionTest` and `LongTermDeliveryTest` have other triggers and the same assertions.
 - `NodeSelectorTest` had lost its check of the number of hash nodes, which `HashNodeCountTest` restores. `StageTasksTest` and `DistributedQueryTest` are as strict as before.
 
+## Forwarded queries and planner changes
+
+An independent tester (a model) read the holders' validity intervals and the changes of [the analytic cliffs](analytic-cliffs.md). Clusters ran in one process, once each.
+
+| Promise | Test | Result |
+|---|---|---|
+| A client sees its acknowledged commits | A forwarded `DESCRIBE` of a resource that a concurrent commit mints, on 12 nodes with relays | **Stale** in 3 of 12,358 answers, 2 of them after the acknowledgement; in none of 6,536 on 7 nodes without relays. No lookup ran for a resource without an ID, so no read was recorded. Fixed: none of 60,837 |
+| An interval excludes a commit that changes the result | 27 other shapes in `HolderRunnerTest`: absent terms, paths, `GRAPH`, counts, text filters and `text:query` | Held |
+| Kind tests, predicate lists, weighted joins and prefetched unions change no answer | 1,992 random queries on 68,000 quads against 0.3.0: one node, six without copies, and five with forced stages | Equal |
+| A join may start at an `EXISTS` | 2,071 random queries on one node against 0.3.0, four fifths with `EXISTS`; the plans were not inspected | Equal |
+| A restarted path search changes no answer | 519 queries whose executed plan differed from the explained one, also with `LIMIT` and in `INSERT ... WHERE` | Equal to 0.3.0 |
+| Calls may have over 1,024 arguments | Eight kinds of call in 15 positions, including updates and `SERVICE` | Equal to 0.3.0 |
+
+Only read: publications of loads, diverged holders, and a holder that fails between the parts of a result. Not tried: a restarted search of a restricted user, or beside a conflicting commit.
+
 ## Not tried
 
 Most suspected crashes and hangs of the first tests are untried. The testers of this release's fixes added these, from reading the code or from single runs:
