@@ -67,6 +67,28 @@ class ArchiveTest {
   }
 
   @Test
+  void restoresTheBindingsOfATimestampWithinARecord() throws Exception {
+    Map<String, String> settings = Map.of("backup-roots", root.toString());
+    String query = "?location=" + root;
+    String timestamp;
+    try (JobCluster source = new JobCluster(directory, 1, settings)) {
+      source.commitUpdate(
+          "PREFIX sh: <http://www.w3.org/ns/shacl#> INSERT DATA { "
+              + "GRAPH <urn:shapes> { [] sh:targetObjectsOf <urn:p>; sh:nodeKind sh:IRI } }");
+      source.sendRequest("PUT", "/shapes?shapes=urn:shapes&graph=default");
+      long jobId = source.startJob("archive" + query);
+      source.awaitArchived(jobId, source.commitUpdate("INSERT DATA { <urn:a> <urn:p> <urn:b> }"));
+      source.sendRequest("DELETE", "/shapes?shapes=urn:shapes");
+      timestamp = source.commitUpdate("INSERT DATA { <urn:a> <urn:p> 1 }");
+      source.awaitArchived(jobId, source.commitUpdate("DROP DEFAULT"));
+    }
+    try (JobCluster target = new JobCluster(directory, 1, settings)) {
+      target.runJob("restore" + query + "&until=" + timestamp);
+      assertThat(target.sendRequest("GET", "/shapes")).doesNotContain("urn:shapes");
+    }
+  }
+
+  @Test
   void aRolledBackClusterAddsNothingToTheLocation() throws Exception {
     try (JobCluster cluster =
         new JobCluster(directory, 1, Map.of("backup-roots", root.toString()))) {

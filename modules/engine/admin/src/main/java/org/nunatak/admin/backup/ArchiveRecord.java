@@ -32,7 +32,7 @@ record ArchiveRecord(
     List<IndexReference> indexes,
     List<SnapshotName> names,
     AccessRules accessRules,
-    List<ShapeRules.Binding> shapeBindings) {
+    ShapeRules shapeRules) {
   static final ObjectFormat<ArchiveRecord> FORMAT =
       new ObjectFormat<>(new FileFormat("archive-record", 1), Codecs.of(ArchiveRecord.class));
   static final String DIRECTORY = "archive/";

@@ -14,6 +14,7 @@ import java.util.stream.Collectors;
 import org.nunatak.admin.job.JobRequest;
 import org.nunatak.admin.storage.ObjectStore;
 import org.nunatak.gateway.Gateway;
+import org.nunatak.protocol.ShapeRules;
 import org.nunatak.protocol.Timeline;
 import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.memory.MemoryAccount;
@@ -74,6 +75,14 @@ final class ArchiveReplayer {
     long sequence =
         replay.lastSequence() - (lastRecord.throughPosition() > replay.throughPosition() ? 1 : 0);
     return sequence < replay.firstSequence() ? Optional.empty() : Optional.of(readRecord(sequence));
+  }
+
+  /** Returns the bindings at the end of the replay, or empty if they are those of the backup. */
+  Optional<List<ShapeRules.Binding>> findShapeBindings() {
+    return Optional.of(lastRecord)
+        .filter(record -> record.shapeRules().position() <= replay.throughPosition())
+        .or(this::findLastWholeRecord)
+        .map(record -> record.shapeRules().bindings());
   }
 
   /** Returns whether a name of the backup was dropped, and given to a replayed snapshot. */

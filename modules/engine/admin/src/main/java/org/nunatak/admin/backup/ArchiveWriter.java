@@ -17,6 +17,7 @@ import org.nunatak.admin.storage.SharedLocation;
 import org.nunatak.admin.storage.StorageRoots;
 import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.protocol.LeaderMethods;
+import org.nunatak.protocol.ShapeRules;
 import org.nunatak.protocol.Timeline;
 
 /**
@@ -72,7 +73,7 @@ final class ArchiveWriter {
                 List.of(),
                 List.of(),
                 backup.accessRules(),
-                backup.shapeBindings());
+                new ShapeRules(0, backup.shapeBindings()));
   }
 
   /** Ends only by a failure. */
@@ -133,7 +134,7 @@ final class ArchiveWriter {
           changes.indexes(),
           catalog.listNames(window.through()),
           catalog.readAccessRules(),
-          catalog.readShapeBindings());
+          catalog.readShapeRules());
     }
   }
 
@@ -143,7 +144,7 @@ final class ArchiveWriter {
         || !record.indexes().isEmpty()
         || !record.names().equals(last.names())
         || !record.accessRules().equals(last.accessRules())
-        || !record.shapeBindings().equals(last.shapeBindings());
+        || record.shapeRules().position() > last.throughPosition();
   }
 
   private ArchiveRecord.Times readTimes(ChangeCollector.Window window) {

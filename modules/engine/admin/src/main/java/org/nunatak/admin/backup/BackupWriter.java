@@ -70,7 +70,7 @@ record BackupWriter(AdminReads reads, TermReader termReader) {
         reads.getRangeSpans(Keyspace.SPO),
         catalog.listNames(position),
         catalog.readAccessRules(),
-        catalog.readShapeBindings());
+        catalog.readShapeRules().bindings());
   }
 
   /** Fails if the cluster has abandoned the history that {@code record} ends in. */

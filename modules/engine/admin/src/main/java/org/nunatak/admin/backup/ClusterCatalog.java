@@ -49,8 +49,8 @@ record ClusterCatalog(Gateway gateway) {
     gateway.getAccess().restoreRules(accessRules, new Deadline(AdminReads.READ_TIMEOUT));
   }
 
-  List<ShapeRules.Binding> readShapeBindings() {
-    return gateway.getShapeRules().fetchRules(new Deadline(AdminReads.READ_TIMEOUT)).bindings();
+  ShapeRules readShapeRules() {
+    return gateway.getShapeRules().fetchRules(new Deadline(AdminReads.READ_TIMEOUT));
   }
 
   /** Must follow the last commit of a restore, whose earlier snapshots need not conform. */

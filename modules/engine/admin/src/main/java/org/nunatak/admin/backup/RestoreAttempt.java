@@ -104,7 +104,9 @@ final class RestoreAttempt {
       replayer.replayRecords(checkpoint.sequence(), checkpoint.position());
     }
     catalog.restoreShapeBindings(
-        lastRecord.map(ArchiveRecord::shapeBindings).orElse(manifest.shapeBindings()));
+        Optional.ofNullable(replayer)
+            .flatMap(ArchiveReplayer::findShapeBindings)
+            .orElse(manifest.shapeBindings()));
     try (Snapshot snapshot = admin.openSnapshot(OptionalLong.empty())) {
       return new JobResult(
           request.backupNumber(),

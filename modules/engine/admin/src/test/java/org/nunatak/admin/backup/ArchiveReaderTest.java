@@ -13,6 +13,7 @@ import org.nunatak.admin.storage.DirectoryStore;
 import org.nunatak.admin.storage.ObjectStore;
 import org.nunatak.protocol.AccessRules;
 import org.nunatak.protocol.Attribution;
+import org.nunatak.protocol.ShapeRules;
 import org.nunatak.protocol.Timeline;
 
 final class ArchiveReaderTest {
@@ -84,6 +85,6 @@ final class ArchiveReaderTest {
             List.of(),
             List.of(),
             AccessRules.EMPTY,
-            List.of()));
+            new ShapeRules(0, List.of())));
   }
 }
