@@ -99,6 +99,32 @@ Only read, or not tried:
 - The first seed only ever joins a cluster. After `recover`, an emptied one can join the old cluster if only a removed node calls it.
 - A late node racing the first write; forwarded queries with credentials; a cloned snapshot delegate; the editor in a browser; rolling upgrades.
 
+## SHACL at commit
+
+Five processes with default read copies and 1 MiB ranges ran for 100 s and 70 s, while nodes, mostly the leader, were paused or killed. Jena validated 3,118 exports in full.
+
+| Promise | Trigger | Result |
+|---|---|---|
+| A refused write applies nothing | A keyed update waits on a paused node; its retry gets 422; another commit makes it valid | **It committed**, in 2 of 2 runs, and not without that commit. [Fixed](shacl.md#races) |
+| Adds of one triple never conflict | 32 clients repeat a type that `sh:class` reads | No 409, but **an eighth of the unbound rate**. [Fixed](shacl.md#races) |
+| Constraints are those of SHACL Core | 18 edge cases of terms | **Six differed**. Five are [fixed](shacl.md#who-evaluates-the-constraints). `sh:datatype` still accepts `" 1"^^xsd:integer` |
+| A restored cluster conforms to its bindings | An unbind, a violating commit and another commit in one archive round; a restore to the first | **The old binding was restored over that data.** A record now holds the position of its bindings |
+| No snapshot violates; no write is lost | 4,423 keyed updates and patches on eight subjects, beside reverts | Held. Only `DELETE DATA`, retracting patches and reverts got 409 in the run that recorded the kinds |
+| A load and a commit do not together violate | 34 plain, joined and replacing loads and large updates, each with a racing commit | Held. Whether the large conditional updates were reordered was not recorded |
+| A binding or a name is visible on all nodes at once | 160 binds with a racing write, and 317 named snapshots and their drops | Held |
+| Validation on the leader causes no election | Two joined loads of 600,000 statements, one with a decommission during its validation | Held |
+| `undo` and `restore --graph` are validated; a streamed restore keeps bindings | One of each | Held |
+
+A third run did not end within 170 s. Its last joined load began while a node was down, so one loader probably waited for a partner that could not connect.
+
+Only read, or not tried:
+
+- An archive record holds only its last bindings, so a restore between two changes of one round gets those of the round before. A backup reads its bindings just after its snapshot.
+  A restore to a time ends before the next commit, and so includes an unbind that precedes that commit.
+- A graph that a prefix binds cannot be dropped if an `sh:targetNode` is invalid in an empty graph.
+- A load's first validation may use a snapshot just before the binding that it enforces. If that snapshot is invalid, the load could be refused wrongly, or a retraction of `rdfs:subClassOf` missed.
+- Reports for restricted users were only read: every write path passes the user's readable graphs. `rdfs:member` in a compound path stays refused, since Jena's path evaluator would have to be replaced.
+
 ## Timelines, jobs and named snapshots
 
 Another independent tester (a model) read these and the changes to the log. Reading led to every fix below but the last. A scenario ran once, on real processes, unless its row says otherwise.
