@@ -325,13 +325,14 @@ public final class Sequencer implements AutoCloseable {
   }
 
   private CompletableFuture<Submission.Result> submitBulk(Leadership leader, Submission request) {
-    if (!(request.condition() instanceof Submission.StagedOn staged)) {
+    if (!(request.condition() instanceof Submission.StagedOn staged) || !leader.getAdmission().isNewSubmission(request)) {
       return submit(leader, request);
     }
     return leader
         .getAdmission()
         .getTerms()
         .admitAfterSearch(
+            request.record().id(),
             staged,
             ioExecutor,
             () -> {

@@ -1,5 +1,11 @@
 package org.nunatak.clustersimulation;
 
+import org.nunatak.protocol.ClusterStatus;
+import org.nunatak.protocol.LeaderTracker;
+import org.nunatak.protocol.Attribution;
+import org.nunatak.protocol.TransactionId;
+import org.nunatak.protocol.LogRecord;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -14,17 +20,49 @@ import org.nunatak.simulatedruntime.Simulation;
 import org.nunatak.term.TermBatch;
 
 final class BulkTermPacingTest {
-  @Test
-  void delaysBatchesByTheirCopiesAndRefusesALongQueue() {
-    SettledCluster settled = SettledCluster.startCluster(Scenario.createLarge(1, 4));
-    Simulation simulation = settled.context().simulation();
-    TappedTransport leader =
+  private final SettledCluster settled = SettledCluster.startCluster(Scenario.createLarge(1, 4));
+  private final ClusterStatus status = settled.recovery().awaitSettled();
+  private final Simulation simulation = settled.context().simulation();
+  private final TappedTransport leader =
         settled
             .context()
             .cluster()
-            .findMember(settled.recovery().awaitSettled().leaderId())
+            .findMember(status.leaderId())
             .getSession()
             .getTransport();
+
+  @Test
+  void copiesOfAStagedBatchNeverLengthenTheQueue() {
+    List<CompletableFuture<Submission.Result>> copies =
+        Stream.generate(() -> submitStagedBatch(0)).limit(20).toList();
+    List<CompletableFuture<Submission.Result>> others =
+        IntStream.rangeClosed(1, 2000).mapToObj(this::submitStagedBatch).toList();
+    CompletableFuture<Submission.Result> copyOfQueuedBatch = submitStagedBatch(0);
+
+    Submission.Result result = simulation.await(copyOfQueuedBatch);
+    assertThat(result).isInstanceOf(Submission.Committed.class);
+    assertThat(simulation.await(submitStagedBatch(0))).isEqualTo(result);
+
+    assertThat(others.get(others.size() / 2)).isNotDone();
+    assertThat(copies.stream().map(simulation::await)).containsOnly(result);
+  }
+
+  private CompletableFuture<Submission.Result> submitStagedBatch(int number) {
+    long position = status.snapshot();
+    return leader.callHandler(
+        LeaderMethods.SUBMIT_BULK,
+        new Submission(
+                new LogRecord.InternStaged(TransactionId.ofIdempotencyKey("batch " + number), List.of()),
+                null,
+                Attribution.NO_USER,
+                0,
+                position,
+                new Submission.StagedOn(List.of(), new long[0], new long[0], position))
+            .withAttempt(position, Long.MAX_VALUE));
+  }
+
+  @Test
+  void delaysBatchesByTheirCopiesAndRefusesALongQueue() {
     // Three copies take 375 ms. The lookup position has expired, so the log gets no term.
     int byteCount = 4 << 20;
     Submission.NewTerms batch =

@@ -37,6 +37,10 @@ public final class LeaderClient {
   private static final Duration REFUSAL_TIMEOUT = Duration.ofMillis(300);
 
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(1);
+
+  /** Staged terms queue behind those of all other loaders, which takes seconds with 200 of them. */
+  private static final Duration STAGED_ATTEMPT_TIMEOUT = Duration.ofSeconds(10);
+
   private static final int TIMEOUT_FACTOR_LIMIT = 4;
   private static final long NO_TERM = -1;
 
@@ -109,8 +113,9 @@ public final class LeaderClient {
    */
   public CompletableFuture<Submission.Result> submit(
       Submission submission, SubmissionAttempts attempts) {
+    boolean hasStagedTerms = submission.condition() instanceof Submission.StagedOn;
     boolean isBulk =
-        submission.condition() instanceof Submission.StagedOn
+        hasStagedTerms
             || countConditionIds(submission) > CONTROL_ID_LIMIT;
     return start(
         new Call<>(
@@ -119,7 +124,7 @@ public final class LeaderClient {
             position -> submission.withAttempt(position, leaderTracker.getTerm()),
             true,
             attempts,
-            ATTEMPT_TIMEOUT));
+            hasStagedTerms ? STAGED_ATTEMPT_TIMEOUT : ATTEMPT_TIMEOUT));
   }
 
   private static int countConditionIds(Submission submission) {

@@ -1,5 +1,8 @@
 package org.nunatak.sequencer.admission;
 
+import org.nunatak.protocol.Futures;
+import java.util.ArrayList;
+import java.util.List;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
@@ -27,6 +30,9 @@ final class RecentTerms {
 
   /** Several seconds of commits, which is longer than their lookups lag. */
   private static final long RECORD_BYTE_LIMIT = LARGE_BATCH_BYTE_LIMIT / 4;
+
+  /** A search of a full window takes about 3 ms for this many. */
+  private static final int TERMS_PER_TASK = 8192;
 
   private static final int RECORD_OVERHEAD_BYTES = 200;
 
@@ -126,9 +132,26 @@ final class RecentTerms {
       Executor loop) {
     BatchWindow.View view = largeBatches.createView(afterPosition);
     Search search = new Search(fingerprints, afterPosition, lastPosition, new LongOpenHashSet(0));
-    return CompletableFuture.runAsync(
-            () -> view.collectMatches(fingerprints, search.matches()), executor)
-        .thenRunAsync(() -> lastSearch = search, loop);
+    List<CompletableFuture<LongSet>> parts = new ArrayList<>();
+    for (int start = 0; start < fingerprints.length; start += TERMS_PER_TASK) {
+      long[] part =
+          Arrays.copyOfRange(
+              fingerprints, start, Math.min(fingerprints.length, start + TERMS_PER_TASK));
+      parts.add(CompletableFuture.supplyAsync(() -> searchView(view, part), executor));
+    }
+    return Futures.collect(parts)
+        .thenAcceptAsync(
+            matches -> {
+              matches.forEach(search.matches()::addAll);
+              lastSearch = search;
+            },
+            loop);
+  }
+
+  private static LongSet searchView(BatchWindow.View view, long[] fingerprints) {
+    LongSet matches = new LongOpenHashSet(0);
+    view.collectMatches(fingerprints, matches);
+    return matches;
   }
 
   private static int getByteCount(LogRecord.Intern record) {

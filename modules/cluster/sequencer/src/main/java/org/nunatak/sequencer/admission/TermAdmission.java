@@ -1,5 +1,8 @@
 package org.nunatak.sequencer.admission;
 
+import org.nunatak.protocol.TransactionId;
+import java.util.HashMap;
+import java.util.Map;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -45,6 +48,7 @@ public final class TermAdmission {
   private final WorkAccount bulkAccount;
   private final FutureSequence bulkInterns = new FutureSequence();
   private final FutureSequence stagedAdmissions = new FutureSequence();
+  private final Map<TransactionId, CompletableFuture<Submission.Result>> queuedResultsById = new HashMap<>();
   private @Nullable StoreException closeFailure;
 
   TermAdmission(
@@ -102,24 +106,36 @@ public final class TermAdmission {
   /**
    * Calls {@code admit} after {@code executor} has searched the recent terms for {@code staged}.
    * One batch at a time is admitted, each in a task of its own, so heartbeats and commits pass
-   * between.
+   * between. Copies of the batch {@code id} share its turn, so repeated attempts lengthen no queue.
    */
   public CompletableFuture<Submission.Result> admitAfterSearch(
+      TransactionId id,
       Submission.StagedOn staged,
       Executor executor,
       Supplier<CompletableFuture<Submission.Result>> admit) {
-    return stagedAdmissions
-        .submit(() ->
-            predictor
-                .getRecentTerms()
-                .prepareMatches(
-                    staged.fingerprints(),
-                    staged.lookupPosition(),
-                    appender.getLastPosition(),
-                    executor,
-                    loop)
-                .thenApply(_ -> admit.get()))
-        .thenCompose(result -> result);
+    CompletableFuture<Submission.Result> result = queuedResultsById.get(id);
+    if (result == null) {
+      result =
+          stagedAdmissions
+              .submit(() ->
+                  searchRecentTerms(staged, executor)
+                      .whenComplete((_, _) -> queuedResultsById.remove(id))
+                      .thenApply(_ -> admit.get()))
+              .thenCompose(admission -> admission);
+      queuedResultsById.put(id, result);
+    }
+    return result;
+  }
+
+  /** Completes in a later task of the loop. A batch that will be refused needs no search. */
+  private CompletableFuture<Void> searchRecentTerms(Submission.StagedOn staged, Executor executor) {
+    if (closeFailure != null || predictor.isExpired(staged.lookupPosition())) {
+      return CompletableFuture.runAsync(() -> {}, loop);
+    }
+    return predictor
+        .getRecentTerms()
+        .prepareMatches(
+            staged.fingerprints(), staged.lookupPosition(), appender.getLastPosition(), executor, loop);
   }
 
   /** Appends a commit's terms and passes their IDs to {@code admitCommit}, or asks for a lookup. */

@@ -53,6 +53,14 @@ public final class WriteAdmission {
                 new Submission.Absent(context.committedLog().getHead().position())));
   }
 
+  /** Returns whether no copy of {@code submission} can be in the log. */
+  public boolean isNewSubmission(Submission submission) {
+    TransactionId id = submission.record().id();
+    return context.appender().findUncommitted(id) == null
+        && context.committedLog().getOutcomes().findOutcome(id, submission.firstAttemptPosition())
+            == OutcomeTable.ABSENT;
+  }
+
   public CompletableFuture<Submission.Result> submit(Submission submission) {
     return submit(submission, false);
   }
