@@ -47,3 +47,22 @@ There was no wrong answer, failed query or election. In bare round trips, a quer
 
 **Question.** Which of the stand-in's targets hold with 2 billion triples, and what is the next bottleneck? Dedicated relays, the column coordinator with 183 storage nodes, and exchanges between that many have run only in
 models and in the simulation. Copies that exceed a machine's memory, and the peak, need the real size.
+
+b325a359, with eight drivers of 8 cores, for 157 core-hours, of which starting the machines took 39. The nodes settled in 29 s. Idle, two bare rounds took p50 6.9 and p99 27 ms.
+**The load stalled at about a tenth of its terms, so nothing else was measured.**
+
+The leader searches each staged batch's fingerprints in its window of recent terms. Since 037aaedd that runs off Raft's thread, behind a queue. With 201 loaders the queue took more than the
+second after which a sender repeats its request. Each copy joined the queue and was searched in full, even if its batch was already in the log, so every answer came after its attempt had timed out.
+The leader received up to 65 MB/s of such copies, held about 10,000 of them in 4 GB, and ordered almost none. There were three elections, probably for lack of heap. 0.3.0 had no queue, and
+dismissed a known batch at once. With 36 loaders the queue had stayed short.
+
+| Change | Effect |
+|---|---|
+| Copies share one entry of the queue; those of ordered batches bypass it; expired batches and a former leader search nothing | The queue holds each batch once (`BulkTermPacingTest`) |
+| A staged batch is repeated after 10 s, not 1 | Fewer copies of 300 kB |
+| A search is divided among threads | 38,000 terms take 13 ms of CPU against a full window, and 2.7 ms against a quarter of it. One thread would limit this load to about 180 s |
+
+None of these has run on 201 machines. Relays also changed every 6 to 8 s while the cluster was idle, often from a dedicated node to one with ranges. The likely cause was 2c143ebb, which replaced a relay
+whose host withheld CPU time: that moves between hosts within seconds. It had no measured gain, and was reverted.
+
+Our mistakes: no benchmark had ever offered the leader the batches of 200 loaders, and the script went on for two minutes after the load had failed. It now stops.

@@ -67,6 +67,10 @@ def main() -> int:
                 result_files = sorted((options.directory / "results").glob("*.json"))
             elif result_file := run_step(options, host, barrier, name):
                 result_files.append(result_file)
+            if name == "load":
+                has_failed = bool(result_files) and has_problems(result_files[-1])
+                if barrier.exchange_values(has_failed, RESULT_GRACE_SECONDS)[barrier.collector]:
+                    break
     finally:
         barrier.wait_for_replies()
         if result_files:
