@@ -33,12 +33,3 @@ The second column also has two more dedicated voters, rounds of 6.5 ms in place 
 
 The price is 7.6% of the storage nodes, and so of the capacity for loads and large queries. With very unequal zones all relays are in the largest, whose loss then makes every node
 bypass its relay for 350 ms. A cluster that falls below 150 nodes fills its relays again. None of this has run on real machines.
-
-## Starved hosts
-
-The measurements give a reason for doubt. In that working day, two bare rounds took 8.9 to 9.8 ms from the dedicated voters, and 8.3 to 9.5 from most storage nodes. So a machine's own work
-may matter less than the simulation assumes. Its host matters more: they took 13.9 ms from a relay that lost 31% of its CPU time, and 18.6 from a node that lost 40%, with a median of 9%.
-On 36 noisier machines, some hosts stayed that bad for ten minutes.
-
-A relay, dedicated or not, is therefore replaced while its share of stolen time exceeds the median by 15 points, until it is back within half of that. An [earlier limit of 5](elections.md#causes) changed relays
-constantly. Neither the gain nor the new rate of changes has been measured.

@@ -1,6 +1,5 @@
 package org.nunatak.sequencer.coordination;
 
-import com.google.common.collect.Sets;
 import com.google.common.math.Quantiles;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -18,15 +17,11 @@ import org.nunatak.protocol.PeerHealth;
  * Majorities and hedged reads already mask any other (journal/peer-health.md).
  *
  * <p>A node is slow if its round trips are, and contended if its host withholds much more CPU time
- * than most. Contention shows before a node has a role, so it ranks the candidates for one. Only
- * starvation, which is three times as much, ends a role.
+ * than most. Contention shows before a node has a role, so it only ranks the candidates for one.
  */
 public final class SlowNodeDetector {
   /** A node is contended from this excess over the median until the excess is below half of it. */
   private static final double EXCESS_STOLEN_FRACTION = 0.05;
-
-  /** With this excess, a node's round trips take half as long again as most, so it is no relay. */
-  private static final double STARVATION_STOLEN_FRACTION = 0.15;
 
   /** Hosts often withhold CPU time for some seconds, which costs less than a handover. */
   private static final long SLOW_LEADER_TICK_LIMIT =
@@ -36,7 +31,6 @@ public final class SlowNodeDetector {
   private long slowLeaderTickCount;
   private Map<Long, Double> stolenFractionsByNode = Map.of();
   private Set<Long> contendedIds = Set.of();
-  private Set<Long> starvedIds = Set.of();
   private List<Long> slowNodeIds = List.of();
 
   public SlowNodeDetector(PeerHealth health) {
@@ -51,24 +45,19 @@ public final class SlowNodeDetector {
     relays.forEach(relay -> watchedIds.add(relay.getNodeId()));
     health.setWatchedNodes(watchedIds);
     slowNodeIds = health.findSlowNodes(watchedIds);
-    return Sets.union(Set.copyOf(slowNodeIds), starvedIds);
+    return Set.copyOf(slowNodeIds);
   }
 
   public void setStolenFractions(Map<Long, Double> fractionsByNode) {
     stolenFractionsByNode = Map.copyOf(fractionsByNode);
     double median =
         fractionsByNode.isEmpty() ? 0 : Quantiles.median().compute(fractionsByNode.values());
-    contendedIds = findNodesAbove(median, EXCESS_STOLEN_FRACTION, contendedIds);
-    starvedIds = findNodesAbove(median, STARVATION_STOLEN_FRACTION, starvedIds);
-  }
-
-  /** For {@code previousIds}, half of {@code excessFraction} suffices. */
-  private Set<Long> findNodesAbove(double median, double excessFraction, Set<Long> previousIds) {
-    return stolenFractionsByNode.keySet().stream()
-        .filter(nodeId ->
-            getStolenFraction(nodeId) - median
-                > excessFraction / (previousIds.contains(nodeId) ? 2 : 1))
-        .collect(Collectors.toUnmodifiableSet());
+    contendedIds =
+        fractionsByNode.keySet().stream()
+            .filter(nodeId ->
+                getStolenFraction(nodeId) - median
+                    > EXCESS_STOLEN_FRACTION / (isContended(nodeId) ? 2 : 1))
+            .collect(Collectors.toUnmodifiableSet());
   }
 
   private double getStolenFraction(long nodeId) {

@@ -4,10 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.PeerHealth;
 
 final class SlowNodeDetectorTest {
@@ -17,17 +15,6 @@ final class SlowNodeDetectorTest {
   void nodesOnEquallyBusyHostsAreNotContended() {
     detector.setStolenFractions(Map.of(1L, 0.3, 2L, 0.31, 3L, 0.33));
     assertThat(List.of(1L, 2L, 3L)).noneMatch(detector::isContended);
-  }
-
-  @Test
-  void onlyAStarvedNodeIsExcludedFromTheRelays() {
-    assertThat(
-            Stream.of(0.3, 0.4, 0.3, 0.25)
-                .map(fraction -> {
-                  detector.setStolenFractions(Map.of(1L, 0.2, 2L, 0.2, 3L, fraction));
-                  return detector.updateSlowNodes(ClusterState.EMPTY, List.of());
-                }))
-        .containsExactly(Set.of(), Set.of(3L), Set.of(3L), Set.of());
   }
 
   @Test
