@@ -325,7 +325,8 @@ public final class Sequencer implements AutoCloseable {
   }
 
   private CompletableFuture<Submission.Result> submitBulk(Leadership leader, Submission request) {
-    if (!(request.condition() instanceof Submission.StagedOn staged) || !leader.getAdmission().isNewSubmission(request)) {
+    if (!(request.condition() instanceof Submission.StagedOn staged)
+        || !leader.getAdmission().isNewSubmission(request)) {
       return submit(leader, request);
     }
     return leader

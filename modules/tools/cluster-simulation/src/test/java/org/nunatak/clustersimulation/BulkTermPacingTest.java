@@ -1,21 +1,20 @@
 package org.nunatak.clustersimulation;
 
-import org.nunatak.protocol.ClusterStatus;
-import org.nunatak.protocol.LeaderTracker;
-import org.nunatak.protocol.Attribution;
-import org.nunatak.protocol.TransactionId;
-import org.nunatak.protocol.LogRecord;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.nunatak.protocol.Attribution;
+import org.nunatak.protocol.ClusterStatus;
 import org.nunatak.protocol.LeaderMethods;
+import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.Submission;
+import org.nunatak.protocol.TransactionId;
 import org.nunatak.simulatedruntime.Simulation;
 import org.nunatak.term.TermBatch;
 
@@ -24,12 +23,7 @@ final class BulkTermPacingTest {
   private final ClusterStatus status = settled.recovery().awaitSettled();
   private final Simulation simulation = settled.context().simulation();
   private final TappedTransport leader =
-        settled
-            .context()
-            .cluster()
-            .findMember(status.leaderId())
-            .getSession()
-            .getTransport();
+      settled.context().cluster().findMember(status.leaderId()).getSession().getTransport();
 
   @Test
   void copiesOfAStagedBatchNeverLengthenTheQueue() {
@@ -52,7 +46,8 @@ final class BulkTermPacingTest {
     return leader.callHandler(
         LeaderMethods.SUBMIT_BULK,
         new Submission(
-                new LogRecord.InternStaged(TransactionId.ofIdempotencyKey("batch " + number), List.of()),
+                new LogRecord.InternStaged(
+                    TransactionId.ofIdempotencyKey("batch " + number), List.of()),
                 null,
                 Attribution.NO_USER,
                 0,

@@ -114,9 +114,7 @@ public final class LeaderClient {
   public CompletableFuture<Submission.Result> submit(
       Submission submission, SubmissionAttempts attempts) {
     boolean hasStagedTerms = submission.condition() instanceof Submission.StagedOn;
-    boolean isBulk =
-        hasStagedTerms
-            || countConditionIds(submission) > CONTROL_ID_LIMIT;
+    boolean isBulk = hasStagedTerms || countConditionIds(submission) > CONTROL_ID_LIMIT;
     return start(
         new Call<>(
             isBulk ? LeaderMethods.SUBMIT_BULK : LeaderMethods.SUBMIT,

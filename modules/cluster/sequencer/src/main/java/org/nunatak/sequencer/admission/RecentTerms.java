@@ -1,16 +1,16 @@
 package org.nunatak.sequencer.admission;
 
-import org.nunatak.protocol.Futures;
-import java.util.ArrayList;
-import java.util.List;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.TermShards;
 import org.nunatak.runtime.memory.SizeLimit;

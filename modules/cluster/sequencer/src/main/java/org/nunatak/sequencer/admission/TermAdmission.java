@@ -1,10 +1,9 @@
 package org.nunatak.sequencer.admission;
 
-import org.nunatak.protocol.TransactionId;
-import java.util.HashMap;
-import java.util.Map;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -18,6 +17,7 @@ import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.Submission;
 import org.nunatak.protocol.Submission.NewTerms;
 import org.nunatak.protocol.TermShards;
+import org.nunatak.protocol.TransactionId;
 import org.nunatak.runtime.BackgroundScheduler;
 import org.nunatak.runtime.EventLoop;
 import org.nunatak.runtime.StoreException;
@@ -48,7 +48,8 @@ public final class TermAdmission {
   private final WorkAccount bulkAccount;
   private final FutureSequence bulkInterns = new FutureSequence();
   private final FutureSequence stagedAdmissions = new FutureSequence();
-  private final Map<TransactionId, CompletableFuture<Submission.Result>> queuedResultsById = new HashMap<>();
+  private final Map<TransactionId, CompletableFuture<Submission.Result>> queuedResultsById =
+      new HashMap<>();
   private @Nullable StoreException closeFailure;
 
   TermAdmission(
@@ -135,7 +136,11 @@ public final class TermAdmission {
     return predictor
         .getRecentTerms()
         .prepareMatches(
-            staged.fingerprints(), staged.lookupPosition(), appender.getLastPosition(), executor, loop);
+            staged.fingerprints(),
+            staged.lookupPosition(),
+            appender.getLastPosition(),
+            executor,
+            loop);
   }
 
   /** Appends a commit's terms and passes their IDs to {@code admitCommit}, or asks for a lookup. */
