@@ -47,6 +47,15 @@ The target was a ratio of 3. Stages on hashed rows reach 13 on 15 workers, but t
 at either size. To interleave, `MovePlanner` moved single SPO ranges, preferably from the middle of a run to a group without a neighbour. It costs every short query, and at 200 nodes it would also triple the senders' calls.
 The coordinator processed under 1% of the rows of each query in the last profile, on 48 nodes. Its CPU for calls was not measured.
 
+Timed on an idle machine by `benchmarks/stage-scaling.sh`, with 40 million triples, one core per node and no copies; geometric means in ms of three alternating runs, each after only 27 s of warm-up:
+
+| | 4 nodes | 16 nodes | Ratio |
+|---|---|---|---|
+| 878b7098 | 264; 213; 258 | 165; 148; 179 | 1.6; 1.4; 1.4 |
+| 555d11de | 103; 94; 92 | 126; 106; 86 | 0.8; 0.9; 1.1 |
+
+Both sizes became faster, but **16 nodes are now no faster than 4**, where each node has three quarters of the data. So the counts of rows overstate the speedup.
+
 The search, the new costs and the replanning were judged by their plans, and not timed one by one. The 115 queries of `analyst-queries.txt` and `bench` had the same answers before and after.
 
 | Change | Measure | Before; after |

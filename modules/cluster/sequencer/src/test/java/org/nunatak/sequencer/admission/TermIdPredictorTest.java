@@ -128,6 +128,22 @@ class TermIdPredictorTest {
         .containsExactlyInAnyOrder(1, 1001, 2001, 3001);
   }
 
+  @Test
+  void aSearchInSeveralTasksFindsEveryMatch() {
+    long[] fingerprints = LongStream.range(0, 20_000).toArray();
+    addStagedBatch(fingerprints, LongSet.of(), START_POSITION + 1);
+    List<Runnable> tasks = new ArrayList<>();
+    predictor
+        .getRecentTerms()
+        .prepareMatches(
+            fingerprints, START_POSITION, START_POSITION + 1, tasks::add, Runnable::run);
+    tasks.reversed().forEach(Runnable::run);
+
+    assertThat(tasks).hasSizeGreaterThan(1);
+    assertThat(predictor.findMatches(fingerprints, START_POSITION).toLongArray())
+        .hasSameSizeAs(fingerprints);
+  }
+
   private void addStagedBatch(long[] fingerprints, LongSet matches, long position) {
     predictor.addStagedBatch(
         new Submission.StagedOn(
