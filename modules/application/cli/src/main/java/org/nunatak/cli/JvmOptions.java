@@ -48,6 +48,8 @@ final class JvmOptions {
     options.addAll(
         List.of(
             "-XX:+ExitOnOutOfMemoryError",
+            // The JVM reports that exit on standard output otherwise, which is not the log.
+            "-XX:+DisplayVMOutputToStderr",
             "-XX:+UseCompactObjectHeaders",
             // Jena's tokenizers exceed the size above which methods stay interpreted.
             "-XX:-DontCompileHugeMethods",

@@ -18,6 +18,7 @@ import org.nunatak.server.settings.SharedSettings;
 import org.nunatak.server.warmup.WarmUp;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -36,6 +37,11 @@ final class ServerCommand implements Callable<Integer> {
   @Mixin
   private ServerSettings declaredOptions = new ServerSettings();
 
+  /** Whether {@link #call} has ended. {@link Main} reports its failure. */
+  private volatile boolean hasReturned;
+
+  private volatile boolean isLoggingSuspended;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     ServerSettings settings =
@@ -45,17 +51,40 @@ final class ServerCommand implements Callable<Integer> {
     Logging.configureLogging(settings.shared.logFormat, settings.shared.logLevel);
     ProcessThreads.configureThreads();
     Server server = new Server(settings, new NodeMemory(NodeMemory.getProcessHeapBytes()));
-    try (DataDirectory directory = new DataDirectory(settings.getDataDirectory())) {
-      warmUpProcess(settings.shared, directory);
+    Runtime.getRuntime()
+        .addShutdownHook(new Thread(() -> stopServer(server, settings.shared), "shutdown"));
+    try {
+      try (DataDirectory directory = new DataDirectory(settings.getDataDirectory())) {
+        warmUpProcess(settings.shared, directory);
+      }
+      server.start(ServerCommand::haltProcess).join();
+      server.getDecommissionFuture().join();
+      logStop(Level.INFO, "the node was decommissioned");
+      return 0;
+    } finally {
+      hasReturned = true;
     }
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> stopServer(server), "shutdown"));
-    server.start(_ -> Runtime.getRuntime().halt(HALT_EXIT_STATUS)).join();
-    server.getDecommissionFuture().join();
-    return 0;
+  }
+
+  /** Logs {@code cause} without its stack trace, whose formatting may have failed before. */
+  private static void haltProcess(Throwable cause) {
+    try {
+      logStop(Level.ERROR, "exit status " + HALT_EXIT_STATUS + " after " + cause);
+    } finally {
+      Runtime.getRuntime().halt(HALT_EXIT_STATUS);
+    }
+  }
+
+  /** The appender flushes each event before this returns. */
+  private static void logStop(Level level, String reason) {
+    LoggerFactory.getLogger(ServerCommand.class)
+        .atLevel(level)
+        .addKeyValue("reason", reason)
+        .log("Stopping");
   }
 
   /** A node whose warm-up fails is only slower at first, so it starts anyway. */
-  private static void warmUpProcess(SharedSettings settings, DataDirectory directory)
+  private void warmUpProcess(SharedSettings settings, DataDirectory directory)
       throws InterruptedException {
     Logger logger = LoggerFactory.getLogger(ServerCommand.class);
     try {
@@ -69,12 +98,14 @@ final class ServerCommand implements Callable<Integer> {
       logger.atInfo().addKeyValue("seconds", duration.toSeconds()).log("Warming up");
       int queryCount;
       // The events of the temporary cluster would be mistaken for those of this node.
+      isLoggingSuspended = true;
       Logging.suspendLogging();
       try {
         queryCount =
             WarmUp.runWorkload(directory.createScratchDirectory("warm-up"), settings, duration);
       } finally {
         Logging.configureLogging(settings.logFormat, settings.logLevel);
+        isLoggingSuspended = false;
       }
       logger.atInfo().addKeyValue("queries", queryCount).log("Warmed up");
     } catch (IOException | GeneralSecurityException | RuntimeException e) {
@@ -82,7 +113,13 @@ final class ServerCommand implements Callable<Integer> {
     }
   }
 
-  private static void stopServer(Server server) {
+  private void stopServer(Server server, SharedSettings settings) {
+    if (isLoggingSuspended) {
+      Logging.configureLogging(settings.logFormat, settings.logLevel);
+    }
+    if (!hasReturned) {
+      logStop(Level.INFO, "the process received SIGTERM, SIGINT or SIGHUP");
+    }
     Logger logger = LoggerFactory.getLogger(ServerCommand.class);
     try {
       server.close();
