@@ -31,6 +31,7 @@ public final class RaftLog implements ReplicatedLog {
   private final RandomGenerator random;
   private final Listener listener;
   private final LogStore store;
+  private final long recoveredCommitPosition;
   private final VersionTable versions;
   private final RaftTransport raftTransport;
   private final Witness witness;
@@ -56,6 +57,7 @@ public final class RaftLog implements ReplicatedLog {
     this.listener = listener;
     random = environment.getRandom();
     store = new LogStore(environment, loop, directory, options, initialVoters, this::handleSync);
+    recoveredCommitPosition = store.getKnownCommitPosition();
     Executor eventExecutor = event -> loop.execute(() -> runEvent(event));
     versions =
         new VersionTable(
@@ -176,6 +178,11 @@ public final class RaftLog implements ReplicatedLog {
   @Override
   public boolean hasRecoveredEntries() {
     return hasRecoveredEntries;
+  }
+
+  @Override
+  public long getRecoveredCommitPosition() {
+    return recoveredCommitPosition;
   }
 
   @Override

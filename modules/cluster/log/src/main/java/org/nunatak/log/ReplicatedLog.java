@@ -98,6 +98,11 @@ public interface ReplicatedLog extends AutoCloseable, VerifiableFiles {
   boolean hasRecoveredEntries();
 
   /**
+   * Returns the position through which the files showed the log as committed when it was opened.
+   */
+  long getRecoveredCommitPosition();
+
+  /**
    * Returns whether this run or an earlier one has found the log copied, restored, rolled back or
    * damaged.
    */

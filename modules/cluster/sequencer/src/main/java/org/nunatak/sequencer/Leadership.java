@@ -80,7 +80,8 @@ final class Leadership {
     slowNodes = new SlowNodeDetector(peerHealth);
     lineage = new LineageCoordinator(context, leadershipId);
     service =
-        new ServiceState(context, isLogRestored, mayFollowFullStop ? lineage.forkTimeline() : 0);
+        new ServiceState(
+            context, isLogRestored, mayFollowFullStop ? lineage.forkTimeline(isLogRestored) : 0);
     heartbeats = new HeartbeatSender(self, transport, context, slowNodes, lineage);
     this.context = context;
     snapshots = new SnapshotCoordinator(transport, context, this::scheduleAcknowledgements);

@@ -3,6 +3,7 @@ package org.nunatak.clustersimulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,12 +12,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.commit.Transaction;
 import org.nunatak.gateway.snapshot.CommitHistory;
+import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.ClusterStatus;
 import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.protocol.Timeline;
+import org.nunatak.simulatedruntime.SimulatedDisk;
 import org.nunatak.simulatedruntime.Simulation;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.term.TermBatch;
@@ -26,16 +31,22 @@ import org.nunatak.term.TermIds;
 final class RestartedTimelineTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
-  private final RunContext context = RunContext.create(Scenario.createLarge(1, 4), _ -> {});
-  private final Simulation simulation = context.simulation();
-  private final SimulatedCluster cluster = context.cluster();
+  private Simulation simulation;
+  private SimulatedCluster cluster;
   private ClusterStatus status;
   private Member client;
   private long commitCount;
 
-  /** A rollback loses commits, so the checkers do not run. */
   @BeforeEach
   void startCluster() {
+    startCluster(Scenario.createLarge(1, 4));
+  }
+
+  /** A rollback loses commits, so the checkers do not run. */
+  private void startCluster(Scenario scenario) {
+    RunContext context = RunContext.create(scenario, _ -> {});
+    simulation = context.simulation();
+    cluster = context.cluster();
     Checkers checkers = Checkers.create(context);
     cluster.start();
     status = new Recovery(context, checkers, new Workload(context, checkers)).awaitSettled();
@@ -75,6 +86,42 @@ final class RestartedTimelineTest {
       rollbacks.forEach(Runnable::run);
       cluster.listMembers().forEach(cluster::startMember);
       simulation.runFor(TIMEOUT);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesTheTimesThatAStartFromOldCopiesAbandons(boolean isInPlace) {
+    // The default retention outlasts this test.
+    startCluster(Scenario.createLarge(1, 4, ClusterSettings.DEFAULTS));
+    synchronizeClocks();
+    commitQuad();
+    long keptMillis = getTrueMillis();
+    long keptSnapshot = findSnapshot(keptMillis);
+    simulation.runFor(Duration.ofSeconds(1));
+    commitQuad();
+    simulation.runFor(Duration.ofSeconds(1));
+    Map<SimulatedDisk, SimulatedDisk> copiesByDisk =
+        Maps.toMap(
+            cluster.listMembers().stream().map(member -> member.getMachine().getDisk()).toList(),
+            SimulatedDisk::copy);
+    commitQuad();
+    long abandonedMillis = getTrueMillis();
+    assertThat(findSnapshot(abandonedMillis)).isGreaterThan(keptSnapshot);
+    simulation.runFor(Duration.ofSeconds(2));
+    cluster.listMembers().forEach(member -> member.getMachine().kill());
+    copiesByDisk.forEach(isInPlace ? SimulatedDisk::restoreInPlace : SimulatedDisk::restoreFrom);
+
+    // The second start is a plain one.
+    for (int startIndex = 0; startIndex < 2; startIndex++) {
+      cluster.listMembers().forEach(cluster::startMember);
+      synchronizeClocks();
+      long position = commitQuad();
+      assertThatThrownBy(() -> findSnapshot(abandonedMillis))
+          .hasMessageContaining("names no snapshot");
+      assertThat(findSnapshot(keptMillis)).isEqualTo(keptSnapshot);
+      assertThat(findSnapshot(getTrueMillis())).isGreaterThanOrEqualTo(position);
+      cluster.listMembers().forEach(member -> member.getMachine().kill());
     }
   }
 
@@ -151,6 +198,24 @@ final class RestartedTimelineTest {
     simulation.runFor(TIMEOUT);
     assertThat(entry.getKey()).isGreaterThan(getTimeline().forks().getLast().basePosition());
     assertThat(entry.getValue()).isEqualTo(getTimeline().toTimestamp(entry.getKey()));
+  }
+
+  private long findSnapshot(long epochMillis) {
+    return simulation.await(
+        client.getSession().getNode().getGateway().getCommitHistory().findSnapshot(epochMillis));
+  }
+
+  /** Returns a time that is later than the initial time of every simulated clock. */
+  private long getTrueMillis() {
+    return Duration.ofDays(1000).plusNanos(simulation.getNanoTime()).toMillis();
+  }
+
+  private void synchronizeClocks() {
+    for (Member member : cluster.listMembers()) {
+      long errorMillis = member.getMachine().getEnvironment().getEpochMillis() - getTrueMillis();
+      member.getMachine().shiftWallClock(Duration.ofMillis(-errorMillis));
+    }
+    simulation.runFor(TIMEOUT);
   }
 
   private long commitQuad() {

@@ -34,11 +34,19 @@ public final class LineageCoordinator {
    * Gives new timestamps to all positions of this leadership, which another continuation of the
    * same directories may have used. Returns the position that must be committed before the leader
    * serves.
+   *
+   * @param isLogRestored whether the log may be an old copy. Another continuation may then have
+   *     resolved the times after its last entry that is known to be committed.
    */
-  public long forkTimeline() {
+  public long forkTimeline(boolean isLogRestored) {
     ClusterMetadata metadata = context.getState().getMetadata();
     if (metadata.getClusterVersion() < 4) {
       return 0;
+    }
+    if (isLogRestored) {
+      context
+          .appender()
+          .append(new LogRecord.AbandonTimes(context.log().getRecoveredCommitPosition()));
     }
     long basePosition = predictedLineage.marks().getLast().firstPosition() - 1;
     return context
