@@ -119,6 +119,10 @@ public final class LogAppender {
 
   public void appendClockState() {
     clock.assignTime();
+    if (appendedClockState.isUnknown() && !clock.getState().isUnknown()) {
+      // The record that began the unknown times may be released before the commits under them.
+      append(new LogRecord.SetClock(appendedClockState));
+    }
     appendedClockState = clock.getState();
     append(new LogRecord.SetClock(appendedClockState));
   }

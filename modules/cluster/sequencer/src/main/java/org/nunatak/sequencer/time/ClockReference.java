@@ -28,14 +28,33 @@ public final class ClockReference {
     lastReading = new Reading(epochMillis, monotonicClock.getAsLong());
   }
 
+  /**
+   * Records a time that a leader has sent, unless an unexpired reading is later by more than the
+   * skew limit. The message may have been delayed for any duration, also past an election.
+   */
+  void acceptAnnouncement(long epochMillis) {
+    Reading reading = lastReading;
+    if (reading != null) {
+      long elapsedMillis = getElapsedMillis(reading);
+      if (elapsedMillis <= MAXIMUM_AGE.toMillis()
+          && reading.epochMillis() + elapsedMillis - epochMillis > ClusterClock.SKEW_LIMIT_MILLIS) {
+        return;
+      }
+    }
+    setTime(epochMillis);
+  }
+
+  private long getElapsedMillis(Reading reading) {
+    return TimeUnit.NANOSECONDS.toMillis(monotonicClock.getAsLong() - reading.localNanos());
+  }
+
   /** Returns the cluster's time and renews the reading, unless that has expired. */
   OptionalLong advanceTime() {
     Reading reading = lastReading;
     if (reading == null) {
       return OptionalLong.empty();
     }
-    long elapsedMillis =
-        TimeUnit.NANOSECONDS.toMillis(monotonicClock.getAsLong() - reading.localNanos());
+    long elapsedMillis = getElapsedMillis(reading);
     if (elapsedMillis > MAXIMUM_AGE.toMillis()) {
       return OptionalLong.empty();
     }

@@ -62,7 +62,7 @@ public final class VoterClocks {
         Runnable::run,
         clusterMillis -> {
           if (clusterMillis != UNKNOWN_TIME) {
-            reference.setTime(clusterMillis);
+            reference.acceptAnnouncement(clusterMillis);
           }
           return CompletableFuture.completedFuture(localClock.getAsLong());
         });
