@@ -31,8 +31,15 @@ falls behind in small steps, and after a long outage chooses one that is behind.
 Continuing from the last record in the second case would put a commit into the snapshots of the whole outage. Refusing commits would make writes depend on clocks.
 Other members' clocks could break the tie only in a cluster of four, since larger ones have five voters, so that was not built.
 
+An independent tester (a model) found two faults here by reading, and reproduced both in the simulation (`CommitHistoryTest`):
+
+| Fault | Fix |
+|---|---|
+| The log released the record that began the unknown times, but not the commits under them. After a restart, a time named a snapshot with a commit from 3 s later | The record is repeated when the time becomes known |
+| A former leader's sample request arrived 30 s late, and set the new leader's reading back by that much, for good. A pause alone did not show it, because the resumed node then answers as the third clock | A voter with an unexpired reading ignores an announcement that is over a second earlier |
+
 **Abandoned histories.** After `recover`, a time that had named a lost commit's snapshot named the last kept one. After a restore, a time since the new cluster's founding named its empty store.
-An `AbandonTimes` record now marks those snapshots like the ones of an unknown time. A plain restart writes none, since times during an outage are valid, so a start from old copies of all directories still has this fault.
+An `AbandonTimes` record now marks those snapshots like the ones of an unknown time. So does a [start from copies](#starts-from-old-directories).
 
 **Corrections.** A single node has no majority, and with strict monotonicity its one commit a year ahead would fix all times for a year. Bug 14 argued that a
 corrected clock and one that falls behind leave the same log. They differ once the log records forward jumps: a corrected clock returns into the interval that it skipped,
@@ -41,6 +48,28 @@ for the affected commits. Their true times are unknown, so the times in between 
 
 The first version overlooked that every cluster starts with one voter, whose clock then bounded all later times. So the first comparison with three clocks may correct the log too.
 That also repairs a log of an earlier release.
+
+## Starts from old directories
+
+After a start from old copies, a time of the abandoned history named the last kept snapshot. Abandoning the times of every full stop would break reads of a time during an outage, which work in the releases.
+But copied and restored logs are *unverified*, and remember that until a leader has served. A leader with such a log that has heard no serving leader now appends `AbandonTimes` before its fork.
+The record starts at the commit position of the log's sync mark, because the other history may have replaced later entries. That mark lags by one write, so the times just before the last record are refused too.
+A cluster that was merely moved loses the times of its move, and a leader whose sync mark was damaged all retained ones.
+
+**A rollback of the devices cannot be detected.** Take two runs. In A, all nodes stop at time C and start at R. In B, their devices are snapshotted at C, the cluster runs on, commits, and resolves a time t
+between C and R to a snapshot with that commit. Then the devices are rolled back, and the nodes start at R. From R on, both runs have the same bytes, inodes, clocks and messages, so they give the same answer for t.
+A must answer with the last snapshot before C, and B must not. So either plain restarts refuse the times of their outage, or B has the fault; we chose the latter. It affects only times from the last record that was committed at C.
+Timestamps escape this because a plain restart need not accept those that it never issued.
+
+Not built, although detectable: the case in which the first leader has its own files, having been down since the copies of the others were taken.
+
+## Restores to a time
+
+An archive stored only the recorded times. A restore to a time under two disagreeing clocks included all commits of that interval. After a correction, the times in the archive decreased, and its binary search could stop at a commit under the wrong clock.
+Pages of the history now carry the untimed snapshots and the corrections, and the archive stores them. A correction changes the meaning of earlier records, so each record repeats all corrections of its archive,
+and the restore applies those of the last one with the cluster's own code (`ClockCorrection`). A decrease without a known correction refuses all earlier times of that archive.
+
+An archive cannot know a correction after its end, or one that the log released during an outage longer than the jump. Closing the time in each round would rule those out, but would make every wrong clock permanent.
 
 ## Not chosen
 

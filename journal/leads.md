@@ -145,7 +145,10 @@ Another independent tester (a model) read these and the changes to the log. Read
 | Timestamps of 0.3.0 keep working | Upgrade, kill of all nodes, restart | Held for reads, keyed retries and the feed |
 | Long terms fit small heaps | 51 literals of 3 to 5 MB through each kind of job on nodes of 400m, and restored with 256m | Held |
 | Conditional updates are serializable; `recover` keeps names | Ten clients race with new terms, under pauses. Three drops, a kill of all nodes, and `recover` of one zone | Held. The archive failed as documented, and still restored |
-| A whole restore survives its owner | 48 pauses in 7 runs, with 24 names | All names were exact. In the first run, a former owner ended within 0.4 s of resuming, without a log line. Its exit status was not recorded, and the cause is unknown |
+| A whole restore survives its owner | 48 pauses in 7 runs, with 24 names | All names were exact. In the first run, a former owner ended within 0.4 s of resuming, without a log line. Its exit status was not recorded, and the cause is unknown. By the code, only a signal ends a node silently, or a halt whose log event fails. A signal sent during a pause arrives at the resumption. Such a halt, SIGTERM, SIGINT, SIGHUP and a decommission now log their reason (`ServerCommandTest`) |
+| A restore to a time has the snapshot that the source named | Disagreeing clocks; a corrected clock (constructed records) | By the code it chose other commits; [fixed](commit-times.md#restores-to-a-time) |
+| A time keeps its snapshot | A start from old copies of all directories (simulation) | It named another; [fixed](commit-times.md#starts-from-old-directories), except for rolled-back devices |
+| One wrong clock of two has no effect | A restart after the release of a clock record; a delayed message of a former leader (simulation) | A wrong snapshot, and times 30 s early; both [fixed](commit-times.md) |
 | The log's delivery may change its path | 33 seeds of the simulation, at least 9 of a size that can switch | Held; the switches were not counted |
 | A standalone node starts without an error | None | 2 of 4 first starts logged a refusal of their own join; changed by the code, without a test |
 
@@ -154,7 +157,7 @@ limit on waiting term batches. All four are tested again. The cases of `N.verifi
 
 Only read, or not tried:
 
-- A restore to a time trusts the recorded times. It does not know the intervals in which two clocks disagreed or a clock was corrected, which the running cluster refuses. A missing time fails it only during the replay.
+- A missing time fails a restore to a time only during the replay.
 - A `backup` without `--shared` does not compare the cluster with an archive in its directory.
 - A restore fails if the names of its backup and the later ones exceed 1,000 together.
 - A cancellation aborts the load of a whole restore; no test hits that moment.

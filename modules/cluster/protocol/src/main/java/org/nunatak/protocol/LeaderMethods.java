@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.runtime.Empty;
+import org.nunatak.runtime.Since;
 
 /** The messages that the leader handles. Other nodes refuse them with {@code WRONG_NODE}. */
 public final class LeaderMethods {
@@ -22,8 +23,17 @@ public final class LeaderMethods {
   /** The attribution of the record at {@code position}. */
   public record HistoryEntry(long position, Attribution attribution) {}
 
-  /** The retained entries of a {@link HistoryQuery} up to {@code lastPosition}, in order. */
-  public record HistoryPage(List<HistoryEntry> entries, long lastPosition) {}
+  /**
+   * The retained entries of a {@link HistoryQuery} up to {@code lastPosition}, in order.
+   *
+   * @param untimedSnapshots the positions just before an entry that no time names
+   * @param corrections those after the start of the query, also beyond {@code lastPosition}
+   */
+  public record HistoryPage(
+      List<HistoryEntry> entries,
+      long lastPosition,
+      @Since(value = 4, ignorable = true) List<Long> untimedSnapshots,
+      @Since(value = 4, ignorable = true) List<ClockCorrection> corrections) {}
 
   /** A cluster version, and the members whose data directories durably require it. */
   public record PreparedVersion(int version, List<Long> nodeIds) {}

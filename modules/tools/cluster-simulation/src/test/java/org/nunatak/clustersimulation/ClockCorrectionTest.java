@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.nunatak.gateway.snapshot.CommitHistory;
 import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.simulatedruntime.Simulation;
@@ -55,6 +56,10 @@ final class ClockCorrectionTest {
 
     assertRefused(findSnapshot(earlierMillis + 60_000), StoreException.Code.INVALID_INPUT);
     assertThat(findSnapshot(earlierMillis)).isCompletedWithValue(expectedSnapshot);
+    CommitHistory history = member.getSession().getNode().getGateway().getCommitHistory();
+    assertThat(simulation.await(history.readPage(0, expectedSnapshot)).corrections())
+        .singleElement()
+        .matches(correction -> correction.invalidatesTime(earlierMillis + 60_000));
   }
 
   @Test

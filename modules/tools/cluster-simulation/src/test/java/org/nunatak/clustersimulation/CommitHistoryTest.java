@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.within;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -95,8 +97,82 @@ final class CommitHistoryTest {
         .hasMessageContaining("names no snapshot");
     assertThat(simulation.await(getHistory().findSnapshot(earlierMillis)))
         .isEqualTo(expectedSnapshot);
+    long position = selectCommits(readEntries()).getLast().position();
+    assertThat(simulation.await(getHistory().readPage(position - 1, position)).untimedSnapshots())
+        .containsExactly(position - 1);
     assertThat(simulation.await(getHistory().findSnapshot(getTrueMillis())))
         .isGreaterThanOrEqualTo(selectCommits(readEntries()).getLast().position());
+  }
+
+  @Test
+  void anUnknownTimeSurvivesTheReleaseOfItsRecordAndARestart() {
+    startClusterWithTrueClocks();
+    commitChange();
+    List<Member> members = settled.context().cluster().listMembers();
+    members.forEach(member -> member.getMachine().crash());
+    restartMember(members.get(0), Duration.ofMinutes(-4));
+    restartMember(members.get(1), Duration.ZERO);
+    // One checkpoint is written under the unknown time.
+    simulation.runFor(Duration.ofSeconds(45));
+    sessions = settled.context().cluster().listSessions();
+    long epochMillis = getTrueMillis();
+    simulation.runFor(Duration.ofSeconds(3));
+    commitChange();
+    List<HistoryEntry> entries = readEntries();
+    long checkpointPosition = entries.get(entries.size() - 2).position();
+    restartMember(members.getLast(), Duration.ZERO);
+    while (readEntries().getFirst().position() < checkpointPosition) {
+      simulation.runFor(Duration.ofSeconds(10));
+    }
+
+    members.forEach(member -> member.getMachine().kill());
+    restartCluster();
+
+    assertThatThrownBy(() -> simulation.await(getHistory().findSnapshot(epochMillis)))
+        .hasMessageContaining("names no snapshot");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aDelayedAnnouncementDoesNotSetBackTheTimeOfTwoDisagreeingClocks(int nodeIndex) {
+    startClusterWithTrueClocks();
+    Member leader = settled.context().cluster().findMember(settled.status().leaderId());
+    sessions = sessions.stream().filter(session -> session.getMember() != leader).toList();
+    setClock(sessions.get(nodeIndex), getTrueMillis() - Duration.ofDays(1).toMillis());
+    simulation.runFor(Duration.ofSeconds(1));
+    CompletableFuture<Void> delivery = new CompletableFuture<>();
+    leader.getSession().getTransport().setCallDelay("log.readClock", () -> delivery);
+    leader.getSession().getTransport().setResponseDelay("log.readClock", CompletableFuture::new);
+    simulation.runFor(Duration.ofMillis(400));
+    leader.getMachine().pause(Duration.ofSeconds(30));
+    simulation.runFor(Duration.ofMillis(30_001));
+    delivery.complete(null);
+    simulation.runFor(Duration.ofMillis(5));
+    leader.getMachine().crash();
+    simulation.runFor(Duration.ofSeconds(3));
+
+    commitChange();
+
+    assertThat(getTime(readEntries().getLast())).isCloseTo(getTrueMillis(), within(1500L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTimeDuringAFullStopNamesTheLastSnapshot(boolean isPowerLoss) {
+    startClusterWithTrueClocks();
+    commitChange();
+    long lastPosition = readEntries().getLast().position();
+    List<Member> members = settled.context().cluster().listMembers();
+    members.stream()
+        .map(Member::getMachine)
+        .forEach(isPowerLoss ? SimulatedNode::crash : SimulatedNode::kill);
+    simulation.runFor(Duration.ofMinutes(2));
+    long outageMillis = getTrueMillis() - Duration.ofMinutes(1).toMillis();
+    restartCluster();
+    commitChange();
+
+    assertThat(simulation.await(getHistory().findSnapshot(outageMillis)))
+        .isBetween(lastPosition, selectCommits(readEntries()).getLast().position() - 1);
   }
 
   @ParameterizedTest
@@ -193,6 +269,16 @@ final class CommitHistoryTest {
     startCluster(1);
     sessions.forEach(session -> setClock(session, getTrueMillis()));
     simulation.runFor(Duration.ofSeconds(1));
+  }
+
+  private void restartCluster() {
+    settled
+        .context()
+        .cluster()
+        .listMembers()
+        .forEach(member -> restartMember(member, Duration.ZERO));
+    simulation.runFor(Duration.ofSeconds(5));
+    sessions = settled.context().cluster().listSessions();
   }
 
   private void restartMember(Member member, Duration clockError) {

@@ -3,6 +3,7 @@ package org.nunatak.sequencer.committed;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.RangeSet;
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,13 +15,13 @@ import java.util.function.Supplier;
 import org.nunatak.log.LogEntry;
 import org.nunatak.log.ReplicatedLog;
 import org.nunatak.protocol.Attribution;
+import org.nunatak.protocol.ClockCorrection;
 import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.protocol.LeaderMethods.HistoryEntry;
 import org.nunatak.protocol.LeaderMethods.HistoryPage;
 import org.nunatak.protocol.LogPayload;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.StoreException;
-import org.nunatak.sequencer.committed.TimeIndex.Correction;
 
 /**
  * Reports the times and users of commits from the retained log (journal/commit-history.md). Called
@@ -43,9 +44,10 @@ public final class HistoryServer {
 
   public CompletableFuture<HistoryPage> readHistory(LeaderMethods.HistoryQuery query) {
     checkDelivered(query.throughPosition());
-    List<Correction> corrections = committedLog.getTimes().listCorrections();
+    List<ClockCorrection> corrections = committedLog.getTimes().listCorrections();
+    RangeSet<Long> untimedSnapshots = committedLog.getTimes().getUntimedSnapshots();
     return CompletableFuture.supplyAsync(
-        () -> readPage(query, corrections), environment.getIoExecutor());
+        () -> readPage(query, untimedSnapshots, corrections), environment.getIoExecutor());
   }
 
   /**
@@ -58,7 +60,7 @@ public final class HistoryServer {
     Supplier<StoreException> collectedFailure =
         () -> createCollectedFailure(epochMillis, earliestMillis);
     long blockStart = times.findBlockStart(epochMillis).orElseThrow(collectedFailure);
-    for (Correction correction : times.listCorrections()) {
+    for (ClockCorrection correction : times.listCorrections()) {
       if (correction.invalidatesTime(epochMillis)) {
         throw new StoreException(
             StoreException.Code.INVALID_INPUT,
@@ -79,8 +81,8 @@ public final class HistoryServer {
             throw new StoreException(
                 StoreException.Code.INVALID_INPUT,
                 ("the time %s names no snapshot, because the cluster's clocks disagreed then, or a"
-                        + " recovery or a restore has abandoned that part of the history. Name an"
-                        + " earlier time, or the snapshot's timestamp")
+                        + " recovery, a restore or a start from copied directories has abandoned that"
+                        + " part of the history. Name an earlier time, or the snapshot's timestamp")
                     .formatted(Instant.ofEpochMilli(epochMillis)));
           }
           return snapshot;
@@ -118,19 +120,29 @@ public final class HistoryServer {
     return new StoreException(StoreException.Code.SNAPSHOT_COLLECTED, message);
   }
 
-  private HistoryPage readPage(LeaderMethods.HistoryQuery query, List<Correction> corrections) {
+  private HistoryPage readPage(
+      LeaderMethods.HistoryQuery query,
+      RangeSet<Long> untimedSnapshots,
+      List<ClockCorrection> corrections) {
     RecordPage page = readRecords(query.afterPosition(), query.throughPosition());
     return new HistoryPage(
         page.recordsByPosition().entrySet().stream()
             .map(entry -> createEntry(entry.getKey(), entry.getValue().attribution(), corrections))
             .toList(),
-        page.lastPosition());
+        page.lastPosition(),
+        page.recordsByPosition().keySet().stream()
+            .map(position -> position - 1)
+            .filter(untimedSnapshots::contains)
+            .toList(),
+        corrections.stream()
+            .filter(correction -> correction.position() > query.afterPosition())
+            .toList());
   }
 
   private static HistoryEntry createEntry(
-      long position, Attribution recorded, List<Correction> corrections) {
+      long position, Attribution recorded, List<ClockCorrection> corrections) {
     long epochMillis = recorded.epochMillis();
-    for (Correction correction : corrections) {
+    for (ClockCorrection correction : corrections) {
       epochMillis = correction.correctTime(position, epochMillis);
     }
     return new HistoryEntry(position, new Attribution(epochMillis, recorded.user()));

@@ -9,12 +9,14 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
-import org.jspecify.annotations.Nullable;
+import org.nunatak.protocol.ClockCorrection;
 import org.nunatak.protocol.ClockState;
 import org.nunatak.protocol.LogPayload;
 import org.nunatak.protocol.LogRecord;
 
-/** A sparse index of the times in the retained log. They decrease only at a {@link Correction}. */
+/**
+ * A sparse index of the times in the retained log. They decrease only at a {@link ClockCorrection}.
+ */
 public final class TimeIndex {
   static final int BLOCK_BYTES = 256 << 10;
 
@@ -22,44 +24,13 @@ public final class TimeIndex {
   private record Block(long firstPosition, long firstEpochMillis, long byteOffset) {}
 
   /**
-   * The record at {@code position} has the time {@code toMillis}, after one with the later time
-   * {@code fromMillis}.
-   *
-   * @param closedMillis the closed time at that position
-   * @param jump the corrected jump, or null if a release before 0.4.0 wrote the record
-   */
-  record Correction(
-      long position,
-      long fromMillis,
-      long toMillis,
-      long closedMillis,
-      ClockState.@Nullable Jump jump) {
-    /** Returns whether it is unknown which of the corrected records precede {@code epochMillis}. */
-    boolean invalidatesTime(long epochMillis) {
-      if (epochMillis <= closedMillis || epochMillis >= fromMillis) {
-        return false;
-      }
-      return jump == null
-          || epochMillis >= jump.toMillis()
-          || (epochMillis > jump.fromMillis() && epochMillis < toMillis);
-    }
-
-    /** Returns the time at which a record counts, given its recorded time. */
-    long correctTime(long recordPosition, long epochMillis) {
-      return recordPosition < position && jump != null
-          ? Math.min(epochMillis, toMillis)
-          : epochMillis;
-    }
-  }
-
-  /**
-   * The snapshots that no time names: the commits that follow them have no true time, or a recovery
-   * or a restore may have dropped some.
+   * The snapshots that no time names: the commits that follow them have no true time, or a
+   * recovery, a restore or a start from copies may have dropped some.
    */
   private final RangeSet<Long> untimedSnapshots = TreeRangeSet.create();
 
   private final Deque<Block> blocks = new ArrayDeque<>();
-  private final Deque<Correction> corrections = new ArrayDeque<>();
+  private final Deque<ClockCorrection> corrections = new ArrayDeque<>();
   private ClockState clockState = ClockState.INITIAL;
   private long lastEpochMillis;
 
@@ -74,7 +45,8 @@ public final class TimeIndex {
                   clockState.findJump(epochMillis), new ClockState.Jump(0, lastEpochMillis))
               : null;
       corrections.add(
-          new Correction(position, lastEpochMillis, epochMillis, clockState.closedMillis(), jump));
+          new ClockCorrection(
+              position, lastEpochMillis, epochMillis, clockState.closedMillis(), jump));
     }
     // The log is truncated at checkpoints, so a block is retained or released as a whole.
     if (isCorrection
@@ -128,7 +100,7 @@ public final class TimeIndex {
     untimedSnapshots.remove(Range.lessThan(position));
   }
 
-  List<Correction> listCorrections() {
+  List<ClockCorrection> listCorrections() {
     return List.copyOf(corrections);
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.nunatak.protocol.Attribution;
+import org.nunatak.protocol.ClockCorrection;
 import org.nunatak.protocol.ClockState;
 import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.LogPayload;
@@ -39,7 +40,7 @@ class TimeIndexTest {
     addRecord(3, new LogRecord.SetClock(state.withJump(new ClockState.Jump(1_000, 8_000))), 9_000);
     addRecord(4, new LogRecord.SetClock(state), 3_000);
 
-    TimeIndex.Correction correction = times.listCorrections().getFirst();
+    ClockCorrection correction = times.listCorrections().getFirst();
     assertThat(
             LongStream.of(1_000, 1_500, 1_501, 2_999, 3_000, 7_999, 8_000, 8_999, 9_000)
                 .filter(correction::invalidatesTime))
@@ -53,7 +54,7 @@ class TimeIndexTest {
     addRecord(1, CHECKPOINT, 9_000);
     addRecord(2, COMMIT, 1_000);
 
-    TimeIndex.Correction correction = times.listCorrections().getFirst();
+    ClockCorrection correction = times.listCorrections().getFirst();
     assertThat(LongStream.of(1_000, 8_999, 9_000).filter(correction::invalidatesTime))
         .containsExactly(1_000L, 8_999L);
     assertThat(correction.correctTime(1, 9_000)).isEqualTo(9_000);

@@ -1,7 +1,8 @@
 package org.nunatak.admin.backup;
 
+import com.google.common.collect.Iterables;
+import com.google.common.primitives.Longs;
 import java.time.Instant;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -11,6 +12,7 @@ import java.util.stream.IntStream;
 import org.nunatak.admin.job.JobRequest;
 import org.nunatak.admin.storage.ObjectStore;
 import org.nunatak.lexicon.ShardDigest;
+import org.nunatak.protocol.ClockCorrection;
 import org.nunatak.protocol.Timeline;
 import org.nunatak.runtime.StoreException;
 
@@ -73,21 +75,85 @@ final class ArchiveReader {
     return planReplay(location, lastIndex, position, position);
   }
 
-  /** Plans the restore of exactly the commits up to {@code epochMillis}. */
+  /** Plans the restore of the snapshot that {@code epochMillis} named in the source. */
   JobRequest.Restore planTime(String location, long epochMillis) {
-    int lastIndex = findFirstRecord(record -> record.times().getEndMillis() > epochMillis);
+    // An archive starts at a closed time, so it knows all corrections that affect later times.
+    int endIndex = findArchiveEnd(epochMillis);
+    ArchiveRecord end = readRecord(endIndex);
+    long correctionPosition = findLastCorrection(end, epochMillis);
+    Predicate<ArchiveRecord> isReached =
+        record ->
+            record.throughPosition() >= correctionPosition
+                && record.times().getEndMillis() > epochMillis;
+    if (!isReached.test(end)) {
+      throw endIndex + 1 < ids.size() ? createGapError(endIndex + 1) : createEndError(end);
+    }
+    int lastIndex = searchRecords(findArchiveStart(endIndex), endIndex, isReached);
     ArchiveRecord last = readRecord(lastIndex);
     ArchiveRecord.Times times = last.times();
-    if (epochMillis < times.startMillis()) {
+    if (epochMillis < times.startMillis() && correctionPosition <= last.afterPosition()) {
       throw createGapError(lastIndex);
     }
-    int earlierCount =
-        (int) Arrays.stream(times.epochMillis()).takeWhile(millis -> millis <= epochMillis).count();
+    int earlierCount = 0;
+    while (times.positions()[earlierCount] < correctionPosition
+        || times.epochMillis()[earlierCount] <= epochMillis) {
+      earlierCount++;
+    }
+    long position = times.positions()[earlierCount] - 1;
+    if (Longs.contains(times.untimedSnapshots(), position)) {
+      throw createInputError(
+          ("the time %s names no snapshot, because the source's clocks disagreed then, or it was"
+                  + " started from copied directories. Restore to an earlier time, or to a"
+                  + " timestamp; the last one in that interval is %d")
+              .formatted(Instant.ofEpochMilli(epochMillis), last.timeline().toTimestamp(position)));
+    }
     return planReplay(
         location,
         lastIndex,
-        times.positions()[earlierCount] - 1,
+        position,
         earlierCount == 0 ? findLastTimedPosition(lastIndex) : times.positions()[earlierCount - 1]);
+  }
+
+  /**
+   * Returns the index of the last record of the last archive that starts by {@code epochMillis}.
+   */
+  private int findArchiveEnd(long epochMillis) {
+    for (int index = ids.size() - 1; index >= 0; index = findArchiveStart(index) - 1) {
+      if (readRecord(findArchiveStart(index)).times().startMillis() <= epochMillis) {
+        return index;
+      }
+    }
+    throw ids.isEmpty() ? createNoArchiveError() : createGapError(0);
+  }
+
+  /** Returns the index of the first record of the archive with the record at {@code index}. */
+  private int findArchiveStart(int index) {
+    return Iterables.indexOf(ids, id -> id.archiveId() == ids.get(index).archiveId());
+  }
+
+  /**
+   * Returns the position of the last correction up to {@code epochMillis}, or 0. All earlier
+   * commits precede that time, whatever times they recorded. Fails if a correction invalidates the
+   * time.
+   */
+  private static long findLastCorrection(ArchiveRecord record, long epochMillis) {
+    long position = 0;
+    for (ClockCorrection correction : record.times().corrections()) {
+      if (correction.invalidatesTime(epochMillis)) {
+        throw createInputError(
+            ("the time %s names no snapshot, because the source's clock went back from %s to %s at"
+                    + " timestamp %d. Restore to a timestamp")
+                .formatted(
+                    Instant.ofEpochMilli(epochMillis),
+                    Instant.ofEpochMilli(correction.fromMillis()),
+                    Instant.ofEpochMilli(correction.toMillis()),
+                    record.timeline().toTimestamp(correction.position())));
+      }
+      if (correction.toMillis() <= epochMillis) {
+        position = correction.position();
+      }
+    }
+    return position;
   }
 
   /**
@@ -166,13 +232,15 @@ final class ArchiveReader {
   private int findFirstRecord(Predicate<ArchiveRecord> isReached) {
     ArchiveRecord last = readLastRecord();
     if (!isReached.test(last)) {
-      throw createInputError(
-          "the archive ends at timestamp %d, at %s; restore an earlier point, or 'latest'"
-              .formatted(
-                  last.getThroughTimestamp(), Instant.ofEpochMilli(last.times().getEndMillis())));
+      throw createEndError(last);
     }
-    int low = 0;
-    for (int high = ids.size() - 1; low < high; ) {
+    return searchRecords(0, ids.size() - 1, isReached);
+  }
+
+  /** Returns the index from which {@code isReached} holds. It must hold at {@code lastIndex}. */
+  private int searchRecords(int firstIndex, int lastIndex, Predicate<ArchiveRecord> isReached) {
+    int low = firstIndex;
+    for (int high = lastIndex; low < high; ) {
       int middle = (low + high) >>> 1;
       if (isReached.test(readRecord(middle))) {
         high = middle;
@@ -184,11 +252,22 @@ final class ArchiveReader {
   }
 
   private ArchiveRecord readLastRecord() {
-    return findLastRecord().orElseThrow(() -> createInputError(store + " holds no archive"));
+    return findLastRecord().orElseThrow(this::createNoArchiveError);
   }
 
   private ArchiveRecord readRecord(int index) {
     return ids.get(index).readRecord(store);
+  }
+
+  private StoreException createNoArchiveError() {
+    return createInputError(store + " holds no archive");
+  }
+
+  private static StoreException createEndError(ArchiveRecord last) {
+    return createInputError(
+        "the archive ends at timestamp %d, at %s; restore an earlier point, or 'latest'"
+            .formatted(
+                last.getThroughTimestamp(), Instant.ofEpochMilli(last.times().getEndMillis())));
   }
 
   private StoreException createGapError(int nextIndex) {

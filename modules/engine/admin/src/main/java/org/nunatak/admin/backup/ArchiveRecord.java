@@ -6,6 +6,7 @@ import org.nunatak.admin.storage.ObjectFormat;
 import org.nunatak.admin.storage.ObjectStore;
 import org.nunatak.lexicon.ShardDigest;
 import org.nunatak.protocol.AccessRules;
+import org.nunatak.protocol.ClockCorrection;
 import org.nunatak.protocol.ShapeRules;
 import org.nunatak.protocol.Timeline;
 import org.nunatak.runtime.Codecs;
@@ -40,9 +41,21 @@ record ArchiveRecord(
   /**
    * The times of the log entries that have one, unless the log had released them.
    *
-   * @param startMillis no earlier commit has a later time
+   * @param startMillis no earlier commit has a later time, after {@code corrections}
+   * @param untimedSnapshots the positions just before an entry that no time names
+   * @param corrections all since the start of the archive, because they affect earlier records. The
+   *     times decrease only for one of these
    */
-  record Times(long startMillis, long[] positions, long[] epochMillis) {
+  record Times(
+      long startMillis,
+      long[] positions,
+      long[] epochMillis,
+      long[] untimedSnapshots,
+      List<ClockCorrection> corrections) {
+    static Times createEmpty(long startMillis) {
+      return new Times(startMillis, new long[0], new long[0], new long[0], List.of());
+    }
+
     long getEndMillis() {
       return epochMillis.length == 0 ? startMillis : epochMillis[epochMillis.length - 1];
     }

@@ -3,7 +3,6 @@ package org.nunatak.admin.backup;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
@@ -67,7 +66,7 @@ final class ArchiveWriter {
                 getTimeline(),
                 request.position(),
                 request.position(),
-                new ArchiveRecord.Times(request.epochMillis(), new long[0], new long[0]),
+                ArchiveRecord.Times.createEmpty(request.epochMillis()),
                 backup.getTermDigests(),
                 List.of(),
                 List.of(),
@@ -148,20 +147,15 @@ final class ArchiveWriter {
   }
 
   private ArchiveRecord.Times readTimes(ChangeCollector.Window window) {
-    LongArrayList positions = new LongArrayList();
-    LongArrayList epochMillis = new LongArrayList();
+    ArchiveTimesBuilder times = new ArchiveTimesBuilder(last.times());
     for (long position = window.after(); position < window.through(); ) {
       LeaderMethods.HistoryPage page =
           AdminReads.waitFor(
               reads.getGateway().getCommitHistory().readPage(position, window.through()));
-      for (LeaderMethods.HistoryEntry entry : page.entries()) {
-        positions.add(entry.position());
-        epochMillis.add(entry.attribution().epochMillis());
-      }
+      times.addPage(page);
       position = page.lastPosition();
     }
-    return new ArchiveRecord.Times(
-        last.times().getEndMillis(), positions.toLongArray(), epochMillis.toLongArray());
+    return times.buildTimes();
   }
 
   private Timeline getTimeline() {

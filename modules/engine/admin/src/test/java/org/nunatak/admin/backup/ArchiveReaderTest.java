@@ -1,10 +1,12 @@
 package org.nunatak.admin.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -13,11 +15,16 @@ import org.nunatak.admin.storage.DirectoryStore;
 import org.nunatak.admin.storage.ObjectStore;
 import org.nunatak.protocol.AccessRules;
 import org.nunatak.protocol.Attribution;
+import org.nunatak.protocol.ClockCorrection;
+import org.nunatak.protocol.ClockState;
+import org.nunatak.protocol.LeaderMethods.HistoryEntry;
+import org.nunatak.protocol.LeaderMethods.HistoryPage;
 import org.nunatak.protocol.ShapeRules;
 import org.nunatak.protocol.Timeline;
 
 final class ArchiveReaderTest {
   private ObjectStore store;
+  private ArchiveRecord.Times lastTimes;
 
   @BeforeEach
   void startArchive(@TempDir Path directory) {
@@ -40,6 +47,55 @@ final class ArchiveReaderTest {
     writeRecord(new ArchiveRecord.Id(18, 0), 18, 30, 1800, 25);
     assertThat(new ArchiveReader(store).planLatest("").replay())
         .isEqualTo(new JobRequest.Replay(18, 0, 0, 18, 30, 30));
+  }
+
+  @Test
+  void refusesATimeAtWhichTheClocksDisagreed() {
+    appendRecord(List.of(21L, 24L), List.of(), createEntry(22, 1500), createEntry(25, 1500));
+    appendRecord(List.of(31L), List.of(), createEntry(32, 4000), createEntry(35, 5000));
+
+    assertRefused(1500, "clocks disagreed");
+    assertRefused(3999, "clocks disagreed");
+    assertThat(findPosition(1499)).isEqualTo(14);
+    assertThat(findPosition(4000)).isEqualTo(34);
+  }
+
+  @Test
+  void appliesACorrectionToTheRecordsBeforeIt() {
+    ClockCorrection correction =
+        new ClockCorrection(43, 9000, 3000, 1600, new ClockState.Jump(1500, 8000));
+    appendRecord(List.of(), List.of(), createEntry(25, 8000));
+    appendRecord(List.of(), List.of(), createEntry(35, 9000));
+    appendRecord(
+        List.of(),
+        List.of(correction),
+        createEntry(42, 3000),
+        createEntry(43, 3000),
+        createEntry(46, 4000));
+    appendRecord(List.of(), List.of(), createEntry(55, 10_000));
+
+    assertRefused(1601, "clock went back");
+    assertRefused(8500, "clock went back");
+    assertThat(LongStream.of(1600, 3000, 4000, 9000).map(this::findPosition))
+        .containsExactly(24L, 45L, 54L, 54L);
+  }
+
+  @Test
+  void refusesTheTimesBeforeACorrectionThatTheLogHasReleased() {
+    appendRecord(List.of(), List.of(), createEntry(25, 8000));
+    appendRecord(List.of(), List.of(), createEntry(35, 4000), createEntry(38, 5000));
+
+    assertRefused(3000, "clock went back");
+    assertThat(findPosition(4500)).isEqualTo(37);
+  }
+
+  @Test
+  void aLaterArchiveOverridesTheWrongTimesOfAnEarlierOne() {
+    appendRecord(List.of(), List.of(), createEntry(25, 8000));
+    writeBackup(2, 40);
+    writeRecord(new ArchiveRecord.Id(40, 0), 40, 50, 4000, 45);
+
+    assertThat(findPosition(4200)).isEqualTo(44);
   }
 
   private void writeBackup(int number, long snapshot) {
@@ -66,11 +122,41 @@ final class ArchiveReaderTest {
       long throughPosition,
       long startMillis,
       long... commitPositions) {
-    ArchiveRecord.Times times =
-        new ArchiveRecord.Times(
-            startMillis,
-            commitPositions,
-            Arrays.stream(commitPositions).map(position -> 100 * position).toArray());
+    lastTimes = ArchiveRecord.Times.createEmpty(startMillis);
+    List<HistoryEntry> entries =
+        Arrays.stream(commitPositions)
+            .mapToObj(position -> createEntry(position, 100 * position))
+            .toList();
+    writePage(id, afterPosition, new HistoryPage(entries, throughPosition, List.of(), List.of()));
+  }
+
+  /** Continues the first archive by ten positions. */
+  private void appendRecord(
+      List<Long> untimedSnapshots, List<ClockCorrection> corrections, HistoryEntry... entries) {
+    long sequence = store.listNames(ArchiveRecord.DIRECTORY).size();
+    writePage(
+        new ArchiveRecord.Id(10, sequence),
+        10 + 10 * sequence,
+        new HistoryPage(List.of(entries), 20 + 10 * sequence, untimedSnapshots, corrections));
+  }
+
+  private static HistoryEntry createEntry(long position, long epochMillis) {
+    return new HistoryEntry(position, new Attribution(epochMillis, "writer"));
+  }
+
+  private long findPosition(long epochMillis) {
+    return new ArchiveReader(store).planTime("", epochMillis).replay().throughPosition();
+  }
+
+  private void assertRefused(long epochMillis, String expectedMessage) {
+    assertThatThrownBy(() -> findPosition(epochMillis))
+        .hasMessageContainingAll(expectedMessage, "to a timestamp");
+  }
+
+  private void writePage(ArchiveRecord.Id id, long afterPosition, HistoryPage page) {
+    ArchiveTimesBuilder builder = new ArchiveTimesBuilder(lastTimes);
+    builder.addPage(page);
+    lastTimes = builder.buildTimes();
     ArchiveRecord.FORMAT.createValue(
         store,
         id.getObjectName(),
@@ -78,8 +164,8 @@ final class ArchiveReaderTest {
             1,
             new Timeline(List.of()),
             afterPosition,
-            throughPosition,
-            times,
+            page.lastPosition(),
+            lastTimes,
             List.of(),
             List.of(),
             List.of(),

@@ -1,0 +1,58 @@
+package org.nunatak.admin.backup;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.nunatak.protocol.ClockCorrection;
+import org.nunatak.protocol.ClockState;
+import org.nunatak.protocol.LeaderMethods;
+
+/** Collects the times of one {@link ArchiveRecord} from consecutive pages of the history. */
+final class ArchiveTimesBuilder {
+  private final long startMillis;
+  private final LongArrayList positions = new LongArrayList();
+  private final LongArrayList epochMillis = new LongArrayList();
+  private final LongArrayList untimedSnapshots = new LongArrayList();
+  private final NavigableMap<Long, ClockCorrection> correctionsByPosition = new TreeMap<>();
+  private long lastMillis;
+
+  ArchiveTimesBuilder(ArchiveRecord.Times previous) {
+    startMillis = previous.getEndMillis();
+    lastMillis = startMillis;
+    previous.corrections().forEach(this::addCorrection);
+  }
+
+  void addPage(LeaderMethods.HistoryPage page) {
+    page.corrections().forEach(this::addCorrection);
+    for (long position : page.untimedSnapshots()) {
+      untimedSnapshots.add(position);
+    }
+    for (LeaderMethods.HistoryEntry entry : page.entries()) {
+      long millis = entry.attribution().epochMillis();
+      if (millis < lastMillis && correctionsByPosition.ceilingKey(entry.position()) == null) {
+        // The log released this correction before it was archived, so any earlier time may be
+        // wrong.
+        addCorrection(
+            new ClockCorrection(
+                entry.position(), lastMillis, millis, 0, new ClockState.Jump(0, lastMillis)));
+      }
+      positions.add(entry.position());
+      epochMillis.add(millis);
+      lastMillis = millis;
+    }
+  }
+
+  ArchiveRecord.Times buildTimes() {
+    return new ArchiveRecord.Times(
+        startMillis,
+        positions.toLongArray(),
+        epochMillis.toLongArray(),
+        untimedSnapshots.toLongArray(),
+        List.copyOf(correctionsByPosition.values()));
+  }
+
+  private void addCorrection(ClockCorrection correction) {
+    correctionsByPosition.put(correction.position(), correction);
+  }
+}
