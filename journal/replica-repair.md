@@ -110,4 +110,9 @@ history file that a concurrent copy makes current again.
 
 `verify --nodes 8` keeps one sample of each kind of file, and so replaced a node's statement manifest with that of another node. The node copied the keys of the missing
 segments, but served its other ranges as empty, since the manifest listed no file for them. Queries lacked rows. Three nodes never showed it, because they store the same ranges.
-The checkpoint now names its node. The write-ahead log does not, so another node's file with the same number and a fitting position would still be replayed.
+The checkpoint now names its node. So does the first record of each write-ahead log file, whose deliveries lack the rows of other nodes' ranges.
+Neither waits for cluster version 4, because earlier releases already refuse the directory.
+
+By the code, the other files of a replica need no node ID. A statement segment is named after its contents, and a sealed load lists such names and its own coverage.
+A lexicon run names its shard and first index, so another node's file leaves a prefix of the same sequence, whose length the start compares with the checkpoint.
+Another node's identity names a store directory that is missing.

@@ -140,6 +140,7 @@ final class ReplicaRecovery {
     WriteAheadLog wal =
         new WriteAheadLog(
             disk.openDirectory(ReplicaDirectory.WAL),
+            nodeId,
             environment.createSyncExecutor("wal-sync"),
             checkpoint.replica().walFileNumber(),
             record -> replayRecord(applier, record));
@@ -176,10 +177,8 @@ final class ReplicaRecovery {
     if (metadata != null) {
       SavedCheckpoint checkpoint = SavedCheckpoint.decode(metadata);
       // Another node's manifest lists no file for this node's ranges, which would seem empty.
-      if (checkpoint.nodeId() != 0 && checkpoint.nodeId() != nodeId) {
-        throw new CorruptDataException(
-            "the manifest of the statement store belongs to node %d, expected %d"
-                .formatted(checkpoint.nodeId(), nodeId));
+      if (checkpoint.nodeId() != 0) {
+        checkOwner("the manifest of the statement store", checkpoint.nodeId());
       }
       return checkpoint;
     }
@@ -274,8 +273,16 @@ final class ReplicaRecovery {
     closeActions.clear();
   }
 
-  private static void replayRecord(RecordApplier applier, WalRecord record) {
+  private void checkOwner(String fileDescription, long ownerNodeId) {
+    if (ownerNodeId != nodeId) {
+      throw new CorruptDataException(
+          "%s belongs to node %d, expected %d".formatted(fileDescription, ownerNodeId, nodeId));
+    }
+  }
+
+  private void replayRecord(RecordApplier applier, WalRecord record) {
     switch (record) {
+      case WalRecord.Owner owner -> checkOwner("a file of the write-ahead log", owner.nodeId());
       case WalRecord.Staging(ReplicaMethods.StagedTerms terms) ->
           applier.getStagedBatches().addBatch(terms, SearchStarts.NONE);
       case WalRecord.Discard discard -> applier.getStagedBatches().removeBatch(discard.batchId());

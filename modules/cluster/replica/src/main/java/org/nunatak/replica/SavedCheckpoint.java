@@ -17,7 +17,7 @@ import org.nunatak.term.TermIds;
  * @param termCounts for each shard, the number of terms that the lexicon had made durable; null in
  *     a checkpoint of an earlier version of the program, which consists of {@code replica} alone
  * @param lineage see {@link AppliedState}
- * @param nodeId the node whose ranges the files hold, or 0 before cluster version 4
+ * @param nodeId the node whose ranges the files hold, or 0 if a release before 0.4.0 wrote them
  */
 record SavedCheckpoint(
     ReplicaCheckpoint replica,
@@ -34,10 +34,6 @@ record SavedCheckpoint(
   private static final FileFormat FIRST_FORMAT = new FileFormat("replica-checkpoint", 1);
   private static final FileFormat FORMAT = new FileFormat("replica-checkpoint", 2);
   private static final Codec<SavedCheckpoint> CODEC = Codecs.of(SavedCheckpoint.class);
-
-  SavedCheckpoint {
-    nodeId = replica.metadata().getClusterVersion() < 4 ? 0 : nodeId;
-  }
 
   static SavedCheckpoint of(
       ReplicaCheckpoint replica, Lexicon lexicon, Lineage lineage, long nodeId) {

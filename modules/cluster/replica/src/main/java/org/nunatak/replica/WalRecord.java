@@ -4,6 +4,7 @@ import org.nunatak.protocol.LogFetch;
 import org.nunatak.protocol.TransactionId;
 import org.nunatak.runtime.Codec;
 import org.nunatak.runtime.Codecs;
+import org.nunatak.runtime.Since;
 import org.nunatak.runtime.Tag;
 
 /** An entry of the write-ahead log. */
@@ -13,6 +14,11 @@ sealed interface WalRecord {
   /** A part of the log, which follows {@code afterPosition}. */
   @Tag(0x81E3)
   record Delivery(long afterPosition, LogFetch.Advance advance) implements WalRecord {}
+
+  /** The first record of each file from version 3 on. Deliveries are filtered for this node. */
+  @Tag(0x0E4D)
+  @Since(4)
+  record Owner(long nodeId) implements WalRecord {}
 
   @Tag(0x7C46)
   record Staging(ReplicaMethods.StagedTerms terms) implements WalRecord {}

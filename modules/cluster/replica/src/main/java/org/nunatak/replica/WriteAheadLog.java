@@ -20,11 +20,12 @@ import org.nunatak.runtime.RecordFile;
  * task at a time writes and fsyncs everything that has been queued.
  */
 final class WriteAheadLog implements AutoCloseable {
-  private static final FileFormat FORMAT = new FileFormat("replica-wal", 2, 1);
+  private static final FileFormat FORMAT = new FileFormat("replica-wal", 3, 1);
 
   private record Write(long fileNumber, ByteChunks payload, CompletableFuture<Void> future) {}
 
   private final Disk directory;
+  private final long nodeId;
   private final Executor syncExecutor;
   private final AtomicLong unsyncedBytes = new AtomicLong();
 
@@ -43,8 +44,13 @@ final class WriteAheadLog implements AutoCloseable {
 
   /** Opens the log and passes the records of the files from {@code firstFileNumber} on. */
   WriteAheadLog(
-      Disk directory, Executor syncExecutor, long firstFileNumber, Consumer<WalRecord> replay) {
+      Disk directory,
+      long nodeId,
+      Executor syncExecutor,
+      long firstFileNumber,
+      Consumer<WalRecord> replay) {
     this.directory = directory;
+    this.nodeId = nodeId;
     this.syncExecutor = syncExecutor;
     fileNumber = firstFileNumber;
     for (long number : listFileNumbers()) {
@@ -161,6 +167,7 @@ final class WriteAheadLog implements AutoCloseable {
     }
     if (openFile == null) {
       openFile = RecordFile.open(directory, getFileName(number), FORMAT, (_, _) -> {});
+      openFile.append(WalRecord.CODEC.encode(new WalRecord.Owner(nodeId)));
       openFileNumber = number;
     }
     return openFile;

@@ -2,14 +2,18 @@ package org.nunatak.replica;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.nunatak.lexicon.SearchStarts;
 import org.nunatak.protocol.Span;
 import org.nunatak.protocol.TransactionId;
+import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.EventLoop;
 import org.nunatak.simulatedruntime.SimulatedNode;
@@ -22,7 +26,7 @@ final class StagedTermRecoveryTest {
 
   private final Simulation simulation = new Simulation(1);
   private final SimulatedNode machine = simulation.addNode("replica");
-  private ReplicaStorage storage = openStorage();
+  private ReplicaStorage storage = openStorage(1);
   private final EventLoop loop = machine.getEnvironment().createEventLoop("apply");
   private final ReplicaWriter writer =
       new ReplicaWriter(machine.getEnvironment(), loop, storage, () -> 0);
@@ -49,6 +53,22 @@ final class StagedTermRecoveryTest {
     assertThat(recoverStagedTerms()).map(ReplicaMethods.StagedTerms::id).containsExactly(keptId);
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, write-ahead log", "true, statement store"})
+  void refusesTheFilesOfAnotherNode(boolean hasCheckpoint, String fileDescription) {
+    stageTerm(1);
+    if (hasCheckpoint) {
+      simulation.await(writer.requestCheckpoint());
+    }
+    machine.crash();
+    machine.restart();
+
+    assertThatThrownBy(() -> openStorage(2))
+        .isInstanceOf(CorruptDataException.class)
+        .hasMessageEndingWith(fileDescription + " belongs to node 1, expected 2");
+    assertThat(recoverStagedTerms()).hasSize(1);
+  }
+
   private ReplicaMethods.StagedTerms stageTerm(int seed) {
     Random random = new Random(seed);
     byte[] data = new byte[TERM_BYTES];
@@ -66,13 +86,13 @@ final class StagedTermRecoveryTest {
   private List<ReplicaMethods.StagedTerms> recoverStagedTerms() {
     machine.crash();
     machine.restart();
-    storage = openStorage();
+    storage = openStorage(1);
     return storage.applier.getStagedBatches().listStagedTerms();
   }
 
-  private ReplicaStorage openStorage() {
+  private ReplicaStorage openStorage(long nodeId) {
     Environment environment = machine.getEnvironment();
     return ReplicaStorage.open(
-        environment, environment.getDisk().openDirectory("store"), 1, false, 1 << 20, 1 << 20);
+        environment, environment.getDisk().openDirectory("store"), nodeId, false, 1 << 20, 1 << 20);
   }
 }
