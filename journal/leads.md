@@ -61,6 +61,8 @@ What was reproduced has a [bug file](bugs/README.md).
 | `TermFileFetcher.chooseFile` fills the copies for good; `LoadAnnouncer` waits too long | Not reproduced, with 12 limits on copies and one load on a narrow link |
 | Three nodes join three under a slow leader, and are killed | Not reproduced in one run: writes stopped as documented, and resumed |
 | Copies never finish on a slow link; the first layout ignores free space | Both reproduced; fixed |
+| A replica at a new leader's empty entry serves a reader with lost commits | Reproduced in the simulation; [fixed](lineage.md#a-source-point-at-a-new-leaders-empty-entry) |
+| Another node's write-ahead log file is replayed | Reproduced in a test; [fixed](replica-repair.md#another-nodes-manifest) |
 | `SERVICE` accepts an error in or after a result | Fixed: the whole response is checked before its first row is used (`ResultDocumentCheck`) |
 | After an upgrade from 0.1.0, a keyed retry gets 204 where the original had 201 | By the code: that release did not log whether the graph existed. The outcome and timestamp are right, so it stays |
 
@@ -222,5 +224,6 @@ Most suspected crashes and hangs of the first tests are untried. The testers of 
 The independent tests of 0.4.0's mechanisms, and their authors, left these:
 
 - The check of term IDs from a peer with lost commits does not cover the results of stages.
-- A lexicon checkpoint [now waits](bugs/new-lexicon-ahead-of-log.md) for the write-ahead log. By the code, terms still escape the history check if a crash interrupts the checkpoint, that log is then damaged, and the cluster loses those commits.
+- The files of the replicated log do not name their node. By the code, another voter's state file passes if it has a vote in the same or a later term, and its last segment if it continues the hash chain and is long enough. Neither was tried.
+- A lexicon checkpoint [now waits](bugs/new-lexicon-ahead-of-log.md) for the write-ahead log. The start removes terms beyond the recovered position, except with a replication factor of 1 or on a single node. There, by the code, they remain if a crash interrupts the checkpoint, that log is then damaged, and the cluster loses those commits.
 - Nobody but their author has aimed faults at undo and patches.

@@ -12,4 +12,8 @@ The lexicon has a manifest of its own. A checkpoint wrote it at once, while the 
 ## Fix
 
 The lexicon's flush waits for the write-ahead log. The checkpoint first appends the applied position, since copied terms can belong to entries of which the node got only that.
-Cutting the shards at each start would also work, but would discard the progress of every interrupted copy.
+
+That was not enough if a crash interrupted the checkpoint and the write-ahead log was then damaged: `LexiconFaultTest` recovered 1,000 terms at a position that had 500.
+So the start also truncates each shard to the terms that the checkpoint counts or the replay names, durably and before it applies anything else. It needs no format change.
+Dropping those shards instead would make the node depend on a peer's copy. The cost is a rewrite of each affected shard, which was not measured; without damage, only a crash
+in a checkpoint during a copy causes one. A node with the only copy changes nothing, since putting its files back must restore them.

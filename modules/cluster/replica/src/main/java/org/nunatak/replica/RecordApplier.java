@@ -49,6 +49,7 @@ final class RecordApplier {
   /** The versions of consecutive commits, which share one sort and one merge into the store. */
   private final VersionBatch versions = new VersionBatch();
 
+  private final long[] internedTermCounts = new long[TermIds.SHARD_COUNT];
   private final List<Long> watermarkPins = new ArrayList<>();
   private volatile AppliedState state;
   private volatile Lineage.Point visiblePoint;
@@ -89,6 +90,11 @@ final class RecordApplier {
 
   AppliedState getState() {
     return state;
+  }
+
+  /** Returns the length of {@code shard} through the last term that an applied record names. */
+  long getInternedTermCount(int shard) {
+    return internedTermCounts[shard];
   }
 
   /** Returns the end of the delivery that is being applied, or else of the last one. */
@@ -339,6 +345,10 @@ final class RecordApplier {
             ? batch
             : batch.select(TermShards.findIndexes(batch.terms(), served::containsShard));
     long[] ids = lexicon.intern(part.terms(), starts);
+    for (long id : ids) {
+      int shard = TermIds.getShard(id);
+      internedTermCounts[shard] = Math.max(internedTermCounts[shard], TermIds.getCounter(id) + 1);
+    }
     if (part.predictedIds().length > 0 && !Arrays.equals(ids, part.predictedIds())) {
       throw new IllegalStateException(
           "the lexicon minted IDs %s, but the log has IDs %s"

@@ -104,7 +104,7 @@ final class ReplicaRecovery {
     closeActions.add(store::close);
     SavedCheckpoint checkpoint = readCheckpoint(store);
     ClusterState cluster = ClusterState.of(checkpoint.replica().metadata());
-    hasSingleReplicas = !cluster.getNodes().isEmpty() && cluster.getReplicationFactor() == 1;
+    hasSingleReplicas = hasReplicationFactorOne(cluster);
 
     // Without term counts, a later start could not tell that the lexicon is incomplete.
     suspectNames =
@@ -145,6 +145,9 @@ final class ReplicaRecovery {
             checkpoint.replica().walFileNumber(),
             record -> replayRecord(applier, record));
 
+    if (termCounts != null && removeLaterTerms(applier, lexicon, termCounts)) {
+      return openStorage();
+    }
     applier.discardEndedLoads(applier.getState().position());
     wal.deleteFilesBefore(checkpoint.replica().walFileNumber());
     // Otherwise the files stay until the node has caught up.
@@ -189,6 +192,47 @@ final class ReplicaRecovery {
       throw new CorruptDataException("the manifest of the statement store is missing");
     }
     return SavedCheckpoint.INITIAL;
+  }
+
+  /**
+   * Removes the terms that neither the checkpoint nor the replay accounts for. The history check
+   * ends at the recovered position, so the cluster may have minted their IDs for other terms.
+   * Returns whether there were any, in which case it has closed the files.
+   */
+  private boolean removeLaterTerms(RecordApplier applier, Lexicon lexicon, long[] savedTermCounts) {
+    long[] termCounts = new long[TermIds.SHARD_COUNT];
+    Arrays.setAll(
+        termCounts, shard -> Math.max(savedTermCounts[shard], applier.getInternedTermCount(shard)));
+    long shardCount =
+        IntStream.range(0, TermIds.SHARD_COUNT)
+            .filter(shard -> lexicon.getTermCount(shard) > termCounts[shard])
+            .count();
+    ClusterState cluster = applier.getState().cluster();
+    if (shardCount == 0 || !isReplicated || hasReplicationFactorOne(cluster)) {
+      return false;
+    }
+    String description =
+        "%d lexicon shards have terms beyond position %d"
+            .formatted(shardCount, applier.getState().position());
+    suspectNames = List.of(ReplicaDirectory.LEXICON);
+    if (lexicon.hasLostSegments()) {
+      // A new manifest would omit the lost segments, which an operator may still put back.
+      throw new CorruptDataException(description);
+    }
+    LOGGER.warn("truncating the lexicon: {}", description);
+    closeFiles();
+    OfflineEnvironment offline = new OfflineEnvironment(directory.disk());
+    try (Lexicon offlineLexicon =
+        LexiconStore.open(
+            offline, directory.disk().openDirectory(ReplicaDirectory.LEXICON), lexiconBytes)) {
+      LexiconTruncation.truncateShards(offline, offlineLexicon, termCounts);
+      offline.checkSuccess(offlineLexicon.checkpoint());
+    }
+    return true;
+  }
+
+  private static boolean hasReplicationFactorOne(ClusterState cluster) {
+    return !cluster.getNodes().isEmpty() && cluster.getReplicationFactor() == 1;
   }
 
   /** A shard is a sequence, so whatever prefix remains is valid and the copy continues it. */

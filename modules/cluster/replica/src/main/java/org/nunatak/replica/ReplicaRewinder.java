@@ -2,10 +2,7 @@ package org.nunatak.replica;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.Deque;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.nunatak.lexicon.Lexicon;
 import org.nunatak.protocol.ClusterMetadata;
@@ -14,14 +11,12 @@ import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.Lineage;
 import org.nunatak.protocol.Span;
 import org.nunatak.protocol.SpanSet;
-import org.nunatak.protocol.TermShards;
 import org.nunatak.storage.StatementStore;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
 import org.nunatak.storage.key.KeyInterval;
 import org.nunatak.storage.read.StoreView;
 import org.nunatak.storage.read.TransferChunk;
-import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermIds;
 
 /**
@@ -72,11 +67,7 @@ final class ReplicaRewinder {
         removeLaterVersions(span.keyspace().getOrder(), span.interval());
       }
     }
-    for (int shard = 0; shard < TermIds.SHARD_COUNT; shard++) {
-      if (termCounts[shard] < lexicon.getTermCount(shard)) {
-        truncateShard(shard);
-      }
-    }
+    LexiconTruncation.truncateShards(environment, lexicon, termCounts);
     writeCheckpoint();
   }
 
@@ -138,23 +129,6 @@ final class ReplicaRewinder {
     }
     // Releases the old files, so that the rewind needs little free space.
     writeCheckpoint();
-  }
-
-  private void truncateShard(int shard) {
-    Deque<TermBatch> batches = new ArrayDeque<>();
-    for (long index = 0; index < termCounts[shard]; ) {
-      TermBatch terms = lexicon.readTerms(shard, index, CHUNK_BYTES);
-      int keptCount = (int) Math.min(terms.getCount(), termCounts[shard] - index);
-      batches.add(TermShards.select(terms, IntStream.range(0, keptCount).toArray()));
-      index += keptCount;
-    }
-    lexicon.dropShard(shard);
-    while (!batches.isEmpty()) {
-      lexicon.intern(batches.removeFirst());
-    }
-    if (lexicon.needsCheckpoint()) {
-      environment.checkSuccess(lexicon.checkpoint());
-    }
   }
 
   private void writeCheckpoint() {

@@ -16,7 +16,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.nunatak.gateway.bulk.BulkCommit;
 import org.nunatak.gateway.bulk.BulkCommits;
 import org.nunatak.lexicon.Lexicon;
-import org.nunatak.lexicon.LexiconStore;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.Span;
@@ -78,13 +77,12 @@ class ConsistencyCheckerTest {
     try (AdminCluster cluster = new AdminCluster(directory, 3)) {
       cluster.loadText(AdminCluster.generateQuads(0, 50));
       cluster.nodes.waitUntilSettled();
-      Futures.await(cluster.nodes.getNode(2).prepareShutdown());
-      cluster.nodes.stopNode(2);
+      assertThat(cluster.checkConsistency().problems()).isEmpty();
 
-      appendTerm(directory.resolve("node-2"));
-      cluster.nodes.startNode(2);
-      cluster.startServices(2);
-      cluster.nodes.waitUntilSettled();
+      // A restart would remove the term.
+      Lexicon lexicon = cluster.nodes.getNode(2).getGateway().getLocalLexicon();
+      lexicon.intern(
+          TermBatch.fromNodes(List.of(NodeFactory.createLiteralString("of a lost commit"))));
 
       assertThat(cluster.checkConsistency().problems())
           .anyMatch(problem -> problem.matches(".*lexicon shard \\d+ has \\d+ terms, expected.*"));
@@ -107,19 +105,6 @@ class ConsistencyCheckerTest {
 
       assertThat(cluster.checkConsistency().problems())
           .containsExactly("the term of ID " + id + " in OSP maps to another ID");
-    }
-  }
-
-  private static void appendTerm(Path nodeDirectory) throws IOException {
-    try (Stream<Path> paths = Files.walk(nodeDirectory)) {
-      Disk disk =
-          new FileDisk(paths.filter(path -> path.endsWith("lexicon")).findAny().orElseThrow());
-      try (SystemEnvironment environment = new SystemEnvironment(disk, _ -> {});
-          Lexicon lexicon = LexiconStore.open(environment, disk, 1 << 20)) {
-        lexicon.intern(
-            TermBatch.fromNodes(List.of(NodeFactory.createLiteralString("of a lost commit"))));
-        Futures.await(lexicon.checkpoint());
-      }
     }
   }
 

@@ -15,6 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.lexicon.Lexicon;
 import org.nunatak.protocol.ClusterSettings;
+import org.nunatak.runtime.Disk;
 import org.nunatak.simulatedruntime.Latency;
 import org.nunatak.simulatedruntime.SimulatedDisk;
 import org.nunatak.simulatedruntime.Simulation;
@@ -111,6 +112,33 @@ final class LexiconFaultTest {
         }
       }
     }
+  }
+
+  @Test
+  void anInterruptedCheckpointKeepsNoTermOfALostWriteAheadLog() {
+    Fixture fixture = new Fixture(1, 3);
+    Simulation simulation = fixture.simulation;
+    Member member = fixture.followers.getFirst();
+    SimulatedDisk disk = member.getMachine().getDisk();
+    List<byte[]> manifests = new ArrayList<>();
+    for (int round = 0; round < 2; round++) {
+      simulation.await(fixture.startInterning(500));
+      simulation.runFor(Duration.ofSeconds(1));
+      simulation.await(member.getSession().getNode().prepareShutdown());
+      manifests.add(disk.readFile(findStatementManifest(disk)));
+    }
+    member.getMachine().crash();
+    member.markCorrupt();
+    disk.overwriteFile(findStatementManifest(disk), manifests.getFirst());
+    Disk walDirectory = disk.openDirectory(member.getStorePath()).openDirectory("wal");
+    walDirectory.listNames().forEach(walDirectory::delete);
+    walDirectory.syncDirectory();
+
+    try (RecoveredReplica recovered = fixture.recoverReplica(member)) {
+      assertThat(countTerms(recovered.read().getLexicon())).isEqualTo(500);
+    }
+    fixture.cluster.startMember(member);
+    fixture.assertSameIdsOnAllNodes();
   }
 
   @ParameterizedTest
@@ -253,6 +281,13 @@ final class LexiconFaultTest {
     return member.getMachine().getDisk().getFileSizes().entrySet().stream()
         .filter(file -> file.getKey().contains("/lexicon/") && file.getKey().endsWith(".terms"))
         .toList();
+  }
+
+  private static String findStatementManifest(SimulatedDisk disk) {
+    return disk.getFileSizes().keySet().stream()
+        .filter(path -> path.endsWith("statements/manifest"))
+        .findFirst()
+        .orElseThrow();
   }
 
   private static long countTerms(Lexicon lexicon) {
