@@ -75,7 +75,10 @@ saturated by other work, so the counts are reliable and the times are not.
 | p50 at 2,000/s; the same, which got about 5 cores | 24.6, 20.9, 20.9, 25.5 ms | 244, 110, 180, 41 ms |
 | CPU per commit in the last two of those | 1.8 ms | 2.5 ms |
 
-So the rate holds, but twice the p50 at that rate is not shown. Before the JIT compiler had warmed up, that process fell seconds behind at 1,200/s.
+On an idle machine of 32 cores, three runs of `benchmarks/shacl.sh` on 394a3613 gave nine pairs at 2,000 commits/s: p50 17.9 to 21.0 ms unbound and 32.5 to 36.9 bound,
+which is 1.7 to 1.9 times. The p99 was 32 to 40 against 63 to 76 ms.
+
+Before the JIT compiler had warmed up, the single process fell seconds behind at 1,200/s.
 In a profile, Jena's evaluation was about a fifth of the validation's samples; routing, seeks and term lookups were most of the rest.
 
 | Change | Before | After |

@@ -208,3 +208,17 @@ Commits gained nothing here, so their gain with copies probably comes from the f
 The analytic loss showed as 14 calls for statistics per query. The client's node was a dedicated voter, which forwarded each query to a random
 node, so nearly every query was planned anew. efe481f2 sends each shape to the same nodes. In a further comparison, with the analytic client alone
 after 15 s, it took 87, 108 and 91 ms against 88, 91 and 99. Large queries are therefore no faster than in 0.3.0 at this size.
+
+## Three nodes, with permissions, SHACL and the background scheduler
+
+20 million triples, `--memory 12g --cores 8`, on 32 cores; three alternating runs of 10 s per step, after 18 s of warm-up. The host withheld 60 to 740 CPU seconds per run, so little follows from them.
+
+| | 54b82345 | 394a3613 |
+|---|---|---|
+| Working day: query p50, ms | 1.3; 7.7; 1.3 | 1.8; 2.0; 2.4 |
+| Commit p50, ms | 4.7; 28.5; 4.3 | 6.7; 8.1; 9.9 |
+| Analytic geometric mean, ms | 95; 129; 84 | 92; 103; 103 |
+| Peak queries/s | 44,300; 32,800; 53,000 | 35,500; 62,600; 50,400 |
+| Peak commits/s | 16,400; 10,700; 20,000 | 10,000; 19,700; 9,900 |
+
+The working day's medians are 1.5 and 1.7 times those of 0.3.0. That may be a real regression: loads and stages now get more of a node. It has not been examined.
