@@ -175,3 +175,8 @@ than the lease agree only once the shorter has lasted 0.9 s, by when a leader th
 down. An ordinary failover is unchanged, because all voters lose the leader together. A stall of 650 ms
 deposed the leader in the first seed of all four cases before, and in none of 80 runs after. A leader that
 stalls for longer than 0.9 s is still replaced.
+
+## Another voter's files
+
+The sync mark checks only a vote's rank and a segment's size. So a voter opened with the leader's state file, and with a deposed leader's segment whose uncommitted entries replaced committed ones (`VoterFilesTest`).
+The state and the first record of each segment now name the node, and another node's file counts as damage. Files of earlier releases name none; the next append starts a new segment.

@@ -2,6 +2,7 @@ package org.nunatak.log;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Longs;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,6 +22,7 @@ import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.FileFormat;
 import org.nunatak.runtime.RecordFile;
 import org.nunatak.runtime.ScrubbedFile;
+import org.nunatak.runtime.Since;
 import org.nunatak.runtime.UnsupportedFormatException;
 import org.nunatak.runtime.VerifiableFiles;
 import org.nunatak.runtime.lifecycle.LogEvidence;
@@ -32,19 +34,23 @@ import org.slf4j.LoggerFactory;
  * The files of a log. One thread at a time may write; any thread may read.
  *
  * <p>The file {@code state} holds a {@link StateFile}. Each {@code segment-N} is a {@link
- * RecordFile} whose records are runs of consecutive entries. Segments are never rewritten: a record
- * supersedes all earlier entries at or after its first position. {@link IntegrityFiles} records how
- * much of both has been synced.
+ * RecordFile} whose records are the node's ID, from version 3 on, and then runs of consecutive
+ * entries. Segments are never rewritten: a record supersedes all earlier entries at or after its
+ * first position. {@link IntegrityFiles} records how much of both has been synced.
  */
 final class LogFiles implements AutoCloseable, VerifiableFiles {
-  /** Segments before {@code firstSegmentNumber} are garbage, so that a release is atomic. */
-  record StateFile(DurableState state, long firstSegmentNumber) {}
+  /**
+   * Segments before {@code firstSegmentNumber} are garbage, so that a release is atomic.
+   *
+   * @param nodeId the node that wrote the file, or 0 if a release before 0.4.0 wrote it
+   */
+  record StateFile(DurableState state, long firstSegmentNumber, @Since(4) long nodeId) {}
 
   private static final Logger LOGGER = LoggerFactory.getLogger(LogFiles.class);
   static final String STATE_FILE_NAME = "state";
   static final String SEGMENT_PREFIX = "segment-";
-  private static final FileFormat STATE_FORMAT = new FileFormat("log state", 1);
-  private static final FileFormat SEGMENT_FORMAT = new FileFormat("log segment", 2, 1);
+  private static final FileFormat STATE_FORMAT = new FileFormat("log state", 2, 1);
+  private static final FileFormat SEGMENT_FORMAT = new FileFormat("log segment", 3, 1);
   private static final Codec<StateFile> STATE_CODEC = Codecs.of(StateFile.class);
   private static final Codec<Entry[]> RECORD_CODEC = Codecs.of(Entry[].class);
 
@@ -52,6 +58,7 @@ final class LogFiles implements AutoCloseable, VerifiableFiles {
   private static final int EARLY_ROLL_DIVISOR = 32;
 
   private final Disk directory;
+  private final long nodeId;
   private final Executor deletionExecutor;
   private final LogOptions options;
   private final RecordIndex index = new RecordIndex();
@@ -65,8 +72,9 @@ final class LogFiles implements AutoCloseable, VerifiableFiles {
   private long commitPosition;
   private boolean hasStateChanged;
 
-  LogFiles(Disk directory, Executor deletionExecutor, LogOptions options) {
+  LogFiles(Disk directory, long nodeId, Executor deletionExecutor, LogOptions options) {
     this.directory = directory;
+    this.nodeId = nodeId;
     this.deletionExecutor = deletionExecutor;
     this.options = options;
     storedState = new ScrubbedFile(directory, STATE_FILE_NAME, STATE_FORMAT);
@@ -81,7 +89,11 @@ final class LogFiles implements AutoCloseable, VerifiableFiles {
     if (bytes == null && !listSegmentNumbers().isEmpty()) {
       throw new CorruptDataException("the log has segments but no file " + STATE_FILE_NAME);
     }
-    return bytes == null ? null : STATE_CODEC.decode(bytes);
+    StateFile stateFile = bytes == null ? null : STATE_CODEC.decode(bytes);
+    if (stateFile != null && stateFile.nodeId() != 0) {
+      checkOwner(STATE_FILE_NAME, stateFile.nodeId());
+    }
+    return stateFile;
   }
 
   /** Creates a verified log without entries. */
@@ -182,6 +194,9 @@ final class LogFiles implements AutoCloseable, VerifiableFiles {
           number, RecordFile.open(directory, getSegmentName(number), SEGMENT_FORMAT, (_, _) -> {}));
     }
     Map.Entry<Long, RecordFile> segment = segments.lastEntry();
+    if (segment.getValue().getSize() == FileFormat.HEADER_BYTES) {
+      segment.getValue().append(Longs.toByteArray(nodeId));
+    }
     int nextIndex = 0;
     while (nextIndex < entries.size()) {
       EntryBatch batch = new EntryBatch(options.batchBytes());
@@ -203,7 +218,7 @@ final class LogFiles implements AutoCloseable, VerifiableFiles {
     RecordIndex.Location first =
         dropsEntries ? null : index.findRecord(state.base().lastId().position() + 1);
     long firstSegmentNumber = first == null ? nextSegmentNumber : first.segmentNumber();
-    storedState.writePayload(STATE_CODEC.encode(new StateFile(state, firstSegmentNumber)));
+    storedState.writePayload(STATE_CODEC.encode(new StateFile(state, firstSegmentNumber, nodeId)));
     hasStateChanged = true;
     boolean hasNewVote = state.getVoteRank() > voteRank;
     voteRank = state.getVoteRank();
@@ -299,6 +314,15 @@ final class LogFiles implements AutoCloseable, VerifiableFiles {
         commitPosition);
   }
 
+  /** Another voter's file may lack a vote or entries that this one has promised to keep. */
+  private void checkOwner(String fileName, long ownerNodeId) {
+    if (ownerNodeId != nodeId) {
+      throw new CorruptDataException(
+          "the log's file %s belongs to node %d, expected %d"
+              .formatted(fileName, ownerNodeId, nodeId));
+    }
+  }
+
   private void checkSegmentsExistBefore(long number) {
     if (nextSegmentNumber < number) {
       throw new CorruptDataException(
@@ -310,6 +334,11 @@ final class LogFiles implements AutoCloseable, VerifiableFiles {
     String name = getSegmentName(number);
     RecordFile.Visitor recordVisitor =
         (offset, payload) -> {
+          // An entry is longer than a node ID.
+          if (payload.length == Long.BYTES) {
+            checkOwner(name, Longs.fromByteArray(payload));
+            return;
+          }
           Entry[] entries = RECORD_CODEC.decode(payload);
           indexRecord(entries, number, offset);
           Arrays.asList(entries).forEach(visitor);

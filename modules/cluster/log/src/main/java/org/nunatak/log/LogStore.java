@@ -47,6 +47,7 @@ final class LogStore {
       Environment environment,
       EventLoop loop,
       Disk directory,
+      long nodeId,
       LogOptions options,
       Voters initialVoters,
       Runnable syncListener) {
@@ -54,7 +55,7 @@ final class LogStore {
     this.options = options;
     ioExecutor = environment.getIoExecutor();
     haltHandler = environment::halt;
-    files = new LogFiles(directory, environment.getBackgroundExecutor(), options);
+    files = new LogFiles(directory, nodeId, environment.getBackgroundExecutor(), options);
     try {
       state = recoverFiles(files, outline, initialVoters);
     } catch (RuntimeException failure) {

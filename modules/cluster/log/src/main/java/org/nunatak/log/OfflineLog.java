@@ -20,8 +20,8 @@ public final class OfflineLog implements AutoCloseable {
   private final DurableState state;
 
   /** Opens the log in {@code directory}, which {@link StoredLog#isPresent} must confirm. */
-  public OfflineLog(Disk directory) {
-    files = new LogFiles(directory, Runnable::run, LogOptions.DEFAULT);
+  public OfflineLog(Disk directory, long nodeId) {
+    files = new LogFiles(directory, nodeId, Runnable::run, LogOptions.DEFAULT);
     try {
       LogFiles.StateFile stateFile = requireNonNull(files.readStateFile());
       state = stateFile.state();
@@ -37,9 +37,9 @@ public final class OfflineLog implements AutoCloseable {
   /**
    * Creates a log without entries or voters that ends at {@code position}, in an empty directory.
    */
-  public static void createLog(Disk directory, long position, long hash) {
+  public static void createLog(Disk directory, long nodeId, long position, long hash) {
     LogBase base = new LogBase(new EntryId(position == 0 ? 0 : 1, position), hash, Voters.NONE);
-    try (LogFiles files = new LogFiles(directory, Runnable::run, LogOptions.DEFAULT)) {
+    try (LogFiles files = new LogFiles(directory, nodeId, Runnable::run, LogOptions.DEFAULT)) {
       files.createLog(DurableState.INITIAL.withBase(base));
     }
   }

@@ -56,7 +56,9 @@ public final class RaftLog implements ReplicatedLog {
     this.loop = loop;
     this.listener = listener;
     random = environment.getRandom();
-    store = new LogStore(environment, loop, directory, options, initialVoters, this::handleSync);
+    store =
+        new LogStore(
+            environment, loop, directory, self.nodeId(), options, initialVoters, this::handleSync);
     recoveredCommitPosition = store.getKnownCommitPosition();
     Executor eventExecutor = event -> loop.execute(() -> runEvent(event));
     versions =

@@ -16,8 +16,8 @@ public final class StoredLog {
    * Creates a log without entries in place of a lost one. It is unverified, so its member does not
    * vote until it has heard from all voters.
    */
-  public static void createReplacement(Disk directory) {
-    try (LogFiles files = new LogFiles(directory, Runnable::run, LogOptions.DEFAULT)) {
+  public static void createReplacement(Disk directory, long nodeId) {
+    try (LogFiles files = new LogFiles(directory, nodeId, Runnable::run, LogOptions.DEFAULT)) {
       files.writeState(DurableState.INITIAL, true);
     }
   }
@@ -26,8 +26,9 @@ public final class StoredLog {
    * Returns the stored entries from {@code firstPosition} through at most {@code lastPosition},
    * committed or not. Returns none if {@code firstPosition} is not retained.
    */
-  public static List<LogEntry> readEntries(Disk directory, long firstPosition, long lastPosition) {
-    try (LogFiles files = new LogFiles(directory, Runnable::run, LogOptions.DEFAULT)) {
+  public static List<LogEntry> readEntries(
+      Disk directory, long nodeId, long firstPosition, long lastPosition) {
+    try (LogFiles files = new LogFiles(directory, nodeId, Runnable::run, LogOptions.DEFAULT)) {
       LogFiles.StateFile stateFile = files.readStateFile();
       if (stateFile == null || firstPosition <= stateFile.state().base().lastId().position()) {
         return List.of();

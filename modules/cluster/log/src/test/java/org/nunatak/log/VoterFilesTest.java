@@ -60,6 +60,32 @@ final class VoterFilesTest {
     assertThatThrownBy(() -> victim.start(false)).isInstanceOf(CorruptDataException.class);
   }
 
+  @Test
+  void refusesToOpenTheStateOfAnotherVoter() {
+    victim.machine.kill();
+    disk.overwriteFile("log/state", leader.machine.getDisk().readFile("log/state"));
+
+    assertThatThrownBy(() -> victim.start(false))
+        .isInstanceOf(CorruptDataException.class)
+        .hasMessageContaining("state belongs to node");
+  }
+
+  /** That segment is long enough, but has uncommitted entries instead of the committed ones. */
+  @Test
+  void refusesToOpenTheSegmentOfADeposedLeader() {
+    cluster.simulation.getNetwork().partition(List.of(leader.machine));
+    cluster.appendEntries(5, 600);
+    cluster.simulation.runFor(Duration.ofMillis(100));
+    leader.machine.kill();
+    cluster.commitEntries(1, List.of(victim, lagging));
+    victim.machine.kill();
+    disk.overwriteFile(SEGMENT, leader.machine.getDisk().readFile(SEGMENT));
+
+    assertThatThrownBy(() -> victim.start(false))
+        .isInstanceOf(CorruptDataException.class)
+        .hasMessageContaining("segment-0 belongs to node");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"old copy", "old copy without a mark", "damaged tail after the mark"})
   void doesNotVoteUntilTheOtherHolderOfAnEntryAnswers(String fault) {
@@ -179,7 +205,7 @@ final class VoterFilesTest {
       trial.nodes.forEach(node -> node.machine.crash());
       SimulatedDisk founderDisk = founder.machine.getDisk();
       founderDisk.deletePath("log");
-      StoredLog.createReplacement(founderDisk.openDirectory("log"));
+      StoredLog.createReplacement(founderDisk.openDirectory("log"), founder.peer.nodeId());
       trial.nodes.forEach(node -> node.start(false));
       trial.simulation.runUntil(() -> !founder.log.getVoters().isEmpty(), LogCluster.TIMEOUT);
       founderDisk.schedulePowerLoss(operationCount);

@@ -104,6 +104,7 @@ final class ClusterNode implements Node {
       sequencer =
           openLog(
               directory,
+              peer.nodeId(),
               isNew,
               hasPeers,
               logDirectory ->
@@ -203,7 +204,11 @@ final class ClusterNode implements Node {
    * @throws CorruptDataException if the node knows no peer to copy from
    */
   private Sequencer openLog(
-      Disk directory, boolean isNew, boolean hasPeers, Function<Disk, Sequencer> sequencerFactory) {
+      Disk directory,
+      long nodeId,
+      boolean isNew,
+      boolean hasPeers,
+      Function<Disk, Sequencer> sequencerFactory) {
     try {
       Disk logDirectory = directory.openDirectory(LOG_DIRECTORY_NAME);
       if (!isNew && !StoredLog.isPresent(logDirectory)) {
@@ -217,7 +222,7 @@ final class ClusterNode implements Node {
       LOGGER.error("replacing the log from the other nodes: {}", failure.getMessage());
       storage.quarantineDirectory(LOG_DIRECTORY_NAME);
       Disk logDirectory = directory.openDirectory(LOG_DIRECTORY_NAME);
-      StoredLog.createReplacement(logDirectory);
+      StoredLog.createReplacement(logDirectory, nodeId);
       return sequencerFactory.apply(logDirectory);
     }
   }

@@ -129,12 +129,14 @@ public final class SurvivorDirectory {
       store.syncDirectory();
       OfflineLog.createLog(
           store.openDirectory(ClusterNode.LOG_DIRECTORY_NAME),
+          identity.nodeId(),
           isSource ? plan.commitPosition() : 0,
           isSource ? plan.commitHash() : 0);
     }
     if (isSource) {
       Peer self = requireNonNull(ClusterState.of(plan.metadata()).findNode(plan.sourceId())).peer();
-      try (OfflineLog log = new OfflineLog(store.openDirectory(ClusterNode.LOG_DIRECTORY_NAME))) {
+      try (OfflineLog log =
+          new OfflineLog(store.openDirectory(ClusterNode.LOG_DIRECTORY_NAME), identity.nodeId())) {
         log.forceEntries(
             plan.lastPosition(),
             plan.createRecords(random.nextLong()).stream().map(LogRecord.CODEC::encode).toList(),
@@ -148,7 +150,7 @@ public final class SurvivorDirectory {
     if (!StoredLog.isPresent(directory)) {
       return null;
     }
-    try (OfflineLog log = new OfflineLog(directory)) {
+    try (OfflineLog log = new OfflineLog(directory, identity.nodeId())) {
       return new LogScanner(log, replica).summarizeLog(isDiverged);
     } catch (CorruptDataException failure) {
       LOGGER.warn("disregarding the damaged log in {}: {}", disk, failure.getMessage());

@@ -22,6 +22,7 @@ import org.nunatak.simulatedruntime.Simulation;
  */
 record RecoveredReplica(
     Disk directory,
+    long nodeId,
     ReplicaStorage storage,
     Replica replica,
     LocalRead read,
@@ -48,7 +49,12 @@ record RecoveredReplica(
             MEMORY_BYTES,
             scenario.settings());
     return new RecoveredReplica(
-        directory, storage, replica, replica.openLatestRead(), member.hasHadInjectedDamage());
+        directory,
+        nodeId,
+        storage,
+        replica,
+        replica.openLatestRead(),
+        member.hasHadInjectedDamage());
   }
 
   /** Returns whether the node's own log has all entries from {@code firstPosition} to a change. */
@@ -57,7 +63,7 @@ record RecoveredReplica(
       return false;
     }
     List<LogEntry> entries =
-        StoredLog.readEntries(directory.openDirectory("log"), firstPosition, timestamp);
+        StoredLog.readEntries(directory.openDirectory("log"), nodeId, firstPosition, timestamp);
     return entries.size() == timestamp - firstPosition + 1
         && entries.getLast().payload().length > 0
         && LogRecord.decode(entries.getLast().payload()) instanceof LogRecord.Outcome outcome

@@ -153,7 +153,8 @@ final class DamagedVoterTest {
   private static List<Long> readLogHashes(Member member) {
     Disk store = member.getMachine().getDisk().copy().openDirectory("store-" + member.getNodeId());
     List<LogEntry> entries =
-        StoredLog.readEntries(store.openDirectory("log"), 1, Long.MAX_VALUE - 1);
+        StoredLog.readEntries(
+            store.openDirectory("log"), member.getNodeId(), 1, Long.MAX_VALUE - 1);
     assertThat(entries).hasSizeGreaterThan(20);
     return entries.stream().map(LogEntry::hash).toList();
   }
