@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.io.MoreFiles;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.nunatak.admin.job.JobReport;
+import org.nunatak.protocol.AccessRules;
+import org.nunatak.protocol.GraphPermissions;
+import org.nunatak.runtime.Deadline;
 
 /** Continuous archiving, and restores to a point in time. */
 @Timeout(240)
@@ -89,6 +93,39 @@ class ArchiveTest {
   }
 
   @Test
+  void restoresTheRolesAndBindingsBetweenTwoChangesOfOneRound() throws Exception {
+    Map<String, String> settings = Map.of("backup-roots", root.toString());
+    String archive = "?location=" + root + "/archived";
+    String backup = "?location=" + root + "/earlier";
+    String timestamp;
+    try (JobCluster source = new JobCluster(directory, 1, settings)) {
+      source.commitUpdate(
+          "PREFIX sh: <http://www.w3.org/ns/shacl#> INSERT DATA { "
+              + "GRAPH <urn:shapes> { [] sh:targetObjectsOf <urn:p>; sh:nodeKind sh:IRI } }");
+      setRoleUser(source, "revoked");
+      long jobId = source.startJob("archive" + archive);
+      source.awaitArchived(jobId, "0");
+      setRoleUser(source, "granted");
+      source.sendRequest("PUT", "/shapes?shapes=urn:shapes&graph=default");
+      timestamp = source.putGraph("urn:secret", 0, 1);
+      source.sendRequest("DELETE", "/shapes?shapes=urn:shapes");
+      setRoleUser(source, "later");
+      source.awaitArchived(jobId, source.commitUpdate("DROP ALL"));
+      source.runJob("backup" + backup + "&snapshot=" + timestamp);
+    }
+    try (JobCluster target = new JobCluster(directory, 1, settings)) {
+      target.runJob("restore" + archive + "&until=" + timestamp);
+      assertThat(listRoleUsers(target)).containsExactly("granted");
+      assertThat(target.sendRequest("GET", "/shapes")).contains("urn:shapes");
+    }
+    try (JobCluster target = new JobCluster(directory, 1, settings)) {
+      target.runJob("restore" + backup);
+      assertThat(target.sendRequest("GET", "/shapes")).contains("urn:shapes");
+      assertThat(listRoleUsers(target)).containsExactly("later");
+    }
+  }
+
+  @Test
   void aRolledBackClusterAddsNothingToTheLocation() throws Exception {
     try (JobCluster cluster =
         new JobCluster(directory, 1, Map.of("backup-roots", root.toString()))) {
@@ -132,5 +169,28 @@ class ArchiveTest {
         Thread.sleep(50);
       }
     }
+  }
+
+  private static void setRoleUser(JobCluster cluster, String user) {
+    cluster
+        .nodes
+        .getNode(0)
+        .getGateway()
+        .getAccess()
+        .putRole(
+            new AccessRules.GraphRole("team", List.of(user), List.of(), GraphPermissions.NONE),
+            new Deadline(Duration.ofMinutes(1)));
+  }
+
+  private static List<String> listRoleUsers(JobCluster cluster) {
+    return cluster
+        .nodes
+        .getNode(0)
+        .getGateway()
+        .getAccess()
+        .fetchRules(Duration.ofMinutes(1))
+        .roles()
+        .getFirst()
+        .users();
   }
 }

@@ -155,6 +155,10 @@ public final class LeaderMethods {
   public static final RpcMethod<Long, ShapeRules> GET_SHAPE_RULES =
       RpcMethod.of("leader.getShapeRules", Long.class, ShapeRules.class);
 
+  /** Returns the rules at a committed position, or the first retained ones if it is released. */
+  public static final RpcMethod<Long, RuleVersion> READ_RULES =
+      RpcMethod.ofBulk("leader.readRules", Long.class, RuleVersion.class);
+
   public static final RpcMethod<Empty, ClusterStatus> GET_STATUS =
       RpcMethod.ofControl("leader.status", Empty.class, ClusterStatus.class);
 

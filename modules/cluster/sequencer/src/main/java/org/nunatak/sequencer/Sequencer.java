@@ -291,6 +291,7 @@ public final class Sequencer implements AutoCloseable {
     register(LeaderMethods.KEEP_LOAD_ALIVE, (leader, id) -> leader.getLoads().keepLoadAlive(id));
     register(LeaderMethods.PREPARE_LOAD, (leader, load) -> leader.getLoads().prepareLoad(load));
     register(LeaderMethods.ABORT_LOAD, (leader, id) -> leader.getLoads().abortLoad(id));
+    register(LeaderMethods.READ_RULES, (_, position) -> historyServer.readRules(position));
     register(LeaderMethods.READ_HISTORY, (_, query) -> historyServer.readHistory(query));
     register(
         LeaderMethods.FIND_SNAPSHOT,

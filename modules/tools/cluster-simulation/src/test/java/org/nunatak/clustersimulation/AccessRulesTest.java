@@ -4,17 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.access.AccessService;
 import org.nunatak.gateway.snapshot.SnapshotService;
 import org.nunatak.protocol.AccessRules;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.GraphPermissions;
 import org.nunatak.protocol.GraphScope;
+import org.nunatak.protocol.RuleVersion;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.simulatedruntime.Simulation;
 
@@ -68,6 +71,41 @@ final class AccessRulesTest {
                   Futures.collect(members.stream().map(AccessRulesTest::requestRules).toList())))
           .containsOnly(rules);
     }
+  }
+
+  @Test
+  void reportsTheRulesOfEachPositionAcrossElectionsAndReleases() {
+    RunContext context = SettledCluster.startCluster(Scenario.createLarge(1, 3)).context();
+    Simulation simulation = context.simulation();
+    List<Member> members = context.cluster().listMembers();
+    Gateway gateway = members.getFirst().getSession().getNode().getGateway();
+    List<Long> positions = new ArrayList<>();
+    int releasedCount = 0;
+    for (int revision = 1; revision <= 30; revision++) {
+      simulation.await(gateway.getAccess().commitRules(createRules(revision), TIMEOUT));
+      positions.add(simulation.await(gateway.requestTimestamp(SnapshotService.NO_TICKET, TIMEOUT)));
+      simulation.await(
+          gateway
+              .getTermResolver()
+              .internTerms(CommitTraffic.createTerms("padding", 100 * revision, 100)));
+      if (revision % 4 == 0) {
+        simulation.await(members.get(revision % 3).getSession().getNode().prepareShutdown());
+      }
+      simulation.runFor(Duration.ofSeconds(2));
+      for (int index = 0; index < revision; index++) {
+        RuleVersion version =
+            simulation.await(gateway.getCommitHistory().readRules(positions.get(index)));
+        if (version.position() <= positions.get(index)) {
+          assertThat(version.accessRules()).isEqualTo(createRules(index + 1));
+        } else {
+          assertThat(positions.get(index))
+              .isLessThanOrEqualTo(gateway.getClusterState().getWatermark());
+          assertThat(version.accessRules().revision()).isGreaterThan(index);
+          releasedCount++;
+        }
+      }
+    }
+    assertThat(releasedCount).isPositive();
   }
 
   static AccessRules createRules(long revision) {

@@ -11,7 +11,8 @@ public interface ShapeChecker {
   /**
    * Validates the changes at the committed {@code position} or later, where all their terms have
    * IDs. Fails with {@code SHAPE_VIOLATION} if they are invalid. No earlier check can hold after
-   * that.
+   * that. Returns {@link Submission.ShapeCheck#PENDING} if the rules are newer than {@code
+   * position}.
    */
   CompletableFuture<Submission.ShapeCheck> validateChanges(long position);
 }

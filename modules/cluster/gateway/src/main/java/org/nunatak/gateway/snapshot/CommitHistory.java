@@ -4,8 +4,9 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.nunatak.gateway.context.LeaderClient;
 import org.nunatak.protocol.LeaderMethods;
+import org.nunatak.protocol.RuleVersion;
 
-/** The times and users of the commits that the log retains. Thread-safe. */
+/** The times, users and rules of the commits that the log retains. Thread-safe. */
 public final class CommitHistory {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
@@ -34,5 +35,10 @@ public final class CommitHistory {
         LeaderMethods.READ_HISTORY,
         new LeaderMethods.HistoryQuery(afterTimestamp, throughTimestamp),
         TIMEOUT);
+  }
+
+  /** See {@link LeaderMethods#READ_RULES}. */
+  public CompletableFuture<RuleVersion> readRules(long position) {
+    return leader.call(LeaderMethods.READ_RULES, position, TIMEOUT);
   }
 }

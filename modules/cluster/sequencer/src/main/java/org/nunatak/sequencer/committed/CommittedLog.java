@@ -29,6 +29,7 @@ public final class CommittedLog {
   private final ReplacementIndex replacements = new ReplacementIndex();
   private final LineageTracker lineages = new LineageTracker();
   private final TimeIndex times = new TimeIndex();
+  private final RuleIndex rules = new RuleIndex();
   private final RecentRecords recentRecords = new RecentRecords();
 
   /** For each retained checkpoint, the value of {@link #deliveredBytes} before it. */
@@ -74,6 +75,7 @@ public final class CommittedLog {
       recentRecords.addRecord(entry, new IndexedRecord(record, state.getRangeMap()));
       replacements.applyRecord(record, position);
       lineages.applyRecord(record, position);
+      rules.applyRecord(record, position);
       lastPublishPosition = record instanceof LogRecord.Publish ? position : lastPublishPosition;
       outcomes.applyRecord(record, position);
       if (record instanceof LogRecord.Outcome) {
@@ -142,6 +144,10 @@ public final class CommittedLog {
     return times;
   }
 
+  RuleIndex getRules() {
+    return rules;
+  }
+
   public ReplacementIndex getReplacements() {
     return replacements;
   }
@@ -184,6 +190,7 @@ public final class CommittedLog {
   private void releaseBefore(long position) {
     outcomes.releaseThrough(position - 1);
     times.releaseBefore(position);
+    rules.releaseBefore(position);
     byteOffsetsByCheckpoint.headMap(position).clear();
   }
 }

@@ -3,6 +3,7 @@ package org.nunatak.sequencer.committed;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.RangeSet;
 import java.time.Instant;
 import java.util.LinkedHashMap;
@@ -16,16 +17,19 @@ import org.nunatak.log.LogEntry;
 import org.nunatak.log.ReplicatedLog;
 import org.nunatak.protocol.Attribution;
 import org.nunatak.protocol.ClockCorrection;
+import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.protocol.LeaderMethods.HistoryEntry;
 import org.nunatak.protocol.LeaderMethods.HistoryPage;
 import org.nunatak.protocol.LogPayload;
+import org.nunatak.protocol.LogRecord;
+import org.nunatak.protocol.RuleVersion;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.StoreException;
 
 /**
- * Reports the times and users of commits from the retained log (journal/commit-history.md). Called
- * on the log's event loop; reads the log on another thread.
+ * Reports the times and users of commits, and earlier rules, from the retained log
+ * (journal/commit-history.md). Called on the log's event loop; reads the log on another thread.
  */
 public final class HistoryServer {
   /** The attributed records of the log up to {@code lastPosition}. */
@@ -48,6 +52,39 @@ public final class HistoryServer {
     RangeSet<Long> untimedSnapshots = committedLog.getTimes().getUntimedSnapshots();
     return CompletableFuture.supplyAsync(
         () -> readPage(query, untimedSnapshots, corrections), environment.getIoExecutor());
+  }
+
+  /** See {@link LeaderMethods#READ_RULES}. */
+  public CompletableFuture<RuleVersion> readRules(long position) {
+    checkDelivered(position);
+    RuleIndex rules = committedLog.getRules();
+    RuleIndex.Sources sources = rules.findEarlierSources(position);
+    return sources == null
+        ? CompletableFuture.completedFuture(
+            createVersion(rules.getLastPosition(), committedLog.getHead().state()))
+        : CompletableFuture.supplyAsync(() -> replayRules(sources), environment.getIoExecutor());
+  }
+
+  private RuleVersion replayRules(RuleIndex.Sources sources) {
+    ClusterState state = ClusterState.EMPTY;
+    for (long position : ImmutableSet.of(sources.getFirstPosition(), sources.getLastPosition())) {
+      List<LogEntry> entries = log.read(position, 0);
+      if (entries.isEmpty()) {
+        throw createReadFailure(position);
+      }
+      state = state.apply(LogRecord.decode(entries.getFirst().payload()), position);
+    }
+    return createVersion(sources.getLastPosition(), state);
+  }
+
+  private static RuleVersion createVersion(long position, ClusterState state) {
+    return new RuleVersion(
+        position, state.getMetadata().getAccessRules(), state.getMetadata().shapeBindings());
+  }
+
+  private static StoreException createReadFailure(long position) {
+    return new StoreException(
+        StoreException.Code.UNAVAILABLE, "the leader cannot read log position " + position);
   }
 
   /**
@@ -153,9 +190,7 @@ public final class HistoryServer {
     long lastPosition =
         logEntries.isEmpty() ? log.getFirstPosition() - 1 : logEntries.getLast().position();
     if (lastPosition <= afterPosition) {
-      throw new StoreException(
-          StoreException.Code.UNAVAILABLE,
-          "the leader cannot read log position " + (afterPosition + 1));
+      throw createReadFailure(afterPosition + 1);
     }
     SequencedMap<Long, LogPayload.AttributedRecord> recordsByPosition = new LinkedHashMap<>();
     for (LogEntry entry : logEntries) {

@@ -5,9 +5,8 @@ import java.util.Locale;
 import org.nunatak.admin.storage.ObjectFormat;
 import org.nunatak.admin.storage.ObjectStore;
 import org.nunatak.lexicon.ShardDigest;
-import org.nunatak.protocol.AccessRules;
 import org.nunatak.protocol.ClockCorrection;
-import org.nunatak.protocol.ShapeRules;
+import org.nunatak.protocol.RuleVersion;
 import org.nunatak.protocol.Timeline;
 import org.nunatak.runtime.Codecs;
 import org.nunatak.runtime.FileFormat;
@@ -21,6 +20,7 @@ import org.nunatak.runtime.FileFormat;
  * @param frames the encoded terms and versions of the tasks that had few
  * @param indexes those of the other tasks
  * @param names all named snapshots up to {@code throughPosition}
+ * @param ruleVersions ascending and not empty. The first also stands for all positions before it
  */
 record ArchiveRecord(
     long clusterId,
@@ -32,8 +32,7 @@ record ArchiveRecord(
     List<byte[]> frames,
     List<IndexReference> indexes,
     List<SnapshotName> names,
-    AccessRules accessRules,
-    ShapeRules shapeRules) {
+    List<RuleVersion> ruleVersions) {
   static final ObjectFormat<ArchiveRecord> FORMAT =
       new ObjectFormat<>(new FileFormat("archive-record", 1), Codecs.of(ArchiveRecord.class));
   static final String DIRECTORY = "archive/";
@@ -75,6 +74,13 @@ record ArchiveRecord(
     ArchiveRecord readRecord(ObjectStore store) {
       return FORMAT.readValue(store, getObjectName());
     }
+  }
+
+  RuleVersion getRules(long position) {
+    return ruleVersions.reversed().stream()
+        .filter(version -> version.position() <= position)
+        .findFirst()
+        .orElse(ruleVersions.getFirst());
   }
 
   long getAfterTimestamp() {

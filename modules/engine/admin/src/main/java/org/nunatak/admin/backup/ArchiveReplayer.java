@@ -7,14 +7,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.nunatak.admin.job.JobRequest;
 import org.nunatak.admin.storage.ObjectStore;
 import org.nunatak.gateway.Gateway;
-import org.nunatak.protocol.ShapeRules;
+import org.nunatak.protocol.RuleVersion;
 import org.nunatak.protocol.Timeline;
 import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.memory.MemoryAccount;
@@ -70,19 +69,9 @@ final class ArchiveReplayer {
     return lastRecord.getThroughTimestamp();
   }
 
-  /** Returns the last record that is replayed whole. */
-  Optional<ArchiveRecord> findLastWholeRecord() {
-    long sequence =
-        replay.lastSequence() - (lastRecord.throughPosition() > replay.throughPosition() ? 1 : 0);
-    return sequence < replay.firstSequence() ? Optional.empty() : Optional.of(readRecord(sequence));
-  }
-
-  /** Returns the bindings at the end of the replay, or empty if they are those of the backup. */
-  Optional<List<ShapeRules.Binding>> findShapeBindings() {
-    return Optional.of(lastRecord)
-        .filter(record -> record.shapeRules().position() <= replay.throughPosition())
-        .or(this::findLastWholeRecord)
-        .map(record -> record.shapeRules().bindings());
+  /** Returns the rules at the end of the replay. */
+  RuleVersion getFinalRules() {
+    return lastRecord.getRules(replay.throughPosition());
   }
 
   /** Returns whether a name of the backup was dropped, and given to a replayed snapshot. */

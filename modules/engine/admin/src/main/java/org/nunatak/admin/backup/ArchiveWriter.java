@@ -16,7 +16,7 @@ import org.nunatak.admin.storage.SharedLocation;
 import org.nunatak.admin.storage.StorageRoots;
 import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.protocol.LeaderMethods;
-import org.nunatak.protocol.ShapeRules;
+import org.nunatak.protocol.RuleVersion;
 import org.nunatak.protocol.Timeline;
 
 /**
@@ -71,8 +71,7 @@ final class ArchiveWriter {
                 List.of(),
                 List.of(),
                 List.of(),
-                backup.accessRules(),
-                new ShapeRules(0, backup.shapeBindings()));
+                List.of(new RuleVersion(0, backup.accessRules(), backup.shapeBindings())));
   }
 
   /** Ends only by a failure. */
@@ -132,8 +131,7 @@ final class ArchiveWriter {
           changes.frames(),
           changes.indexes(),
           catalog.listNames(window.through()),
-          catalog.readAccessRules(),
-          catalog.readShapeRules());
+          catalog.listRuleVersions(window));
     }
   }
 
@@ -142,8 +140,7 @@ final class ArchiveWriter {
         || !record.frames().isEmpty()
         || !record.indexes().isEmpty()
         || !record.names().equals(last.names())
-        || !record.accessRules().equals(last.accessRules())
-        || record.shapeRules().position() > last.throughPosition();
+        || !record.ruleVersions().stream().allMatch(last.ruleVersions().getLast()::hasSameRules);
   }
 
   private ArchiveRecord.Times readTimes(ChangeCollector.Window window) {

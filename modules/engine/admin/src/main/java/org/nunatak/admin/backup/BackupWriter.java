@@ -69,8 +69,9 @@ record BackupWriter(AdminReads reads, TermReader termReader) {
         termReader.countTerms(position),
         reads.getRangeSpans(Keyspace.SPO),
         catalog.listNames(position),
+        // The current roles also govern reads of earlier snapshots.
         catalog.readAccessRules(),
-        catalog.readShapeRules().bindings());
+        catalog.readRules(position).shapeBindings());
   }
 
   /** Fails if the cluster has abandoned the history that {@code record} ends in. */

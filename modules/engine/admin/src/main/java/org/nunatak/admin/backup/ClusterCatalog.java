@@ -1,6 +1,8 @@
 package org.nunatak.admin.backup;
 
+import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import org.nunatak.admin.AdminReads;
 import org.nunatak.gateway.Gateway;
@@ -9,6 +11,7 @@ import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.protocol.AccessRules;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.NamedSnapshot;
+import org.nunatak.protocol.RuleVersion;
 import org.nunatak.protocol.ShapeRules;
 import org.nunatak.runtime.Deadline;
 
@@ -49,8 +52,28 @@ record ClusterCatalog(Gateway gateway) {
     gateway.getAccess().restoreRules(accessRules, new Deadline(AdminReads.READ_TIMEOUT));
   }
 
-  ShapeRules readShapeRules() {
-    return gateway.getShapeRules().fetchRules(new Deadline(AdminReads.READ_TIMEOUT));
+  /** Returns the rules at {@code position}, or the first that the log retains. */
+  RuleVersion readRules(long position) {
+    return AdminReads.waitFor(gateway.getCommitHistory().readRules(position));
+  }
+
+  /** Returns the rules at the start of {@code window}, and then those after each change in it. */
+  List<RuleVersion> listRuleVersions(ChangeCollector.Window window) {
+    Deque<RuleVersion> versions = new ArrayDeque<>();
+    for (long position = window.through(); position >= window.after(); ) {
+      RuleVersion version = readRules(position);
+      boolean isReleased = version.position() > position;
+      if (isReleased) {
+        return versions.isEmpty() ? List.of(version) : List.copyOf(versions);
+      }
+      // Each checkpoint of the log repeats the rules.
+      if (!versions.isEmpty() && versions.getFirst().hasSameRules(version)) {
+        versions.removeFirst();
+      }
+      versions.addFirst(version);
+      position = version.position() - 1;
+    }
+    return List.copyOf(versions);
   }
 
   /** Must follow the last commit of a restore, whose earlier snapshots need not conform. */

@@ -1,7 +1,6 @@
 package org.nunatak.admin.backup;
 
 import java.util.List;
-import java.util.Optional;
 import java.util.OptionalLong;
 import org.nunatak.admin.AdminReads;
 import org.nunatak.admin.AdminService;
@@ -17,6 +16,7 @@ import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.protocol.ClusterJob;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.LeaderMethods;
+import org.nunatak.protocol.RuleVersion;
 
 /**
  * One attempt at a restore job. It commits the backup's snapshots, oldest first, and then the
@@ -65,8 +65,10 @@ final class RestoreAttempt {
         request.replay() == null
             ? null
             : new ArchiveReplayer(this, gateway, store, request.replay());
-    Optional<ArchiveRecord> lastRecord =
-        replayer == null ? Optional.empty() : replayer.findLastWholeRecord();
+    RuleVersion rules =
+        replayer == null
+            ? new RuleVersion(0, manifest.accessRules(), manifest.shapeBindings())
+            : replayer.getFinalRules();
     if (job.getState().checkpoint() == null) {
       admin.checkRestorable();
       AdminReads.waitFor(
@@ -75,8 +77,7 @@ final class RestoreAttempt {
               .beginTimeline(replayer == null ? manifest.snapshot() : replayer.getLastTimestamp()));
       loader.mintTerms(job, location, manifest.termIndexes());
       admin.checkRestorable();
-      catalog.restoreAccessRules(
-          lastRecord.map(ArchiveRecord::accessRules).orElse(manifest.accessRules()));
+      catalog.restoreAccessRules(rules.accessRules());
       saveCheckpoint(checkpoint);
     }
     abortEarlierLoad();
@@ -103,10 +104,7 @@ final class RestoreAttempt {
     if (replayer != null) {
       replayer.replayRecords(checkpoint.sequence(), checkpoint.position());
     }
-    catalog.restoreShapeBindings(
-        Optional.ofNullable(replayer)
-            .flatMap(ArchiveReplayer::findShapeBindings)
-            .orElse(manifest.shapeBindings()));
+    catalog.restoreShapeBindings(rules.shapeBindings());
     try (Snapshot snapshot = admin.openSnapshot(OptionalLong.empty())) {
       return new JobResult(
           request.backupNumber(),

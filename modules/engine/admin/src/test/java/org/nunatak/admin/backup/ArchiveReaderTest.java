@@ -19,7 +19,7 @@ import org.nunatak.protocol.ClockCorrection;
 import org.nunatak.protocol.ClockState;
 import org.nunatak.protocol.LeaderMethods.HistoryEntry;
 import org.nunatak.protocol.LeaderMethods.HistoryPage;
-import org.nunatak.protocol.ShapeRules;
+import org.nunatak.protocol.RuleVersion;
 import org.nunatak.protocol.Timeline;
 
 final class ArchiveReaderTest {
@@ -170,7 +170,6 @@ final class ArchiveReaderTest {
             List.of(),
             List.of(),
             List.of(),
-            AccessRules.EMPTY,
-            new ShapeRules(0, List.of())));
+            List.of(new RuleVersion(0, AccessRules.EMPTY, List.of()))));
   }
 }
