@@ -25,6 +25,7 @@ A miss returns the commit's own adds, so the types of new values are fetched in 
 | `sh:closed` in a property shape closes the focus node | The property test, at seed 79 | `ConstraintCorrections` replaces the constraint |
 | `sh:property` of a targeted or nested property shape applies to the focus node | Reading | The same |
 | Lengths count UTF-16 code units; NaN exceeds all numbers; an IRI is `sh:lessThanOrEquals` itself | An independent test of 18 edge cases | The same |
+| `sh:datatype` accepts `" 1"^^xsd:integer` | The same test | The same |
 | The test for a class target reads all subclasses | A count of rounds | Reads superclasses instead |
 | `sh:pattern` is Java's, with no timeout | Reading | The matcher of `REGEX` |
 | Compound paths run property functions; a negative count is accepted | Reading; a test | Refused |
@@ -62,6 +63,14 @@ The last runs under a reservation. A binding uses the same steps, so it is insta
 
 A binding copies the shapes into the log. With live shapes, each edit would need a full validation within its commit, and a write grant on that graph would disable them.
 Each data graph is validated alone. With a union, the mere refusal of a write would tell a restricted user about hidden graphs.
+
+A prefix matches only graphs that exist, as a full validation sees no others. So a violation in such a graph is ignored if the write leaves it empty, and the check then depends on the whole graph.
+
+## The rules of an earlier position
+
+An archive round stored only its last roles and bindings. A restore to a commit that followed a revocation in the same round thus had the commit and the revoked grant (`ArchiveTest`).
+The leader now indexes the log records that set rules, and a round stores each version. A history in the cluster metadata would outlast the release of the log, but every checkpoint would repeat it.
+For a released position the leader returns the oldest retained rules. Later roles leak nothing, because the source applies them to earlier snapshots too; for that reason a backup keeps the current ones.
 
 ## Measurements
 

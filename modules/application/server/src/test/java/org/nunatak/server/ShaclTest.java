@@ -199,6 +199,22 @@ class ShaclTest {
     assertStatus(admin.sendRequest("PUT", "/shapes?shapes=urn:absent&graph=default"), 400);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void dropsAGraphOfAPrefixDespiteItsTargetNodes(boolean isLoad) throws Exception {
+    sendTurtle("PUT", "graph=urn:shapes", "[] sh:targetNode :acme; sh:class :Company .");
+    assertStatus(admin.sendRequest("PUT", BINDING), 204);
+    String graph = "graph=urn:data:dropped";
+    String otherStatements = isLoad ? PADDING : ":padding :value 50000 .";
+    assertStatus(sendTurtle("PUT", graph, ":acme a :Company ." + otherStatements), 201);
+
+    assertViolation(sendUpdate(0, "DROP DEFAULT"));
+    assertViolation(sendTurtle("PUT", graph, ":padding :value 50000 ."));
+    assertViolation(sendTurtle("PUT", graph, ":padding :value -1 ."));
+    assertStatus(sendUpdate(0, "DROP GRAPH <urn:data:dropped>"), 204);
+    assertStatus(sendUpdate(0, "DELETE DATA { GRAPH <urn:data:absent> { :a :b :c } }"), 204);
+  }
+
   @Test
   void returnsTheFirstOutcomeOfAnUpdateThatHasBecomeInvalid() throws Exception {
     TestClient client = admin.withHeaders("Idempotency-Key", "shacl");

@@ -3,6 +3,7 @@ package org.nunatak.shacl;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.jena.graph.Node;
@@ -21,15 +22,19 @@ record Changes(
     Collection<Key> adds, Collection<Key> retractions, Map<Long, Node> termsById, boolean isScan) {
   /**
    * Adds to {@code report} the results of the focus nodes that the changes of bound graphs affect.
+   *
+   * @param isGraphEmpty tests a graph of {@code data}; it is called for each invalid focus node
    */
   void validateBinding(
       ShapeRules.Binding binding,
       ShapeModel model,
       DataSource data,
+      LongPredicate isGraphEmpty,
       PatternSet readSet,
       ShapeReport report,
       Deadline deadline) {
     Set<Long> graphIds = findBoundGraphIds(binding);
+    Set<Long> extendedGraphIds = adds.stream().map(Key::fourth).collect(Collectors.toSet());
     try (FocusValidator validator = new FocusValidator(model, deadline)) {
       adds.stream()
           .filter(quad -> graphIds.contains(quad.fourth()))
@@ -46,9 +51,17 @@ record Changes(
           data,
           termsById,
           readSet,
-          (focus, results) ->
-              report.addResults(
-                  binding.shapesIri(), termsById.get(focus.graphId()), focus, results));
+          (focus, results) -> {
+            long graphId = focus.graphId();
+            // A prefix matches only graphs that exist.
+            if (!isListed(binding, graphId)
+                && !extendedGraphIds.contains(graphId)
+                && isGraphEmpty.test(graphId)) {
+              readSet.addPattern(DataSource.createGraphPattern(graphId), 0);
+              return true;
+            }
+            return report.addResults(binding.shapesIri(), termsById.get(graphId), focus, results);
+          });
     }
   }
 

@@ -7,6 +7,7 @@ import com.google.common.primitives.Longs;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -72,6 +73,41 @@ record ClusterData(
     }
   }
 
+  /** Returns whether a named graph has no statements but {@code retractions}. */
+  boolean isGraphEmpty(long graphId, Set<Key> retractions) {
+    long[] graphIds = {graphId};
+    List<Span> spans = graphId < 0 ? List.of() : List.of(createSpan(Keyspace.GSPO, graphId));
+    while (!spans.isEmpty()) {
+      Set<Key> quads = new HashSet<>();
+      List<QuadPages.Page> stored = readPages(new QuadPages.Stored(), graphIds, spans);
+      stored.forEach(page -> quads.addAll(DataSource.listQuads(page.adds())));
+      List<Span> remainingSpans = listRemainingSpans(stored);
+      List<Span> stagedSpans =
+          load == null
+              ? List.of()
+              : selectStagedSpans(
+                  SpanSet.of(spans).subtract(SpanSet.of(remainingSpans)).getSpans());
+      while (!stagedSpans.isEmpty()) {
+        List<QuadPages.Page> staged =
+            readPages(new QuadPages.Staged(requireNonNull(load).loadId()), graphIds, stagedSpans);
+        if (staged.stream().anyMatch(page -> page.adds().length > 0)) {
+          return false;
+        }
+        staged.forEach(page -> DataSource.listQuads(page.retractions()).forEach(quads::remove));
+        stagedSpans = listRemainingSpans(staged);
+      }
+      if (!retractions.containsAll(quads)) {
+        return false;
+      }
+      spans = remainingSpans;
+    }
+    return true;
+  }
+
+  private static List<Span> listRemainingSpans(List<QuadPages.Page> pages) {
+    return pages.stream().flatMap(page -> page.remainingSpans().stream()).toList();
+  }
+
   private static void updateMatches(
       Map<Key, Set<Key>> quadsByPattern, long[] quads, BiConsumer<Set<Key>, Key> update) {
     for (Key quad : DataSource.listQuads(quads)) {
@@ -114,7 +150,7 @@ record ClusterData(
                   / IndexOrder.COLUMN_COUNT
                   * BYTES_PER_QUAD));
       allPages.addAll(pages);
-      remaining = pages.stream().flatMap(page -> page.remainingSpans().stream()).toList();
+      remaining = listRemainingSpans(pages);
     }
     return allPages;
   }

@@ -3,10 +3,13 @@ package org.nunatak.shacl;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import org.apache.jena.graph.Node;
 import org.apache.jena.graph.Triple;
 import org.apache.jena.shacl.engine.constraint.ClosedConstraint;
 import org.apache.jena.shacl.engine.constraint.ConstraintPairwise;
+import org.apache.jena.shacl.engine.constraint.DatatypeConstraint;
 import org.apache.jena.shacl.engine.constraint.LessThanConstraint;
 import org.apache.jena.shacl.engine.constraint.LessThanOrEqualsConstraint;
 import org.apache.jena.shacl.engine.constraint.PatternConstraint;
@@ -20,6 +23,7 @@ import org.apache.jena.shacl.vocabulary.SHACL;
 import org.apache.jena.sparql.expr.NodeValue;
 import org.apache.jena.sparql.path.PathFactory;
 import org.apache.jena.system.G;
+import org.apache.jena.vocabulary.XSD;
 
 /** Replaces the constraints that Jena evaluates differently from SHACL Core (journal/shacl.md). */
 final class ConstraintCorrections {
@@ -46,6 +50,7 @@ final class ConstraintCorrections {
           new XPathPatternConstraint(
               original.getPattern(), Objects.requireNonNullElse(original.getFlagsStr(), ""));
       case ClosedConstraint original -> createClosedConstraint(shape, original);
+      case DatatypeConstraint original -> createDatatypeConstraint(shape, original);
       case StrMinLengthConstraint original ->
           createLengthConstraint(shape, original, original.getMinLength(), Integer.MAX_VALUE);
       case StrMaxLengthConstraint original ->
@@ -110,17 +115,44 @@ final class ConstraintCorrections {
 
   private static Constraint createRangeConstraint(Shape shape, ValueRangeConstraint original) {
     Node bound = original.getNodeValue().asNode();
+    return addPrecondition(
+        shape,
+        original,
+        value -> mayCompare(value, bound),
+        "the value is not comparable with " + original);
+  }
+
+  /** Jena normalizes whitespace as an XML parser would, which RDF's lexical spaces do not allow. */
+  private static Constraint createDatatypeConstraint(Shape shape, DatatypeConstraint original) {
+    String datatype = original.getDatatypeURI();
+    if (!datatype.startsWith(XSD.NS)
+        || datatype.equals(XSD.xstring.getURI())
+        || datatype.equals(XSD.anyURI.getURI())) {
+      return original;
+    }
+    Pattern invalidWhitespace =
+        Pattern.compile(
+            datatype.equals(XSD.normalizedString.getURI()) ? "[\t\n\r]" : "[\t\n\r]|^ | $|  ");
+    return addPrecondition(
+        shape,
+        original,
+        value ->
+            !value.isLiteral()
+                || !value.getLiteralDatatypeURI().equals(datatype)
+                || !invalidWhitespace.matcher(value.getLiteralLexicalForm()).find(),
+        "the value has whitespace that its datatype does not allow");
+  }
+
+  /**
+   * Reports {@code message} for values that fail {@code precondition}, and passes on the others.
+   */
+  private static Constraint addPrecondition(
+      Shape shape, Constraint original, Predicate<Node> precondition, String message) {
     return new ValueConstraint(
         original.getComponent(),
         (context, focus, path, value) -> {
-          if (!mayCompare(value, bound)) {
-            context.reportEntry(
-                "the value is not comparable with " + original,
-                shape,
-                focus,
-                path,
-                value,
-                original);
+          if (!precondition.test(value)) {
+            context.reportEntry(message, shape, focus, path, value, original);
           } else if (path == null) {
             original.validateNodeShape(context, context.getDataGraph(), shape, focus);
           } else {

@@ -31,6 +31,10 @@ interface DataSource {
         new Key(PatternSet.WILDCARD, quad.second(), quad.third(), quad.fourth()));
   }
 
+  static long[] createGraphPattern(long graphId) {
+    return new long[] {PatternSet.WILDCARD, PatternSet.WILDCARD, PatternSet.WILDCARD, graphId};
+  }
+
   /** Returns the consecutive quads of {@code quads}. */
   static List<Key> listQuads(long[] quads) {
     return IntStream.range(0, quads.length / IndexOrder.COLUMN_COUNT)

@@ -54,6 +54,9 @@ final class LoadChecker {
     if (rules.bindings().isEmpty()) {
       return Submission.ShapeCheck.createUnconditional(rules.position());
     }
+    if (rules.position() > position) {
+      return Submission.ShapeCheck.PENDING;
+    }
     if (validation == null || !rules.bindings().equals(validatedBindings)) {
       closeValidation();
       validation = new LongValidation(context, rules.bindings(), load, readableGraphs, deadline);

@@ -86,9 +86,8 @@ final class LongValidation implements AutoCloseable {
       }
     }
     // Any statement can create a graph in which a target node is invalid.
-    if (load == null
-        && models.values().stream()
-            .anyMatch(model -> !model.dependencies.statesByTargetNode.isEmpty())) {
+    if (models.values().stream()
+        .anyMatch(model -> !model.dependencies.statesByTargetNode.isEmpty())) {
       patterns.addPatterns(graphPatterns);
     }
     return patterns.toArray();

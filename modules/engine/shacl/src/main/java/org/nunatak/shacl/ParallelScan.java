@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
@@ -52,6 +53,7 @@ final class ParallelScan {
   private final ShapeReport report;
   private final Deadline deadline;
   private final Runnable progressListener;
+  private final Map<Long, Boolean> emptinessByGraph = new ConcurrentHashMap<>();
 
   /** Covers the bound graphs of the scanned quads. Guarded by itself. */
   private final PatternSet scannedGraphs = PatternSet.createScope();
@@ -256,10 +258,8 @@ final class ParallelScan {
     models.forEach((binding, model) -> {
       Set<Long> graphIds = changes.findBoundGraphIds(binding);
       synchronized (scannedGraphs) {
-        graphIds.forEach(graphId ->
-            scannedGraphs.addPattern(
-                new long[] {PatternSet.WILDCARD, PatternSet.WILDCARD, PatternSet.WILDCARD, graphId},
-                0));
+        graphIds.forEach(
+            graphId -> scannedGraphs.addPattern(DataSource.createGraphPattern(graphId), 0));
       }
       // Commits may be waiting for the validation of a difference.
       if (!graphIds.isEmpty() && !(source instanceof QuadPages.Changed)) {
@@ -269,7 +269,15 @@ final class ParallelScan {
             .getAccount(WorkClass.LOAD)
             .acquireNanos(((long) adds.size() + retractions.size()) * NANOS_PER_QUAD);
       }
-      changes.validateBinding(binding, model, data, PatternSet.createScope(), report, deadline);
+      changes.validateBinding(
+          binding,
+          model,
+          data,
+          graphId ->
+              emptinessByGraph.computeIfAbsent(graphId, id -> data.isGraphEmpty(id, Set.of())),
+          PatternSet.createScope(),
+          report,
+          deadline);
     });
   }
 }

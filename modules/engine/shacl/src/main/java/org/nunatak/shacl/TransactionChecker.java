@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -95,8 +96,10 @@ final class TransactionChecker implements ShapeChecker {
     return CompletableFuture.supplyAsync(
         () -> {
           try (Snapshot _ = Futures.await(context.gateway.openPeerSnapshot(position))) {
-            return validateAt(
-                context.gateway.getShapeRules().fetchRules(position, deadline), position, null);
+            ShapeRules rules = context.gateway.getShapeRules().fetchRules(position, deadline);
+            return rules.position() > position
+                ? Submission.ShapeCheck.PENDING
+                : validateAt(rules, position, null);
           }
         },
         Thread::startVirtualThread);
@@ -150,8 +153,13 @@ final class TransactionChecker implements ShapeChecker {
                   .filter(id -> !data.nodesById.containsKey(id)),
               base));
       Changes changes = new Changes(data.adds, data.retractions, terms, false);
+      Map<Long, Boolean> emptinessByGraph = new HashMap<>();
+      LongPredicate isGraphEmpty =
+          graphId ->
+              emptinessByGraph.computeIfAbsent(
+                  graphId, id -> base.isGraphEmpty(id, data.retractions));
       models.forEach((binding, model) ->
-          changes.validateBinding(binding, model, data, readSet, report, deadline));
+          changes.validateBinding(binding, model, data, isGraphEmpty, readSet, report, deadline));
     }
     report.checkConforming("nothing was applied");
     return new Submission.ShapeCheck(rules.position(), readSet.toArray(), position);

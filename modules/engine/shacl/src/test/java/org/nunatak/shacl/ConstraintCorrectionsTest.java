@@ -25,6 +25,13 @@ class ConstraintCorrectionsTest {
           sh:path :p; sh:lessThan :q                     | :p 1; :q 2     | :p 1; :q NAN
           sh:path :p; sh:lessThanOrEquals :q             | :p 1; :q 1     | :p :b; :q :b
           sh:path :p; sh:closed true; sh:ignoredProperties ( :q ); sh:property [ sh:path :r ] | :p [ :q 1; :r 1 ], 2 | :p [ :s 1 ]
+          sh:path :p; sh:datatype xsd:integer            | :p +01         | :p " 1"^^xsd:integer
+          sh:path :p; sh:datatype xsd:integer            | :p 1           | :p " x"^^xsd:integer
+          sh:path :p; sh:datatype xsd:byte               | :p "1"^^xsd:byte | :p "300"^^xsd:byte
+          sh:path :p; sh:node [ sh:datatype xsd:boolean ] | :p true       | :p "true\\n"^^xsd:boolean
+          sh:path :p; sh:datatype xsd:token              | :p "a b"^^xsd:token | :p "a  b"^^xsd:token
+          sh:path :p; sh:datatype xsd:normalizedString   | :p " a"^^xsd:normalizedString | :p "\\t"^^xsd:normalizedString
+          sh:path :p; sh:datatype xsd:string             | :p " a\\n"     | :p :b
           sh:path :p; sh:closed false; sh:minCount 1     | :p [ :q 1 ]    | :q 1
           sh:path :p; sh:property [ sh:path :q; sh:minCount 1 ]            | :p [ :q 1 ] | :p []; :q 1
           sh:not [ sh:path :p; sh:property [ sh:path :q; sh:minCount 1 ] ] | :p []; :q 1 | :p [ :q 1 ]

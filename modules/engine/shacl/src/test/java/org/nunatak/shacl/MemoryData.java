@@ -18,6 +18,7 @@ import org.apache.jena.shacl.vocabulary.SHACL;
 import org.apache.jena.vocabulary.OWL;
 import org.apache.jena.vocabulary.RDF;
 import org.apache.jena.vocabulary.RDFS;
+import org.apache.jena.vocabulary.XSD;
 import org.nunatak.runtime.memory.MemoryAccount;
 import org.nunatak.storage.key.Key;
 
@@ -29,8 +30,9 @@ final class MemoryData implements DataSource {
 
   static Graph parseTurtle(String text) {
     return RDFParser.fromString(
-            "PREFIX : <urn:x:> PREFIX sh: <%s> PREFIX rdf: <%s> PREFIX rdfs: <%s> PREFIX owl: <%s> "
-                    .formatted(SHACL.getURI(), RDF.getURI(), RDFS.getURI(), OWL.getURI())
+            "PREFIX : <urn:x:> PREFIX sh: <%s> PREFIX rdf: <%s> PREFIX rdfs: <%s> PREFIX owl: <%s> PREFIX xsd: <%s> "
+                    .formatted(
+                        SHACL.getURI(), RDF.getURI(), RDFS.getURI(), OWL.getURI(), XSD.getURI())
                 + text,
             Lang.TURTLE)
         .toGraph();
