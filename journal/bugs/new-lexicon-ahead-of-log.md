@@ -16,4 +16,15 @@ The lexicon's flush waits for the write-ahead log. The checkpoint first appends 
 That was not enough if a crash interrupted the checkpoint and the write-ahead log was then damaged: `LexiconFaultTest` recovered 1,000 terms at a position that had 500.
 So the start also truncates each shard to the terms that the checkpoint counts or the replay names, durably and before it applies anything else. It needs no format change.
 Dropping those shards instead would make the node depend on a peer's copy. The cost is a rewrite of each affected shard, which was not measured; without damage, only a crash
-in a checkpoint during a copy causes one. A node with the only copy changes nothing, since putting its files back must restore them.
+in a checkpoint during a copy causes one. A node with the only copy at first kept the terms, since putting its files back must restore them.
+
+## The only copy
+
+Kept terms are harmless on a single node, and a later copy of the shard includes them. `UnreplicatedLexiconTest` found two cases in which replicas then minted different IDs, and halted:
+
+- A lookup finds a kept term, so commits use it without a log record. After the cluster had grown, a restart truncated it. The start now counts kept terms in the checkpoint.
+- With a replication factor of 1, the target of a move had copied the shard before those terms. A node with peers now truncates too, if the checkpoint's write-ahead log file exists, which shows that no later manifest does.
+  Truncating only moving shards failed the test, because the lost end of that log may hold the start of the move. The cost: after an operator replaces both `statements` and `wal` by old copies, putting them back also needs the lexicon.
+
+Always truncating was rejected: an old manifest beside an empty write-ahead log looks the same, and one start would destroy the only copy of committed terms.
+Truncating once the log contradicts the terms is too late, since commits may have used them.

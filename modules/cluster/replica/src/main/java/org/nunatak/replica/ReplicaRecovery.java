@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Opens the files of a storage node, and turns what is missing or damaged into work that the log
- * and the peers can redo; see docs/storage.md. A node that has the only copy changes nothing.
+ * and the peers can redo; see docs/storage.md. A node that has the only copy removes nothing.
  */
 final class ReplicaRecovery {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaRecovery.class);
@@ -46,6 +46,9 @@ final class ReplicaRecovery {
   private boolean hasSingleReplicas;
   private boolean verifiesAllFiles;
   private boolean hasLostData;
+
+  /** Commits can use a kept term without a log record, so the checkpoint must count it first. */
+  private boolean hasUncountedTerms;
 
   /** The subdirectories that are unusable if the current step finds damage. */
   private List<String> suspectNames = List.of();
@@ -122,8 +125,10 @@ final class ReplicaRecovery {
     long[] termCounts = checkpoint.termCounts();
     if (termCounts == null) {
       checkLexiconWithoutCounts(store, lexicon, applier.getState());
-      store.replaceRecoveredMetadata(
-          SavedCheckpoint.of(checkpoint.replica(), lexicon, checkpoint.lineage(), nodeId).encode());
+      saveTermCounts(store, lexicon, checkpoint);
+    } else if (hasUncountedTerms) {
+      hasUncountedTerms = false;
+      termCounts = saveTermCounts(store, lexicon, checkpoint).termCounts();
     } else {
       reopenShortShards(applier, lexicon, lexiconDirectory, termCounts);
     }
@@ -145,7 +150,8 @@ final class ReplicaRecovery {
             checkpoint.replica().walFileNumber(),
             record -> replayRecord(applier, record));
 
-    if (termCounts != null && removeLaterTerms(applier, lexicon, termCounts)) {
+    if (termCounts != null
+        && resolveLaterTerms(applier, lexicon, termCounts, checkpoint.replica().walFileNumber())) {
       return openStorage();
     }
     applier.discardEndedLoads(applier.getState().position());
@@ -188,18 +194,20 @@ final class ReplicaRecovery {
     Disk walDirectory = directory.disk().openDirectory(ReplicaDirectory.WAL);
     if (ReplicaDirectory.ALL.stream().allMatch(directory::isEmpty)) {
       WriteAheadLog.createFirstFile(walDirectory);
-    } else if (!WriteAheadLog.hasFirstFile(walDirectory)) {
+    } else if (!WriteAheadLog.hasFile(walDirectory, 0)) {
       throw new CorruptDataException("the manifest of the statement store is missing");
     }
     return SavedCheckpoint.INITIAL;
   }
 
   /**
-   * Removes the terms that neither the checkpoint nor the replay accounts for. The history check
-   * ends at the recovered position, so the cluster may have minted their IDs for other terms.
-   * Returns whether there were any, in which case it has closed the files.
+   * Handles the terms that neither the checkpoint nor the replay accounts for. The history check
+   * ends at the recovered position, so another replica may mint their IDs for other terms. An only
+   * copy keeps them if a later manifest that counts them may still be put back. Returns whether
+   * there were any, in which case it has closed the files.
    */
-  private boolean removeLaterTerms(RecordApplier applier, Lexicon lexicon, long[] savedTermCounts) {
+  private boolean resolveLaterTerms(
+      RecordApplier applier, Lexicon lexicon, long[] savedTermCounts, long walFileNumber) {
     long[] termCounts = new long[TermIds.SHARD_COUNT];
     Arrays.setAll(
         termCounts, shard -> Math.max(savedTermCounts[shard], applier.getInternedTermCount(shard)));
@@ -207,13 +215,30 @@ final class ReplicaRecovery {
         IntStream.range(0, TermIds.SHARD_COUNT)
             .filter(shard -> lexicon.getTermCount(shard) > termCounts[shard])
             .count();
-    ClusterState cluster = applier.getState().cluster();
-    if (shardCount == 0 || !isReplicated || hasReplicationFactorOne(cluster)) {
+    if (shardCount == 0) {
       return false;
     }
-    String description =
-        "%d lexicon shards have terms beyond position %d"
-            .formatted(shardCount, applier.getState().position());
+    ClusterState cluster = applier.getState().cluster();
+    // A later checkpoint would have deleted this file.
+    boolean isLastCheckpoint =
+        WriteAheadLog.hasFile(directory.disk().openDirectory(ReplicaDirectory.WAL), walFileNumber);
+    // Any other node may be the target of a move that began after the recovered position.
+    if ((isReplicated && !hasReplicationFactorOne(cluster))
+        || (isLastCheckpoint && cluster.getNodes().size() > 1)) {
+      truncateLexicon(
+          lexicon,
+          termCounts,
+          "%d lexicon shards have terms beyond position %d"
+              .formatted(shardCount, applier.getState().position()));
+    } else {
+      hasUncountedTerms = true;
+      closeFiles();
+    }
+    return true;
+  }
+
+  /** Closes the files. */
+  private void truncateLexicon(Lexicon lexicon, long[] termCounts, String description) {
     suspectNames = List.of(ReplicaDirectory.LEXICON);
     if (lexicon.hasLostSegments()) {
       // A new manifest would omit the lost segments, which an operator may still put back.
@@ -228,7 +253,14 @@ final class ReplicaRecovery {
       LexiconTruncation.truncateShards(offline, offlineLexicon, termCounts);
       offline.checkSuccess(offlineLexicon.checkpoint());
     }
-    return true;
+  }
+
+  private SavedCheckpoint saveTermCounts(
+      StatementStore store, Lexicon lexicon, SavedCheckpoint checkpoint) {
+    SavedCheckpoint updated =
+        SavedCheckpoint.of(checkpoint.replica(), lexicon, checkpoint.lineage(), nodeId);
+    store.replaceRecoveredMetadata(updated.encode());
+    return updated;
   }
 
   private static boolean hasReplicationFactorOne(ClusterState cluster) {

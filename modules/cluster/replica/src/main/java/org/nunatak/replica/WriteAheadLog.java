@@ -74,8 +74,8 @@ final class WriteAheadLog implements AutoCloseable {
     RecordFile.open(directory, getFileName(0), FORMAT, (_, _) -> {}).close();
   }
 
-  static boolean hasFirstFile(Disk directory) {
-    return directory.exists(getFileName(0));
+  static boolean hasFile(Disk directory, long number) {
+    return directory.exists(getFileName(number));
   }
 
   /**

@@ -1,7 +1,6 @@
 package org.nunatak.storage;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
 import java.time.Duration;
@@ -10,6 +9,7 @@ import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
@@ -216,7 +216,9 @@ public final class LsmStore implements StatementStore {
 
   @Override
   public void replaceRecoveredMetadata(byte[] metadata) {
-    Manifest manifest = requireNonNull(Manifest.readFile(manifestFile));
+    Manifest manifest =
+        Objects.requireNonNullElseGet(
+            Manifest.readFile(manifestFile), Manifest::describeEmptyStore);
     new Manifest(
             metadata, manifest.collectedTimestamp(), manifest.orders(), manifest.namedSnapshots())
         .writeFile(directory.getDisk(), manifestFile);

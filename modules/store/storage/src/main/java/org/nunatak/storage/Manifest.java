@@ -1,6 +1,7 @@
 package org.nunatak.storage;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -62,6 +63,14 @@ record Manifest(
         indexes.getRetention().watermark(),
         indexes.getIndexes().stream().map(Manifest::describeIndex).toList(),
         indexes.getRetention().namedSnapshots());
+  }
+
+  static Manifest describeEmptyStore() {
+    return new Manifest(
+        new byte[0],
+        0,
+        Collections.nCopies(IndexOrder.values().length, describeIndex(SegmentIndex.EMPTY)),
+        List.of());
   }
 
   Retention getRetention() {

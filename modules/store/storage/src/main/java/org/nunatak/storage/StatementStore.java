@@ -65,8 +65,8 @@ public interface StatementStore extends StoreMaintenance, VerifiableFiles, AutoC
   byte @Nullable [] getRecoveredMetadata();
 
   /**
-   * Durably replaces the metadata of the recovered checkpoint, before any other checkpoint.
-   * Blocking.
+   * Durably replaces the metadata of the recovered checkpoint, before any other checkpoint. A new
+   * store gets an empty one. Blocking.
    */
   void replaceRecoveredMetadata(byte[] metadata);
 

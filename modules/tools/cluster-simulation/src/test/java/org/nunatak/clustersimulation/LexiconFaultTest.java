@@ -1,6 +1,7 @@
 package org.nunatak.clustersimulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,9 +16,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.lexicon.Lexicon;
 import org.nunatak.protocol.ClusterSettings;
+import org.nunatak.replica.ReplicaStorage;
 import org.nunatak.runtime.Disk;
+import org.nunatak.runtime.Environment;
 import org.nunatak.simulatedruntime.Latency;
 import org.nunatak.simulatedruntime.SimulatedDisk;
+import org.nunatak.simulatedruntime.SimulatedNode;
 import org.nunatak.simulatedruntime.Simulation;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermIds;
@@ -64,6 +68,26 @@ final class LexiconFaultTest {
           .getSession()
           .call("intern", gateway -> gateway.getTermResolver().internTerms(terms))
           .thenAccept(ids -> batches.add(new InternedBatch(terms, ids)));
+    }
+
+    /** Stops {@code member} with two batches of 500 terms, at the position of the first. */
+    void leaveLaterTerms(Member member) {
+      SimulatedDisk disk = member.getMachine().getDisk();
+      internAndCheckpoint(member);
+      byte[] manifest = disk.readFile(findStatementManifest(disk));
+      internAndCheckpoint(member);
+      member.getMachine().crash();
+      member.markCorrupt();
+      disk.overwriteFile(findStatementManifest(disk), manifest);
+      Disk walDirectory = disk.openDirectory(member.getStorePath()).openDirectory("wal");
+      walDirectory.listNames().forEach(walDirectory::delete);
+      walDirectory.syncDirectory();
+    }
+
+    private void internAndCheckpoint(Member member) {
+      simulation.await(startInterning(500));
+      simulation.runFor(Duration.ofSeconds(1));
+      simulation.await(member.getSession().getNode().prepareShutdown());
     }
 
     long countLoggedBytes() {
@@ -117,28 +141,46 @@ final class LexiconFaultTest {
   @Test
   void anInterruptedCheckpointKeepsNoTermOfALostWriteAheadLog() {
     Fixture fixture = new Fixture(1, 3);
-    Simulation simulation = fixture.simulation;
     Member member = fixture.followers.getFirst();
-    SimulatedDisk disk = member.getMachine().getDisk();
-    List<byte[]> manifests = new ArrayList<>();
-    for (int round = 0; round < 2; round++) {
-      simulation.await(fixture.startInterning(500));
-      simulation.runFor(Duration.ofSeconds(1));
-      simulation.await(member.getSession().getNode().prepareShutdown());
-      manifests.add(disk.readFile(findStatementManifest(disk)));
-    }
-    member.getMachine().crash();
-    member.markCorrupt();
-    disk.overwriteFile(findStatementManifest(disk), manifests.getFirst());
-    Disk walDirectory = disk.openDirectory(member.getStorePath()).openDirectory("wal");
-    walDirectory.listNames().forEach(walDirectory::delete);
-    walDirectory.syncDirectory();
+    fixture.leaveLaterTerms(member);
 
     try (RecoveredReplica recovered = fixture.recoverReplica(member)) {
       assertThat(countTerms(recovered.read().getLexicon())).isEqualTo(500);
     }
     fixture.cluster.startMember(member);
     fixture.assertSameIdsOnAllNodes();
+  }
+
+  @Test
+  void aPowerLossDuringTheTruncationKeepsTheEarlierTerms() {
+    Fixture fixture = new Fixture(1, 3);
+    Member member = fixture.followers.getFirst();
+    fixture.leaveLaterTerms(member);
+    SimulatedDisk original = member.getMachine().getDisk().copy();
+    InternedBatch keptBatch = fixture.batches.getFirst();
+    int operationCount = 0;
+    for (boolean isComplete = false; !isComplete; operationCount++) {
+      SimulatedNode machine = new Simulation(operationCount).addNode("interrupted");
+      machine.getDisk().restoreFrom(original);
+      Environment environment = machine.getEnvironment();
+      Disk store = environment.getDisk().openDirectory(member.getStorePath());
+      machine.getDisk().schedulePowerLoss(operationCount);
+      Throwable failure =
+          catchThrowable(() ->
+              ReplicaStorage.open(environment, store, member.getNodeId(), true, 1 << 20, 1 << 20));
+      isComplete = machine.isRunning();
+      assertThat(failure == null)
+          .as("operationCount=%d: %s", operationCount, failure)
+          .isEqualTo(isComplete);
+
+      member.getMachine().getDisk().restoreFrom(machine.getDisk().copyDurable());
+      try (RecoveredReplica recovered = fixture.recoverReplica(member)) {
+        Lexicon lexicon = recovered.read().getLexicon();
+        assertThat(countTerms(lexicon)).isEqualTo(500);
+        assertThat(lexicon.findIds(keptBatch.terms())).isEqualTo(keptBatch.ids());
+      }
+    }
+    assertThat(operationCount).isGreaterThan(5);
   }
 
   @ParameterizedTest
