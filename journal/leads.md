@@ -109,8 +109,8 @@ Five processes with default read copies and 1 MiB ranges ran for 100 s and 70 s,
 |---|---|---|
 | A refused write applies nothing | A keyed update waits on a paused node; its retry gets 422; another commit makes it valid | **It committed**, in 2 of 2 runs, and not without that commit. [Fixed](shacl.md#races) |
 | Adds of one triple never conflict | 32 clients repeat a type that `sh:class` reads | No 409, but **an eighth of the unbound rate**. [Fixed](shacl.md#races) |
-| Constraints are those of SHACL Core | 18 edge cases of terms | **Six differed**. Five are [fixed](shacl.md#who-evaluates-the-constraints). `sh:datatype` still accepts `" 1"^^xsd:integer` |
-| A restored cluster conforms to its bindings | An unbind, a violating commit and another commit in one archive round; a restore to the first | **The old binding was restored over that data.** A record now holds the position of its bindings |
+| Constraints are those of SHACL Core | 18 edge cases of terms | **Six differed**. Five are [fixed](shacl.md#who-evaluates-the-constraints), as is the whitespace that `sh:datatype` accepted |
+| A restored cluster conforms to its bindings | An unbind, a violating commit and another commit in one archive round; a restore to the first | **The old binding was restored over that data.** A record now holds each version of the rules |
 | No snapshot violates; no write is lost | 4,423 keyed updates and patches on eight subjects, beside reverts | Held. Only `DELETE DATA`, retracting patches and reverts got 409 in the run that recorded the kinds |
 | A load and a commit do not together violate | 34 plain, joined and replacing loads and large updates, each with a racing commit | Held. Whether the large conditional updates were reordered was not recorded |
 | A binding or a name is visible on all nodes at once | 160 binds with a racing write, and 317 named snapshots and their drops | Held |
@@ -121,10 +121,8 @@ A third run did not end within 170 s. Its last joined load began while a node wa
 
 Only read, or not tried:
 
-- An archive record holds only its last bindings, so a restore between two changes of one round gets those of the round before. A backup reads its bindings just after its snapshot.
-  A restore to a time ends before the next commit, and so includes an unbind that precedes that commit.
-- A graph that a prefix binds cannot be dropped if an `sh:targetNode` is invalid in an empty graph.
-- A load's first validation may use a snapshot just before the binding that it enforces. If that snapshot is invalid, the load could be refused wrongly, or a retraction of `rdfs:subClassOf` missed.
+- A restore to a time ends before the next commit, and so includes an unbind that precedes that commit.
+- A backup or an archive round of a position that the log has released gets later bindings, which its data may violate.
 - Reports for restricted users were only read: every write path passes the user's readable graphs. `rdfs:member` in a compound path stays refused, since Jena's path evaluator would have to be replaced.
 
 ## Timelines, jobs and named snapshots
@@ -202,6 +200,24 @@ An independent tester (a model) read the holders' validity intervals and the cha
 
 Only read: publications of loads, diverged holders, and a holder that fails between the parts of a result. Not tried: a restarted search of a restricted user, or beside a conflicting commit.
 
+## Remaining leads of 0.4.0
+
+A tester (a model) who wrote none of these mechanisms tried them in tests and in the simulation, not on real processes. Nobody else has tested the fixes.
+
+| Suspicion | Result |
+|---|---|
+| Another voter's state file or segment passes | Both reproduced; [fixed](voter-files.md#another-voters-files) |
+| A restore between two changes of one round gets earlier rules | Reproduced as a **revoked grant on later data**; [fixed](shacl.md#the-rules-of-an-earlier-position), also for bindings and those of a backup |
+| A load is validated at a snapshot before its binding | Reproduced in the checkers of loads and of commits, which now ask the leader for a later position (`BindingPositionTest`) |
+| A graph that a prefix binds cannot be dropped | Reproduced for commits and loads; fixed |
+| Terms beyond the recovered position get two IDs in an only copy | Reproduced during a move and after growth; [fixed](bugs/new-lexicon-ahead-of-log.md#the-only-copy), but for the case below |
+| A power loss during the truncation loses terms | Held at each disk operation. The lexicon was too small for an intermediate checkpoint |
+| `EffectiveChangeWindow` omits a change | Held against a set of statements, in 20,000 random commits and loads |
+| A replica stops at a new leader's empty entry | Held in 30 seeds of at least six elections during a voter's decommission, with relays (`RepeatedElectionTest`) |
+
+`TextIndexTest` now ignores accents, as the index does, so `TextSearchTest` checks that `CONTAINS` does not. `ProfilePlannerTest` had stopped counting routes, and does so again. Its limits on holders apply at a quarter and a tenth of the earlier query rates (a holder now takes a quarter of the work),
+and it waits twice as long for a stable plan, both since the planner changed. `ConsistencyCheckerTest`, `ShapeSyntaxTest` with `ConstraintCorrectionsTest`, `FocusValidatorTest`, `RelayPlannerTest`, `FunctionsTest` and `BackgroundSchedulerTest` are as strict as before.
+
 ## Not tried
 
 Most suspected crashes and hangs of the first tests are untried. The testers of this release's fixes added these, from reading the code or from single runs:
@@ -224,6 +240,5 @@ Most suspected crashes and hangs of the first tests are untried. The testers of 
 The independent tests of 0.4.0's mechanisms, and their authors, left these:
 
 - The check of term IDs from a peer with lost commits does not cover the results of stages.
-- The files of the replicated log do not name their node. By the code, another voter's state file passes if it has a vote in the same or a later term, and its last segment if it continues the hash chain and is long enough. Neither was tried.
-- A lexicon checkpoint [now waits](bugs/new-lexicon-ahead-of-log.md) for the write-ahead log. The start removes terms beyond the recovered position, except with a replication factor of 1 or on a single node. There, by the code, they remain if a crash interrupts the checkpoint, that log is then damaged, and the cluster loses those commits.
+- A lexicon checkpoint [now waits](bugs/new-lexicon-ahead-of-log.md) for the write-ahead log. The start removes terms beyond the recovered position, except on a single node, or from an only copy whose write-ahead log file is missing. By the code, the two replicas of a shard that is moving from its only copy can still differ, if a crash interrupts the source's checkpoint, the cluster loses those commits, and the source's write-ahead log loses that file or the first join.
 - Nobody but their author has aimed faults at undo and patches.

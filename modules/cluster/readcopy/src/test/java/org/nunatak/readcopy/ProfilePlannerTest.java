@@ -45,6 +45,7 @@ final class ProfilePlannerTest {
   void holdersGrowWithTheQueryRateAndNotWithTheCluster(int nodeCount) {
     runWorkload(nodeCount, 1_000, 60);
     assertThat(listHolders()).allMatch(nodeIds -> nodeIds.size() >= 2);
+    assertThat(planner.listRoutes(nowNanos).shapeRoutes()).hasSize(SHAPE_COUNT);
     assertThat(countHolders()).isLessThanOrEqualTo(2 * SHAPE_COUNT);
     runWorkload(nodeCount, 4_000, 60);
     assertThat(countHolders()).isBetween(50L, 75L);
@@ -95,6 +96,7 @@ final class ProfilePlannerTest {
     runWorkload(48, 4_000, 600);
     assertThat(changeCount).isZero();
     assertThat(listHolders()).noneMatch(List::isEmpty);
+    assertThat(planner.listRoutes(nowNanos).shapeRoutes()).hasSize(SHAPE_COUNT);
   }
 
   @Test
@@ -118,6 +120,7 @@ final class ProfilePlannerTest {
     assertThat(assignments.values())
         .allMatch(assignment -> assignment.columns().size() * columnBytes <= budgetBytes);
     assertThat(listHolders()).noneMatch(List::isEmpty);
+    assertThat(planner.listRoutes(nowNanos).shapeRoutes()).hasSize(SHAPE_COUNT);
   }
 
   @ParameterizedTest

@@ -54,7 +54,7 @@ class TextSearchTest {
             :s1 :label 'Tyrosine Kinase', 'tyrosine kinase'@en, 'KINASE', 'Straße', 'STRASSE', 'ΟΔΟΣ',
               '\\u212Ainase B', 'İzmir', 'Киназа', :kinase, 'kinase'^^:type, 'kinase'^^xsd:token, 770077,
               0.5e-3, '2020-01-01T00:00:00Z'^^xsd:dateTime, false, :GENE0123, [] .
-            :s2 :title 'A kinase\\nof note', 'unrelated' .
+            :s2 :label 'Ménière', 'Meniere' ; :title 'A kinase\\nof note', 'unrelated' .
             """;
     cluster.runUpdate("INSERT DATA { %s GRAPH :g { %<s } }".formatted(triples));
     cluster.getCluster().waitUntilSettled();
@@ -85,6 +85,8 @@ class TextSearchTest {
         "CONTAINS(LCASE(?l), LCASE('KINASE')); true",
         "CONTAINS(UCASE(?l), 'ASSE'); true",
         "CONTAINS(LCASE(?l), 'i̇zm'); true",
+        "CONTAINS(?l, 'énière'); true",
+        "CONTAINS(?l, 'eniere'); true",
         "STRSTARTS(?l, 'Ty'); true",
         "STRENDS(LCASE(?l), 'ος'); true",
         "STRENDS(?l, 'kinase') || STRSTARTS(?l, 'Str'); true",
