@@ -2,6 +2,7 @@ package org.nunatak.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -87,6 +88,26 @@ final class DedicatedVoterPolicyTest {
     assertThat(cluster.actionCount).isZero();
     assertThat(cluster.getState().getDedicatedNodes()).hasSize(15).isSubsetOf(initialIds);
     assertThat(cluster.countGroups()).isEqualTo(45);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void theFailureOfTheLeaderOrItsZoneDrainsNoOtherStorageNode(boolean failsZone) {
+    ModelCluster cluster = new ModelCluster(ClusterSettings.DEFAULTS, 201, 3);
+    cluster.runFor(Duration.ofSeconds(15));
+    Set<Long> initialIds = cluster.getState().getDedicatedNodes();
+    long leaderId = cluster.getLeaderId();
+    List<Long> failedIds =
+        failsZone
+            ? listZoneNodes(cluster, cluster.getState().findNode(leaderId).zone())
+            : List.of(leaderId);
+
+    failedIds.forEach(cluster::failNode);
+    cluster.runFor(ClusterSettings.DEFAULTS.repairDelay().plusSeconds(15));
+
+    assertThat(cluster.getState().getLogVoters()).hasSize(5).allMatch(cluster::isReachable);
+    assertThat(Sets.filter(cluster.getState().getDedicatedNodes(), cluster::isReachable))
+        .isEqualTo(Sets.filter(initialIds, cluster::isReachable));
   }
 
   @Test

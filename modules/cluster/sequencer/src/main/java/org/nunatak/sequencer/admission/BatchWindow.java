@@ -1,39 +1,45 @@
 package org.nunatak.sequencer.admission;
 
 import com.google.common.collect.ImmutableList;
-import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /**
- * The fingerprints of recent large batches of terms, as sorted arrays. Consecutive batches share a
- * Bloom filter, so a search costs a few memory accesses however many batches follow its position.
+ * The fingerprints of recent large batches of terms, as sorted arrays. Consecutive batches form a
+ * generation, whose filter rejects nearly all new terms. The filter of each batch then selects the
+ * array to search. See journal/stand-in-runs.md.
  */
 final class BatchWindow {
-  /** A fingerprint and its share of a filter. */
-  static final int BYTES_PER_TERM = 12;
+  private static final int TERMS_PER_GENERATION_WORD = 2;
+  private static final int TERMS_PER_BATCH_WORD = 4;
 
-  private static final int FILTER_INDEX_BITS = 17;
-  private static final int GENERATION_TERM_COUNT = 2 << FILTER_INDEX_BITS;
-  private static final int HASH_FUNCTION_COUNT = 6;
-  private static final int BIT_INDEX_BITS = 6;
+  /** A fingerprint and its share of both filters. */
+  static final int BYTES_PER_TERM =
+      Long.BYTES + Long.BYTES / TERMS_PER_GENERATION_WORD + Long.BYTES / TERMS_PER_BATCH_WORD;
 
-  private record Batch(long position, long[] sortedFingerprints) {}
+  /** A search reads one word per term and generation, so there are few generations. */
+  private static final int GENERATION_COUNT = 4;
+
+  private record Batch(long position, long[] sortedFingerprints, FingerprintFilter filter) {}
 
   private static final class Generation {
-    final long[] filter = new long[1 << FILTER_INDEX_BITS];
+    final long termCapacity;
+    final FingerprintFilter filter;
     ImmutableList<Batch> batches = ImmutableList.of();
     long lastPosition;
-    int termCount;
+    int addedTermCount;
+
+    Generation(long termCapacity) {
+      this.termCapacity = termCapacity;
+      filter = new FingerprintFilter((int) (termCapacity / TERMS_PER_GENERATION_WORD + 1));
+    }
   }
 
-  /**
-   * Batches that any thread may search while the window changes. A later batch only sets more bits
-   * of a shared filter, which hides no fingerprint.
-   */
+  /** Batches that any thread may search while the window changes. */
   static final class View {
     private final List<FilteredBatches> generations;
     private final long afterPosition;
@@ -44,33 +50,39 @@ final class BatchWindow {
     }
 
     void collectMatches(long[] fingerprints, LongSet matches) {
-      long[] masks = new long[fingerprints.length];
-      Arrays.setAll(masks, index -> computeFilterMask(fingerprints[index]));
+      long[] masks = FingerprintFilter.computeMasks(fingerprints);
+      int[] candidateIndexes = new int[fingerprints.length];
       for (FilteredBatches generation : generations) {
+        int candidateCount = 0;
         for (int index = 0; index < masks.length; index++) {
-          if ((generation.filter()[getFilterIndex(fingerprints[index])] & masks[index])
-                  == masks[index]
-              && generation.containsAfter(fingerprints[index], afterPosition)) {
-            matches.add(fingerprints[index]);
+          if (generation.filter().mayContain(fingerprints[index], masks[index])) {
+            candidateIndexes[candidateCount++] = index;
           }
         }
-      }
-    }
-  }
-
-  private record FilteredBatches(long[] filter, List<Batch> batches) {
-    boolean containsAfter(long fingerprint, long afterPosition) {
-      for (Batch batch : batches) {
-        if (batch.position() > afterPosition
-            && Arrays.binarySearch(batch.sortedFingerprints(), fingerprint) >= 0) {
-          return true;
+        for (Batch batch : generation.batches()) {
+          if (candidateCount == 0 || batch.position() <= afterPosition) {
+            break;
+          }
+          int remainingCount = 0;
+          for (int element = 0; element < candidateCount; element++) {
+            int index = candidateIndexes[element];
+            if (batch.filter().mayContain(fingerprints[index], masks[index])
+                && Arrays.binarySearch(batch.sortedFingerprints(), fingerprints[index]) >= 0) {
+              matches.add(fingerprints[index]);
+            } else {
+              candidateIndexes[remainingCount++] = index;
+            }
+          }
+          candidateCount = remainingCount;
         }
       }
-      return false;
     }
   }
 
-  private final long termLimit;
+  /** The newest of {@code batches} is the first. */
+  private record FilteredBatches(FingerprintFilter filter, List<Batch> batches) {}
+
+  private final LongSupplier byteLimit;
 
   /** Newest first. */
   private final Deque<Generation> generations = new ArrayDeque<>();
@@ -79,13 +91,17 @@ final class BatchWindow {
   private long horizon;
 
   /** Creates a window that knows nothing about the log up to {@code lastPosition}. */
-  BatchWindow(long lastPosition, long termLimit) {
+  BatchWindow(long lastPosition, LongSupplier byteLimit) {
     horizon = lastPosition;
-    this.termLimit = termLimit;
+    this.byteLimit = byteLimit;
   }
 
   long estimateBytes() {
-    return termCount * BYTES_PER_TERM;
+    long wordCount = termCount + termCount / TERMS_PER_BATCH_WORD;
+    for (Generation generation : generations) {
+      wordCount += generation.termCapacity / TERMS_PER_GENERATION_WORD;
+    }
+    return Long.BYTES * wordCount;
   }
 
   /** Returns the position after which no batch has been forgotten. */
@@ -95,28 +111,40 @@ final class BatchWindow {
 
   /** Adds the batch at {@code position}, which must not decrease. */
   void addBatch(long[] fingerprints, long position) {
-    if (generations.isEmpty() || generations.getFirst().termCount >= GENERATION_TERM_COUNT) {
-      generations.addFirst(new Generation());
+    long termLimit = byteLimit.getAsLong() / BYTES_PER_TERM;
+    Generation newest = generations.peekFirst();
+    if (newest == null || newest.addedTermCount >= newest.termCapacity) {
+      newest = new Generation(termLimit / GENERATION_COUNT);
+      generations.addFirst(newest);
     }
     // The fingerprints of a staged batch arrive sorted, and then this takes linear time.
     long[] sorted = fingerprints.clone();
     Arrays.sort(sorted);
-    Generation newest = generations.getFirst();
-    for (long fingerprint : sorted) {
-      newest.filter[getFilterIndex(fingerprint)] |= computeFilterMask(fingerprint);
-    }
+    long[] masks = FingerprintFilter.computeMasks(sorted);
+    FingerprintFilter filter = new FingerprintFilter(sorted.length / TERMS_PER_BATCH_WORD + 1);
+    filter.addFingerprints(sorted, masks);
+    newest.filter.addFingerprints(sorted, masks);
     newest.batches =
         ImmutableList.<Batch>builder()
+            .add(new Batch(position, sorted, filter))
             .addAll(newest.batches)
-            .add(new Batch(position, sorted))
             .build();
     newest.lastPosition = position;
-    newest.termCount += sorted.length;
+    newest.addedTermCount += sorted.length;
     termCount += sorted.length;
     while (termCount > termLimit) {
-      Generation oldest = generations.removeLast();
-      termCount -= oldest.termCount;
-      horizon = oldest.lastPosition;
+      removeOldestBatch();
+    }
+  }
+
+  private void removeOldestBatch() {
+    Generation oldest = generations.getLast();
+    Batch batch = oldest.batches.getLast();
+    termCount -= batch.sortedFingerprints().length;
+    horizon = batch.position();
+    oldest.batches = ImmutableList.copyOf(oldest.batches.subList(0, oldest.batches.size() - 1));
+    if (oldest.batches.isEmpty()) {
+      generations.removeLast();
     }
   }
 
@@ -137,19 +165,5 @@ final class BatchWindow {
             .map(generation -> new FilteredBatches(generation.filter, generation.batches))
             .toList(),
         afterPosition);
-  }
-
-  /** Uses the high bits, so that sorted fingerprints access a filter sequentially. */
-  private static int getFilterIndex(long fingerprint) {
-    return (int) (fingerprint >>> (Long.SIZE - FILTER_INDEX_BITS));
-  }
-
-  private static long computeFilterMask(long fingerprint) {
-    long hash = HashCommon.murmurHash3(fingerprint);
-    long mask = 0;
-    for (int index = 0; index < HASH_FUNCTION_COUNT; index++) {
-      mask |= 1L << (int) (hash >>> (index * BIT_INDEX_BITS));
-    }
-    return mask;
   }
 }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.LogRecord;
@@ -27,6 +28,9 @@ final class RecentTerms {
 
   /** On a large node, more terms than all loaders have between their lookups and the log. */
   private static final long LARGE_BATCH_BYTE_LIMIT = SizeLimit.RECENT_TERMS.getValue();
+
+  /** A leader without ranges has spare heap, and 200 loaders have 26 million terms in flight. */
+  private static final int DEDICATED_LIMIT_FACTOR = 2;
 
   /** Several seconds of commits, which is longer than their lookups lag. */
   private static final long RECORD_BYTE_LIMIT = LARGE_BATCH_BYTE_LIMIT / 4;
@@ -49,9 +53,13 @@ final class RecentTerms {
   private @Nullable Search lastSearch;
 
   /** Creates a window that knows nothing about the log up to {@code lastPosition}. */
-  RecentTerms(long lastPosition) {
+  RecentTerms(long lastPosition, BooleanSupplier hasDedicatedVoters) {
     largeBatches =
-        new BatchWindow(lastPosition, LARGE_BATCH_BYTE_LIMIT / BatchWindow.BYTES_PER_TERM);
+        new BatchWindow(
+            lastPosition,
+            () ->
+                LARGE_BATCH_BYTE_LIMIT
+                    * (hasDedicatedVoters.getAsBoolean() ? DEDICATED_LIMIT_FACTOR : 1));
   }
 
   long estimateBytes() {

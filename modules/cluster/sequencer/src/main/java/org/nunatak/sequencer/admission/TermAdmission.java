@@ -64,7 +64,9 @@ public final class TermAdmission {
     this.stagingQuorums = stagingQuorums;
     bulkAccount = scheduler.getAccount(WorkClass.LOGGED_TERMS);
     bulkAccount.setMaxByteRate(MAX_SENT_BYTES_PER_SECOND);
-    predictor = new TermIdPredictor(appender.getLastPosition());
+    predictor =
+        new TermIdPredictor(
+            appender.getLastPosition(), () -> !appender.getState().getDedicatedVoters().isEmpty());
   }
 
   /** Appends the terms that are certainly new, and returns the position for the next lookup. */

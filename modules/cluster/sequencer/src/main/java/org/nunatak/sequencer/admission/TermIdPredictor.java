@@ -2,6 +2,7 @@ package org.nunatak.sequencer.admission;
 
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.Submission;
@@ -27,8 +28,8 @@ final class TermIdPredictor {
   private final int[] batchTermCountByShard = new int[TermIds.SHARD_COUNT];
 
   /** Creates a predictor that knows nothing about the log up to {@code lastPosition}. */
-  TermIdPredictor(long lastPosition) {
-    recentTerms = new RecentTerms(lastPosition);
+  TermIdPredictor(long lastPosition, BooleanSupplier hasDedicatedVoters) {
+    recentTerms = new RecentTerms(lastPosition, hasDedicatedVoters);
   }
 
   RecentTerms getRecentTerms() {
@@ -98,20 +99,38 @@ final class TermIdPredictor {
 
   /** Records the terms of {@code staged}, apart from its {@code matches}, at {@code position}. */
   void addStagedBatch(Submission.StagedOn staged, LongSet matches, long position) {
-    long[] fingerprints =
-        matches.isEmpty()
-            ? staged.fingerprints()
-            : Arrays.stream(staged.fingerprints())
-                .filter(fingerprint -> !matches.contains(fingerprint))
-                .toArray();
+    long[] fingerprints = removeMatches(staged.fingerprints(), matches);
+    int[] addedCountByShard = new int[TermIds.SHARD_COUNT];
     for (long fingerprint : fingerprints) {
-      int shard = TermShards.getFingerprintShard(fingerprint);
-      setTermCount(
-          shard,
-          getTermCount(shard, staged.termCountByShard()[shard], staged.lookupPosition()) + 1,
-          position);
+      addedCountByShard[TermShards.getFingerprintShard(fingerprint)]++;
+    }
+    for (int shard = 0; shard < addedCountByShard.length; shard++) {
+      if (addedCountByShard[shard] > 0) {
+        long termCount =
+            getTermCount(shard, staged.termCountByShard()[shard], staged.lookupPosition());
+        setTermCount(shard, termCount + addedCountByShard[shard], position);
+      }
     }
     recentTerms.addBatch(fingerprints, position);
+  }
+
+  /** A merge of sorted arrays, unlike probes of {@code matches}, has predictable branches. */
+  private static long[] removeMatches(long[] fingerprints, LongSet matches) {
+    long[] sortedMatches = matches.toLongArray();
+    Arrays.sort(sortedMatches);
+    long[] sorted = fingerprints.clone();
+    Arrays.sort(sorted);
+    int matchIndex = 0;
+    int remainingCount = 0;
+    for (long fingerprint : sorted) {
+      while (matchIndex < sortedMatches.length && sortedMatches[matchIndex] < fingerprint) {
+        matchIndex++;
+      }
+      if (matchIndex == sortedMatches.length || sortedMatches[matchIndex] != fingerprint) {
+        sorted[remainingCount++] = fingerprint;
+      }
+    }
+    return Arrays.copyOf(sorted, remainingCount);
   }
 
   private long getTermCount(int shard, long lookupTermCount, long lookupPosition) {

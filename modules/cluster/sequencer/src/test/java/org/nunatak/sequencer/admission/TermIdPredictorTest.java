@@ -28,7 +28,7 @@ import org.nunatak.term.TermIds;
 class TermIdPredictorTest {
   private static final long START_POSITION = 10;
 
-  private final TermIdPredictor predictor = new TermIdPredictor(START_POSITION);
+  private final TermIdPredictor predictor = new TermIdPredictor(START_POSITION, () -> false);
 
   /** Small and large batches overlap, logged and staged ones alternate, and no lookup is recent. */
   @Test
@@ -108,6 +108,20 @@ class TermIdPredictorTest {
           LongStream.range(first, first + batchSize).toArray(), LongSet.of(), ++position);
     }
     assertThat(predictor.isExpired(position - 1)).isFalse();
+  }
+
+  @Test
+  void aDedicatedLeaderAcceptsOlderLookups() {
+    RecentTerms shared = new RecentTerms(START_POSITION, () -> false);
+    RecentTerms dedicated = new RecentTerms(START_POSITION, () -> true);
+    long[] fingerprints = LongStream.range(0, 100_000).toArray();
+
+    for (long position = START_POSITION + 1; shared.getHorizon() == START_POSITION; position++) {
+      shared.addBatch(fingerprints, position);
+      dedicated.addBatch(fingerprints, position);
+    }
+
+    assertThat(dedicated.getHorizon()).isEqualTo(START_POSITION);
   }
 
   @Test
