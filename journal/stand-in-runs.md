@@ -66,3 +66,48 @@ None of these has run on 201 machines. Relays also changed every 6 to 8 s while 
 whose host withheld CPU time: that moves between hosts within seconds. It had no measured gain, and was reverted.
 
 Our mistakes: no benchmark had ever offered the leader the batches of 200 loaders, and the script went on for two minutes after the load had failed. It now stops.
+
+### The stall on one machine
+
+`StagedTermBenchmark DIRECTORY 700 SECONDS` submits batches of 38,000 fingerprints and 256 spans through the real client, sockets and log. 5% of the terms recur in other batches.
+700 in flight are 26 million terms, which is about what 201 nodes with 16 workers each can hold. Three nodes and the sender share one JVM of 6.2 GB, on six cores of a busy machine.
+Three nodes have no dedicated voter, so the doubled window was forced by an edit. Ranges are of three alternating runs of 25 s; other rows are single runs.
+
+| Build | Window, million terms | Million terms/s | Batches refused | Search, ms of CPU per batch |
+|---|---|---|---|---|
+| Without the three changes above | 17 | 0.16, with 3.8 GB live after 30 s | | 207 |
+| With them | 17 | 4.4 to 4.9 | 31 to 33% | 12 |
+| A filter per batch, 16 generations in place of 60, and matches removed by a merge | 19 | 6.9 | 28% | 8.3 |
+| Also twice the bytes if voters are dedicated | 29 | 5.1 | 0 | 13.7 |
+| Also 4 generations, evicted by batch, and no further search for a match (chosen) | 29 | 5.9 to 7.2 | 0 | 7 |
+
+**The diagnosis holds**, and the leader's profile agrees: its time went to the binary searches that only a match needs, and a copy of an ordered batch matches in every term.
+The window was also smaller than the terms that can be in flight. Each refusal repeats the batch's lookup and its staging on every storage node, which the benchmark does not charge.
+
+The chosen build ordered all 430 million terms in 62 s, with 1.6 GB live in the whole process. An admission takes a mean of 2.3 ms on Raft's thread. 25 of 4,400 took 15 to 40 ms, perhaps for page faults.
+A call to that thread took p99 18 to 37 ms, and at most 146. A search is still linear in the terms since its lookup, at about 0.3 ms per million.
+
+| Other suspect | Evidence |
+|---|---|
+| Refused batches | About 720 of 3,200 were discarded, against none on 24 and 36 machines. Each election expires all lookups in flight, which could explain them all, but the counters do not tell the causes apart |
+| `StagingQuorums` | 6,200 copies of terms show that replicas missed batches. One range without a quorum refuses a whole batch. If 61 disjoint groups have 5 random nodes with gaps, that has a probability of 11%, and with 14, 67%. A refusal opens no gap, so this should end by itself. Not changed |
+| The elections | A former leader still held 1,570 batches five minutes later, and the last leader 9,800. There is no log of collections, so lack of heap remains a guess |
+| Sessions after their loaders' end | Closing a session does not interrupt its workers. Each waits up to 60 s for a submission, and retries for another 60. That needs a stalled leader. Not changed |
+| Deliveries to relays | **2.1 GB, where 27 MB of log and 13 relays explain 0.35.** About 18 MB of that log were terms whose staging had failed. A new relay fetches 256 entries of any size, and a push that arrives after its stream's timeout of 120 ms is dropped and fetched again. Which of the two it was is unknown. A load on 36 local nodes showed no such factor |
+
+### Review of the steps that did not run
+
+These are calculations from the code, apart from the last row. The changes since 0.3.0 were read along these paths, not in full.
+
+| Step | At 201 nodes and 1,000 ranges |
+|---|---|
+| Receipts | Up to 750 per loader, or about 60 kB of a limit of 64 MiB. Only those of restricted users are signed. Loaders that have staged repeat them each second, up to 12 MB/s at the leader, as in 0.3.0 |
+| Sealing, merging, publication | `LoadSealer` is unchanged. A node without clients does not throttle merges, and one without copies answers the announcement at once |
+| Loaders on dedicated nodes | With as many loaders as nodes, each parses on its own node, the leader included. Admission at 4 million terms/s takes about one of its four cores |
+| Text index | A storage node has 10.9 million triples, against 11.4 on 36 machines |
+| Column coordinator | 100 reports/s, and one in flight per node |
+| Filling copies | Up to 67 holders with 12 fetches each, and one thread per source. A source also answers requests that have timed out. The timeout for statements adapts; that for terms is a fixed minute, but they spread over all nodes |
+| Snapshots | Paced whatever the query rate: 4,300 requests/s at a relay, and about 6,000 probes/s at a follower |
+| Admission and forwarding | 6,000 connections are 30 per node, and one user alone is never windowed. A holder refuses beyond 256 queries. The script also sends clients to the leader and the relays, 1,000 queries/s each at the peak |
+| Stages | 1,120 page requests at 33 nodes become 34,000, or 190 per node. They are charged 24 ms per node and query, so the guaranteed half core suffices for 20 such queries/s before their bytes. Writers buffer about 4 MB per thread |
+| Loss of the leader or its zone | Relays become the new voters, and no storage node of the remaining ones is drained (`DedicatedVoterPolicyTest`, a model of 201 nodes). Storage nodes relay in place of the missing relays |
