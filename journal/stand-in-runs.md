@@ -111,3 +111,6 @@ These are calculations from the code, apart from the last row. The changes since
 | Admission and forwarding | 6,000 connections are 30 per node, and one user alone is never windowed. A holder refuses beyond 256 queries. The script also sends clients to the leader and the relays, 1,000 queries/s each at the peak |
 | Stages | 1,120 page requests at 33 nodes become 34,000, or 190 per node. They are charged 24 ms per node and query, so the guaranteed half core suffices for 20 such queries/s before their bytes. Writers buffer about 4 MB per thread |
 | Loss of the leader or its zone | Relays become the new voters, and no storage node of the remaining ones is drained (`DedicatedVoterPolicyTest`, a model of 201 nodes). Storage nodes relay in place of the missing relays |
+
+`simulate --nodes 201` reported for seed 0 that no node had synced an acknowledged commit. The checker was wrong: a reservation had held an early evaluation of an update,
+a later one with the same key committed, and both got its timestamp. The checker looked for the statements of the early one. It now looks for those that were committed, and the seed passes.

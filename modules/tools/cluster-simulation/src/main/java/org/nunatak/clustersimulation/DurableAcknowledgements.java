@@ -51,7 +51,7 @@ final class DurableAcknowledgements implements TappedTransport.ResponseListener 
         && response instanceof Submission.Committed(long timestamp, var _))) {
       return;
     }
-    Change change = context.history().findChange(submission.record());
+    Change change = context.history().findAcknowledgedChange(submission.record(), timestamp);
     double fraction =
         submission.record() instanceof LogRecord.Publish
             ? SAMPLED_LOAD_FRACTION

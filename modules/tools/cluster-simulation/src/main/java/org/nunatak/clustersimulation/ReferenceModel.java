@@ -35,6 +35,7 @@ final class ReferenceModel {
       new TreeMap<>(Map.of(0L, ClusterState.EMPTY));
   private final Map<Key, Change> changesByMarker = new HashMap<>();
   private final Map<Long, Change> changesByLoadId = new HashMap<>();
+  private final Map<Long, LogRecord.Commit> commitsByPosition = new HashMap<>();
   private final Map<Key, Long> positionsByMarker = new HashMap<>();
   private final NavigableMap<Long, List<Runnable>> tasksByPosition = new TreeMap<>();
   private final List<ChangeListener> changeListeners = new ArrayList<>();
@@ -79,6 +80,15 @@ final class ReferenceModel {
     };
   }
 
+  /**
+   * Returns the change that an answer to {@code record} acknowledges at {@code timestamp}. That is
+   * another evaluation's if it was committed there with the same transaction ID.
+   */
+  @Nullable Change findAcknowledgedChange(LogRecord.Outcome record, long timestamp) {
+    LogRecord.Commit commit = commitsByPosition.get(timestamp);
+    return findChange(commit != null && commit.id().equals(record.id()) ? commit : record);
+  }
+
   /** Starts the model at a state that has no statements. */
   void start(ClusterState state, long startPosition) {
     statesByPosition.put(startPosition, state);
@@ -86,6 +96,9 @@ final class ReferenceModel {
   }
 
   void applyRecord(LogRecord record, long recordPosition) {
+    if (record instanceof LogRecord.Commit commit) {
+      commitsByPosition.put(recordPosition, commit);
+    }
     Change change = findChange(record);
     if (change != null) {
       changeListeners.forEach(listener -> listener.onChange(change, recordPosition));
