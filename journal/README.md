@@ -109,6 +109,7 @@ An entry describes the code as it was at the time; [docs/](../README.md#document
 - [One tree of memory accounts](memory-accounts.md)
 - [Fair shares](fair-shares.md)
 - [Permissions per graph](graph-permissions.md)
+- [Completion, the resource view and the dashboard](web-page.md)
 - [SHACL at commit](shacl.md)
 - [Thread scheduling](thread-scheduling.md)
 - [Thread hand-offs on the commit and snapshot paths](thread-hand-offs.md)

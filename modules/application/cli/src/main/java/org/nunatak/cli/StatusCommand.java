@@ -113,7 +113,9 @@ final class StatusCommand implements Callable<Integer> {
             table.addRow(
                 load.id() == 0 ? load.loader() : load.id(),
                 load.phase(),
-                load.statementCount(),
+                load.phase().equals(StatusReport.LoadReport.UPLOADING)
+                    ? "?"
+                    : load.statementCount(),
                 load.elapsedMillis() / 1000));
     return table.formatRows();
   }

@@ -63,6 +63,8 @@ class NodeCommandTest {
             List.of(),
             List.of(),
             List.of(),
+            0,
+            Map.of(),
             Map.of()),
         Set.of("leaving"));
   }

@@ -5,7 +5,6 @@ import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
-import java.util.List;
 import org.nunatak.admin.AdminService;
 import org.nunatak.admin.GraphExporter;
 import org.nunatak.admin.backup.BackupService;
@@ -24,8 +23,8 @@ import org.nunatak.server.http.Routes;
 import org.nunatak.server.monitoring.JobMetrics;
 import org.nunatak.server.monitoring.RunningRequests;
 import org.nunatak.server.monitoring.StatementCounter;
-import org.nunatak.server.monitoring.StatusReport;
 import org.nunatak.server.monitoring.TrafficMetrics;
+import org.nunatak.server.protocol.BrowseRoutes;
 import org.nunatak.server.protocol.GraphStoreRoutes;
 import org.nunatak.server.protocol.SnapshotTimeResolver;
 import org.nunatak.server.protocol.SparqlRoutes;
@@ -134,6 +133,8 @@ final class DataServices implements AutoCloseable {
             bodyByteLimit,
             gateway.getOverloadController())
         .addTo(routes);
+    new BrowseRoutes(sparqlService, timeResolver, gateway.getTimelines(), runningRequests, settings)
+        .addTo(routes);
     statementCounter = new StatementCounter(sparqlService, gateway.getMemory());
 
     AdminService adminService = new AdminService(gateway, bulkWriters);
@@ -168,16 +169,8 @@ final class DataServices implements AutoCloseable {
     return statementCounter;
   }
 
-  List<StatusReport.LoadReport> listLoads() {
-    return loadService.listLoads().stream()
-        .map(load ->
-            new StatusReport.LoadReport(
-                load.loadId(),
-                Long.toHexString(load.loaderId()),
-                load.phase(),
-                load.statementCount(),
-                load.elapsedMillis()))
-        .toList();
+  LoadService getLoadService() {
+    return loadService;
   }
 
   @Override

@@ -59,6 +59,7 @@ import org.nunatak.server.settings.OidcSettings;
 import org.nunatak.server.settings.ServerSettings;
 import org.nunatak.server.settings.SharedSettings;
 import org.nunatak.server.settings.UserLimitRules;
+import org.nunatak.server.web.SessionRoutes;
 import org.nunatak.server.web.WebPageRoutes;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -239,12 +240,18 @@ public final class Server implements AutoCloseable {
             runningRequests,
             dispatcher::hasRequest,
             requestMetrics,
-            services::listLoads);
+            services.getLoadService());
     closer.register(new NodeMetrics(registry, startedNode, statusService, dispatcher)::close);
     new OperationRoutes(startedNode, statusService, services.getStatementCounter(), registry)
         .addTo(routes);
     new RoleRoutes(startedNode.getGateway().getAccess(), userDirectory).addTo(routes);
-    WebPageRoutes.addTo(routes, settings.shared.unionGraph, settings.shared.retention);
+    WebPageRoutes.addTo(routes);
+    new SessionRoutes(
+            settings.shared,
+            settings.shared.readDefaultPrefixes().getIris(),
+            userDirectory != null,
+            startedNode.getGateway())
+        .addTo(routes);
     dispatcher.setRoutes(routes);
     startedNode
         .getDecommissionFuture()

@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.SubmissionPublisher;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -176,6 +177,16 @@ class GraphPermissionsTest {
         "/diff?from=TIMESTAMP&graph=urn:hidden:1",
         "/diff?from=TIMESTAMP&predicate=urn:x:dose",
         "/snapshots",
+        "/completions?kind=predicate",
+        "/completions?kind=predicate&text=about",
+        "/completions?kind=predicate&snapshot=TIMESTAMP",
+        "/resource?term=urn:x:a&position=subject",
+        "/resource?term=urn:x:a&position=subject&snapshot=TIMESTAMP",
+        "/resource?term=urn:x:a&position=object",
+        "/resource?term=urn:x:b&position=object&limit=1",
+        "/resource?term=urn:x:secret&position=subject",
+        "/resource?term=urn:x:dose&position=predicate",
+        "/resource?term=urn:hidden:1&position=graph",
         "/changes?after=TIMESTAMP",
         "/changes?after=TIMESTAMP&net=false",
         "/changes?after=TIMESTAMP&default",
@@ -238,6 +249,55 @@ class GraphPermissionsTest {
   void refusesUpdatesOfGraphsWithoutAWriteGrant(String update) throws Exception {
     assertRefused((client, _) -> client.sendUpdate(PREFIXES + update, "dry-run"));
     assertRefused((client, _) -> client.sendUpdate(PREFIXES + update));
+  }
+
+  @Test
+  void completesAndLabelsLikeTheReferenceAmongManyHiddenClasses() throws Exception {
+    // The hidden statements come first in each index, and exceed the limits of one search.
+    admin.sendText(
+        "POST",
+        "/data?graph=urn:hidden:1",
+        "text/turtle",
+        IntStream.range(0, 5000)
+            .mapToObj("<urn:secret:s%1$dx> a <urn:x:Drug>, <urn:secret:Class%1$dx> ."::formatted)
+            .collect(Collectors.joining("\n")));
+    commitToBoth(
+        "INSERT DATA { GRAPH own:1 { :tablet a :Drug } GRAPH <urn:exact> { :study a :Trial } }",
+        "INSERT DATA { :Drug <http://www.w3.org/2000/01/rdf-schema#label> 'secret' }");
+
+    assertThat(
+            compareResponses((client, _) -> client.sendRequest("GET", "/completions?kind=class")))
+        .contains("urn:x:Drug", "urn:x:Trial");
+    for (String target :
+        List.of(
+            "/completions?kind=class&text=Class4999",
+            "/completions?kind=namespace",
+            "/resource?term=urn:x:tablet&position=subject",
+            "/resource?term=urn:x:Drug&position=object")) {
+      assertThat(admin.sendRequest("GET", target).body()).contains("secret");
+      compareResponses((client, _) -> client.sendRequest("GET", target));
+    }
+  }
+
+  @Test
+  void letsOnlyItsUserAndAdministratorsIdentifyAndCancelALoad() throws Exception {
+    LoadConnection connection = new Connection(ada);
+    long sessionId = connection.call(LoadMethods.OPEN_SESSION, 4711L, Duration.ZERO).sessionId();
+    TestClient writer = CLUSTER.createClient(2, "write");
+    try (var _ = new PendingUpload(ada, "urn:own:upload")) {
+      assertThat(admin.sendRequest("GET", "/status").body())
+          .contains("\"uploading\"", "\"ada\"", "\"cancelId\":\"4711\"");
+      assertThat(writer.sendRequest("GET", "/status").body())
+          .contains("\"uploading\"")
+          .doesNotContain("\"ada\"", "\"4711\"");
+    }
+
+    assertThat(writer.sendRequest("POST", "/cancel?id=4711").statusCode()).isEqualTo(404);
+    assertThat(ada.sendRequest("POST", "/cancel?id=4711").statusCode()).isEqualTo(204);
+
+    assertThatThrownBy(() -> connection.call(LoadMethods.SORT_SESSION, sessionId, Duration.ZERO))
+        .hasMessageContaining("400 the load was cancelled");
+    connection.call(LoadMethods.CLOSE_SESSION, sessionId, Duration.ZERO);
   }
 
   @Test

@@ -44,7 +44,7 @@ class SecurityTest {
   /** Written out, so that a new route or a changed role needs a decision here. */
   private static final Map<Role, List<String>> ROUTES_BY_ROLE =
       Map.of(
-          Role.NONE, List.of("GET /", "GET /assets/*", "GET /health"),
+          Role.NONE, List.of("GET /", "GET /assets/*", "GET /health", "POST /sign-out"),
           Role.READ,
               List.of(
                   "GET /sparql",
@@ -56,6 +56,8 @@ class SecurityTest {
                   "GET /metrics",
                   "GET /running",
                   "GET /session",
+                  "GET /completions",
+                  "GET /resource",
                   "POST /cancel",
                   "GET /export",
                   "GET /snapshots",
@@ -159,7 +161,10 @@ class SecurityTest {
         response.body().close();
         var status =
             assertThat(response.statusCode()).as("%s %s as %s", route.method(), route.path(), role);
-        if (role.includes(route.role())) {
+        if (route.path().equals("/sign-out")) {
+          // It challenges all but the anonymous credentials.
+          status.isEqualTo(401);
+        } else if (role.includes(route.role())) {
           status.isNotIn(401, 403).isLessThan(500);
         } else {
           status.isEqualTo(role == Role.NONE ? 401 : 403);

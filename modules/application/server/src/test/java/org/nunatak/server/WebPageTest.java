@@ -2,20 +2,15 @@ package org.nunatak.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sun.security.auth.module.UnixSystem;
 import java.io.ByteArrayOutputStream;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -27,63 +22,27 @@ import org.nunatak.load.protocol.LoadMethods;
 import org.nunatak.load.protocol.RequestFrames;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
-import org.openqa.selenium.OutputType;
 import org.openqa.selenium.Rectangle;
 import org.openqa.selenium.WindowType;
-import org.openqa.selenium.chrome.ChromeDriver;
-import org.openqa.selenium.chrome.ChromeDriverService;
-import org.openqa.selenium.chrome.ChromeOptions;
 import org.openqa.selenium.interactions.Actions;
-import org.openqa.selenium.logging.LogEntry;
-import org.openqa.selenium.logging.LogType;
 
-/** Drives the page in headless Chromium, and leaves screenshots in the target directory. */
+/** The page of a cluster without credentials. */
 @Timeout(120)
-class WebPageTest {
+class WebPageTest extends BrowserTestBase {
   private static final String MARKUP = "<img src=missing.png>";
   private static final String INCREMENT =
       "DELETE { <urn:c> <urn:v> ?v } INSERT { <urn:c> <urn:v> ?w } WHERE { <urn:c> <urn:v> ?v BIND(?v + 1 AS ?w) }";
   private static final String LOST_RESPONSE = "throw new TypeError('Failed to fetch')";
   private static final int CONTROL_MODIFIER = 2;
-  private static final Duration PAGE_TIMEOUT = Duration.ofSeconds(30);
 
   @RegisterExtension static final ClusterExtension CLUSTER = ClusterExtension.createOpenCluster(3);
 
   private final TestClient client = CLUSTER.createClient(0);
-  private ChromeDriver browser;
   @TempDir Path downloadDirectory;
 
   @BeforeEach
-  void startBrowser() throws Exception {
+  void clearStore() throws Exception {
     client.sendUpdate("CLEAR ALL");
-    ChromeOptions options =
-        new ChromeOptions()
-            .setBinary(Programs.requireExecutable("chromium").toFile())
-            .addArguments(
-                "--headless",
-                "--disable-gpu",
-                "--disable-quic",
-                "--disable-background-networking",
-                "--disable-component-update",
-                "--disable-sync",
-                "--disable-dev-shm-usage",
-                "--window-size=1280,1100");
-    if (new UnixSystem().getUid() == 0) {
-      options.addArguments("--no-sandbox");
-    }
-    browser =
-        new ChromeDriver(
-            new ChromeDriverService.Builder()
-                .usingDriverExecutable(Programs.requireExecutable("chromedriver").toFile())
-                .build(),
-            options);
-  }
-
-  @AfterEach
-  void stopBrowser() {
-    if (browser != null) {
-      browser.quit();
-    }
   }
 
   @Test
@@ -107,8 +66,8 @@ class WebPageTest {
     finishTest("editor");
 
     browser.findElement(By.linkText("urn:Gene")).click();
-    awaitText("#results", "urn:tp53");
-    assertThat(readText("#results")).contains("urn:g");
+    awaitText("#resource-object", "urn:tp53");
+    assertThat(readText("#resource-object")).contains("urn:g");
   }
 
   @Test
@@ -124,6 +83,10 @@ class WebPageTest {
     browser.findElement(By.linkText("paper")).click();
     awaitText("#tabs", "Shared query");
     clickElement("#run");
+    awaitText("#results", "urn:old");
+    browser.findElement(By.linkText("urn:s")).click();
+    awaitText("#resource-subject", "urn:old");
+    browser.navigate().back();
     awaitText("#results", "urn:old");
     runText("CLEAR ALL");
     awaitText("#request-error", "Clear the Snapshot field");
@@ -307,7 +270,12 @@ class WebPageTest {
     browser.get(client.url() + "/#dashboard");
 
     awaitText("#loads", "bbb");
-    assertThat(readText("#loads").lines()).hasSize(3);
+    assertThat(browser.findElements(By.cssSelector("#loads tr"))).hasSize(3);
+    assertThat(readText("#loads")).contains("(anonymous)");
+    browser.findElement(By.cssSelector("[aria-label='Cancel aaa']")).sendKeys(Keys.ENTER);
+    browser.switchTo().alert().accept();
+    awaitText("#loads", "aaa (anonymous) cancelled");
+    awaitText("#loads", "bbb (anonymous) disconnected");
   }
 
   @Test
@@ -416,9 +384,16 @@ class WebPageTest {
 
     browser.findElement(By.linkText("urn:hub")).click();
 
+    awaitText("#resource-subject", "own");
+    awaitRowCount("#resource-object", 100);
+    clickElement("#resource-object button");
+    awaitRowCount("#resource-object", 1000);
+    awaitText("#resource-object p", "1,000 statements of more");
+    clickElement("#resource-object p a");
+    awaitText("#tabs", "Shared query");
+    clickElement("#run");
     awaitText("#request-status", "first 1,000 rows of more");
-    assertThat(readText("#results tr:nth-child(2)")).contains("own");
-    assertThat(downloadCsv()).hasSize(1502);
+    assertThat(downloadCsv()).hasSize(1501);
   }
 
   @Test
@@ -659,7 +634,7 @@ class WebPageTest {
     for (String iri : List.of("urn:p", "urn:g")) {
       awaitText("#results", "urn:p urn:g");
       browser.findElement(By.id("results")).findElement(By.linkText(iri)).click();
-      awaitText("#results", "value");
+      awaitText("#resource-content", "value");
       browser.navigate().back();
     }
     finishTest("back");
@@ -746,6 +721,115 @@ class WebPageTest {
     assertThat(browser.findElement(By.id("dashboard-error")).isDisplayed()).isFalse();
   }
 
+  @Test
+  void completesPrefixesClassesAndPredicatesWithTheKeyboard() throws Exception {
+    client.sendUpdate(
+        "PREFIX : <http://example.org/bio#> INSERT DATA { :egfr a :Protein; :protects <urn:cell> }");
+    openPage();
+    setText("");
+    clickElement(".CodeMirror");
+
+    acceptSuggestion("PREFIX bi", "bio: <http://example.org/bio#>");
+    assertThat(readEditorText()).isEqualTo("PREFIX bio: <http://example.org/bio#>");
+    setText("");
+    acceptSuggestion("SELECT * { ?s a prot", "bio:Protein");
+    acceptSuggestion("; bio:prot", "bio:protects");
+    new Actions(browser).sendKeys(" ?o }", Keys.ESCAPE, Keys.ENTER).perform();
+
+    awaitText("#results", "urn:cell");
+    assertThat(readEditorText())
+        .isEqualTo(
+            "PREFIX bio: <http://example.org/bio#>\nSELECT * { ?s a bio:Protein; bio:protects ?o }");
+    finishTest("completion");
+  }
+
+  @Test
+  void showsAResourceAsTextFollowsBlankNodesAndGoesBack() throws Exception {
+    client.sendUpdate(
+        "INSERT DATA { <http://example.org/drug> <http://www.w3.org/2000/01/rdf-schema#label> '%s'; <urn:status> 'a \"draft\" .'; <urn:part> [ <urn:see> <javascript:alert(1)> ] }"
+            .formatted(MARKUP));
+    client.sendUpdate("DELETE WHERE { ?s <urn:status> ?o }");
+    browser.get(client.url() + "/#resource");
+    awaitText("#resource-form", "Show");
+    new Actions(browser).sendKeys("<http://example.org/drug>", Keys.ENTER).perform();
+
+    awaitText("#resource-title", MARKUP);
+    awaitText("#resource-history", "Removed urn:status a \"draft\" .");
+    awaitText("#resource-subject", "_:");
+    assertThat(readText("#resource-subject")).doesNotContain("draft");
+    assertThat(readText("#resource-web-link")).isNotEmpty();
+    browser.findElement(By.partialLinkText("_:")).sendKeys(Keys.ENTER);
+    awaitText("#resource-object", MARKUP);
+    awaitText("#resource-subject", "javascript:");
+    browser.findElement(By.partialLinkText("javascript:")).sendKeys(Keys.ENTER);
+    awaitText("#resource-object", "urn:see");
+    assertThat(browser.findElements(By.cssSelector("a:not([href^='#'])"))).isEmpty();
+
+    browser.navigate().back();
+    browser.navigate().back();
+    awaitText("#resource-history", "Removed");
+    waitUntil(() -> !browser.findElements(By.cssSelector("#resource-subject a:focus")).isEmpty());
+    clickElement("#resource-history tr:last-child a");
+    awaitText("#resource-subject", "draft");
+    finishTest("resource");
+  }
+
+  @Test
+  void showsMeasuredFiguresOfTwoHundredNodesInANarrowWindow() throws Exception {
+    openPage();
+    browser.executeCdpCommand(
+        "Emulation.setDeviceMetricsOverride",
+        Map.of("width", 390, "height", 1800, "deviceScaleFactor", 1, "mobile", false));
+    // Every 2 s, each node ends one query of between 10 and 20 s.
+    browser.executeScript(
+        """
+        const send = fetch;
+        const repeat = (length, create) => Array.from({ length }, (_, index) => create(index));
+        let count = 0;
+        window.fetch = async (path, options) => {
+          const response = await send(path, options);
+          if (!path.startsWith("status")) return response;
+          const status = await response.json();
+          count++;
+          return Response.json({
+            ...status,
+            nodes: repeat(200, (id) => ({ ...status.nodes[0], id, address: `node${id}`, reachable: id !== 150 })),
+            ranges: repeat(10_000, () => status.ranges[0]),
+            queries: repeat(5000, (id) => ({ id, node: "n", user: "u", elapsedMillis: 1, text: "ASK {}" })),
+            sampleEpochMillis: count * 2000,
+            latencies: { query: { boundsMillis: [10_000, 20_000, 60_000], counts: [0, 199 * count, 199 * count], nodeCount: 199 } },
+            requestCounts: repeat(200, () => ({ query: count, update: 0 })),
+          });
+        };\
+        """);
+    browser.findElement(By.linkText("Dashboard")).click();
+
+    awaitText("#query-chart", "p99 10 s to 20 s");
+    assertThat(readText("#nodes tr:nth-child(2)")).contains("node150", "unreachable");
+    assertThat(browser.findElements(By.cssSelector("#ranges span"))).hasSize(200);
+    awaitRowCount("#requests", 100);
+    assertThat((Long) browser.executeScript("return document.documentElement.scrollWidth"))
+        .isLessThanOrEqualTo(390);
+    finishTest("many-nodes");
+    browser.findElement(By.id("node-filter")).sendKeys("node77");
+    awaitRowCount("#nodes", 1);
+    assertThat(browser.findElement(By.id("nodes")).getDomProperty("innerText"))
+        .contains("node77", "\t0.5\t0\t");
+  }
+
+  private void acceptSuggestion(String typedText, String expectedSuggestion) throws Exception {
+    new Actions(browser).sendKeys(typedText).perform();
+    pressKey(" ", Keys.CONTROL);
+    waitUntil(() -> !browser.findElements(By.className("CodeMirror-hint")).isEmpty());
+    assertThat(readText(".CodeMirror-hints")).isEqualTo(expectedSuggestion);
+    pressKey(Keys.ENTER);
+  }
+
+  private void awaitRowCount(String selector, int expectedCount) throws Exception {
+    waitUntil(() ->
+        browser.findElements(By.cssSelector(selector + " tr:has(td)")).size() == expectedCount);
+  }
+
   /** Shows two requests, of which only the first can be cancelled. */
   private void openDashboardWithRequests() throws Exception {
     openPage();
@@ -791,20 +875,6 @@ class WebPageTest {
             .formatted(responseScript));
     runText(INCREMENT);
     waitUntil(() -> readCounter().equals("1"));
-  }
-
-  private void pressKey(CharSequence key, Keys... modifiers) {
-    Actions actions = new Actions(browser);
-    List.of(modifiers).forEach(actions::keyDown);
-    actions.sendKeys(key);
-    List.of(modifiers).forEach(actions::keyUp);
-    actions.perform();
-  }
-
-  private String readEditorText() {
-    return String.valueOf(
-        browser.executeScript(
-            "return document.querySelector('.CodeMirror').CodeMirror.getValue()"));
   }
 
   private static String joinNumbers(int count, String format) {
@@ -870,16 +940,6 @@ class WebPageTest {
     awaitText("#tabs", "+");
   }
 
-  private void setText(String text) {
-    browser.executeScript(
-        "document.querySelector('.CodeMirror').CodeMirror.setValue(arguments[0])", text);
-  }
-
-  private void runText(String text) {
-    setText(text);
-    clickElement("#run");
-  }
-
   private void setLatency(int millis) {
     browser.executeCdpCommand("Network.enable", Map.of());
     browser.executeCdpCommand(
@@ -890,36 +950,5 @@ class WebPageTest {
 
   private boolean isQueryRunning() throws Exception {
     return client.sendRequest("GET", "/status").body().contains("SELECT (SUM");
-  }
-
-  private static void waitUntil(Callable<Boolean> condition) throws Exception {
-    while (!condition.call()) {
-      Thread.sleep(50);
-    }
-  }
-
-  private void clickElement(String selector) {
-    browser.findElement(By.cssSelector(selector)).click();
-  }
-
-  private void awaitText(String selector, String expectedText) throws InterruptedException {
-    long deadlineNanos = System.nanoTime() + PAGE_TIMEOUT.toNanos();
-    while (!readText(selector).contains(expectedText) && System.nanoTime() - deadlineNanos < 0) {
-      Thread.sleep(50);
-    }
-    assertThat(readText(selector)).contains(expectedText);
-  }
-
-  private String readText(String selector) {
-    return browser.findElement(By.cssSelector(selector)).getText();
-  }
-
-  /** A script error, a rendered image and a blocked request to another host are all logged. */
-  private void finishTest(String screenshotName) throws IOException {
-    Files.write(
-        Path.of("target", screenshotName + ".png"), browser.getScreenshotAs(OutputType.BYTES));
-    assertThat(browser.manage().logs().get(LogType.BROWSER).getAll())
-        .extracting(LogEntry::getMessage)
-        .isEmpty();
   }
 }

@@ -15,6 +15,7 @@ import org.nunatak.query.QueryEngine;
 import org.nunatak.query.ReadRecorder;
 import org.nunatak.query.column.ColumnUsage;
 import org.nunatak.runtime.Deadline;
+import org.nunatak.sparql.browse.SnapshotBrowser;
 import org.nunatak.sparql.evaluation.DatasetClause;
 import org.nunatak.sparql.evaluation.Evaluation;
 import org.nunatak.sparql.evaluation.QueryRunner;
@@ -291,6 +292,11 @@ public final class SparqlService {
   /** Returns what the commit at {@code timestamp} has changed. Does not block. */
   public CompletableFuture<ChangeCounts> countChanges(long timestamp, Deadline deadline) {
     return changeCounter.countCommittedChanges(timestamp, deadline.getRemaining());
+  }
+
+  /** Opens the snapshot of {@code options}. The caller closes the result. */
+  public SnapshotBrowser openBrowser(RequestOptions options) {
+    return new SnapshotBrowser(runner, options);
   }
 
   public GraphStore getGraphStore() {

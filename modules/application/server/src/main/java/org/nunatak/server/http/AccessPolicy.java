@@ -25,6 +25,13 @@ public record AccessPolicy(
     Set<String> allowedOrigins,
     Set<String> allowedHosts) {
 
+  /** What a browser sends after signing out. It counts as no {@code Authorization} header. */
+  public static final String ANONYMOUS_AUTHORIZATION =
+      "Basic "
+          + Base64.getEncoder()
+              .encodeToString(
+                  (Principal.ANONYMOUS_NAME + ":none").getBytes(StandardCharsets.UTF_8));
+
   /** Looks up the user that a token belongs to. */
   @FunctionalInterface
   public interface Authenticator {
@@ -55,7 +62,9 @@ public record AccessPolicy(
     }
     checkFetchSite(request);
     String authorization = request.getHeader(HttpHeaders.AUTHORIZATION);
-    if (authenticator != null && authorization != null) {
+    if (authenticator != null
+        && authorization != null
+        && !authorization.equals(ANONYMOUS_AUTHORIZATION)) {
       return authenticate(authenticator, authorization)
           .thenApply(principal -> checkPrincipal(principal, requiredRole));
     }

@@ -27,6 +27,7 @@ public final class GrantAuthorizer {
       ImmutableSetMultimap.<String, String>builder()
           .putAll("GET", "/sparql", "/data", "/data/*", "/export", "/changes", "/diff")
           .putAll("GET", "/status", "/session", "/running", "/snapshots")
+          .putAll("GET", "/completions", "/resource")
           .putAll("PUT", "/data", "/data/*")
           .putAll("DELETE", "/data", "/data/*")
           .putAll("POST", "/sparql", "/update", "/data", "/data/*", "/patch")

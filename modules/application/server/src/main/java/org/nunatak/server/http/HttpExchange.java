@@ -1,5 +1,6 @@
 package org.nunatak.server.http;
 
+import com.google.common.base.Strings;
 import com.google.common.io.ByteStreams;
 import com.google.common.net.MediaType;
 import io.vertx.core.http.HttpHeaders;
@@ -398,6 +399,11 @@ public final class HttpExchange {
 
   public void setSnapshot(long timestamp) {
     setHeader(SNAPSHOT_HEADER, Long.toString(timestamp));
+  }
+
+  /** Returns the {@code Authorization} header, or an empty string. */
+  public String getAuthorization() {
+    return Strings.nullToEmpty(request.getHeader(HttpHeaders.AUTHORIZATION));
   }
 
   public void setHeader(String name, String value) {

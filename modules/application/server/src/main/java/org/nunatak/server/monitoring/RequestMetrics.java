@@ -23,6 +23,7 @@ import org.slf4j.LoggerFactory;
 public final class RequestMetrics {
   public static final String QUERY = "query";
   public static final String UPDATE = "update";
+  public static final String GRAPH_STORE = "graph-store";
 
   private static final Logger SLOW_QUERY_LOGGER = LoggerFactory.getLogger("org.nunatak.slow-query");
   private static final int LOGGED_TEXT_LENGTH_LIMIT = 8000;

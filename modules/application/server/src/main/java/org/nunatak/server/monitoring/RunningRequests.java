@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.server.http.HttpExchange;
 import org.nunatak.server.http.Principal;
+import org.nunatak.server.monitoring.StatusReport.LoadReport;
 import org.nunatak.server.monitoring.StatusReport.RequestReport;
 
 /** The queries, updates and transfers that this node is serving. Thread-safe. */
@@ -92,6 +93,26 @@ public final class RunningRequests {
                 request.exchange.getElapsedNanos() / 1_000_000,
                 abbreviateText(request.exchange.getDescription())))
         .sorted(Comparator.comparingLong(RequestReport::elapsedMillis).reversed())
+        .limit(LISTED_REQUEST_LIMIT)
+        .toList();
+  }
+
+  /** Returns the requests that send a document or a patch. */
+  List<LoadReport> listUploads() {
+    return registrations.values().stream()
+        .filter(request ->
+            request.exchange.getOperation().equals(RequestMetrics.GRAPH_STORE)
+                && List.of("PUT", "POST").contains(request.exchange.getMethod()))
+        .map(request ->
+            new LoadReport(
+                0,
+                Long.toHexString(request.requestId),
+                LoadReport.UPLOADING,
+                0,
+                request.exchange.getElapsedNanos() / 1_000_000,
+                request.exchange.getPrincipal().name(),
+                Long.toString(request.requestId)))
+        .sorted(Comparator.comparingLong(LoadReport::elapsedMillis).reversed())
         .limit(LISTED_REQUEST_LIMIT)
         .toList();
   }

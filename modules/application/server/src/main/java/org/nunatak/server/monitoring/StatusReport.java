@@ -16,7 +16,9 @@ import org.jspecify.annotations.Nullable;
  * @param oldestSnapshot the oldest timestamp that can be read
  * @param statements null while it is unknown
  * @param users those with requests in progress; for a reader who is no administrator, only that one
+ * @param sampleEpochMillis when the nodes were asked for the following counts
  * @param latencies by operation, summed over the nodes that answered
+ * @param requestCounts since each node started, by node ID and operation
  */
 public record StatusReport(
     @Nullable String leader,
@@ -32,7 +34,9 @@ public record StatusReport(
     List<LoadReport> loads,
     List<RequestReport> queries,
     List<UserReport> users,
-    Map<String, LatencyHistogram> latencies) {
+    long sampleEpochMillis,
+    Map<String, LatencyHistogram> latencies,
+    Map<String, Map<String, Long>> requestCounts) {
 
   /**
    * One member.
@@ -79,13 +83,24 @@ public record StatusReport(
   public record StatementCount(long count, boolean exact) {}
 
   /**
-   * One open bulk load.
+   * One open bulk load, or one upload to the Graph Store.
    *
    * @param id 0 until the load is staged
    * @param loader identifies the load command; empty if unknown
+   * @param statementCount 0 for an upload
+   * @param user empty unless the reader is that user or an administrator
+   * @param cancelId the parameter of {@code /cancel}; empty if the reader cannot cancel the load
    */
   public record LoadReport(
-      long id, String loader, String phase, long statementCount, long elapsedMillis) {}
+      long id,
+      String loader,
+      String phase,
+      long statementCount,
+      long elapsedMillis,
+      String user,
+      String cancelId) {
+    public static final String UPLOADING = "uploading";
+  }
 
   /**
    * One running query or update.
@@ -121,6 +136,10 @@ public record StatusReport(
    * @param nodeCount the number of nodes whose counts are included
    */
   public record LatencyHistogram(double[] boundsMillis, long[] counts, int nodeCount) {
+    long countRequests() {
+      return counts[counts.length - 1];
+    }
+
     LatencyHistogram addHistogram(LatencyHistogram other) {
       long[] sums = counts.clone();
       Arrays.setAll(sums, index -> counts[index] + other.counts[index]);

@@ -1,6 +1,7 @@
 package org.nunatak.server.monitoring;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
@@ -15,13 +16,14 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.load.service.LoadService;
 import org.nunatak.node.Node;
 import org.nunatak.protocol.ClusterMetadata;
 import org.nunatak.protocol.ClusterStatus;
 import org.nunatak.protocol.ClusterSummary;
 import org.nunatak.protocol.NodeInfo;
-import org.nunatak.protocol.OpenLoad;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.rpc.Transport;
 import org.nunatak.runtime.Empty;
@@ -47,7 +49,7 @@ public final class StatusService {
       List<LoadReport> loads,
       Map<String, LatencyHistogram> latencies) {}
 
-  /** Asks a node to cancel one of its requests on behalf of {@code principal}. */
+  /** Asks a node to cancel one of its requests or loads on behalf of {@code principal}. */
   public record Cancellation(long requestId, Principal principal) {}
 
   private static final RpcMethod<Empty, Activity> GET_ACTIVITY =
@@ -71,7 +73,7 @@ public final class StatusService {
       RunningRequests requests,
       Predicate<String> requestIdLookup,
       RequestMetrics metrics,
-      Supplier<List<LoadReport>> loads) {
+      LoadService loads) {
     this.node = node;
     this.requestIdLookup = requestIdLookup;
     Transport transport = node.getGateway().getTransport();
@@ -83,7 +85,10 @@ public final class StatusService {
                 new Activity(
                     requests.listRequests(StatusReports.getAddress(url)),
                     UserReports.listUsers(node.getGateway().getMemory().getUsers()),
-                    loads.get(),
+                    Stream.concat(
+                            loads.listLoads().stream().map(LoadReports::createReport),
+                            requests.listUploads().stream())
+                        .toList(),
                     metrics.getLatencies())));
     transport.register(
         HAS_REQUEST,
@@ -94,7 +99,9 @@ public final class StatusService {
         Thread::startVirtualThread,
         request ->
             CompletableFuture.completedFuture(
-                requests.cancelRequest(request.requestId(), request.principal())));
+                requests.cancelRequest(request.requestId(), request.principal())
+                    || loads.cancelLoad(
+                        request.requestId(), request.principal()::canManageRequestsOf)));
   }
 
   public boolean isSettled() {
@@ -112,6 +119,7 @@ public final class StatusService {
                     .map(ClusterStatus.NodeStatus::node)
                     .toList())
             .orElseGet(() -> getLocalMetadata().listMembers());
+    long sampleEpochMillis = System.currentTimeMillis();
     Map<Long, Activity> activities = callNodes(members, GET_ACTIVITY, Empty.INSTANCE);
     ClusterStatus status = leaderStatus.orElseGet(() -> createLocalStatus(activities.keySet()));
     if (!reader.role().includes(Role.READ)) {
@@ -135,7 +143,10 @@ public final class StatusService {
         leaderStatus.isEmpty() ? null : countStatements(status, counter),
         nodes,
         StatusReports.createRangeReports(status),
-        mergeLoads(status.metadata().loads(), activities.values()),
+        LoadReports.mergeReports(
+            status.metadata().loads(),
+            activities.values().stream().flatMap(activity -> activity.loads().stream()),
+            reader),
         activities.values().stream()
             .flatMap(activity -> activity.requests().stream())
             .sorted(Comparator.comparingLong(RequestReport::elapsedMillis).reversed())
@@ -143,7 +154,18 @@ public final class StatusService {
             .toList(),
         UserReports.mergeReports(
             activities.values().stream().flatMap(activity -> activity.users().stream()), reader),
-        latencies);
+        sampleEpochMillis,
+        latencies,
+        countRequests(activities));
+  }
+
+  private static Map<String, Map<String, Long>> countRequests(Map<Long, Activity> activities) {
+    Map<String, Map<String, Long>> counts = new TreeMap<>();
+    activities.forEach((nodeId, activity) ->
+        counts.put(
+            nodeId.toString(),
+            Maps.transformValues(activity.latencies(), LatencyHistogram::countRequests)));
+    return counts;
   }
 
   /** Sizes, keys, loads and other users' requests would reveal what hidden graphs contain. */
@@ -167,6 +189,8 @@ public final class StatusService {
             .toList(),
         UserReports.mergeReports(
             activities.stream().flatMap(activity -> activity.users().stream()), reader),
+        0,
+        Map.of(),
         Map.of());
   }
 
@@ -250,31 +274,6 @@ public final class StatusService {
         .toList()
         .forEach(CompletableFuture::join);
     return responses;
-  }
-
-  private static List<LoadReport> mergeLoads(
-      List<OpenLoad> openLoads, Collection<Activity> activities) {
-    Map<String, LoadReport> loads = new TreeMap<>();
-    for (Activity activity : activities) {
-      for (LoadReport load : activity.loads()) {
-        loads.merge(
-            load.id() == 0 ? "loader " + load.loader() : "load " + load.id(),
-            load,
-            (first, second) ->
-                new LoadReport(
-                    first.id(),
-                    first.loader(),
-                    first.phase(),
-                    first.statementCount() + second.statementCount(),
-                    Math.max(first.elapsedMillis(), second.elapsedMillis())));
-      }
-    }
-    for (OpenLoad load : openLoads) {
-      loads.putIfAbsent(
-          "load " + load.loadId(),
-          new LoadReport(load.loadId(), "", load.isStaging() ? "staging" : "open", 0, 0));
-    }
-    return List.copyOf(loads.values());
   }
 
   private static RequestReport redactRequest(RequestReport request, Principal reader) {

@@ -23,6 +23,7 @@ import org.nunatak.server.http.MediaTypes;
 import org.nunatak.server.http.Parameters;
 import org.nunatak.server.http.Role;
 import org.nunatak.server.http.Routes;
+import org.nunatak.server.monitoring.RequestMetrics;
 import org.nunatak.server.monitoring.RunningRequests;
 import org.nunatak.server.settings.SharedSettings;
 import org.nunatak.sparql.GraphChange;
@@ -41,7 +42,6 @@ public record GraphStoreRoutes(
     int bodyByteLimit,
     Routes.Handler quadExporter) {
   private static final String PATH = "/data";
-  private static final String OPERATION = "graph-store";
   private static final String[] WRITE_PARAMETERS = {"graph", "default", "snapshot"};
   private static final String[] READ_PARAMETERS =
       Stream.concat(Stream.of(WRITE_PARAMETERS), ResultResponse.FORMAT_PARAMETERS.stream())
@@ -83,7 +83,8 @@ public record GraphStoreRoutes(
       throws IOException {
     String graphIri = identifyGraph(exchange);
     exchange.describe(
-        OPERATION, exchange.getMethod() + " " + (graphIri == null ? "default graph" : graphIri));
+        RequestMetrics.GRAPH_STORE,
+        exchange.getMethod() + " " + (graphIri == null ? "default graph" : graphIri));
     runHandler(exchange, graphIri, defaultTimeout, handler);
   }
 
@@ -116,7 +117,7 @@ public record GraphStoreRoutes(
   }
 
   private void handlePatch(HttpExchange exchange) throws IOException {
-    exchange.describe(OPERATION, "POST /patch");
+    exchange.describe(RequestMetrics.GRAPH_STORE, "POST /patch");
     runHandler(
         exchange,
         null,

@@ -5,15 +5,11 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.io.Resources;
 import java.io.IOException;
 import java.net.URL;
-import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import org.nunatak.server.http.HttpException;
 import org.nunatak.server.http.HttpExchange;
-import org.nunatak.server.http.Principal;
 import org.nunatak.server.http.Role;
 import org.nunatak.server.http.Routes;
-import org.nunatak.server.security.RoleDefinition;
 
 /** The query editor and the dashboard. The files hold no data, so they need no role. */
 public final class WebPageRoutes {
@@ -30,22 +26,7 @@ public final class WebPageRoutes {
 
   private WebPageRoutes() {}
 
-  /**
-   * What the page shows about its user, the initial state of its union checkbox, and how long an
-   * idempotency key lasts.
-   */
-  record Session(
-      String user,
-      String role,
-      boolean anonymous,
-      boolean unionGraph,
-      long retentionMillis,
-      List<String> read,
-      List<String> write) {}
-
-  public static void addTo(Routes routes, boolean unionGraph, Duration retention) {
-    routes.add(
-        "GET", "/session", Role.READ, exchange -> sendSession(exchange, unionGraph, retention));
+  public static void addTo(Routes routes) {
     routes.add(
         "GET", "/", Role.NONE, exchange -> sendFile(exchange, "index.html"), Routes.ANY_PARAMETER);
     routes.add(
@@ -54,21 +35,6 @@ public final class WebPageRoutes {
         Role.NONE,
         exchange -> sendFile(exchange, exchange.getPath().substring("/assets/".length())),
         Routes.ANY_PARAMETER);
-  }
-
-  private static void sendSession(HttpExchange exchange, boolean unionGraph, Duration retention)
-      throws IOException {
-    Principal principal = exchange.getPrincipal();
-    exchange.setHeader("Cache-Control", "no-store");
-    exchange.sendJson(
-        new Session(
-            principal.name(),
-            principal.role().toString(),
-            principal.isAnonymous(),
-            unionGraph,
-            retention.toMillis(),
-            RoleDefinition.formatScope(exchange.getAccess().readable()),
-            RoleDefinition.formatScope(exchange.getAccess().writable())));
   }
 
   private static void sendFile(HttpExchange exchange, String name) throws IOException {

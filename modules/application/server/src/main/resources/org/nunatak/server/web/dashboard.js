@@ -1,9 +1,12 @@
 import { createElement, sendRequest, showMessage } from "./elements.js";
+import { refreshJobs } from "./job-table.js";
 import { LatencyChart } from "./latency-chart.js";
+import { showLoads } from "./load-table.js";
+import { showNodes } from "./node-table.js";
+import { showRanges } from "./range-map.js";
 import { showRequests } from "./request-table.js";
-import { refreshSession } from "./session.js";
-
-const UNKNOWN = "?";
+import { hasRole, refreshSession, showSignedOut } from "./session.js";
+import { createAlert, fillTable, formatCount, formatSize, sumField, UNKNOWN } from "./tables.js";
 
 /** A node without a leader answers after 4 seconds. */
 const STATUS_TIMEOUT_MILLIS = 6000;
@@ -15,43 +18,11 @@ const charts = {
   query: new LatencyChart(document.querySelector("#query-chart")),
   update: new LatencyChart(document.querySelector("#update-chart")),
 };
-const signInButton = document.querySelector("#sign-in");
 let refreshing = false;
 let lastCount = { timeMillis: -Infinity };
-let previousLoads = [];
-
-function formatCount(count) {
-  return Math.round(count).toLocaleString("en");
-}
-
-export function formatSize(byteCount) {
-  const exponent = Math.min(4, Math.floor(Math.log2(Math.max(1, byteCount)) / 10));
-  const unit = ["B", "KiB", "MiB", "GiB", "TiB"][exponent];
-  return `${(byteCount / 1024 ** exponent).toFixed(exponent ? 1 : 0)} ${unit}`;
-}
-
-function formatSeconds(millis) {
-  return `${(millis / 1000).toFixed(1)} s`;
-}
-
-function sumStoredBytes(items) {
-  return items.reduce((sum, item) => sum + item.storedBytes, 0);
-}
-
-function createAlert(text) {
-  return createElement("span", { class: "alert" }, text);
-}
 
 function showError(message) {
   showMessage("#dashboard-error", message);
-}
-
-/** Fills a table; `columns` maps each heading to the function that makes its cell. */
-export function showTable(selector, items, columns) {
-  const createRow = (tag, cells) => createElement("tr", {}, ...cells.map((cell) => createElement(tag, {}, cell)));
-  const rows = items.map((item) => createRow("td", Object.values(columns).map((getCell) => getCell(item))));
-  const headings = createRow("th", items.length ? Object.keys(columns) : ["None"]);
-  document.querySelector(selector).replaceChildren(headings, ...rows);
 }
 
 function showFigures(figures) {
@@ -68,28 +39,16 @@ function formatStatements(status) {
   if (!status.leader || !statements) return UNKNOWN;
   const count = `${statements.exact ? "" : "about "}${formatCount(statements.count)}`;
   if (snapshot === status.snapshot) return count;
-  return createElement("span", {}, count, createElement("small", {}, ` at snapshot ${formatCount(snapshot)}`));
-}
-
-function getLoadName(load) {
-  return load.id || load.loader;
-}
-
-/** Returns the rate since the previous refresh. */
-function formatLoadRate(load) {
-  const previous = previousLoads.find((each) => getLoadName(each) === getLoadName(load));
-  const elapsedMillis = load.elapsedMillis - previous?.elapsedMillis;
-  const statementCount = load.statementCount - previous?.statementCount;
-  return elapsedMillis > 0 && statementCount >= 0 ? formatCount((statementCount * 1000) / elapsedMillis) : UNKNOWN;
+  return createElement("span", {}, count, createElement("small", {}, ` at snapshot ${snapshot}`));
 }
 
 /** Sizes and the snapshot come from the leader. */
 function showSummary(status) {
   // Only the report for a restricted user has no nodes.
   const isRestricted = status.nodes.length === 0;
-  for (const panel of document.querySelectorAll("#cluster-panels .panel")) panel.hidden = isRestricted;
+  for (const panel of document.querySelectorAll("#cluster-panels .panel:not([data-role])")) panel.hidden = isRestricted;
   if (isRestricted) {
-    showFigures({ "Cluster figures": "Need read access to all graphs", Snapshot: status.leader ? formatCount(status.snapshot) : UNKNOWN });
+    showFigures({ "Cluster figures": "Need read access to all graphs", Snapshot: status.leader ? status.snapshot : UNKNOWN });
     return;
   }
   showFigures({
@@ -98,40 +57,9 @@ function showSummary(status) {
     Statements: formatStatements(status),
     Ranges: formatCount(status.ranges.length),
     "Replication factor": status.replicationFactor,
-    "Stored, all replicas": status.leader ? formatSize(sumStoredBytes(status.nodes)) : UNKNOWN,
-    Snapshot: status.leader ? formatCount(status.snapshot) : UNKNOWN,
+    "Stored, all replicas": status.leader ? formatSize(sumField(status.nodes, "storedBytes")) : UNKNOWN,
+    Snapshot: status.leader ? status.snapshot : UNKNOWN,
   });
-}
-
-function createRangeCell(range, minimumBytes, maximumLoad) {
-  const heat = Math.sqrt(range.readWorkPerSecond / maximumLoad);
-  const cell = createElement("span", {
-    class: range.learners.length ? "filling" : "",
-    title: [
-      `From ${range.startKey}`,
-      `${formatSize(range.storedBytes)}, ${formatCount(range.readWorkPerSecond)} reads/s`,
-      `Voters: ${range.voters.join(", ")}`,
-      `Read replicas: ${range.readReplicas.join(", ") || "none"}`,
-      `Filling: ${range.learners.join(", ") || "none"}`,
-    ].join("\n"),
-  });
-  cell.style.flexGrow = range.storedBytes + minimumBytes;
-  cell.style.backgroundColor = `color-mix(in oklab, #d1490f ${Math.round(heat * 100)}%, #bcdcf0)`;
-  return cell;
-}
-
-function showRanges(ranges) {
-  const maximumLoad = ranges.reduce((maximum, range) => Math.max(maximum, range.readWorkPerSecond), 100);
-  const rows = [...Map.groupBy(ranges, (range) => range.keyspace)].map(([keyspace, members]) => {
-    const minimumBytes = 1 + sumStoredBytes(members) / members.length / 20;
-    return createElement(
-      "div",
-      { class: "keyspace" },
-      `${keyspace} · ${formatSize(sumStoredBytes(members))}`,
-      createElement("div", {}, ...members.map((range) => createRangeCell(range, minimumBytes, maximumLoad))),
-    );
-  });
-  document.querySelector("#ranges").replaceChildren(...rows);
 }
 
 function showStatus(status) {
@@ -139,38 +67,20 @@ function showStatus(status) {
   const reachableIds = status.nodes.filter((node) => node.reachable).map((node) => node.id);
   for (const [operation, histogram] of Object.entries(status.latencies)) {
     // The sum lacks the counts of a node that has not answered in time.
-    if (histogram.nodeCount === reachableIds.length) charts[operation].addHistogram(histogram, reachableIds.join());
+    if (histogram.nodeCount === reachableIds.length) charts[operation].addHistogram(histogram, reachableIds.join(), status.sampleEpochMillis);
+    charts[operation].showPoints(status.sampleEpochMillis);
   }
-  // A node has a lag exactly if the leader has its reports.
-  const ifReported = (node, text) => (node.replicaLag === null ? UNKNOWN : text);
-  showTable("#nodes", status.nodes, {
-    Node: (node) => node.address,
-    Zone: (node) => node.zone,
-    State: (node) => (node.reachable ? node.state : createAlert("unreachable")),
-    "Log role": (node) => node.logRole,
-    Lag: (node) => ifReported(node, node.replicaLag),
-    Ranges: (node) => formatCount(node.rangeCount),
-    Stored: (node) => ifReported(node, formatSize(node.storedBytes)),
-    "Free disk": (node) => ifReported(node, formatSize(node.usableDiskBytes)),
-    "Reads/s": (node) => ifReported(node, formatCount(node.readWorkPerSecond)),
-  });
+  showNodes(status);
   showRanges(status.leader ? status.ranges : []);
-  showTable("#loads", status.loads, {
-    Load: getLoadName,
-    Phase: (load) => load.phase,
-    Statements: (load) => formatCount(load.statementCount),
-    "Statements/s": formatLoadRate,
-    Elapsed: (load) => formatSeconds(load.elapsedMillis),
-  });
-  previousLoads = status.loads;
-  showTable("#users", status.users, {
+  showLoads(status.loads);
+  fillTable(document.querySelector("#users"), status.users, {
     User: (user) => user.name,
     Requests: (user) => formatCount(user.requests),
     "Long queries": (user) => formatCount(user.longQueries),
     Memory: (user) => formatSize(user.memoryBytes),
     Cores: (user) => user.cores.toFixed(1),
   });
-  showRequests(status.queries, formatSeconds);
+  showRequests(status.queries);
 }
 
 async function fetchStatus() {
@@ -181,28 +91,22 @@ async function fetchStatus() {
   return status;
 }
 
-/** Returns whether a refresh would make the browser ask for credentials again. */
-export function needsCredentials() {
-  return !signInButton.hidden;
-}
-
-signInButton.addEventListener("click", refreshDashboard);
-
 export async function refreshDashboard() {
   const view = document.querySelector("#dashboard-view");
   if (refreshing) return;
   refreshing = true;
   try {
-    showStatus(await fetchStatus());
+    const status = await fetchStatus();
+    showStatus(status);
     showError("");
     if (view.classList.contains("stale")) refreshSession();
-    signInButton.hidden = true;
     view.classList.remove("stale");
+    if (hasRole("admin") && status.leader) await refreshJobs(AbortSignal.timeout(STATUS_TIMEOUT_MILLIS));
   } catch (error) {
     showFigures({ State: createAlert("Unknown") });
     showError(`Cannot read the status: ${error.name === "TimeoutError" ? "this node does not answer." : error.message}`);
     view.classList.add("stale");
-    signInButton.hidden = error.status !== 401;
+    if (error.status === 401) showSignedOut();
   } finally {
     refreshing = false;
   }

@@ -1,10 +1,13 @@
+import { completeTerm } from "./completion.js";
 import { createElement, onFirstClick, sendRequest, showMessage } from "./elements.js";
 import { EXAMPLES } from "./examples.js";
 import { FORMATTING_OPTIONS } from "./formatting.js";
 import { createPendingUpdate, findPendingUpdate, removePendingUpdate, savePendingUpdate } from "./pending-updates.js";
 import { QueryTabs } from "./query-tabs.js";
 import { readTable, showTable, sortTable } from "./result-table.js";
-import { getSession, refreshSession } from "./session.js";
+import { getSession, hasRole, refreshSession } from "./session.js";
+import { describeShapeViolation } from "./shape-report.js";
+import { createQueryAddress } from "./terms.js";
 
 const TABLE_MEDIA_TYPES = "text/tab-separated-values, application/n-triples";
 const TABLE_DOWNLOADS = { CSV: "csv", TSV: "tsv", JSON: "json" };
@@ -45,46 +48,6 @@ let runningUpdateCount = 0;
 function createParameters(values) {
   const { snapshot } = tabs.getActiveTab();
   return new URLSearchParams({ ...values, "union-graph": unionCheckbox.checked, ...(snapshot && { snapshot }) });
-}
-
-/** Returns the address of a page that opens `query` in a new tab. It never runs the query. */
-function createLink(query, unionGraph, snapshot) {
-  return `#${new URLSearchParams({ query, "union-graph": unionGraph, ...(snapshot && { snapshot }) })}`;
-}
-
-/**
- * The resource's own statements, which leave ?subject unbound, come first. A predicate or a graph may
- * have most statements of the store, which are too many to sort.
- */
-function createStatementsQuery(iri) {
-  const patterns = `{ ${iri} ?predicate ?object } UNION { ?subject ?predicate ${iri} }`;
-  return `# ${iri}
-SELECT ?subject ?predicate ?object ?graph WHERE {
-  ${patterns}
-  UNION { GRAPH ?graph { ${patterns} } }
-  # At most 10,000 statements that use it as their predicate or graph.
-  UNION { SELECT * {
-    { ?subject ${iri} ?object } UNION { GRAPH ?graph { ?subject ${iri} ?object } }
-    UNION { GRAPH ${iri} { ?subject ?predicate ?object } }
-  } LIMIT 10000 }
-} ORDER BY BOUND(?subject)`;
-}
-
-function createIriLink(iri, text) {
-  const query = createStatementsQuery(iri);
-  const { snapshot } = tabs.getActiveTab();
-  const link = createElement("a", { href: createLink(query, false, snapshot), title: "Show its statements", draggable: false }, text);
-  link.addEventListener("click", (event) => {
-    if (event.ctrlKey || event.metaKey || event.shiftKey) return;
-    event.preventDefault();
-    // The click ends a selection of the IRI.
-    if (!getSelection().isCollapsed && getSelection().containsNode(link, true)) return;
-    history.replaceState({ tabKey: tabs.getActiveTab().key }, "");
-    tabs.addTab({ name: text.replace(/.*[/#](?=.)/, ""), text: query, unionGraph: false, snapshot });
-    history.pushState({ tabKey: tabs.getActiveTab().key }, "");
-    runRequest();
-  });
-  return link;
 }
 
 /** Saves the result of a query that is too long for a URL. */
@@ -133,14 +96,15 @@ function showOutcome() {
   showMessage("#request-error", outcome.error);
   showMessage("#request-status", outcome.status);
   showMessage("#sort-warning", outcome.table?.isTruncated && outcome.table.sortOrder ? PARTIAL_SORT_WARNING : "");
-  document.querySelector("#downloads").replaceChildren(...(outcome.table ? createDownloadLinks(outcome) : []));
-  showTable(document.querySelector("#results"), outcome.table, createIriLink, sortResult);
+  document.querySelector("#downloads").replaceChildren(...(outcome.parameters ? createDownloadLinks(outcome) : []));
+  showTable(document.querySelector("#results"), outcome.table, outcome.parameters?.get("snapshot"), sortResult);
 }
 
 async function sortResult(table, column) {
   try {
     await sortTable(table, column);
     showOutcome();
+    document.querySelectorAll("#results th button")[column]?.focus();
   } catch (error) {
     showMessage("#request-error", `Cannot sort the rows: ${error.message}`);
   }
@@ -151,7 +115,9 @@ async function showStoreHint() {
   const { results } = await (await sendRequest("sparql", { method: "POST", body })).json();
   const [hasDefault, hasNamed] = ["default", "named"].map((name) => results.bindings[0][name].value === "true");
   let hint = "";
-  if (!hasDefault && !hasNamed) {
+  if (!hasDefault && !hasNamed && !hasRole("read")) {
+    hint = "The graphs that you may read are empty.";
+  } else if (!hasDefault && !hasNamed) {
     const endpoint = location.origin + location.pathname.replace(/\/$/, "");
     hint = `The store is empty. Add data with “nunatak load --endpoint ${endpoint} FILE”, or run an INSERT DATA update here.`;
   } else if (!hasDefault && !unionCheckbox.checked) {
@@ -216,8 +182,8 @@ async function sendUpdate(text, signal, unknownUpdate) {
     const isRefused = isRetry ? [400, 409, 422].includes(error.status) : error.status < 500;
     if (isRefused) {
       removePendingUpdate(update);
-      const isKeyReused = error.status === 422 && !error.message.includes("sh:ValidationReport");
-      return isRetry && isKeyReused ? { error: CHANGED_RETRY_ERROR } : describeFailure(error, signal, "");
+      const isKeyReused = isRetry && error.status === 422;
+      return describeShapeViolation(error) ?? (isKeyReused ? { error: CHANGED_RETRY_ERROR } : describeFailure(error, signal, ""));
     }
     const advice = savePendingUpdate(update) ? RETRY_ADVICE : `${RETRY_ADVICE} ${UNSAVED_KEY_WARNING}`;
     return { ...describeFailure(error, signal, ` ${UNKNOWN_OUTCOME} ${advice}`), unknownUpdate: update };
@@ -303,7 +269,7 @@ function hideLink() {
 
 function showLink() {
   const field = document.querySelector("#link");
-  field.value = new URL(createLink(yasqe.getValue(), unionCheckbox.checked, tabs.getActiveTab().snapshot), location.href).href;
+  field.value = new URL(createQueryAddress(yasqe.getValue(), unionCheckbox.checked, tabs.getActiveTab().snapshot), location.href).href;
   field.hidden = false;
   field.select();
 }
@@ -339,12 +305,20 @@ function startEditor() {
     // The node knows prefixes and syntax that the editor's grammar lacks.
     syntaxErrorCheck: false,
     ...FORMATTING_OPTIONS,
-    extraKeys: { ...FORMATTING_OPTIONS.extraKeys, "Ctrl-Enter": runRequest, "Cmd-Enter": runRequest },
+    screenReaderLabel: "Query or update",
+    extraKeys: {
+      ...FORMATTING_OPTIONS.extraKeys,
+      "Ctrl-Enter": runRequest,
+      "Cmd-Enter": runRequest,
+      "Ctrl-Space": () => completeTerm(yasqe, tabs.getActiveTab().snapshot),
+      Esc: () => document.querySelector("#run:enabled, #stop").focus(),
+    },
   });
   const defaultTab = { name: "Query", text: Object.values(EXAMPLES)[0] };
   tabs = new QueryTabs(document.querySelector("#tabs"), defaultTab, showTab, closeTab);
   showTab(tabs.getActiveTab());
   yasqe.on("change", () => {
+    showMessage("#completion-status");
     hideLink();
     tabs.updateActiveTab({ text: yasqe.getValue() });
   });

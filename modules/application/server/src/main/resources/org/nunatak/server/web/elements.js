@@ -1,4 +1,4 @@
-const SVG_TAGS = new Set(["svg", "line", "path", "text"]);
+const SVG_TAGS = new Set(["svg", "line", "rect", "text"]);
 
 /** Creates an element. Children that are not nodes become text, never markup. */
 export function createElement(tag, attributes, ...children) {
@@ -28,6 +28,30 @@ export async function sendRequest(path, options) {
     throw Object.assign(new Error(message), { status: response.status });
   }
   return response;
+}
+
+/** Returns the JSON response to a GET request. Empty and undefined `parameters` are omitted. */
+export async function fetchJson(path, parameters = {}, signal = undefined) {
+  const query = new URLSearchParams(Object.entries(parameters).filter(([, value]) => value));
+  return (await sendRequest(query.size ? `${path}?${query}` : path, { signal })).json();
+}
+
+/** Yields the complete lines of a response. Ending the iteration early cancels the request. */
+export async function* readLines(response) {
+  const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
+  try {
+    let remainder = "";
+    for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
+      const lines = chunk.value.split("\n");
+      lines[0] = remainder + lines[0];
+      remainder = lines.pop();
+      yield* lines;
+    }
+  } catch {
+    throw new Error("The result is incomplete: the query failed or timed out, or the connection was lost.");
+  } finally {
+    reader.cancel().catch(() => {});
+  }
 }
 
 /** Shows `text` in an element, or hides the element if there is none. */

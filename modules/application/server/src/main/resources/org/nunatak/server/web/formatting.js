@@ -10,6 +10,10 @@ const TOKEN = new RegExp(`${LITERAL.source}|${/<[^<>"{}|^`\0- ]*>|#[^\n]*|[ \t\n
 const ESCAPED_DELIMITER = /\\u(?:0000)?00(?:0a|0d|22|23|27|3c|3e|5c)/i;
 const CLAUSE_KEYWORD = /^(PREFIX|BASE|SELECT|CONSTRUCT|DESCRIBE|ASK|INSERT|DELETE|OPTIONAL|FILTER|BIND|MINUS|VALUES)$/i;
 
+export function splitTokens(text) {
+  return text.match(TOKEN) ?? [];
+}
+
 /** Returns `text` with new line breaks and indentation. Only white space between tokens changes. */
 export function formatText(text) {
   if (ESCAPED_DELIMITER.test(text)) return text;

@@ -102,19 +102,24 @@ export class QueryTabs {
     tryStorage(() => sessionStorage.setItem(ACTIVE_KEY, tab.key));
     const addButton = createElement("button", { type: "button", "aria-label": "New tab" }, "+");
     addButton.addEventListener("click", () => this.addTab(this.#defaultTab));
+    const hasFocus = this.#container.contains(document.activeElement);
     this.#container.replaceChildren(...this.#tabs.map((each) => this.#createLabel(each)), addButton);
+    if (hasFocus) this.#container.querySelector("[aria-current] button").focus();
   }
 
   #createLabel(tab) {
-    const name = createElement("button", { type: "button", title: "Double-click to rename" }, tab.name);
+    const name = createElement("button", { type: "button", title: "Double-click or press F2 to rename" }, tab.name);
     const close = createElement("button", { type: "button", "aria-label": `Close ${tab.name}` }, "×");
     name.addEventListener("click", () => tab === this.#activeTab || this.#selectTab(tab));
-    name.addEventListener("dblclick", () => {
-      this.updateActiveTab({ name: prompt("Name of the tab", tab.name) || tab.name });
-      this.#activate(tab);
-    });
+    name.addEventListener("dblclick", () => this.#renameTab(tab));
+    name.addEventListener("keydown", ({ key }) => key === "F2" && this.#renameTab(tab));
     onFirstClick(close, () => this.#closeTab(tab));
     return createElement("span", tab === this.#activeTab ? { "aria-current": "true" } : {}, name, close);
+  }
+
+  #renameTab(tab) {
+    saveTab(Object.assign(tab, { name: prompt("Name of the tab", tab.name) || tab.name }));
+    this.#activate(this.#activeTab);
   }
 
   #closeTab(tab) {

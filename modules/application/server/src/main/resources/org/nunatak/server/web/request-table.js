@@ -1,7 +1,9 @@
 // The dashboard's running requests. A row belongs to one request for its whole life, and does not move
 // while the user points at the table or has the keyboard focus in it.
-import { createElement, onFirstClick, sendRequest } from "./elements.js";
+import { createElement, onFirstClick, sendRequest, showMessage } from "./elements.js";
+import { formatSeconds } from "./tables.js";
 
+const ROW_LIMIT = 100;
 const HEADINGS = ["", "State", "Node", "User", "Elapsed", "Text"];
 
 const panel = document.querySelector("#requests-panel");
@@ -71,11 +73,13 @@ function setEnded(row, hasEnded) {
   row.runningLabel.data = hasEnded ? "Ended" : "Running";
 }
 
-export function showRequests(requests, formatDuration) {
+/** Shows the first of `requests`, which are the longest-running ones. */
+export function showRequests(requests) {
   if (!panel.matches(":hover, :has(:focus-visible)")) unpinLayout();
-  for (const request of requests) {
-    (rowsById.get(request.id) ?? addRow(request)).elapsed.textContent = formatDuration(request.elapsedMillis);
+  for (const request of requests.filter(({ id }, index) => index < ROW_LIMIT || rowsById.has(id))) {
+    (rowsById.get(request.id) ?? addRow(request)).elapsed.textContent = formatSeconds(request.elapsedMillis);
   }
+  showMessage("#request-limit", requests.length > ROW_LIMIT ? "only the longest-running ones" : "");
   const runningIds = new Set(requests.map((request) => request.id));
   for (const [id, row] of rowsById) {
     setEnded(row, !runningIds.has(id));

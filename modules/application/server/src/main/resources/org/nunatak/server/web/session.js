@@ -1,17 +1,74 @@
-import { sendRequest, showMessage } from "./elements.js";
+import { fetchJson, onFirstClick, showMessage } from "./elements.js";
 
-let session = { unionGraph: false, retentionMillis: 0 };
+const ROLES = ["restricted", "read", "write", "admin"];
+
+const signInButton = document.querySelector("#sign-in");
+const signOutButton = document.querySelector("#sign-out");
+let session = { unionGraph: false, retentionMillis: 0, prefixes: {} };
+let isUnauthorized = false;
 
 export function getSession() {
   return session;
 }
 
-/** Reads the session again, and shows who is signed in. */
+/** Returns whether the user has `role` on all graphs. */
+export function hasRole(role) {
+  return ROLES.indexOf(session.role) >= ROLES.indexOf(role);
+}
+
+/** Returns whether a request would make the browser ask for credentials again. */
+export function needsCredentials() {
+  return isUnauthorized;
+}
+
+/** Offers to sign in, after a request has got status 401. */
+export function showSignedOut() {
+  isUnauthorized = true;
+  showMessage("#user", "Not signed in");
+  signInButton.hidden = false;
+  signOutButton.hidden = true;
+}
+
+/** Reads the session again, and shows who is signed in and the controls that this user may use. */
 export async function refreshSession() {
+  isUnauthorized = false;
   try {
-    session = await (await sendRequest("session")).json();
+    session = await fetchJson("session");
     showMessage("#user", `${session.anonymous ? "Not signed in" : `Signed in as ${session.user}`} · ${session.role} role`);
+    signInButton.hidden = !session.canSignIn;
+    signOutButton.hidden = !session.canSignOut;
+    for (const element of document.querySelectorAll("[data-role]")) element.hidden = !hasRole(element.dataset.role);
   } catch (error) {
     showMessage("#user", error.message);
+    if (error.status === 401) showSignedOut();
+    // A restricted user without any grant must be able to change to another user.
+    if (error.status === 403) signOutButton.hidden = false;
   }
 }
+
+/** Calls `listener` after the user has signed in with the button. */
+export function onSignIn(listener) {
+  onFirstClick(signInButton, async () => {
+    try {
+      await fetchJson("session", { "sign-in": true });
+    } catch (error) {
+      // The user has dismissed the prompt. The refresh shows any other failure.
+      if (error.status === 401) return;
+    }
+    await refreshSession();
+    listener();
+  });
+}
+
+/** Replaces the browser's credentials by anonymous ones, which `fetch` cannot do. The reload discards the results. */
+function signOut() {
+  const request = new XMLHttpRequest();
+  request.open("POST", "sign-out", true, "(anonymous)", "none");
+  request.addEventListener("loadend", () => {
+    if (request.status === 204) location.reload();
+    else showMessage("#user", `Still signed in as ${session.user}: signing out failed. Try again, or close the browser.`);
+  });
+  request.send();
+}
+
+onFirstClick(signOutButton, signOut);

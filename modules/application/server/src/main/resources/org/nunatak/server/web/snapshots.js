@@ -1,6 +1,8 @@
 // The view that creates, lists and drops named snapshots.
-import { formatSize, showTable } from "./dashboard.js";
 import { createElement, onFirstClick, sendRequest, showMessage } from "./elements.js";
+import { hasRole } from "./session.js";
+import { fillTable, formatSize } from "./tables.js";
+import { createQueryAddress } from "./terms.js";
 
 const SAMPLE_QUERY = "SELECT * WHERE { ?s ?p ?o } LIMIT 100";
 
@@ -32,7 +34,7 @@ function createDropButton(name) {
 }
 
 function createQueryLink(name) {
-  const href = `#${new URLSearchParams({ query: SAMPLE_QUERY, snapshot: name })}`;
+  const href = createQueryAddress(SAMPLE_QUERY, true, name);
   return createElement("a", { href, title: "Query this snapshot" }, name);
 }
 
@@ -44,13 +46,13 @@ function createDiffLink(from, to) {
 export async function refreshSnapshots() {
   try {
     const snapshots = await fetchSnapshots();
-    showTable("#snapshot-table", snapshots, {
+    fillTable(document.querySelector("#snapshot-table"), snapshots, {
       Name: ({ name }) => createQueryLink(name),
       Snapshot: ({ snapshot }) => snapshot,
       Created: ({ created }) => created,
       Size: ({ retainedBytes }) => (retainedBytes === null ? "?" : formatSize(retainedBytes)),
       "Net change": (item) => createDiffLink(item.name, snapshots[snapshots.indexOf(item) + 1]?.name),
-      "": ({ name }) => createDropButton(name),
+      "": ({ name }) => (hasRole("admin") ? createDropButton(name) : ""),
     });
     showMessage("#snapshots-error");
   } catch (error) {

@@ -17,6 +17,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.apache.jena.graph.NodeFactory;
 import org.nunatak.gateway.Gateway;
@@ -196,6 +197,21 @@ public final class LoadService implements AutoCloseable {
 
   public List<LoadStatus> listLoads() {
     return sessions.values().stream().map(LoadSession::getStatus).toList();
+  }
+
+  /**
+   * Cancels the sessions of {@code loaderId} whose user {@code isUserAllowed} accepts. Returns
+   * whether one of them had not begun staging.
+   */
+  public boolean cancelLoad(long loaderId, Predicate<String> isUserAllowed) {
+    boolean isCancelled = false;
+    for (LoadSession session : sessions.values()) {
+      LoadStatus status = session.getStatus();
+      if (status.loaderId() == loaderId && isUserAllowed.test(status.user())) {
+        isCancelled |= session.tryCancel();
+      }
+    }
+    return isCancelled;
   }
 
   private NodeList listNodes() {

@@ -45,7 +45,11 @@ final class LoadSession implements AutoCloseable {
 
   private static final int MAX_INVALID_LINE_BYTES = 96 << 20;
 
+  /** Ten of the loader's polls. */
+  private static final Duration DISCONNECT_DELAY = Duration.ofSeconds(5);
+
   private final long loaderId;
+  private final String userName;
   private final Gateway gateway;
   private final DocumentEncoder encoder;
   private final BulkWriter writer;
@@ -56,6 +60,7 @@ final class LoadSession implements AutoCloseable {
   private volatile long lastContactNanos = startNanos;
   private volatile String phase = "parsing";
   private volatile long loadId;
+  private volatile boolean isCancelled;
 
   /** Keeps the retracted versions readable until the load is validated. */
   private @Nullable Snapshot retractionSnapshot;
@@ -67,6 +72,7 @@ final class LoadSession implements AutoCloseable {
 
   LoadSession(long loaderId, String user, BulkWriters writers) {
     this.loaderId = loaderId;
+    userName = user;
     gateway = writers.getGateway();
     encoder = writers.getDocumentEncoder();
     writer = writers.createWriter();
@@ -115,6 +121,7 @@ final class LoadSession implements AutoCloseable {
             part.source(),
             part.skipsInvalidLines() ? skipLine : null,
             quads -> {
+              checkNotCancelled();
               int count = quads.length / WIDTH;
               writeCheck.accept(quads, count);
               writeQuads(part.returnsBlankQuads() ? buffer.addNewQuads(quads) : quads);
@@ -212,6 +219,7 @@ final class LoadSession implements AutoCloseable {
   }
 
   Samples sort() {
+    checkNotCancelled();
     writeBlankQuads();
     Samples samples = new Samples(writer.finishSorting());
     phase = "sorted";
@@ -220,8 +228,7 @@ final class LoadSession implements AutoCloseable {
 
   StagedData stage(long stagedLoadId, GraphAccess access) {
     recordGrants(access);
-    loadId = stagedLoadId;
-    phase = "staging";
+    beginStaging(stagedLoadId);
     writeBlankQuads();
     Futures.await(gateway.getBulkCommits().awaitRanges(stagedLoadId));
     StagedData stagedData =
@@ -230,6 +237,25 @@ final class LoadSession implements AutoCloseable {
     phase = "staged";
     writer.close();
     return stagedData;
+  }
+
+  private synchronized void beginStaging(long stagedLoadId) {
+    checkNotCancelled();
+    loadId = stagedLoadId;
+    phase = "staging";
+  }
+
+  /** Makes the loader abort its load. Returns false if this session has begun staging. */
+  synchronized boolean tryCancel() {
+    isCancelled = loadId == 0;
+    return isCancelled;
+  }
+
+  private void checkNotCancelled() {
+    if (isCancelled) {
+      // After a failure of the node, the loader would send the parts to another one.
+      throw new StoreException(StoreException.Code.INVALID_INPUT, "the load was cancelled");
+    }
   }
 
   /** Fails if {@code access} lacks a write grant that an earlier request had. */
@@ -254,7 +280,8 @@ final class LoadSession implements AutoCloseable {
     return new LoadStatus(
         loadId,
         loaderId,
-        phase,
+        userName,
+        isCancelled ? "cancelled" : isIdleFor(DISCONNECT_DELAY) ? LoadStatus.DISCONNECTED : phase,
         quadCount.sum(),
         Duration.ofNanos(System.nanoTime() - startNanos).toMillis());
   }

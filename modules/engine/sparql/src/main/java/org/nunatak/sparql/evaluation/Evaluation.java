@@ -76,7 +76,7 @@ public final class Evaluation {
     return setParameterIds(terms.registerTerms(parameters));
   }
 
-  Evaluation setParameterIds(long[] ids) {
+  public Evaluation setParameterIds(long[] ids) {
     parameterIds = ids;
     return this;
   }

@@ -67,6 +67,11 @@ public final class DefaultPrefixes {
     return prefixes;
   }
 
+  /** Returns the IRIs by prefix. */
+  public Map<String, String> getIris() {
+    return iris;
+  }
+
   void declareIn(Prologue prologue) {
     iris.forEach(prologue::setPrefix);
   }

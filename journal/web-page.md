@@ -1,0 +1,48 @@
+# Completion, the resource view and the dashboard
+
+## Completion
+
+The editor completed only variables. Suggestions must come at each keystroke, from billions of statements and a million classes,
+and only from the user's graphs. Only the last of these options was built; the others were judged from the code.
+
+| Option | Verdict |
+|---|---|
+| `SELECT DISTINCT` from the page | Replicas skip runs only for users who may read all graphs, and a million classes are all decoded and filtered |
+| A cached vocabulary | One copy per set of grants and snapshot, and stale after each commit |
+| A bounded skip scan of POS, narrowed by the text index | No state, and correct at any snapshot. Incomplete for very unspecific text |
+
+Six nodes in one process on a busy machine, replication factor 1, no read copies, 107 ranges, 2 million statements, a million classes (half of them numbered IRIs).
+Each time is one curl call with its TLS handshake, after one equal call. Nothing larger was measured.
+
+| Search | All graphs | A user with 11,640 readable statements |
+|---|---|---|
+| Predicates | 19-22 ms | 25-29 ms |
+| Classes, five texts | 50-120 ms | 40-68 ms |
+| Classes, no text | 59 ms | 213 ms |
+| Namespaces | 80 ms | 271 ms |
+
+Two first attempts failed:
+
+- The text index returns all IDs of a template, so trailing digits select intervals of numbers. Ignoring the padding seemed harmless, but `GO_04`
+  found nothing: the numbers 40,000 to 49,999 used up the limit before 400,000. The width now comes from the template's first IRI.
+- The restricted user got 3 classes, because hidden ones filled the first 4,096. Adding candidates from a sample of the user's graphs gave 79.
+
+No index order leads with graph and predicate. So a term is suggested to a restricted user once a readable statement with it has been read: the first of its run,
+one of the next 2,048, or one from the sample. A complete answer would scan the hidden rows. Reading only the user's graphs would make omissions
+independent of hidden data, but would miss most of a large vocabulary.
+
+## Resource view
+
+SPARQL cannot name a stored blank node. Jena's `<_:label>` would have changed what queries and updates mean, so the view has a route, which runs a
+plan with the term as its parameter. A larger limit replaces paging, because unsorted rows have no stable order and sorting a hub would read all its statements.
+
+## Dashboard
+
+- Interpolating in a bucket showed latencies that never occurred. The latest request of the bucket would be real, but not the quantile. The charts show the bucket.
+- Reads/s was 0 under load, because only reads that can steer balancing are sampled. Sampling the others would cost every query, so the table now has each node's request rates, from existing counters.
+- Rates use the node's time of sampling. The time of the response varies by the up to 2 s that counting the statements takes.
+
+## Signing out
+
+A form that keeps the token in the page would break download links and expose the token to scripts. The browser keeps the credentials instead.
+A page cannot delete them, so it replaces them with ones that the node treats as absent. This was tested only in Chromium.

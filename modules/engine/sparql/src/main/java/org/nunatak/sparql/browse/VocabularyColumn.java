@@ -1,0 +1,40 @@
+package org.nunatak.sparql.browse;
+
+import java.util.Arrays;
+import org.nunatak.query.access.Keys;
+import org.nunatak.storage.key.IndexOrder;
+import org.nunatak.storage.key.Key;
+import org.nunatak.storage.key.KeyInterval;
+
+/** The column of the POS order that follows a key prefix, such as the objects of rdf:type. */
+final class VocabularyColumn {
+  private final long[] prefix;
+
+  VocabularyColumn(long... prefix) {
+    this.prefix = prefix;
+  }
+
+  /** Returns the number of leading key columns that the statements of one value share. */
+  int getRunColumnCount() {
+    return prefix.length + 1;
+  }
+
+  boolean containsKey(Key key) {
+    return Arrays.equals(prefix, 0, prefix.length, key.toArray(), 0, prefix.length);
+  }
+
+  long getValue(Key key) {
+    return Keys.getValue(key, prefix.length);
+  }
+
+  /** Returns the keys whose value is at least {@code startId} and less than {@code endId}. */
+  KeyInterval createInterval(long startId, long endId) {
+    return new KeyInterval(createKey(startId), createKey(endId));
+  }
+
+  private Key createKey(long id) {
+    long[] values = Arrays.copyOf(prefix, IndexOrder.COLUMN_COUNT);
+    values[prefix.length] = id;
+    return Key.of(values, 0);
+  }
+}

@@ -1,0 +1,4 @@
+/**
+ * Reads for people who explore the data: completion of IRIs, and the statements of one resource.
+ */
+package org.nunatak.sparql.browse;
