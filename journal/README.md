@@ -111,6 +111,7 @@ An entry describes the code as it was at the time; [docs/](../README.md#document
 - [Permissions per graph](graph-permissions.md)
 - [Completion, the resource view and the dashboard](web-page.md)
 - [SHACL at commit](shacl.md)
+- [Inference at query time](inference.md)
 - [Thread scheduling](thread-scheduling.md)
 - [Thread hand-offs on the commit and snapshot paths](thread-hand-offs.md)
 - [Warm-up](warm-up.md)

@@ -48,12 +48,19 @@ final class QueryCommand implements Callable<Integer> {
       description = "Runs the query and prints the plan with actual rows and times.")
   private boolean analyze;
 
+  @Option(
+      names = "--inference",
+      description =
+          "Also matches the statements that the RDFS and OWL axioms of all readable graphs imply.")
+  private boolean usesInference;
+
   @Override
   public Integer call() throws IOException {
     NodeClient.Request request =
         options
             .createRequest("/sparql", "application/sparql-query")
             .addParameter("explain", analyze ? "analyze" : explain ? "plan" : null)
+            .addParameter("inference", usesInference ? "true" : null)
             .setHeader("Accept", format.acceptHeader);
     try (NodeClient.Response response = request.send()) {
       copyResult(response.getBody(), new FileOutputStream(FileDescriptor.out));

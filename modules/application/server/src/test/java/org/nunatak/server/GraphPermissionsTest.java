@@ -158,6 +158,40 @@ class GraphPermissionsTest {
     }
   }
 
+  @Test
+  void infersOnlyFromReadableAxiomsAndStatements() throws Exception {
+    String rdfs =
+        "PREFIX rdfs: <http://www.w3.org/2000/01/rdf-schema#> PREFIX owl: <http://www.w3.org/2002/07/owl#> ";
+    commitToBoth(
+        rdfs
+            + """
+            INSERT DATA { GRAPH open:schema { :next a owl:TransitiveProperty; rdfs:domain :Step .
+              :Step rdfs:subClassOf :Event . :Secret rdfs:subClassOf :Known } }
+            """,
+        rdfs
+            + """
+            INSERT DATA { :label rdfs:domain :Event .
+              GRAPH hidden:schema { :Event rdfs:subClassOf :Secret . :previous owl:inverseOf :next } }
+            """);
+    for (String pattern :
+        List.of(
+            "?s ?p ?o",
+            "?s a ?c",
+            "?s a :Event",
+            "?s a :Known",
+            "?s a|:next :Known",
+            "?s :previous ?o",
+            ":a :next ?o",
+            "GRAPH ?g { ?s a ?c }")) {
+      String query = PREFIXES + "SELECT * { %s }".formatted(pattern);
+      String parameters = "union-graph=true&inference=true";
+      // Fills the caches of ada's node with the schema of all graphs.
+      assertThat(CLUSTER.createClient(1, "admin").selectRows(query, parameters)).isNotEmpty();
+      assertThat(compareResponses((client, _) -> client.sendQuery(query, parameters)))
+          .startsWith("200");
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {

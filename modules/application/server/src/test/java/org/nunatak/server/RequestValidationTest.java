@@ -95,6 +95,8 @@ class RequestValidationTest {
     "GET, /sparql?query=ASK%7B%7D&format=csv&output=json, format",
     "GET, /sparql?qeury=ASK%7B%7D, qeury",
     "GET, /data?default&union-graph=true, union-graph",
+    "GET, /data?default&inference=true, inference",
+    "GET, /sparql?query=ASK%7B%7D&inference=owl-full, owl-full",
     "DELETE, /data?default&subject=urn:s, subject",
     "GET, /export?grpah=urn:g1, grpah",
     "GET, /export?graph=urn:absent, urn:absent",
@@ -159,6 +161,7 @@ class RequestValidationTest {
       })
   void refusesToDeleteFromTheUnionGraph(String update) throws Exception {
     assertRefused(client.sendUpdate(update, "union-graph=true"), "GRAPH or WITH");
+    assertRefused(client.sendUpdate(update, "inference=true"), "only to queries");
   }
 
   @Test

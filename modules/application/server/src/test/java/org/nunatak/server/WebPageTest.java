@@ -63,6 +63,10 @@ class WebPageTest extends BrowserTestBase {
     awaitText("#results", "urn:Gene");
     clickElement("#analyze");
     awaitText("#plan", "?class");
+    clickElement("#inference");
+    clickElement("#analyze");
+    awaitText("#plan", "(all graphs)");
+    clickElement("#inference");
     finishTest("editor");
 
     browser.findElement(By.linkText("urn:Gene")).click();

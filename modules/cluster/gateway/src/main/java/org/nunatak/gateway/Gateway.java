@@ -21,6 +21,7 @@ import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.gateway.snapshot.TimelineService;
 import org.nunatak.lexicon.Lexicon;
 import org.nunatak.protocol.ClusterState;
+import org.nunatak.protocol.GraphScope;
 import org.nunatak.protocol.IdempotencyKey;
 import org.nunatak.protocol.LeaderTracker;
 import org.nunatak.protocol.PeerMonitor;
@@ -106,6 +107,17 @@ public interface Gateway {
    */
   CompletableFuture<Optional<Submission.Committed>> findOutcome(
       IdempotencyKey idempotencyKey, Duration timeout);
+
+  /**
+   * Returns whether a statement in {@code graphs} matches one of {@code patterns}, which are as in
+   * a {@link org.nunatak.protocol.PatternSet}, and is present at only one of two snapshots.
+   */
+  CompletableFuture<Boolean> hasDifferences(
+      long[] patterns,
+      GraphScope graphs,
+      long olderTimestamp,
+      long newerTimestamp,
+      Deadline deadline);
 
   /** Returns the blocking dictionary. */
   TermDictionary getDictionary();

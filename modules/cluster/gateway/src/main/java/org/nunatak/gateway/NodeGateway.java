@@ -9,6 +9,7 @@ import org.nunatak.gateway.access.AccessService;
 import org.nunatak.gateway.bulk.BulkCommitService;
 import org.nunatak.gateway.bulk.BulkCommits;
 import org.nunatak.gateway.commit.Committer;
+import org.nunatak.gateway.commit.ReadSet;
 import org.nunatak.gateway.commit.ShapeRuleService;
 import org.nunatak.gateway.commit.Transaction;
 import org.nunatak.gateway.commit.TransactionService;
@@ -31,6 +32,7 @@ import org.nunatak.gateway.snapshot.SnapshotService;
 import org.nunatak.gateway.snapshot.TimelineService;
 import org.nunatak.lexicon.Lexicon;
 import org.nunatak.protocol.ClusterState;
+import org.nunatak.protocol.GraphScope;
 import org.nunatak.protocol.IdempotencyKey;
 import org.nunatak.protocol.LeaderTracker;
 import org.nunatak.protocol.PeerMonitor;
@@ -207,6 +209,17 @@ public final class NodeGateway implements Gateway {
   public CompletableFuture<Optional<Submission.Committed>> findOutcome(
       IdempotencyKey idempotencyKey, Duration timeout) {
     return committer.findOutcome(idempotencyKey, timeout);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> hasDifferences(
+      long[] patterns,
+      GraphScope graphs,
+      long olderTimestamp,
+      long newerTimestamp,
+      Deadline deadline) {
+    return committer.hasStaleReads(
+        new ReadSet(olderTimestamp, patterns, false, null, graphs), newerTimestamp, deadline);
   }
 
   @Override

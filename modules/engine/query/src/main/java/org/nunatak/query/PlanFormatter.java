@@ -130,6 +130,9 @@ final class PlanFormatter {
   }
 
   private String formatOperand(int operand) {
+    if (operand == Operands.ALL_GRAPHS) {
+      return "(all graphs)";
+    }
     String operandText =
         Operands.isVariable(operand)
             ? symbols.getSlotName(operand)

@@ -13,8 +13,17 @@ import org.nunatak.query.planner.Statistics;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermIds;
 
-/** A translated query with its cached plans. Thread-safe, and valid at every snapshot. */
+/**
+ * A translated query with its cached plans. Thread-safe, and without inference valid at every
+ * snapshot.
+ */
 public final class PreparedQuery {
+  /** A triple pattern with its share of the enclosing patterns, apart from their sets of slots. */
+  private static final long PATTERN_BYTES = 1024;
+
+  /** A term of the schema is held in encoded and in decoded form. */
+  private static final long BYTES_PER_SCHEMA_BYTE = 4;
+
   private final QueryAlgebra algebra;
   private final LogicalQuery query;
   private final PlanCache plans;
@@ -40,6 +49,16 @@ public final class PreparedQuery {
 
   public boolean hasService() {
     return query.symbols().hasService();
+  }
+
+  /** Estimates the heap of the translated patterns. Plans have their own account. */
+  public long estimateSizeBytes() {
+    return (1 + query.symbols().getTriplePatternCount())
+            * (PATTERN_BYTES + query.symbols().getSlotCount())
+        + fixedTerms.getByteCount()
+        + (algebra.schema() == null
+            ? 0
+            : BYTES_PER_SCHEMA_BYTE * algebra.schema().countTermBytes());
   }
 
   public ColumnUsage getColumnUsage() {

@@ -30,6 +30,7 @@ import org.nunatak.query.access.RestrictedSource;
 import org.nunatak.query.access.SpanOperations;
 import org.nunatak.query.access.StatementSource;
 import org.nunatak.query.algebra.QueryAlgebra;
+import org.nunatak.query.algebra.SchemaSource;
 import org.nunatak.query.column.ColumnSource;
 import org.nunatak.query.distributed.NodeServices;
 import org.nunatak.query.distributed.PlannedQuery;
@@ -166,11 +167,18 @@ public final class QueryEngine implements AutoCloseable {
    * it occurs, except inside a property path or SERVICE.
    */
   public PreparedQuery prepareQuery(Op op, List<Var> resultVariables, List<Var> parameters) {
-    return new PreparedQuery(
-        new QueryAlgebra(op, resultVariables, parameters),
-        statistics,
-        rowCountAdjuster,
-        memoryLimits.heapByteLimit());
+    return prepareAlgebra(new QueryAlgebra(op, resultVariables, parameters, null));
+  }
+
+  /**
+   * Returns {@code query} with inference. It is valid at the snapshots that have {@code schema}.
+   */
+  public PreparedQuery addInference(PreparedQuery query, SchemaSource schema) {
+    return prepareAlgebra(query.getAlgebra().addInference(schema));
+  }
+
+  private PreparedQuery prepareAlgebra(QueryAlgebra algebra) {
+    return new PreparedQuery(algebra, statistics, rowCountAdjuster, memoryLimits.heapByteLimit());
   }
 
   /** Runs a query to its end. A long one calls {@code sink} on other threads. */

@@ -197,8 +197,7 @@ public final class ReadRecorder implements RecordingSource.Listener {
       }
     }
     int graph = operands[Pattern.Quad.GRAPH];
-    long[] graphIds =
-        (graph == Operands.NONE ? bindings.defaultGraphs() : bindings.namedGraphs()).graphIds();
+    long[] graphIds = bindings.getGraphs(graph).graphIds();
     if (Operands.isConstant(graph) || graphIds == null || graphIds.length > GRAPH_LIMIT) {
       result.add(pattern);
       return;

@@ -33,6 +33,7 @@ final class ForwardMessages {
       List<String> defaultGraphs,
       List<String> namedGraphs,
       boolean unionGraph,
+      boolean usesInference,
       GraphScope readableGraphs,
       String baseIri,
       long prefixHash,

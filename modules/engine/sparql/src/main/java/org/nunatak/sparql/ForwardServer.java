@@ -126,7 +126,8 @@ final class ForwardServer {
               options.unionGraph(),
               options.baseIri(),
               query.user(),
-              GraphAccess.createReadOnly(options.readableGraphs())),
+              GraphAccess.createReadOnly(options.readableGraphs()),
+              options.usesInference()),
           ticket,
           options.format(),
           result);

@@ -116,6 +116,7 @@ final class QueryForwarder {
             options.defaultGraphs(),
             options.namedGraphs(),
             options.unionGraph(),
+            options.usesInference(),
             options.access().readable(),
             options.baseIri(),
             prefixHash,

@@ -59,9 +59,9 @@ final class QueryRouter {
    */
   OptionalLong routeQuery(QueryShape shape, QueryForwarder.Request request, long ticket) {
     ColumnUsage usage = shape.getColumnUsage();
-    // The copies keep no older snapshots.
+    // The copies keep no older snapshots. With inference, the columns depend on the snapshot.
     List<Long> holderIds =
-        request.options().snapshot().isPresent()
+        request.options().snapshot().isPresent() || request.options().usesInference()
             ? List.of()
             : findHolders(usage, request.options().deadline());
     OptionalLong timestamp =

@@ -16,6 +16,7 @@ import org.nunatak.runtime.Deadline;
  * @param namedGraphs the protocol's named-graph-uri or using-named-graph-uri values
  * @param unionGraph whether the default graph is the merge of all graphs, if no dataset is given
  * @param baseIri the absolute IRI against which relative IRIs are resolved
+ * @param usesInference whether a query also matches the statements that the schema implies
  */
 public record RequestOptions(
     Deadline deadline,
@@ -26,7 +27,8 @@ public record RequestOptions(
     boolean unionGraph,
     String baseIri,
     String user,
-    GraphAccess access) {
+    GraphAccess access,
+    boolean usesInference) {
 
   /** Creates the options of a request of the node itself, which may use all graphs. */
   public RequestOptions(
@@ -46,7 +48,8 @@ public record RequestOptions(
         unionGraph,
         baseIri,
         Attribution.NO_USER,
-        GraphAccess.UNRESTRICTED);
+        GraphAccess.UNRESTRICTED,
+        false);
   }
 
   /** Returns these options for a read at {@code timestamp} under {@code newDeadline}. */
@@ -60,7 +63,8 @@ public record RequestOptions(
         unionGraph,
         baseIri,
         user,
-        access);
+        access,
+        usesInference);
   }
 
   public RequestOptions withAccess(GraphAccess newAccess) {
@@ -73,7 +77,22 @@ public record RequestOptions(
         unionGraph,
         baseIri,
         user,
-        newAccess);
+        newAccess,
+        usesInference);
+  }
+
+  public RequestOptions withInference() {
+    return new RequestOptions(
+        deadline,
+        snapshot,
+        idempotencyKey,
+        defaultGraphs,
+        namedGraphs,
+        unionGraph,
+        baseIri,
+        user,
+        access,
+        true);
   }
 
   public boolean hasDataset() {

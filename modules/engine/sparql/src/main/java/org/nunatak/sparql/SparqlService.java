@@ -2,6 +2,7 @@ package org.nunatak.sparql;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.annotations.VisibleForTesting;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -21,6 +22,7 @@ import org.nunatak.sparql.evaluation.Evaluation;
 import org.nunatak.sparql.evaluation.QueryRunner;
 import org.nunatak.sparql.evaluation.QueryShape;
 import org.nunatak.sparql.evaluation.RemoteClient;
+import org.nunatak.sparql.inference.InferenceCompiler;
 import org.nunatak.sparql.syntax.Nesting;
 import org.nunatak.sparql.syntax.QuerySyntax;
 import org.nunatak.sparql.syntax.ShapeCache;
@@ -34,6 +36,7 @@ import org.nunatak.sparql.update.UpdateRunner;
 public final class SparqlService {
   private final QueryRunner runner;
   private final ShapeCache<QuerySyntax, QueryShape> queryCache;
+  private final InferenceCompiler inference;
   private final UpdateRunner updateRunner;
   private final GraphStore graphStore;
   private final ChangeCounter changeCounter;
@@ -51,6 +54,7 @@ public final class SparqlService {
             gateway.getMemory(),
             settings.defaultPrefixes(),
             syntax -> new QueryShape(syntax, engine));
+    inference = new InferenceCompiler(runner);
     updateRunner = new UpdateRunner(runner, bulkWriters, remoteClient, settings.defaultPrefixes());
     graphStore = new GraphStore(runner, updateRunner);
     changeCounter = new ChangeCounter(gateway, engine.getBulkReadExecutor());
@@ -240,11 +244,35 @@ public final class SparqlService {
     long elapsedNanos =
         Nesting.guardStack(() -> {
           long startNanos = System.nanoTime();
-          query.shape.writeResult(
-              createEvaluation(query, options, snapshot, recorder), format, sink);
+          if (options.usesInference()) {
+            inference.writeResult(
+                query.shape,
+                snapshot,
+                options,
+                sink,
+                (shape, runOptions, output) ->
+                    shape.writeResult(
+                        createEvaluation(query, runOptions, snapshot, recorder), format, output));
+          } else {
+            query.shape.writeResult(
+                createEvaluation(query, options, snapshot, recorder), format, sink);
+          }
           return System.nanoTime() - startNanos;
         });
-    recordDemand(query, options.deadline(), trace, elapsedNanos);
+    if (!options.usesInference()) {
+      recordDemand(query, options.deadline(), trace, elapsedNanos);
+    }
+  }
+
+  private QueryShape findShape(ParsedQuery query, RequestOptions options, Snapshot snapshot) {
+    return options.usesInference()
+        ? Nesting.guardStack(() -> inference.compileShape(query.shape, snapshot, options))
+        : query.shape;
+  }
+
+  @VisibleForTesting
+  long getSchemaReadCount() {
+    return inference.getSchemaReadCount();
   }
 
   private void recordDemand(
@@ -271,7 +299,8 @@ public final class SparqlService {
       RoundTrace trace = new RoundTrace();
       String plan =
           trace.traceRequest(() ->
-              query.shape.explainPlan(createEvaluation(query, options, snapshot, null), analyze));
+              findShape(query, options, snapshot)
+                  .explainPlan(createEvaluation(query, options, snapshot, null), analyze));
       return analyze ? plan + trace.formatSummary() : plan;
     }
   }

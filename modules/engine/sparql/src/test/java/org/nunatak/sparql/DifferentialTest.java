@@ -252,12 +252,12 @@ class DifferentialTest {
     assertThat(eagerPlanCount).isPositive();
   }
 
-  private static void setMode(TestCluster cluster, DistributionMode mode) {
+  static void setMode(TestCluster cluster, DistributionMode mode) {
     cluster.getCoordinators().forEach(coordinator -> coordinator.setMode(mode));
   }
 
   /** A failed stage is repeated without stages, which would hide its defect from the comparison. */
-  private static void checkStages(TestCluster cluster, DistributionMode mode) {
+  static void checkStages(TestCluster cluster, DistributionMode mode) {
     assertThat(sumCounts(cluster, StageCoordinator::getFailedFragmentCount))
         .as("fragments that ran without stages")
         .isZero();

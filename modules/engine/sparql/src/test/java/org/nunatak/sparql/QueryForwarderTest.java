@@ -87,6 +87,18 @@ final class QueryForwarderTest {
   }
 
   @Test
+  void targetUsesInference() {
+    cluster.runUpdate("INSERT DATA { :p <http://www.w3.org/2000/01/rdf-schema#domain> <urn:C> }");
+
+    assertThat(
+            forwardQuery(
+                listNodeIds(1),
+                "SELECT ?c { ?s a ?c }",
+                TestCluster.createOptions().withInference()))
+        .isEqualTo("?c\n<urn:C>\n");
+  }
+
+  @Test
   void stoppedTargetFailsNoQuery() {
     String expected = runLocally(SMALL_QUERY);
     List<Long> targets = listNodeIds(1, 2);

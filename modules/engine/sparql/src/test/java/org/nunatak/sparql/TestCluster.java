@@ -147,7 +147,8 @@ final class TestCluster implements AutoCloseable {
         false,
         base.baseIri(),
         "restricted",
-        GraphAccess.createReadOnly(readableGraphs));
+        GraphAccess.createReadOnly(readableGraphs),
+        false);
   }
 
   List<StageCoordinator> getCoordinators() {
@@ -286,8 +287,11 @@ final class TestCluster implements AutoCloseable {
 
   /** Returns the TSV rows without the header, with spaces for tabs and ":" for the namespace. */
   List<String> selectLines(String text) {
-    String body =
-        new String(runQuery(text, ResultFormat.TSV, createOptions()), StandardCharsets.UTF_8);
+    return selectLines(text, createOptions());
+  }
+
+  List<String> selectLines(String text, RequestOptions options) {
+    String body = new String(runQuery(text, ResultFormat.TSV, options), StandardCharsets.UTF_8);
     String compact = body.replaceAll("<http://example.org/([^>]*)>", ":$1").replace('\t', ' ');
     List<String> lines = Splitter.on('\n').splitToList(compact);
     return lines.subList(1, lines.size() - 1);

@@ -58,6 +58,7 @@ final class ProtocolOptions {
         unionGraph,
         baseIri,
         exchange.getPrincipal().name(),
-        access);
+        access,
+        parameters.getFlag("inference"));
   }
 }

@@ -328,7 +328,7 @@ public record SparqlRoutes(
   private static Set<String> listParameters(String... specificNames) {
     return Stream.of(
             List.of(specificNames),
-            List.of("snapshot", "union-graph"),
+            List.of("snapshot", "union-graph", "inference"),
             ResultResponse.FORMAT_PARAMETERS,
             IGNORED_PARAMETERS)
         .flatMap(List::stream)

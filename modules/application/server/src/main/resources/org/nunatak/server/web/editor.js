@@ -47,7 +47,8 @@ let runningUpdateCount = 0;
 
 function createParameters(values) {
   const { snapshot } = tabs.getActiveTab();
-  return new URLSearchParams({ ...values, "union-graph": unionCheckbox.checked, ...(snapshot && { snapshot }) });
+  const inference = document.querySelector("#inference").checked && { inference: true };
+  return new URLSearchParams({ ...values, "union-graph": unionCheckbox.checked, ...inference, ...(snapshot && { snapshot }) });
 }
 
 /** Saves the result of a query that is too long for a URL. */

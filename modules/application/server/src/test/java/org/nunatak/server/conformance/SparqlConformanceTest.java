@@ -1,6 +1,7 @@
 package org.nunatak.server.conformance;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -87,6 +88,19 @@ class SparqlConformanceTest {
     }
   }
 
+  @TestFactory
+  List<DynamicTest> passesRdfsEntailmentSuite() {
+    Path manifest =
+        Path.of(System.getenv("NUNATAK_TEST_DATA"), "w3c", "entailment", "manifest.ttl");
+    assumeTrue(Files.exists(manifest), manifest + " does not exist");
+    return TestCase.readManifest(manifest).stream()
+        .filter(testCase -> testCase.hasEntailmentRegime("RDFS"))
+        .map(testCase ->
+            DynamicTest.dynamicTest(
+                testCase.name(), () -> runQueryTest(testCase, "/sparql?inference=true")))
+        .toList();
+  }
+
   private static void runNamedTest(TestCase testCase) throws Exception {
 
     try {
@@ -95,7 +109,7 @@ class SparqlConformanceTest {
       } else if (testCase.type().startsWith("Update")) {
         runUpdateTest(testCase);
       } else {
-        runQueryTest(testCase);
+        runQueryTest(testCase, "/sparql");
       }
     } catch (AssertionError | RuntimeException failure) {
       throw new AssertionError(testCase.name() + ": " + failure.getMessage(), failure);
@@ -116,7 +130,7 @@ class SparqlConformanceTest {
     assertThat(isSyntaxError).as(response.body()).isEqualTo(testCase.type().startsWith("Negative"));
   }
 
-  private static void runQueryTest(TestCase testCase) throws Exception {
+  private static void runQueryTest(TestCase testCase, String path) throws Exception {
     Resource action = testCase.getAction();
     String text =
         TestCase.readRequest(
@@ -128,7 +142,7 @@ class SparqlConformanceTest {
     loadFiles(files);
     ExpectedResults expected =
         new ExpectedResults(query, testCase.getResult().getURI(), testCase.hasLaxCardinality());
-    expected.checkResponse(runQuery(text, expected.getFormat()));
+    expected.checkResponse(runQuery(path, text, expected.getFormat()));
   }
 
   private static void runUpdateTest(TestCase testCase) throws Exception {
@@ -147,7 +161,10 @@ class SparqlConformanceTest {
                   : expected.getGraph(NodeFactory.createURI(file.graphIri())));
     }
     String body =
-        runQuery("SELECT * { { ?s ?p ?o } UNION { GRAPH ?g { ?s ?p ?o } } }", ResultFormat.JSON);
+        runQuery(
+            "/sparql",
+            "SELECT * { { ?s ?p ?o } UNION { GRAPH ?g { ?s ?p ?o } } }",
+            ResultFormat.JSON);
     DatasetGraph actual = DatasetGraphFactory.createTxnMem();
     RowSet.adapt(
             ResultSetMgr.read(
@@ -180,8 +197,8 @@ class SparqlConformanceTest {
     }
   }
 
-  private static String runQuery(String text, ResultFormat format) throws Exception {
-    return getBody(sendRequest("/sparql", "application/sparql-query", format.getMediaType(), text));
+  private static String runQuery(String path, String text, ResultFormat format) throws Exception {
+    return getBody(sendRequest(path, "application/sparql-query", format.getMediaType(), text));
   }
 
   private static void runUpdate(String text) throws Exception {

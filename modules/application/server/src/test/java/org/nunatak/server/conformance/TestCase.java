@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.jena.rdf.model.Model;
 import org.apache.jena.rdf.model.RDFList;
 import org.apache.jena.rdf.model.RDFNode;
@@ -74,6 +75,17 @@ record TestCase(String name, String type, Resource entry) {
 
   Resource getResult() {
     return getValues(entry, MANIFEST + "result").getFirst();
+  }
+
+  /** Returns whether the test applies to the regime whose IRI ends in {@code localName}. */
+  boolean hasEntailmentRegime(String localName) {
+    return getValues(
+            getAction(), "http://www.w3.org/ns/sparql-service-description#entailmentRegime")
+        .stream()
+        .flatMap(value ->
+            value.isAnon() ? value.as(RDFList.class).asJavaList().stream() : Stream.of(value))
+        .anyMatch(
+            regime -> regime.toString().equals("http://www.w3.org/ns/entailment/" + localName));
   }
 
   boolean hasLaxCardinality() {

@@ -128,4 +128,14 @@ public final class Committer {
     }
     return result;
   }
+
+  /**
+   * Returns whether {@code reads} have other matches at {@code timestamp} than at their snapshot.
+   */
+  public CompletableFuture<Boolean> hasStaleReads(
+      ReadSet reads, long timestamp, Deadline deadline) {
+    return staleReadFinder
+        .findDifferences(reads, reads.snapshot(), timestamp, deadline)
+        .thenApply(differences -> !differences.isEmpty());
+  }
 }

@@ -10,6 +10,7 @@ import org.apache.jena.sparql.core.Var;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.query.algebra.LogicalQuery;
 import org.nunatak.query.algebra.QueryAlgebra;
+import org.nunatak.query.algebra.SchemaExtract;
 import org.nunatak.query.planner.Plan;
 import org.nunatak.query.planner.PlanCache;
 import org.nunatak.query.planner.PlanInputs;
@@ -28,6 +29,7 @@ import org.nunatak.term.TermNodes;
  *
  * @param planner the program of the coordinator
  * @param algebra the query in Jena's SSE syntax
+ * @param schema present if the query uses inference
  * @param fingerprint a hash of the constants of the query
  */
 record PlanDescription(
@@ -35,6 +37,7 @@ record PlanDescription(
     String algebra,
     List<String> resultVariables,
     List<String> parameters,
+    @Nullable SchemaExtract schema,
     PlanInputs inputs,
     ClusterShape shape,
     long fingerprint) {
@@ -56,11 +59,13 @@ record PlanDescription(
               AlgebraText.formatAlgebra(source.op()),
               Var.varNames(source.resultVariables()),
               Var.varNames(source.parameters()),
+              source.schema(),
               plan.inputs(),
               shape,
               computeFingerprint(query));
 
-      return description.algebra.length() <= MAX_ALGEBRA_LENGTH
+      long schemaBytes = source.schema() == null ? 0 : source.schema().countTermBytes();
+      return description.algebra.length() + schemaBytes <= MAX_ALGEBRA_LENGTH
               && description.parseAlgebra().equals(source)
           ? description
           : null;
@@ -102,7 +107,10 @@ record PlanDescription(
   private QueryAlgebra parseAlgebra() {
     Op op = AlgebraText.parseAlgebra(algebra);
     return new QueryAlgebra(
-        op, Lists.transform(resultVariables, Var::alloc), Lists.transform(parameters, Var::alloc));
+        op,
+        Lists.transform(resultVariables, Var::alloc),
+        Lists.transform(parameters, Var::alloc),
+        schema);
   }
 
   private static long computeFingerprint(LogicalQuery query) {

@@ -84,7 +84,9 @@ final class FilterPushdown {
               pushCondition(group.input(), condition), group.keySlots(), group.calls());
       case Pattern.Distinct distinct when readsOnlyKeys(condition, distinct) ->
           Patterns.createDistinct(
-              pushCondition(distinct.input(), condition), SlotSet.of(distinct.slots()));
+              pushCondition(distinct.input(), condition),
+              SlotSet.of(distinct.slots()),
+              distinct.entailedQuad());
       case Join join -> addCondition(join.items(), join.conditions(), condition);
       default -> addCondition(List.of(pattern), List.of(), condition);
     };

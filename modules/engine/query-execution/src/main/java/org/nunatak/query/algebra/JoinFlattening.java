@@ -64,8 +64,9 @@ final class JoinFlattening {
   private static Pattern removeNodeTest(Pattern.Closure closure, List<Pattern> items) {
     SlotSet ends = SlotSet.of(closure.start(), closure.end());
     for (Pattern item : items) {
+      Pattern triple = item instanceof Pattern.Distinct distinct ? distinct.entailedQuad() : item;
       if (closure.nodeTest() != null
-          && item instanceof Pattern.Quad(int[] operands, _, _)
+          && triple instanceof Pattern.Quad(int[] operands, _, _)
           && operands[Pattern.Quad.GRAPH] == closure.graph()
           && (ends.contains(operands[Pattern.Quad.SUBJECT])
               || ends.contains(operands[Pattern.Quad.OBJECT]))) {

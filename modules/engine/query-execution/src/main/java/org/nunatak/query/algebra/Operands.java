@@ -8,6 +8,9 @@ public final class Operands {
   /** The default graph in the graph position, and UNDEF in a VALUES row. */
   public static final int NONE = Integer.MIN_VALUE;
 
+  /** In the graph position, the merge of all readable graphs, whatever the dataset is. */
+  public static final int ALL_GRAPHS = NONE + 1;
+
   private Operands() {}
 
   public static int ofConstant(int constantIndex) {
@@ -19,15 +22,15 @@ public final class Operands {
   }
 
   public static boolean isConstant(int operand) {
-    return operand < 0 && operand != NONE;
+    return operand < 0 && operand > ALL_GRAPHS;
   }
 
   public static int getConstantIndex(int operand) {
     return ~operand;
   }
 
-  /** Returns the term ID of a constant operand, or 0 for {@link #NONE}. */
+  /** Returns the term ID of a constant operand, or 0 for {@link #NONE} and {@link #ALL_GRAPHS}. */
   public static long getValue(int operand, long[] constants) {
-    return operand == NONE ? 0 : constants[~operand];
+    return operand <= ALL_GRAPHS ? 0 : constants[~operand];
   }
 }

@@ -21,6 +21,7 @@ import org.apache.jena.sparql.path.P_Seq;
 import org.apache.jena.sparql.path.P_ZeroOrMore1;
 import org.apache.jena.sparql.path.P_ZeroOrOne;
 import org.apache.jena.sparql.path.Path;
+import org.apache.jena.vocabulary.RDF;
 import org.nunatak.query.table.SlotSet;
 import org.nunatak.runtime.StoreException;
 
@@ -32,16 +33,23 @@ final class PathTranslator {
   /** The constant ends of the path, which a zero-length step matches even outside the graph. */
   private final int[] constantEnds;
 
-  private PathTranslator(Namespace names, int[] constantEnds) {
-    this.symbols = names.symbols();
-    this.graph = names.graph();
+  private final StepContext context;
+
+  private PathTranslator(Symbols symbols, int graph, int[] constantEnds, StepContext context) {
+    this.symbols = symbols;
+    this.graph = graph;
     this.constantEnds = constantEnds;
+    this.context = context;
+  }
+
+  private PathTranslator enterContext(StepContext innerContext) {
+    return new PathTranslator(symbols, graph, constantEnds, innerContext);
   }
 
   static Pattern translatePath(Namespace names, int start, Path path, int end) {
     int[] constantEnds = IntStream.of(start, end).filter(Operands::isConstant).toArray();
     Pattern pattern =
-        new PathTranslator(names, constantEnds)
+        new PathTranslator(names.symbols(), names.graph(), constantEnds, StepContext.DISTINCT)
             .translatePath(start, path, end, constantEnds.length == 0);
     // A zero-length match reads no statement, so nothing else tests that its graph exists.
     return Operands.isVariable(names.graph()) && matchesEmptyPath(path)
@@ -60,9 +68,11 @@ final class PathTranslator {
       case P_Inverse inverse -> translatePath(end, inverse.getSubPath(), start, needsGraphNodes);
       case P_Seq sequence -> {
         int middle = symbols.createHiddenSlot();
+        PathTranslator inner =
+            context.followsChains() ? enterContext(StepContext.IGNORES_DUPLICATES) : this;
         yield JoinFlattening.joinPatterns(
-            translatePath(start, sequence.getLeft(), middle, needsGraphNodes),
-            translatePath(middle, sequence.getRight(), end, needsGraphNodes));
+            inner.translatePath(start, sequence.getLeft(), middle, needsGraphNodes),
+            inner.translatePath(middle, sequence.getRight(), end, needsGraphNodes));
       }
       case P_Alt alternative ->
           Patterns.createUnion(
@@ -84,7 +94,12 @@ final class PathTranslator {
 
   private Pattern createQuad(int subject, Node predicate, int object) {
     symbols.recordTriplePattern();
-    return Patterns.createQuad(subject, symbols.getConstantOperand(predicate), object, graph);
+    return matchStatements(subject, symbols.getConstantOperand(predicate), object);
+  }
+
+  private Pattern matchStatements(int subject, int predicate, int object) {
+    Pattern.Quad quad = Patterns.createQuad(subject, predicate, object, graph);
+    return EntailmentTranslator.expandQuad(symbols, quad, context);
   }
 
   private Pattern translateNegatedSet(int start, P_NegPropSet set, int end) {
@@ -107,7 +122,7 @@ final class PathTranslator {
         new ExpressionTranslator(names, _ -> Patterns.UNIT)
             .translateConditions(new ExprList(new E_NotOneOf(new ExprVar(predicate), excluded)));
     return FilterPushdown.filterPattern(
-        Patterns.createQuad(subject, names.getSlot(predicate), object, graph), conditions);
+        matchStatements(subject, names.getSlot(predicate), object), conditions);
   }
 
   private Pattern createClosure(
@@ -119,7 +134,10 @@ final class PathTranslator {
       boolean needsGraphNodes) {
     int fromSlot = symbols.createHiddenSlot();
     int toSlot = symbols.createHiddenSlot();
-    Pattern edge = translatePath(fromSlot, step, toSlot, false);
+    StepContext repetition = allowsZeroLength ? StepContext.ZERO_OR_MORE : StepContext.ONE_OR_MORE;
+    Pattern edge =
+        enterContext(allowsRepetition ? repetition : StepContext.IGNORES_DUPLICATES)
+            .translatePath(fromSlot, step, toSlot, false);
     boolean hasVariableEnds = Operands.isVariable(start) && Operands.isVariable(end);
     // The search itself adds each zero-length match, because an edge that is evaluated alone has
     // only those of the graph's nodes.
@@ -154,7 +172,7 @@ final class PathTranslator {
         matchesEveryNode,
         allowsRepetition,
         startNodes,
-        needsNodeTest ? createNodePattern(start) : null,
+        needsNodeTest ? createNodeTest(start) : null,
         firstEdge,
         needsNodeTest ? scope.addSensitiveSlots(SlotSet.of(start, end)) : scope);
   }
@@ -175,12 +193,49 @@ final class PathTranslator {
 
   /** Returns a pattern that binds {@code slot} to each subject and object of the graph. */
   private Pattern createNodePattern(int slot) {
+    Pattern stored = matchStoredNodes(slot);
+    return symbols.getSchema() == null
+        ? stored
+        : Patterns.createUnion(List.of(stored, matchInferredTypes(slot)));
+  }
+
+  /**
+   * Like {@link #createNodePattern}, for a bound {@code slot}. A union would search the subclasses
+   * of every node, and this only of those that no stored statement has.
+   */
+  private Pattern createNodeTest(int slot) {
+    Pattern stored = matchStoredNodes(slot);
+    return symbols.getSchema() == null
+        ? stored
+        : matchNone(slot, matchNone(slot, stored, matchInferredTypes(slot)));
+  }
+
+  private Pattern matchNone(int boundSlot, Pattern... patterns) {
+    SlotSet slots = SlotSet.of(boundSlot, graph);
+    return Patterns.createJoin(
+        List.of(),
+        Arrays.stream(patterns)
+            .<Condition>map(pattern ->
+                new Condition.Existence(new PatternTest(pattern, slots, null, Operands.NONE), true))
+            .toList());
+  }
+
+  private Pattern matchStoredNodes(int slot) {
     int predicate = symbols.createHiddenSlot();
     int neighbor = symbols.createHiddenSlot();
     return Patterns.createUnion(
         List.of(
             Patterns.createQuad(slot, predicate, neighbor, graph),
             Patterns.createQuad(neighbor, predicate, slot, graph)));
+  }
+
+  /** A type is the only node that inference can add to a graph. */
+  private Pattern matchInferredTypes(int slot) {
+    int type = symbols.getConstantOperand(RDF.Nodes.type);
+    return EntailmentTranslator.expandQuad(
+        symbols,
+        Patterns.createQuad(symbols.createHiddenSlot(), type, slot, graph),
+        StepContext.IGNORES_DUPLICATES);
   }
 
   private static boolean matchesEmptyPath(Path path) {

@@ -103,8 +103,13 @@ public sealed interface Pattern {
   record Group(Pattern input, int[] keySlots, List<AggregateCall> calls, Scope scope)
       implements Modifier {}
 
-  /** DISTINCT. */
-  record Distinct(Pattern input, int[] slots, Scope scope) implements Modifier {}
+  /**
+   * DISTINCT.
+   *
+   * @param entailedQuad the triple pattern that every solution matches with inference, if any
+   */
+  record Distinct(Pattern input, int[] slots, @Nullable Quad entailedQuad, Scope scope)
+      implements Modifier {}
 
   /**
    * ORDER BY, OFFSET and LIMIT.

@@ -104,11 +104,14 @@ final class PatternTranslator {
 
   private Pattern translateTriple(Triple triple) {
     names.symbols().recordTriplePattern();
-    return Patterns.createQuad(
-        names.getOperand(triple.getSubject()),
-        names.getOperand(triple.getPredicate()),
-        names.getOperand(triple.getObject()),
-        names.graph());
+    return EntailmentTranslator.expandQuad(
+        names.symbols(),
+        Patterns.createQuad(
+            names.getOperand(triple.getSubject()),
+            names.getOperand(triple.getPredicate()),
+            names.getOperand(triple.getObject()),
+            names.graph()),
+        StepContext.DISTINCT);
   }
 
   private Pattern translatePath(TriplePath path) {

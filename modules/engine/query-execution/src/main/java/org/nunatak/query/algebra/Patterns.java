@@ -130,8 +130,13 @@ public final class Patterns {
   }
 
   public static Distinct createDistinct(Pattern input, SlotSet slots) {
+    return createDistinct(input, slots, null);
+  }
+
+  static Distinct createDistinct(Pattern input, SlotSet slots, @Nullable Quad entailedQuad) {
     SlotSet output = slots.intersect(input.scope().possible());
-    return new Distinct(input, output.toArray(), input.scope().projectSlots(output, output));
+    return new Distinct(
+        input, output.toArray(), entailedQuad, input.scope().projectSlots(output, output));
   }
 
   static Slice createSlice(Pattern input, List<SortKey> keys, long offset, long limit) {

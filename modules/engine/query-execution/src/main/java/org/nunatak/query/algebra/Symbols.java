@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import org.apache.jena.graph.Node;
 import org.apache.jena.sparql.core.Var;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.query.table.Batch;
 import org.nunatak.runtime.StoreException;
 
@@ -29,11 +30,13 @@ public final class Symbols {
   private final IntArrayList useCounts = new IntArrayList();
   private final BitSet comparedConstants = new BitSet();
   private final int parameterCount;
+  private final @Nullable SchemaSource schema;
   private int triplePatternCount;
   private int textRestrictionCount;
   private boolean hasService;
 
-  Symbols(List<Var> parameters) {
+  Symbols(List<Var> parameters, @Nullable SchemaSource schema) {
+    this.schema = schema;
     parameters.forEach(this::getTextOperand);
     parameterCount = parameters.size();
     checkState(createHiddenSlot() == Batch.ROW_NUMBER_SLOT);
@@ -47,6 +50,22 @@ public final class Symbols {
   /** Returns the constants that follow the parameters. */
   public List<Node> getFixedConstants() {
     return constants.subList(parameterCount, constants.size());
+  }
+
+  /** Returns the term of {@code operand}, or null for a variable or a parameter. */
+  @Nullable Node findFixedConstant(int operand) {
+    return Operands.isConstant(operand) && !isParameter(operand)
+        ? constants.get(Operands.getConstantIndex(operand))
+        : null;
+  }
+
+  /** Returns null for a query without inference. */
+  @Nullable SchemaSource getSchema() {
+    return schema;
+  }
+
+  public int getTriplePatternCount() {
+    return triplePatternCount;
   }
 
   public String getSlotName(int slot) {

@@ -31,6 +31,15 @@ public record Bindings(
     return ValueRanges.findRanges(quad, constants, textCandidates, terms);
   }
 
+  /** Returns the graphs among which a pattern with {@code graphOperand} matches. */
+  public GraphSet getGraphs(int graphOperand) {
+    return switch (graphOperand) {
+      case Operands.NONE -> defaultGraphs;
+      case Operands.ALL_GRAPHS -> GraphSet.of(null, true);
+      default -> namedGraphs;
+    };
+  }
+
   public long getConstant(int operand) {
     return Operands.getValue(operand, constants);
   }

@@ -31,12 +31,16 @@ final class BoundQuad {
   final @Nullable ValueRanges ranges;
   private final StatementSource source;
 
+  /** Whether the pattern matches in the merge of {@link #graphs}, and not in each of them. */
+  private final boolean isMerge;
+
   BoundQuad(Quad quad, int variableMask, Bindings bindings) {
     this.operands = quad.operands();
     this.variableMask = variableMask;
     this.source = bindings.source();
-    boolean isDefaultGraph = operands[Quad.GRAPH] == Operands.NONE;
-    this.graphs = isDefaultGraph ? bindings.defaultGraphs() : bindings.namedGraphs();
+    int graph = operands[Quad.GRAPH];
+    this.isMerge = graph == Operands.NONE || graph == Operands.ALL_GRAPHS;
+    this.graphs = bindings.getGraphs(graph);
     int mask = 0;
     for (int position = 0; position < values.length; position++) {
       if (Operands.isConstant(operands[position])) {
@@ -44,7 +48,7 @@ final class BoundQuad {
         mask |= 1 << position;
       }
     }
-    if (isDefaultGraph && graphs.getOnlyGraph() >= 0) {
+    if (isMerge && graphs.getOnlyGraph() >= 0) {
       values[Quad.GRAPH] = graphs.getOnlyGraph();
       mask |= 1 << Quad.GRAPH;
     }
@@ -68,7 +72,7 @@ final class BoundQuad {
 
   /** Returns whether the default graph is the merge of several, which may repeat a triple. */
   boolean mergesGraphs() {
-    return operands[Quad.GRAPH] == Operands.NONE && !isConstant(Quad.GRAPH);
+    return isMerge && !isConstant(Quad.GRAPH);
   }
 
   /** Returns whether a constant is absent from the store, or a graph from the dataset. */
@@ -101,7 +105,7 @@ final class BoundQuad {
   AccessPath choosePath(Batch batch, boolean isDense, int sortSlot) {
     int boundMask = variableMask | constantMask;
     AccessPath path = chooseTriplePath(isDense, sortSlot);
-    boolean isInNamedGraphs = operands[Quad.GRAPH] != Operands.NONE || values[Quad.GRAPH] != 0;
+    boolean isInNamedGraphs = !isMerge || values[Quad.GRAPH] != 0;
     // On other nodes, each estimate takes a round, which a subject's statements never repay.
     boolean isRemoteSubject = (boundMask >> Quad.SUBJECT & 1) != 0 && !source.isLocal();
     if (!isInNamedGraphs || !path.competesWithGraphPath(boundMask) || isRemoteSubject) {

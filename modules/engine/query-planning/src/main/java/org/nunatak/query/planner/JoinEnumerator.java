@@ -82,6 +82,9 @@ final class JoinEnumerator {
   /** See {@link EndpointOrder#findPredecessors}. */
   private Map<Integer, SlotSet> predecessors = Map.of();
 
+  /** The slots that a VALUES binds in all its rows. */
+  private final SlotSet listedSlots;
+
   private final int itemCount;
 
   /** The indexes of the items, in the order in which they are tried. */
@@ -95,6 +98,11 @@ final class JoinEnumerator {
     join.conditions().stream().filter(c -> !isCheap(c)).forEach(conditions::add);
     this.itemCount = patterns.size() + conditions.size();
     join.conditions().stream().filter(JoinEnumerator::isCheap).forEach(conditions::add);
+    this.listedSlots =
+        patterns.stream()
+            .filter(Pattern.Values.class::isInstance)
+            .map(values -> values.scope().certain())
+            .reduce(SlotSet.EMPTY, SlotSet::union);
     this.itemOrder = IntStream.range(0, itemCount).toArray();
     if (itemCount > MAX_EXTENSION_COUNT) {
       IntArrays.stableSort(
@@ -236,7 +244,7 @@ final class JoinEnumerator {
 
   /** Returns whether item {@code index} may be the next one of {@code candidate}. */
   private boolean isEligible(Candidate candidate, int index) {
-    if (candidate.done.contains(index)) {
+    if (candidate.done.contains(index) || awaitsPredicates(candidate, index)) {
       return false;
     }
     SlotSet requiredIndexes = predecessors.isEmpty() ? null : predecessors.get(index);
@@ -248,6 +256,21 @@ final class JoinEnumerator {
                     candidate.done.contains(i)
                         || predecessors.containsKey(i)
                         || !isReady(candidate, getCondition(i))));
+  }
+
+  /**
+   * Returns whether item {@code index} would scan all statements although a VALUES lists its
+   * predicates. Estimates give each listed predicate the size of a frequent one, so a long list
+   * would seem to match more than the scan does.
+   */
+  private boolean awaitsPredicates(Candidate candidate, int index) {
+    return index < patterns.size()
+        && patterns.get(index) instanceof Pattern.Quad quad
+        && listedSlots.contains(quad.operands()[Pattern.Quad.PREDICATE])
+        && Operands.isVariable(quad.operands()[Pattern.Quad.SUBJECT])
+        && Operands.isVariable(quad.operands()[Pattern.Quad.OBJECT])
+        && quad.restrictions().isEmpty()
+        && !isRelated(candidate.plan, quad);
   }
 
   /** Binds a variable of a triple pattern or path that a condition equates with a known term. */

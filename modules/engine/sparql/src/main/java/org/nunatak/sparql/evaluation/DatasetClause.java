@@ -18,7 +18,7 @@ import org.nunatak.sparql.RequestOptions;
 public record DatasetClause(
     @Nullable List<Node> defaultGraphs, @Nullable List<Node> namedGraphs, boolean unionGraph) {
   public static final DatasetClause STORED = new DatasetClause(null, null, false);
-  private static final DatasetClause UNION = new DatasetClause(null, null, true);
+  public static final DatasetClause UNION = new DatasetClause(null, null, true);
 
   /** Returns the dataset of FROM and FROM NAMED, or of the equivalent protocol parameters. */
   public static DatasetClause fromIris(List<String> defaultGraphs, List<String> namedGraphs) {

@@ -13,6 +13,7 @@ import org.apache.jena.sparql.core.Var;
 import org.nunatak.query.PreparedQuery;
 import org.nunatak.query.QueryEngine;
 import org.nunatak.query.ResultSink;
+import org.nunatak.query.algebra.SchemaSource;
 import org.nunatak.query.column.ColumnUsage;
 import org.nunatak.query.table.QueryMemory;
 import org.nunatak.sparql.QueryForm;
@@ -27,7 +28,8 @@ import org.nunatak.term.TermBatchBuilder;
 /** A compiled query, shared by all queries that differ only in their parameters. Thread-safe. */
 public final class QueryShape {
   private interface ResultProducer {
-    void writeResult(Evaluation evaluation, ResultFormat format, ResponseSink sink);
+    void writeResult(
+        PreparedQuery plan, Evaluation evaluation, ResultFormat format, ResponseSink sink);
   }
 
   private final QueryForm form;
@@ -62,17 +64,34 @@ public final class QueryShape {
             .toArray();
     producer =
         switch (form) {
-          case SELECT -> compileSelect(plan, requireNonNull(projection), query.getResultVars());
-          case ASK -> compileAsk(plan);
+          case SELECT -> compileSelect(requireNonNull(projection), query.getResultVars());
+          case ASK -> compileAsk();
           case CONSTRUCT ->
               compileConstruct(
-                  plan,
                   new QuadTemplate(syntax.templateNodes(), 3, variables, syntax.parameters()),
                   GraphOutput.mayRepeatTriples(
                       pattern, syntax.templateNodes(), syntax.parameters()));
           case DESCRIBE ->
-              compileDescribe(plan, variables.size(), syntax, Describer.prepareLookup(engine));
+              compileDescribe(variables.size(), syntax, Describer.prepareLookup(engine));
         };
+  }
+
+  private QueryShape(QueryShape original, PreparedQuery plan) {
+    this.plan = plan;
+    form = original.form;
+    dataset = original.dataset;
+    producer = original.producer;
+    resolvedParameterIndexes = original.resolvedParameterIndexes;
+  }
+
+  /** Returns this query with inference. It is valid at the snapshots that have {@code schema}. */
+  public QueryShape addInference(SchemaSource schema, QueryEngine engine) {
+    return new QueryShape(this, engine.addInference(plan, schema));
+  }
+
+  /** See {@link PreparedQuery#estimateSizeBytes}. */
+  public long estimateSizeBytes() {
+    return plan.estimateSizeBytes();
   }
 
   public ColumnUsage getColumnUsage() {
@@ -113,22 +132,21 @@ public final class QueryShape {
   }
 
   public void writeResult(Evaluation evaluation, ResultFormat format, ResponseSink sink) {
-    producer.writeResult(evaluation, format, sink);
+    producer.writeResult(plan, evaluation, format, sink);
   }
 
   public String explainPlan(Evaluation evaluation, boolean analyze) {
     return evaluation.explainPlan(plan, analyze);
   }
 
-  private static ResultProducer compileAsk(PreparedQuery plan) {
-    return (evaluation, format, sink) ->
+  private static ResultProducer compileAsk() {
+    return (plan, evaluation, format, sink) ->
         ResultWriters.writeBoolean(format, sink, evaluation.hasSolution(plan));
   }
 
-  private static ResultProducer compileSelect(
-      PreparedQuery plan, Projection projection, List<String> names) {
+  private static ResultProducer compileSelect(Projection projection, List<String> names) {
     ResultWriters writers = new ResultWriters(names);
-    return (evaluation, format, sink) -> {
+    return (plan, evaluation, format, sink) -> {
       RowWriter writer = writers.createTableWriter(format, sink);
 
       evaluation.writeResult(
@@ -146,9 +164,8 @@ public final class QueryShape {
     };
   }
 
-  private static ResultProducer compileConstruct(
-      PreparedQuery plan, QuadTemplate template, boolean mayRepeatTriples) {
-    return (evaluation, format, sink) -> {
+  private static ResultProducer compileConstruct(QuadTemplate template, boolean mayRepeatTriples) {
+    return (plan, evaluation, format, sink) -> {
       RowWriter writer = ResultWriters.createGraphWriter(format, sink);
       TemplateTerms terms = new TemplateTerms(evaluation.getTerms());
       try (QueryMemory memory = evaluation.createMemory()) {
@@ -173,12 +190,12 @@ public final class QueryShape {
   }
 
   private static ResultProducer compileDescribe(
-      PreparedQuery plan, int columnCount, QuerySyntax syntax, PreparedQuery lookup) {
+      int columnCount, QuerySyntax syntax, PreparedQuery lookup) {
     List<Node> nodes = syntax.templateNodes();
     TermBatch constants = TermBatch.fromNodes(nodes.stream().filter(Node::isURI).toList());
     int[] parameterIndexes =
         nodes.stream().mapToInt(syntax.parameters()::indexOf).filter(index -> index >= 0).toArray();
-    return (evaluation, format, sink) -> {
+    return (plan, evaluation, format, sink) -> {
       try (QueryMemory memory = evaluation.createMemory()) {
         Describer describer = new Describer(memory, evaluation::recordAbsentSubject);
         Arrays.stream(evaluation.getTerms().resolveTerms(constants))

@@ -126,6 +126,11 @@ public final class UpdateRunner {
   /** Returns the changes if {@code text} spells them out, or else applies them and returns null. */
   private @Nullable DataUpdate evaluateRequest(String text, UpdateTransaction transaction) {
     RequestOptions options = transaction.getOptions();
+    if (options.usesInference()) {
+      throw new StoreException(
+          StoreException.Code.INVALID_INPUT,
+          "inference=true applies only to queries; to store inferred statements, load the result of a CONSTRUCT query");
+    }
     DataUpdate data =
         DataUpdate.parseRequest(text, prefixes, options.deadline().getMemory()::reserveBytes);
     if (data != null && options.unionGraph() && data.deletesFromDefaultGraph()) {

@@ -1,0 +1,217 @@
+package org.nunatak.sparql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The schema that a query with inference uses, and how often a node reads it. */
+class InferenceTest {
+  static final String PREFIXES =
+      """
+      PREFIX rdf: <http://www.w3.org/1999/02/22-rdf-syntax-ns#>
+      PREFIX rdfs: <http://www.w3.org/2000/01/rdf-schema#>
+      PREFIX owl: <http://www.w3.org/2002/07/owl#>
+      """;
+
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) {
+    cluster = new TestCluster(directory, 1);
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @BeforeEach
+  void resetStore() {
+    cluster.runUpdate("DROP ALL; INSERT DATA { :x a :A; :p :y . :y :p :z }");
+  }
+
+  @Test
+  void seesEachKindOfAxiomExactlyAtTheSnapshotsThatHaveIt() {
+    String query = "SELECT * { ?s ?p ?o }";
+    for (String axiom :
+        List.of(
+            ":A rdfs:subClassOf :B",
+            ":B owl:equivalentClass :A",
+            ":p rdfs:subPropertyOf :q",
+            ":q owl:equivalentProperty :p",
+            ":q owl:inverseOf :p",
+            ":p rdfs:domain :B",
+            ":p rdfs:range :B",
+            ":p a owl:SymmetricProperty",
+            ":p a owl:TransitiveProperty")) {
+      assertThat(selectLines(query)).as(axiom).hasSize(3);
+      long timestamp = changeSchema("INSERT", axiom);
+      List<String> inferred = selectLines(query);
+      assertThat(inferred).as(axiom).hasSizeGreaterThan(3);
+      assertThat(cluster.selectLines(query)).hasSize(3);
+
+      changeSchema("DELETE", axiom);
+      assertThat(selectLines(query)).as(axiom).hasSize(3);
+      assertThat(selectLinesAt(timestamp, query)).containsExactlyInAnyOrderElementsOf(inferred);
+    }
+  }
+
+  @Test
+  void seesAnAxiomBetweenTwoSnapshotsWithEqualSchemas() {
+    String query = "SELECT * { ?s a :B }";
+    changeSchema("INSERT", ":C rdfs:subClassOf :B");
+    assertThat(selectLines(query)).isEmpty();
+    long timestamp = changeSchema("INSERT", ":A rdfs:subClassOf :B");
+    changeSchema("DELETE", ":A rdfs:subClassOf :B");
+    assertThat(selectLines(query)).isEmpty();
+
+    assertThat(selectLinesAt(timestamp, query)).containsExactly(":x");
+  }
+
+  @Test
+  void seesANewEdgeOfASubpropertyOfSubClassOf() {
+    changeSchema("INSERT", ":broader rdfs:subPropertyOf rdfs:subClassOf");
+    assertThat(selectLines("SELECT * { ?s a :B }")).isEmpty();
+    changeSchema("INSERT", ":A :broader :B");
+    assertThat(selectLines("SELECT * { ?s a :B }")).containsExactly(":x");
+    changeSchema("DELETE", ":A :broader :B");
+    assertThat(selectLines("SELECT * { ?s a :B }")).isEmpty();
+  }
+
+  @Test
+  void commitsOfDataDoNotMakeANodeReadTheSchemaAgain() {
+    changeSchema("INSERT", ":A rdfs:subClassOf :B . :p a owl:TransitiveProperty");
+    assertThat(selectLines("SELECT * { ?s a :B }")).hasSize(1);
+    long readCount = cluster.getService().getSchemaReadCount();
+
+    for (int count = 2; count < 10; count++) {
+      changeSchema("INSERT", ":other :p " + count);
+      cluster.runUpdate("INSERT DATA { [] a :A }");
+      assertThat(selectLines("SELECT * { ?s a :B }")).hasSize(count);
+    }
+    assertThat(cluster.getService().getSchemaReadCount()).isEqualTo(readCount);
+  }
+
+  @Test
+  void searchesACyclicHierarchyThatIsTooLargeToList() {
+    changeSchema(
+        "INSERT",
+        IntStream.range(2, 2000)
+            .mapToObj(number -> ":c%d rdfs:subClassOf :c%d .".formatted(number, number / 2))
+            .collect(
+                Collectors.joining(
+                    " ", ":A rdfs:subClassOf :c1999 . ", " :c1 rdfs:subClassOf :c1500")));
+    cluster.runUpdate("INSERT DATA { :x a :c7 . :y a :Other GRAPH :g { :z a :c9 } }");
+
+    assertThat(selectLines("SELECT * { ?s a :c1500 }")).containsExactly(":x");
+    assertThat(selectLines("SELECT ?o { ?s :p ?o; a :c1500 }")).containsExactly(":y");
+    assertThat(selectLines("SELECT ?s ?g { GRAPH ?g { ?s a :c1 } }")).containsExactly(":z :g");
+  }
+
+  @Test
+  void sendsNoPartOfALargeResultOfAnOutdatedSchema() {
+    String query = "SELECT * { :x :q ?a, ?b }";
+    cluster.runUpdate(
+        IntStream.range(1, 300)
+            .mapToObj(Integer::toString)
+            .collect(Collectors.joining(", ", "INSERT DATA { :x :p ", " }")));
+    changeSchema("INSERT", ":p rdfs:subPropertyOf :q");
+    assertThat(selectLines(query)).hasSize(300 * 300);
+
+    changeSchema("DELETE", ":p rdfs:subPropertyOf :q");
+    assertThat(selectLines(query)).isEmpty();
+  }
+
+  @Test
+  void aPathOfLengthZeroMatchesAnInferredType() {
+    changeSchema("INSERT", ":A rdfs:subClassOf :B . :C rdfs:subClassOf :D");
+
+    for (String pattern :
+        List.of(
+            "?s a/:p* ?d", "?s a ?c OPTIONAL { ?c :p* ?d }", "VALUES ?c { :A :B :D } ?c :p* ?d")) {
+      assertThat(selectLines("SELECT ?d { %s }".formatted(pattern)))
+          .as(pattern)
+          .containsExactlyInAnyOrder(":A", ":B");
+    }
+  }
+
+  @Test
+  void followsAxiomsThroughBlankNodes() {
+    cluster.runUpdate(
+        PREFIXES
+            + """
+            INSERT DATA { :p rdfs:subPropertyOf [ owl:inverseOf :q ]; rdfs:range [ rdfs:subClassOf :B ] .
+              :w a [ rdfs:subClassOf :B ] }
+            """);
+
+    assertThat(selectLines("SELECT ?p { :y ?p :x }")).containsExactly(":q");
+    assertThat(selectLines("SELECT * { ?s a :B }")).containsExactlyInAnyOrder(":w", ":y", ":z");
+    assertThat(selectLines("SELECT * { :y a ?c }")).hasSize(2).contains(":B");
+  }
+
+  @Test
+  void aPatternThatNoAxiomAffectsKeepsItsPlan() {
+    changeSchema("INSERT", ":A rdfs:subClassOf :B . :p rdfs:subPropertyOf :q");
+    String query = "SELECT * { ?s a :A; :p ?o }";
+    RequestOptions options = TestCluster.createOptions().withInference();
+    SparqlService service = cluster.getService();
+
+    assertThat(
+            service.explainQuery(
+                service.parseQuery(TestCluster.PREFIXES + query, options), options, false))
+        .isEqualTo(cluster.explainQuery(query));
+    assertThat(
+            service.explainQuery(
+                service.parseQuery("SELECT * { ?s a ?c }", options), options, true))
+        .contains("subClassOf", "(all graphs)");
+  }
+
+  @Test
+  void searchesTheTextOfSubproperties() {
+    changeSchema("INSERT", ":name rdfs:subPropertyOf :label");
+    cluster.runUpdate(
+        "INSERT DATA { :x :name 'red kinase'; :label 'red kinase' . :y :name 'kinase' }");
+
+    for (String pattern :
+        List.of(
+            "?s :label ?o FILTER(CONTAINS(?o, 'kinase'))",
+            "?s :label ?o . ?o <bif:contains> 'kinase'",
+            "?s <http://jena.apache.org/text#query> (:label 'kinase' 2)")) {
+      assertThat(selectLines("SELECT ?s { %s }".formatted(pattern)))
+          .as(pattern)
+          .containsExactlyInAnyOrder(":x", ":y");
+    }
+  }
+
+  @Test
+  void refusesAnUpdate() {
+    assertThatThrownBy(() ->
+            cluster.runUpdate(
+                "DELETE WHERE { ?s a :A }", TestCluster.createOptions().withInference()))
+        .hasMessageContaining("inference");
+    assertThat(selectLines("SELECT * { ?s a :A }")).containsExactly(":x");
+  }
+
+  private static long changeSchema(String operation, String axioms) {
+    return cluster.runUpdate(
+        PREFIXES + "%s DATA { GRAPH :schema { %s } }".formatted(operation, axioms));
+  }
+
+  private static List<String> selectLines(String query) {
+    return cluster.selectLines(query, TestCluster.createOptions().withInference());
+  }
+
+  private static List<String> selectLinesAt(long timestamp, String query) {
+    RequestOptions options = TestCluster.createOptions().withInference();
+    return cluster.selectLines(query, options.withSnapshot(timestamp, options.deadline()));
+  }
+}
