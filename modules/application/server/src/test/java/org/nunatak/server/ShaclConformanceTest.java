@@ -42,6 +42,7 @@ class ShaclConformanceTest {
     String directory = System.getenv("NUNATAK_TEST_DATA");
     assumeTrue(directory != null, "NUNATAK_TEST_DATA is not set");
     Path root = Path.of(directory, "w3c/shacl/core");
+    assumeTrue(Files.isDirectory(root), "NUNATAK_TEST_DATA has no w3c/shacl/core");
     try (Stream<Path> files = Files.walk(root)) {
       List<DynamicTest> tests = new ArrayList<>();
       for (Path file : files.filter(path -> path.toString().endsWith(".ttl")).sorted().toList()) {
