@@ -114,3 +114,7 @@ These are calculations from the code, apart from the last row. The changes since
 
 `simulate --nodes 201` reported for seed 0 that no node had synced an acknowledged commit. The checker was wrong: a reservation had held an early evaluation of an update,
 a later one with the same key committed, and both got its timestamp. The checker looked for the statements of the early one. It now looks for those that were committed, and the seed passes.
+
+## 201 machines, second run
+
+**Question.** That of the first run, whose load stalled. The stall has since been reproduced and removed in a benchmark. Its other causes of doubt, refused batches and elections, need 201 loaders.
