@@ -75,3 +75,18 @@ The host withheld 30 s of CPU time from the second run of "after". The rest of t
 
 With 400 clients, wake-ups are already rare (0.3 per query, against 4.9 with 32), and the profile is flat. Cache misses in
 segments and the lexicon lead it, followed by socket writes.
+
+## Under commits
+
+With 12 billion triples on 48 machines few columns fit the disks, so most queries read from the replicas. Beside commits they first waited for the snapshot, and then for their own node
+and the slowest replica to apply it. Yet a query's result depends only on its predicates.
+
+| Option | Verdict |
+|---|---|
+| Each reply reports the interval in which its rows are unchanged | Not built. The first read arrives about one hop before the log of its snapshot |
+| The voters' answers list the changed predicates | Not built. A follower offers positions that it may not have applied |
+| Every node gets hashes of all changed keys | Not built. It would cover changing predicates too, but for about 1 kB per node and round |
+| Each batch of the filtered log lists the predicates of its unfiltered entries | Chosen. It takes no message, and about 60 bytes |
+
+The predicates come from the triple patterns that also cover the reads of [serializable updates](serializable-updates.md). A variable predicate, `DESCRIBE`, inference or a test for a graph depends on all, and a load changes all.
+A node predicts a hit if none has changed in the last 60 to 120 ms, which replaced the counter. It reads at the position that it had by then, so no replica makes it wait.

@@ -18,6 +18,7 @@ import org.nunatak.gateway.read.RangeReader;
 import org.nunatak.gateway.snapshot.CommitHistory;
 import org.nunatak.gateway.snapshot.NamedSnapshotService;
 import org.nunatak.gateway.snapshot.Snapshot;
+import org.nunatak.gateway.snapshot.SnapshotPredictor;
 import org.nunatak.gateway.snapshot.TimelineService;
 import org.nunatak.lexicon.Lexicon;
 import org.nunatak.protocol.ClusterState;
@@ -155,6 +156,8 @@ public interface Gateway {
 
   /** Returns a position that a later {@link #getClusterState} includes. */
   long getAppliedPosition();
+
+  SnapshotPredictor getSnapshotPredictor();
 
   long getNodeId();
 

@@ -28,6 +28,7 @@ import org.nunatak.gateway.read.RoutingRangeReader;
 import org.nunatak.gateway.snapshot.CommitHistory;
 import org.nunatak.gateway.snapshot.NamedSnapshotService;
 import org.nunatak.gateway.snapshot.Snapshot;
+import org.nunatak.gateway.snapshot.SnapshotPredictor;
 import org.nunatak.gateway.snapshot.SnapshotService;
 import org.nunatak.gateway.snapshot.TimelineService;
 import org.nunatak.lexicon.Lexicon;
@@ -291,6 +292,11 @@ public final class NodeGateway implements Gateway {
   @Override
   public ClusterState getClusterState() {
     return context.getState();
+  }
+
+  @Override
+  public SnapshotPredictor getSnapshotPredictor() {
+    return new SnapshotPredictor(context);
   }
 
   @Override

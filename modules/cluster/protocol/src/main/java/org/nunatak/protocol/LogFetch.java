@@ -3,6 +3,7 @@ package org.nunatak.protocol;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.rpc.RpcMethod;
+import org.nunatak.runtime.Since;
 import org.nunatak.runtime.Tag;
 
 /**
@@ -59,9 +60,16 @@ public record LogFetch(
    *
    * @param changesRanges whether the last entry may change the node's spans; a batch ends there
    *     because the filter changes with them
+   * @param changedPredicates those of all statements that the unfiltered entries change, or null if
+   *     they are unknown or too many
    */
   @Tag(0xC678)
-  public record Batch(List<Entry> entries, long position, long hash, boolean changesRanges)
+  public record Batch(
+      List<Entry> entries,
+      long position,
+      long hash,
+      boolean changesRanges,
+      @Since(4) long @Nullable [] changedPredicates)
       implements Advance {}
 
   /**

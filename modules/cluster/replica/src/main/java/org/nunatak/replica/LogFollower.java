@@ -17,6 +17,9 @@ import org.nunatak.rpc.Peer;
 final class LogFollower implements LogSubscription.Subscriber {
   private static final int RETAINED_FILTER_COUNT = 8;
 
+  /** Thread-safe. */
+  final PredicateChanges predicateChanges;
+
   private final ReplicaContext context;
   private final Runnable relayChangeListener;
 
@@ -39,6 +42,7 @@ final class LogFollower implements LogSubscription.Subscriber {
   LogFollower(ReplicaContext context, Runnable relayChangeListener) {
     this.context = context;
     this.relayChangeListener = relayChangeListener;
+    predicateChanges = new PredicateChanges(context.loop()::getNanoTime);
   }
 
   /** Returns the relay of the last request, or null if that went to a voter. Thread-safe. */
@@ -121,12 +125,16 @@ final class LogFollower implements LogSubscription.Subscriber {
   public void handleResponse(LogFetch.Response response, long responseFilterVersion) {
     switch (response) {
       case LogFetch.Advance advance -> {
+        long afterPosition = context.getState().position();
+        predicateChanges.addChanges(
+            afterPosition,
+            advance.position(),
+            advance instanceof LogFetch.Batch batch ? batch.changedPredicates() : null);
         if (listener != null) {
           SpanSet deliveredSpans =
               responseFilterVersion == LogFetch.UNFILTERED
                   ? SpanSet.ALL
                   : listenerSpansByVersion.getOrDefault(responseFilterVersion, SpanSet.EMPTY);
-          long afterPosition = context.getState().position();
           if (advance instanceof LogFetch.Batch batch) {
             listener.handleLog(afterPosition, advance.position(), batch.entries(), deliveredSpans);
           } else {

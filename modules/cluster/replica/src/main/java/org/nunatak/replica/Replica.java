@@ -129,6 +129,10 @@ public final class Replica {
     }
   }
 
+  public PredicateChanges getPredicateChanges() {
+    return follower.predicateChanges;
+  }
+
   public long getAppliedPosition() {
     return context.getState().position();
   }

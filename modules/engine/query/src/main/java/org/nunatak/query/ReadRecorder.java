@@ -20,7 +20,6 @@ import org.nunatak.query.algebra.Operands;
 import org.nunatak.query.algebra.Pattern;
 import org.nunatak.query.algebra.Patterns;
 import org.nunatak.query.execution.Bindings;
-import org.nunatak.query.table.SlotSet;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
 import org.nunatak.term.TermBatch;
@@ -154,17 +153,24 @@ public final class ReadRecorder implements RecordingSource.Listener {
 
   private List<long[]> listTriplePatterns(LogicalQuery query, Bindings bindings) {
     List<long[]> result = new ArrayList<>();
+    listReadOperands(query).forEach(operands -> addTriplePattern(operands, bindings, result));
+    return result;
+  }
+
+  /** Returns the operands of triple patterns that cover all reads of {@code query}. */
+  static List<int[]> listReadOperands(LogicalQuery query) {
+    List<int[]> result = new ArrayList<>();
     Patterns.visitPatterns(
         query.pattern(),
         pattern -> {
           // Without a default case, a new kind of pattern must declare what it reads.
           switch (pattern) {
-            case Pattern.Quad quad -> addTriplePattern(quad.operands(), bindings, result);
-            case Pattern.GraphName name -> addGraphPattern(name.operand(), bindings, result);
+            case Pattern.Quad quad -> result.add(quad.operands());
+            case Pattern.GraphName name -> addGraphOperands(result, name.operand());
             case Pattern.PerGraph perGraph ->
-                addGraphPatterns(perGraph.graphSlots(), bindings, result);
+                addGraphOperands(result, perGraph.graphSlots().toArray());
             case Pattern.Service service ->
-                addGraphPatterns(service.graphSlots(), bindings, result);
+                addGraphOperands(result, service.graphSlots().toArray());
             case Pattern.Join _,
                 Pattern.LeftJoin _,
                 Pattern.Union _,
@@ -177,16 +183,11 @@ public final class ReadRecorder implements RecordingSource.Listener {
     return result;
   }
 
-  private void addGraphPatterns(SlotSet graphSlots, Bindings bindings, List<long[]> result) {
-    for (int slot : graphSlots.toArray()) {
-      addGraphPattern(slot, bindings, result);
-    }
-  }
-
   /** Whether a graph exists depends on all of its statements. */
-  private void addGraphPattern(int graph, Bindings bindings, List<long[]> result) {
-    addTriplePattern(
-        new int[] {Operands.NONE, Operands.NONE, Operands.NONE, graph}, bindings, result);
+  private static void addGraphOperands(List<int[]> result, int... graphs) {
+    for (int graph : graphs) {
+      result.add(new int[] {Operands.NONE, Operands.NONE, Operands.NONE, graph});
+    }
   }
 
   private void addTriplePattern(int[] operands, Bindings bindings, List<long[]> result) {

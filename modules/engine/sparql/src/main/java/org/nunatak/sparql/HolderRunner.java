@@ -37,6 +37,7 @@ final class HolderRunner {
 
   ForwardMessages.HolderReport runQuery(
       long shapeKey,
+      long @Nullable [] predicates,
       ForwardMessages.HolderRequest request,
       Deadline deadline,
       ResultWriter writer) {
@@ -52,11 +53,12 @@ final class HolderRunner {
             "the read copies lack snapshot %d".formatted(timestamp));
       }
       long startNanos = System.nanoTime();
-      SnapshotInterval validity = SnapshotInterval.of(timestamp);
+      SnapshotInterval validity;
       if (isSpeculative) {
         validity = runRecorded(histories.getHistory(shapeKey), snapshot, writer);
       } else {
         writer.writeResult(snapshot, null);
+        validity = gateway.getSnapshotPredictor().findUnchangedInterval(predicates, timestamp);
       }
       return new ForwardMessages.HolderReport(
           validity,

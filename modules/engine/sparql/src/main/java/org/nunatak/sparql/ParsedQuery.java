@@ -1,5 +1,6 @@
 package org.nunatak.sparql;
 
+import org.jspecify.annotations.Nullable;
 import org.nunatak.sparql.evaluation.QueryShape;
 import org.nunatak.term.TermBatch;
 
@@ -24,5 +25,10 @@ public final class ParsedQuery {
 
   public boolean hasService() {
     return shape.hasService();
+  }
+
+  /** Returns the predicates on which the result depends, or null for all. */
+  long @Nullable [] getPredicates(RequestOptions options) {
+    return options.usesInference() ? null : shape.getPredicates();
   }
 }

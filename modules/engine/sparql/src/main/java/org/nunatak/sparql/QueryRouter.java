@@ -9,8 +9,11 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.Gateway;
+import org.nunatak.gateway.context.SnapshotInterval;
 import org.nunatak.gateway.dictionary.RequestDictionary;
+import org.nunatak.gateway.snapshot.SnapshotPredictor;
 import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.Lineage;
@@ -19,7 +22,6 @@ import org.nunatak.query.column.ColumnUsage;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.memory.MemoryAccount;
-import org.nunatak.sparql.evaluation.QueryShape;
 
 /**
  * Sends queries to the nodes that have their columns. This node takes the snapshot, if possible
@@ -39,10 +41,10 @@ final class QueryRouter {
   private final ShapeHistory.Table histories = new ShapeHistory.Table();
   private final AtomicLong meanLocalNanos = new AtomicLong();
 
-  QueryRouter(Gateway gateway, QueryForwarder forwarder, SnapshotPredictor predictor) {
+  QueryRouter(Gateway gateway, QueryForwarder forwarder) {
     this.gateway = gateway;
     this.forwarder = forwarder;
-    this.predictor = predictor;
+    predictor = gateway.getSnapshotPredictor();
   }
 
   /** Records the duration of a short query that has read from the replicas. */
@@ -57,8 +59,8 @@ final class QueryRouter {
    *
    * @param ticket the gateway's ticket from when the whole request had arrived
    */
-  OptionalLong routeQuery(QueryShape shape, QueryForwarder.Request request, long ticket) {
-    ColumnUsage usage = shape.getColumnUsage();
+  OptionalLong routeQuery(ParsedQuery query, QueryForwarder.Request request, long ticket) {
+    ColumnUsage usage = query.shape.getColumnUsage();
     // The copies keep no older snapshots. With inference, the columns depend on the snapshot.
     List<Long> holderIds =
         request.options().snapshot().isPresent() || request.options().usesInference()
@@ -67,12 +69,17 @@ final class QueryRouter {
     OptionalLong timestamp =
         holderIds.isEmpty() || holderIds.contains(gateway.getNodeId())
             ? OptionalLong.empty()
-            : runOnHolder(holderIds, histories.getHistory(usage.getShapeKey()), request, ticket);
+            : runOnHolder(
+                holderIds,
+                histories.getHistory(usage.getShapeKey()),
+                query.getPredicates(request.options()),
+                request,
+                ticket);
     ClusterState state = gateway.getClusterState();
     // Each node has its own list of the hosts that SERVICE may call.
     if (timestamp.isPresent()
         || !state.isDedicatedNode(gateway.getNodeId())
-        || shape.hasService()) {
+        || query.hasService()) {
       return timestamp;
     }
     List<Long> dataNodeIds =
@@ -98,40 +105,35 @@ final class QueryRouter {
   }
 
   private OptionalLong runOnHolder(
-      List<Long> holderIds, ShapeHistory history, QueryForwarder.Request request, long ticket) {
+      List<Long> holderIds,
+      ShapeHistory history,
+      long @Nullable [] predicates,
+      QueryForwarder.Request request,
+      long ticket) {
     if (!history.forwarding.tryAcquire()) {
       return OptionalLong.empty();
     }
     Deadline deadline = request.options().deadline();
-    long knownTimestamp = gateway.getKnownTimestamp();
+    OptionalLong prediction = predictor.predictSnapshot(predicates);
     CompletableFuture<Long> current =
         gateway
             .requestTimestamp(ticket, deadline.getRemaining())
-            .thenApply(timestamp -> {
-              predictor.recordOutcome(timestamp <= knownTimestamp);
-              // A shared round trip may have started before this node heard of its known snapshot.
-              return Math.max(timestamp, knownTimestamp);
-            });
-    HolderRun run = new HolderRun(holderIds, history, request, current);
-    if (!current.isDone() && (predictor.expectsHit() || history.speculation.tryAcquire())) {
-      Outcome outcome =
-          run.runAt(
-              predictor.expectsHit()
-                  ? knownTimestamp
-                  : ForwardMessages.HolderRequest.APPLIED_POSITION,
-              true);
-      if (outcome == Outcome.REFUSED) {
-        return OptionalLong.empty();
-      }
-      history.speculation.recordOutcome(outcome == Outcome.WRITTEN);
-      if (outcome == Outcome.WRITTEN) {
-        return OptionalLong.of(current.join());
+            // A shared round trip may have started before this node heard of the prediction.
+            .thenApply(timestamp -> Math.max(timestamp, prediction.orElse(timestamp)));
+    HolderRun run = new HolderRun(holderIds, history, predicates, request, current);
+    Outcome outcome = Outcome.INVALID;
+    if (prediction.isPresent()) {
+      outcome = run.runAt(prediction.getAsLong(), true);
+    } else if (!current.isDone() && history.speculation.tryAcquire()) {
+      outcome = run.runAt(ForwardMessages.HolderRequest.APPLIED_POSITION, true);
+      if (outcome != Outcome.REFUSED) {
+        history.speculation.recordOutcome(outcome == Outcome.WRITTEN);
       }
     }
-    long timestamp = Futures.await(current);
-    return run.runAt(timestamp, false) == Outcome.WRITTEN
-        ? OptionalLong.of(timestamp)
-        : OptionalLong.empty();
+    if (outcome == Outcome.INVALID) {
+      outcome = run.runAt(Futures.await(current), false);
+    }
+    return outcome == Outcome.WRITTEN ? OptionalLong.of(current.join()) : OptionalLong.empty();
   }
 
   private enum Outcome {
@@ -143,16 +145,19 @@ final class QueryRouter {
   private final class HolderRun {
     private final List<Long> holderIds;
     private final ShapeHistory history;
+    private final long @Nullable [] predicates;
     private final QueryForwarder.Request request;
     private final CompletableFuture<Long> currentTimestamp;
 
     HolderRun(
         List<Long> holderIds,
         ShapeHistory history,
+        long @Nullable [] predicates,
         QueryForwarder.Request request,
         CompletableFuture<Long> currentTimestamp) {
       this.holderIds = holderIds;
       this.history = history;
+      this.predicates = predicates;
       this.request = request;
       this.currentTimestamp = currentTimestamp;
     }
@@ -181,12 +186,19 @@ final class QueryRouter {
           return Outcome.REFUSED;
         }
         long current = Futures.await(currentTimestamp);
-        if (!result.validity().containsTimestamp(current) || !sharesHistory(result.knownPoint())) {
+        if (!isValid(result.validity(), current) || !sharesHistory(result.knownPoint())) {
           return Outcome.INVALID;
         }
         result.writeTo(request.sink(), current);
         return Outcome.WRITTEN;
       }
+    }
+
+    /** This node's log can extend the {@code validity} of a holder that lags. */
+    private boolean isValid(SnapshotInterval validity, long timestamp) {
+      return validity.containsTimestamp(timestamp)
+          || (predictor.predictSnapshot(predicates).isPresent()
+              && Futures.await(predictor.confirmSnapshot(predicates, validity.last(), timestamp)));
     }
   }
 

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.read.RoundTrace;
 import org.nunatak.gateway.snapshot.Snapshot;
+import org.nunatak.gateway.snapshot.SnapshotPredictor;
 import org.nunatak.load.write.BulkWriters;
 import org.nunatak.protocol.Futures;
 import org.nunatak.query.QueryEngine;
@@ -42,7 +43,7 @@ public final class SparqlService {
   private final ChangeCounter changeCounter;
   private final QueryRouter router;
   private final HolderRunner holderRunner;
-  private final SnapshotPredictor predictor = new SnapshotPredictor();
+  private final SnapshotPredictor predictor;
   private volatile Consumer<RoundTrace> traceListener = _ -> {};
 
   public SparqlService(
@@ -59,7 +60,8 @@ public final class SparqlService {
     graphStore = new GraphStore(runner, updateRunner);
     changeCounter = new ChangeCounter(gateway, engine.getBulkReadExecutor());
     long prefixHash = settings.defaultPrefixes().computeHash();
-    router = new QueryRouter(gateway, new QueryForwarder(gateway, prefixHash), predictor);
+    predictor = gateway.getSnapshotPredictor();
+    router = new QueryRouter(gateway, new QueryForwarder(gateway, prefixHash));
     holderRunner = new HolderRunner(gateway);
     new ForwardServer(gateway, prefixHash, this::executeForwarded).registerMethods();
   }
@@ -91,7 +93,7 @@ public final class SparqlService {
       ResultFormat format,
       ResponseSink sink) {
     return router.routeQuery(
-        query.shape, new QueryForwarder.Request(query.text, options, format, sink), ticket);
+        query, new QueryForwarder.Request(query.text, options, format, sink), ticket);
   }
 
   private void executeForwarded(
@@ -108,6 +110,7 @@ public final class SparqlService {
           trace.traceRequest(() ->
               holderRunner.runQuery(
                   query.shape.getColumnUsage().getShapeKey(),
+                  query.getPredicates(options),
                   holderRequest,
                   options.deadline(),
                   (snapshot, recorder) ->
@@ -117,10 +120,11 @@ public final class SparqlService {
       return;
     }
     query.isForwarded = true;
-    Speculation speculation = speculateLocally(query, options, ticket, format, result);
-    if (!speculation.awaitConfirmation()) {
+    Speculation.Outcome outcome =
+        speculateLocally(query, options, ticket, format, result).awaitOutcome();
+    if (!outcome.isValid()) {
       result.discardBuffer();
-      executeAt(speculation.currentTimestamp().join(), query, options, format, result);
+      executeAt(outcome.timestamp(), query, options, format, result);
     }
   }
 
@@ -140,10 +144,10 @@ public final class SparqlService {
   }
 
   /**
-   * Like {@link #executeQuery}, but while commits are rare the query runs during the round trip
-   * that confirms its snapshot. The caller must withhold what {@link ResponseSink#canWithhold}
-   * accepts until the returned speculation is confirmed. If it is refuted, the caller must discard
-   * that write and run the query at the current timestamp.
+   * Like {@link #executeQuery}, but if its predicates rarely change, the query runs during the
+   * round trip that confirms its snapshot. The caller must withhold what {@link
+   * ResponseSink#canWithhold} accepts until the returned speculation is confirmed. If it is
+   * refuted, the caller must discard that write and run the query at the current timestamp.
    *
    * @param ticket the gateway's ticket from when the whole request had arrived
    */
@@ -169,45 +173,41 @@ public final class SparqlService {
       return Speculation.createConfirmed(executeLocally(query, options, format, sink));
     }
     Gateway gateway = runner.getGateway();
-    long knownTimestamp = gateway.getKnownTimestamp();
+    long[] predicates = query.getPredicates(options);
+    OptionalLong prediction = predictor.predictSnapshot(predicates);
     CompletableFuture<Long> answer =
         gateway.requestTimestamp(ticket, options.deadline().getRemaining());
     if (answer.isDone()) {
       return executeAt(Futures.await(answer), query, options, format, sink);
     }
-    if (!predictor.expectsHit()) {
+    if (prediction.isEmpty()) {
       long timestamp =
           runner.awaitTimestamp(answer, query.shape.selectResolvedParameters(query.parameters));
-      predictor.recordOutcome(timestamp <= knownTimestamp);
       return executeAt(timestamp, query, options, format, sink);
     }
+
+    long assumedTimestamp = prediction.getAsLong();
     Deadline deadline = options.deadline().createChild();
-    Speculation speculation =
-        new Speculation(
-            knownTimestamp,
-            answer
-                // A shared round trip may have started before this node heard of its known
-                // snapshot.
-                .thenApply(timestamp -> Math.max(timestamp, knownTimestamp))
-                .whenComplete((timestamp, failure) -> {
-                  boolean isHit = failure == null && timestamp == knownTimestamp;
-                  predictor.recordOutcome(isHit);
-                  if (!isHit) {
-                    deadline.cancel();
-                  }
-                }));
+    CompletableFuture<Speculation.Outcome> outcome =
+        answer
+            // A shared round trip may have started before this node heard of assumedTimestamp.
+            .thenApply(timestamp -> Math.max(timestamp, assumedTimestamp))
+            .thenCompose(timestamp ->
+                predictor
+                    .confirmSnapshot(predicates, assumedTimestamp, timestamp)
+                    .thenApply(isValid -> new Speculation.Outcome(timestamp, isValid)))
+            .whenComplete((result, failure) -> {
+              if (failure != null || !result.isValid()) {
+                deadline.cancel();
+              }
+            });
+    Speculation.GuardedSink guardedSink = new Speculation(outcome).guardSink(sink);
     try {
-      executeLocally(
-          query,
-          options.withSnapshot(knownTimestamp, deadline),
-          format,
-          speculation.guardSink(sink));
+      executeLocally(query, options.withSnapshot(assumedTimestamp, deadline), format, guardedSink);
     } catch (RuntimeException failure) {
-      if (speculation.awaitConfirmation()) {
-        throw failure;
-      }
+      return guardedSink.failRun(failure);
     }
-    return speculation;
+    return guardedSink.finishRun();
   }
 
   private Speculation executeAt(

@@ -5,46 +5,84 @@ import org.nunatak.protocol.Futures;
 import org.nunatak.runtime.StoreException;
 
 /**
- * A run of a query at a snapshot that the voters may not have confirmed yet. Its result is valid
- * only if {@code currentTimestamp} completes with {@code assumedTimestamp}.
+ * A run of a query that may have begun before the voters named its snapshot.
  *
- * @param currentTimestamp completes on a protocol thread
+ * @param outcome completes on a protocol thread
  */
-public record Speculation(long assumedTimestamp, CompletableFuture<Long> currentTimestamp) {
+public record Speculation(CompletableFuture<Outcome> outcome) {
+  /** The current snapshot, and whether the run's result is valid there. */
+  public record Outcome(long timestamp, boolean isValid) {}
+
   static Speculation createConfirmed(long timestamp) {
-    return new Speculation(timestamp, CompletableFuture.completedFuture(timestamp));
+    return new Speculation(CompletableFuture.completedFuture(new Outcome(timestamp, true)));
   }
 
-  /** Waits for the voters, and returns whether the assumed snapshot is the current one. */
-  boolean awaitConfirmation() {
-    return Futures.await(currentTimestamp) == assumedTimestamp;
+  Outcome awaitOutcome() {
+    return Futures.await(outcome);
   }
 
   /**
    * Returns a sink that waits for the confirmation, unless {@code sink} can withhold the whole
    * result.
    */
-  ResponseSink guardSink(ResponseSink sink) {
-    return new ResponseSink() {
-      @Override
-      public void setSnapshot(long timestamp) {
-        sink.setSnapshot(timestamp);
-      }
+  GuardedSink guardSink(ResponseSink sink) {
+    return new GuardedSink(this, sink);
+  }
 
-      @Override
-      public boolean isForSpreadsheets() {
-        return sink.isForSpreadsheets();
-      }
+  /** Reports the current snapshot in place of the one at which the query runs. */
+  static final class GuardedSink implements ResponseSink {
+    private final Speculation speculation;
+    private final ResponseSink sink;
+    private boolean isStreaming;
 
-      @Override
-      public void write(byte[] data, int length, boolean last) {
-        if (!(last && sink.canWithhold(length)) && !awaitConfirmation()) {
+    private GuardedSink(Speculation speculation, ResponseSink sink) {
+      this.speculation = speculation;
+      this.sink = sink;
+    }
+
+    @Override
+    public boolean isForSpreadsheets() {
+      return sink.isForSpreadsheets();
+    }
+
+    @Override
+    public void write(byte[] data, int length, boolean last) {
+      if (!isStreaming && !(last && sink.canWithhold(length))) {
+        Outcome outcome = speculation.awaitOutcome();
+        if (!outcome.isValid()) {
           throw new StoreException(
               StoreException.Code.CANCELLED,
-              "snapshot %d is not the current one".formatted(assumedTimestamp));
+              "the result is not valid at snapshot %d".formatted(outcome.timestamp()));
         }
-        sink.write(data, length, last);
+        sink.setSnapshot(outcome.timestamp());
+        isStreaming = true;
       }
-    };
+      sink.write(data, length, last);
+    }
+
+    /** Returns a speculation whose outcome follows the report of the snapshot. */
+    Speculation finishRun() {
+      return isStreaming
+          ? speculation
+          : new Speculation(
+              speculation
+                  .outcome()
+                  .thenApply(outcome -> {
+                    sink.setSnapshot(outcome.timestamp());
+                    return outcome;
+                  }));
+    }
+
+    /** Throws {@code failure}, unless a run at the current snapshot may succeed. */
+    Speculation failRun(RuntimeException failure) {
+      Outcome outcome = speculation.awaitOutcome();
+      boolean isCollected =
+          StoreException.from(failure).getCode() == StoreException.Code.SNAPSHOT_COLLECTED;
+      if (isStreaming || (outcome.isValid() && !isCollected)) {
+        throw failure;
+      }
+      return new Speculation(
+          CompletableFuture.completedFuture(new Outcome(outcome.timestamp(), false)));
+    }
   }
 }

@@ -11,12 +11,14 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.read.RoundTrace;
 import org.nunatak.gateway.snapshot.Snapshot;
+import org.nunatak.gateway.snapshot.SnapshotPredictor;
 import org.nunatak.query.ReadRecorder;
 
 /** Commits that a holder applies after it has run a query and before it reports the interval. */
@@ -42,7 +44,11 @@ final class HolderRunnerTest {
         IntStream.range(0, NODE_COUNT)
             .filter(nodeIndex ->
                 isValidAfterInsertion(
-                    nodeIndex, createRunner(nodeIndex), CHAIN_QUERY, ":a :other " + nodeIndex))
+                    nodeIndex,
+                    createRunner(nodeIndex),
+                    CHAIN_QUERY,
+                    ":a :other " + nodeIndex,
+                    true))
             .findFirst()
             .orElseThrow();
   }
@@ -91,16 +97,66 @@ final class HolderRunnerTest {
           """)
   void intervalExcludesACommitThatChangesTheResult(String queryTemplate, String quadTemplate) {
     HolderRunner runner = createRunner(holderIndex);
-    // The first run records triple patterns, and the second one lookups.
-    for (int runIndex = 0; runIndex < 2; runIndex++) {
+    // The first run records triple patterns, the second one lookups, and the third one nothing.
+    for (int runIndex = 0; runIndex < 3; runIndex++) {
       String word = "new%dx".formatted(termCount++);
       String query = queryTemplate.replace("NEW", word);
       String previousResult = readCurrentResult(query);
       boolean isValid =
-          isValidAfterInsertion(holderIndex, runner, query, quadTemplate.replace("NEW", word));
+          isValidAfterInsertion(
+              holderIndex, runner, query, quadTemplate.replace("NEW", word), runIndex < 2);
       assertThat(readCurrentResult(query)).isNotEqualTo(previousResult);
       assertThat(isValid).as("validity at the commit, runIndex %d", runIndex).isFalse();
     }
+  }
+
+  @Test
+  void intervalOfAnUnrecordedRunIncludesACommitOfAnotherPredicate() {
+    readCurrentResult(CHAIN_QUERY);
+
+    assertThat(
+            isValidAfterInsertion(
+                holderIndex, createRunner(holderIndex), CHAIN_QUERY, ":b :other 1", false))
+        .isTrue();
+  }
+
+  /** Most commits are in the filtered log of only some nodes. */
+  @ParameterizedTest
+  @CsvSource({
+    "INSERT DATA { :c :other 1 }, true",
+    "INSERT DATA { :c :link 1 }, false",
+    "INSERT DATA { GRAPH :c { :c :value 1 } }, false",
+    "DELETE DATA { :node :value 'text' }, false"
+  })
+  void everyNodeKnowsTheChangedPredicates(String update, boolean expectsConfirmation) {
+    readCurrentResult(CHAIN_QUERY);
+    RequestOptions options = TestCluster.createOptions();
+    long[] predicates =
+        cluster
+            .getService(holderIndex)
+            .parseQuery(TestCluster.PREFIXES + CHAIN_QUERY, options)
+            .getPredicates(options);
+    long assumedTimestamp = commitOnAllNodes("INSERT DATA { :d :other %d }".formatted(termCount++));
+
+    long timestamp = commitOnAllNodes(update);
+
+    for (int nodeIndex = 0; nodeIndex < NODE_COUNT; nodeIndex++) {
+      SnapshotPredictor predictor =
+          cluster.getCluster().getGateway(nodeIndex).getSnapshotPredictor();
+      assertThat(predictor.confirmSnapshot(predicates, assumedTimestamp, timestamp).join())
+          .isEqualTo(expectsConfirmation);
+      assertThat(predictor.confirmSnapshot(null, assumedTimestamp, timestamp).join()).isFalse();
+    }
+  }
+
+  private static long commitOnAllNodes(String update) {
+    long timestamp = cluster.runUpdate(update);
+    for (int nodeIndex = 0; nodeIndex < NODE_COUNT; nodeIndex++) {
+      while (cluster.getCluster().getGateway(nodeIndex).getAppliedPosition() < timestamp) {
+        openSnapshot(nodeIndex).close();
+      }
+    }
+    return timestamp;
   }
 
   private static HolderRunner createRunner(int nodeIndex) {
@@ -108,22 +164,29 @@ final class HolderRunnerTest {
   }
 
   private static boolean isValidAfterInsertion(
-      int nodeIndex, HolderRunner runner, String query, String quads) {
+      int nodeIndex, HolderRunner runner, String query, String quads, boolean isRecorded) {
     Gateway gateway = cluster.getCluster().getGateway(nodeIndex);
     if (!gateway.getReadCopies().hasColumns()) {
       return false;
     }
+    RequestOptions options = TestCluster.createOptions();
     AtomicLong commitTimestamp = new AtomicLong();
     ForwardMessages.HolderReport report =
         runner.runQuery(
             1,
+            cluster
+                .getService(nodeIndex)
+                .parseQuery(TestCluster.PREFIXES + query, options)
+                .getPredicates(options),
             new ForwardMessages.HolderRequest(
-                ForwardMessages.HolderRequest.APPLIED_POSITION, Long.MAX_VALUE),
-            TestCluster.createOptions().deadline(),
+                isRecorded
+                    ? ForwardMessages.HolderRequest.APPLIED_POSITION
+                    : gateway.getKnownTimestamp(),
+                Long.MAX_VALUE),
+            options.deadline(),
             (snapshot, recorder) -> {
               readResult(nodeIndex, snapshot, recorder, query);
-              commitTimestamp.set(cluster.runUpdate("INSERT DATA { %s }".formatted(quads)));
-              openSnapshot(nodeIndex).close();
+              commitTimestamp.set(commitOnAllNodes("INSERT DATA { %s }".formatted(quads)));
               gateway.getReadCopies().waitForApplied(commitTimestamp.get()).join();
             });
     return report.validity().containsTimestamp(commitTimestamp.get());

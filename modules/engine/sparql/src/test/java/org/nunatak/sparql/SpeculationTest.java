@@ -11,11 +11,17 @@ import org.nunatak.runtime.StoreException;
 
 class SpeculationTest {
   private final List<Boolean> lastFlags = new ArrayList<>();
-  private final CompletableFuture<Long> currentTimestamp = new CompletableFuture<>();
-  private final ResponseSink sink =
-      new Speculation(7, currentTimestamp)
+  private final CompletableFuture<Speculation.Outcome> outcome = new CompletableFuture<>();
+  private final List<Long> reportedTimestamps = new ArrayList<>();
+  private final Speculation.GuardedSink sink =
+      new Speculation(outcome)
           .guardSink(
               new ResponseSink() {
+                @Override
+                public void setSnapshot(long timestamp) {
+                  reportedTimestamps.add(timestamp);
+                }
+
                 @Override
                 public boolean canWithhold(int length) {
                   return length <= 1;
@@ -36,34 +42,58 @@ class SpeculationTest {
 
   @Test
   void streamsAConfirmedResult() {
-    currentTimestamp.complete(7L);
+    outcome.complete(new Speculation.Outcome(7, true));
 
     sink.write(new byte[1], 1, false);
 
     assertThat(lastFlags).containsExactly(false);
+    assertThat(reportedTimestamps).containsExactly(7L);
+  }
+
+  @Test
+  void reportsTheCurrentSnapshotForAWithheldResult() {
+    sink.setSnapshot(5);
+    sink.write(new byte[1], 1, true);
+    Speculation finished = sink.finishRun();
+
+    outcome.complete(new Speculation.Outcome(7, true));
+
+    assertThat(finished.awaitOutcome().isValid()).isTrue();
+    assertThat(reportedTimestamps).containsExactly(7L);
+  }
+
+  @Test
+  void repeatsARunAtACollectedSnapshotUnlessItHasStreamed() {
+    StoreException collected = new StoreException(StoreException.Code.SNAPSHOT_COLLECTED, "old");
+    StoreException invalid = new StoreException(StoreException.Code.INVALID_INPUT, "invalid");
+    outcome.complete(new Speculation.Outcome(7, true));
+
+    assertThat(sink.failRun(collected).awaitOutcome()).isEqualTo(new Speculation.Outcome(7, false));
+    assertThatThrownBy(() -> sink.failRun(invalid)).isSameAs(invalid);
+    sink.write(new byte[1], 1, false);
+    assertThatThrownBy(() -> sink.failRun(collected)).isSameAs(collected);
   }
 
   @Test
   void streamsNothingOfAnOldSnapshot() {
-    currentTimestamp.complete(8L);
+    outcome.complete(new Speculation.Outcome(8, false));
 
     assertThatThrownBy(() -> sink.write(new byte[1], 1, false))
-        .hasMessage("snapshot 7 is not the current one");
+        .hasMessage("the result is not valid at snapshot 8");
     assertThat(lastFlags).isEmpty();
   }
 
   @Test
   void sendsNoOldResultThatTheSinkCannotWithhold() {
-    currentTimestamp.complete(8L);
+    outcome.complete(new Speculation.Outcome(8, false));
     assertThatThrownBy(() -> sink.write(new byte[2], 2, true))
-        .hasMessage("snapshot 7 is not the current one");
+        .hasMessage("the result is not valid at snapshot 8");
     assertThat(lastFlags).isEmpty();
   }
 
   @Test
   void streamsNothingWithoutAQuorum() {
-    currentTimestamp.completeExceptionally(
-        new StoreException(StoreException.Code.UNAVAILABLE, "no quorum"));
+    outcome.completeExceptionally(new StoreException(StoreException.Code.UNAVAILABLE, "no quorum"));
 
     assertThatThrownBy(() -> sink.write(new byte[1], 1, false)).hasMessageContaining("no quorum");
     assertThat(lastFlags).isEmpty();

@@ -214,16 +214,16 @@ public record SparqlRoutes(
             query, options, exchange.getSnapshotTicket(), response.getFormat(), response);
     exchange.sealResponseBody();
     return speculation
-        .currentTimestamp()
-        .thenCompose(timestamp ->
-            timestamp == speculation.assumedTimestamp()
+        .outcome()
+        .thenCompose(outcome ->
+            outcome.isValid()
                 ? CompletableFuture.completedFuture(null)
                 : CompletableFuture.runAsync(
                     () -> {
                       exchange.discardResponseBody();
                       service.executeQuery(
                           query,
-                          options.withSnapshot(timestamp, options.deadline()),
+                          options.withSnapshot(outcome.timestamp(), options.deadline()),
                           response.getFormat(),
                           response);
                       exchange.sealResponseBody();

@@ -1,8 +1,13 @@
 package org.nunatak.sequencer.committed;
 
 import com.google.common.base.Suppliers;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.RangeMap;
@@ -25,6 +30,7 @@ public final class IndexedRecord {
   private final Supplier<int[]> addRanges;
   private final Supplier<int[]> retractionRanges;
   private final Supplier<int[]> termShards;
+  private final Supplier<long[]> commitPredicates;
 
   public IndexedRecord(LogRecord record, RangeMap rangeMap) {
     this.record = record;
@@ -33,6 +39,7 @@ public final class IndexedRecord {
     retractionRanges =
         Suppliers.memoize(() -> findRanges(((LogRecord.Commit) record).retractions(), rangeMap));
     termShards = Suppliers.memoize(() -> findShards(((LogRecord.Intern) record).terms()));
+    commitPredicates = Suppliers.memoize(() -> findPredicates((LogRecord.Commit) record));
   }
 
   public LogRecord getRecord() {
@@ -54,6 +61,25 @@ public final class IndexedRecord {
 
   public int[] getTermShards() {
     return termShards.get();
+  }
+
+  /** Returns the predicates of the statements that the record changes, or null for any. */
+  public long @Nullable [] getChangedPredicates() {
+    return switch (record) {
+      case LogRecord.Commit _ -> commitPredicates.get();
+      case LogRecord.Publish _ -> null;
+      default -> LongArrays.EMPTY_ARRAY;
+    };
+  }
+
+  private static long[] findPredicates(LogRecord.Commit commit) {
+    LongSet predicates = new LongOpenHashSet();
+    for (long[] quads : List.of(commit.adds(), commit.retractions())) {
+      for (int offset = 0; offset < quads.length; offset += IndexOrder.COLUMN_COUNT) {
+        predicates.add(quads[offset + 1]);
+      }
+    }
+    return predicates.toLongArray();
   }
 
   private static int[] findRanges(long[] quads, RangeMap rangeMap) {

@@ -1,6 +1,8 @@
 package org.nunatak.sequencer.delivery;
 
 import com.google.common.util.concurrent.MoreExecutors;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -25,6 +27,7 @@ import org.nunatak.sequencer.committed.IndexedRecord;
  */
 public final class LogServer {
   private static final int MAX_COMMIT_TERM_BYTES = 16 << 10;
+  private static final int MAX_CHANGED_PREDICATE_COUNT = 256;
 
   /** Filtering more than this for each subscriber would hold up the calling thread. */
   private static final int INLINE_BYTE_LIMIT = 64 << 10;
@@ -128,7 +131,9 @@ public final class LogServer {
       return new LogFetch.Diverged();
     }
     List<LogFetch.Entry> entries = new ArrayList<>();
+    LongSet predicates = new LongOpenHashSet();
     LogEntry last = null;
+    boolean changesRanges = false;
     for (LogEntry entry : logEntries) {
       LogEntry preceding = last;
       last = entry;
@@ -136,6 +141,7 @@ public final class LogServer {
         continue;
       }
       IndexedRecord record = log.getRecord(entry);
+      predicates = addPredicates(predicates, record.getChangedPredicates());
       LogRecord part = fetch.filter().filterRecord(record);
       if (part == null) {
         continue;
@@ -147,12 +153,32 @@ public final class LogServer {
           part.equals(record.getRecord()) ? entry.payload() : LogRecord.CODEC.encode(part);
       entries.add(new LogFetch.Entry(entry.position(), payload));
       if (!request.isUnfiltered() && fetch.filter().isChangedBy(part, request.nodeId())) {
-        return new LogFetch.Batch(entries, entry.position(), entry.hash(), true);
+        changesRanges = true;
+        break;
       }
     }
     return last == null
         ? new LogFetch.Idle()
-        : new LogFetch.Batch(entries, last.position(), last.hash(), false);
+        : new LogFetch.Batch(
+            entries,
+            last.position(),
+            last.hash(),
+            changesRanges,
+            predicates == null ? null : predicates.toLongArray());
+  }
+
+  /** Returns the union, or null if either part is unknown or the union is too large. */
+  private static @Nullable LongSet addPredicates(
+      @Nullable LongSet target, long @Nullable [] predicates) {
+    if (target == null || predicates == null) {
+      return null;
+    }
+    for (long predicate : predicates) {
+      if (target.add(predicate) && target.size() > MAX_CHANGED_PREDICATE_COUNT) {
+        return null;
+      }
+    }
+    return target;
   }
 
   /**

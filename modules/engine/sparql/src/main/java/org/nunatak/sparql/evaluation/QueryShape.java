@@ -10,6 +10,7 @@ import org.apache.jena.query.Query;
 import org.apache.jena.sparql.algebra.Op;
 import org.apache.jena.sparql.algebra.op.OpSlice;
 import org.apache.jena.sparql.core.Var;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.query.PreparedQuery;
 import org.nunatak.query.QueryEngine;
 import org.nunatak.query.ResultSink;
@@ -96,6 +97,11 @@ public final class QueryShape {
 
   public ColumnUsage getColumnUsage() {
     return plan.getColumnUsage();
+  }
+
+  /** See {@link PreparedQuery#getPredicates}. */
+  public long @Nullable [] getPredicates() {
+    return form == QueryForm.DESCRIBE ? null : plan.getPredicates();
   }
 
   public boolean hasService() {
