@@ -118,3 +118,25 @@ a later one with the same key committed, and both got its timestamp. The checker
 ## 201 machines, second run
 
 **Question.** That of the first run, whose load stalled. The stall has since been reproduced and removed in a benchmark. Its other causes of doubt, refused batches and elections, need 201 loaders.
+
+75d082ac, with six drivers of 8 cores, for 288 core-hours. The load took 257 s, against 197 for 0.3.0. There was no wrong answer among those checked, no failed request, and no election but that after the kill.
+Analytic answers were not checked.
+
+| p50; p99 of the worst 10 s, in ms | Queries | Commits | Two bare rounds | MB/s sent by all |
+|---|---|---|---|---|
+| Both, in the first 35 s after the load | 41.5; 680 | 272; 1,827 | 8.9; 36 | 8,891 |
+| Each alone, after the copies had settled | 8.6; 46 | 50.7; 102 | 5.5; 21 and 5.9; 21 | 224 and 468 |
+| Both | 12.9; 71 | 49.7; 126 | 6.2; 25 | 591 |
+| The working day, at five sixths of its query and commit rates | 13.8; 97 | 60.2; 254 | 8.3; 63 | Over 9,000 |
+| The whole working day while the leader's zone was killed | 23; 250 | 1,542/s, with a backlog; longest gap 881 | 8.5; 141 | 8,819 |
+
+The peaks were 125,700 queries/s and 5,200 commits/s, both while copies filled. Analytic queries had a geometric mean of 550 ms alone and 911 in the working day, and took at most 2.8 s.
+The day's load of 25 million triples, offered at 465,000/s, needed another 19 s after its input had ended.
+
+- **Commits are the largest gap.** The leader's host handled 78,000 TCP segments/s, three times a relay's. A commit made 38 messages, and its 1.1 kB became 40 kB.
+- **Large queries set the tail of short ones.** Each cost about 50 s of CPU time and 20,000 page requests, and the network's p99 more than doubled beside them.
+- Copies first settled after about 150 s. They shrank and refilled in the working day, and at the peak their filling took a third of the nodes' CPU time.
+- The load left most cores idle. Its terms took 190 s; hardly a batch was refused.
+
+Our mistake: we ran the script several times in a row, to vary the warm-up. Twice, one driver and some 30 hosts passed the barrier of the previous run's collector and ran their step early.
+That is why the working day lacks a sixth of its requests; the figures above omit that driver. It also cost 40 core-hours of waiting. The barrier now refuses such a host, and each step takes its own options.

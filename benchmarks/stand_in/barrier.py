@@ -71,6 +71,9 @@ class Barrier:
         body = request.rfile.read(int(request.headers["Content-Length"]))
         call_number, host, value = json.loads(body)
         with self._condition:
+            if host in self._values.get(call_number + 1, {}):
+                request.send_error(503, "The host has begun another run")
+                return
             values = self._values.setdefault(call_number, {})
             values[host] = value
             self._pending_reply_count += 1

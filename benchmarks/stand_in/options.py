@@ -1,6 +1,7 @@
 """The command line, which is the same on every host apart from --self."""
 
 import argparse
+import copy
 import shlex
 from dataclasses import dataclass
 from pathlib import Path
@@ -25,7 +26,7 @@ class NodeAddress:
 
 @dataclass(frozen=True)
 class Options:
-    steps: list[str]
+    step: str
     directory: Path
     program: Path
     server_program: Path | None
@@ -64,6 +65,9 @@ class Options:
     def get_server_program(self) -> Path:
         return self.server_program or self.program
 
+    def get_floor_port(self) -> int:
+        return self.port - 2
+
     def get_url(self, node: NodeAddress) -> str:
         return f"{'https' if self.credentials else 'http'}://{node}"
 
@@ -76,13 +80,15 @@ def resolve_path(text: str) -> Path:
     return Path(text).resolve()
 
 
-def parse_options(description: str, step_names: list[str], default_steps: list[str]) -> Options:
+def parse_steps(description: str, step_names: list[str], default_steps: list[str]) -> list[Options]:
+    """Returns the options of each step."""
     parser = argparse.ArgumentParser(
         description=description, formatter_class=argparse.ArgumentDefaultsHelpFormatter
     )
     add = parser.add_argument
     program = Path(__file__).resolve().parents[2] / "dist/bin/nunatak"
-    add("steps", nargs="*", default=default_steps, help="any of " + ", ".join(step_names))
+    step_help = f"any of {', '.join(step_names)}; with options of its own as in 'day --warmup 90'"
+    add("steps", nargs="*", default=default_steps, help=step_help)
     add("--directory", type=resolve_path, required=True, help="for data, logs and results")
     add("--program", type=resolve_path, default=program, help="the launcher of a build")
     add("--server-program", type=resolve_path, help="another build for the nodes and loaders")
@@ -106,9 +112,15 @@ def parse_options(description: str, step_names: list[str], default_steps: list[s
     add("--peak-clients", type=int, default=2400, help="closed-loop clients of the peaks")
     add("--timeout", type=int, default=15, help="seconds after which a request has failed")
     add("--step-timeout", type=int, default=300, help="seconds of a step, beyond its workload")
-    options = Options(**vars(parser.parse_args()))
-    if unknown_steps := set(options.steps) - set(step_names):
-        parser.error(f"unknown steps: {', '.join(sorted(unknown_steps))}")
-    if options.own_host not in options.list_participants():
-        parser.error(f"--self={options.own_host} is in neither --hosts nor --drivers")
-    return options
+    common_arguments = parser.parse_args()
+    steps = []
+    for text in common_arguments.steps:
+        words = [*shlex.split(text), f"--directory={common_arguments.directory}"]
+        arguments = vars(parser.parse_args(words, copy.copy(common_arguments)))
+        name = " ".join(arguments.pop("steps"))
+        if name not in step_names:
+            parser.error(f"unknown step: {name}")
+        steps.append(Options(step=name, **arguments))
+    if steps[0].own_host not in steps[0].list_participants():
+        parser.error(f"--self={steps[0].own_host} is in neither --hosts nor --drivers")
+    return steps

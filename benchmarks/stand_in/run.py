@@ -11,7 +11,8 @@ import time
 from pathlib import Path
 
 from barrier import Barrier
-from options import Options, parse_options
+from network_floor import start_reply_server
+from options import Options, parse_steps
 from report import format_report, list_problems
 from steps import Host
 from workloads import WORKLOADS
@@ -25,8 +26,9 @@ DEFAULT_STEPS = (
 RESULT_GRACE_SECONDS = 30
 
 
-def run_step(options: Options, host: Host, barrier: Barrier, name: str) -> Path | None:
+def run_step(options: Options, barrier: Barrier) -> Path | None:
     """Returns the file with the results of all hosts, on the host that collects them."""
+    name, host = options.step, Host(options)
     timeout = options.step_timeout + (options.warmup + options.duration if name in WORKLOADS else 0)
     victims = barrier.exchange_values(host.select_victims(name), timeout)[barrier.collector]
     start = time.monotonic()
@@ -55,19 +57,20 @@ def has_problems(result_file: Path) -> bool:
 
 
 def main() -> int:
-    options = parse_options(__doc__, STEP_NAMES, DEFAULT_STEPS)
+    steps = parse_steps(__doc__, STEP_NAMES, DEFAULT_STEPS)
+    options = steps[0]
     for name in ("logs", "results"):
         (options.directory / name).mkdir(parents=True, exist_ok=True)
-    host = Host(options)
+    start_reply_server(options.own_host, options.get_floor_port())
     barrier = Barrier(options.list_participants(), options.own_host, options.port - 1)
     result_files: list[Path] = []
     try:
-        for name in options.steps:
-            if name == "report":
+        for step_options in steps:
+            if step_options.step == "report":
                 result_files = sorted((options.directory / "results").glob("*.json"))
-            elif result_file := run_step(options, host, barrier, name):
+            elif result_file := run_step(step_options, barrier):
                 result_files.append(result_file)
-            if name == "load":
+            if step_options.step == "load":
                 has_failed = bool(result_files) and has_problems(result_files[-1])
                 if barrier.exchange_values(has_failed, RESULT_GRACE_SECONDS)[barrier.collector]:
                     break

@@ -11,7 +11,7 @@ from typing import Any
 
 import workloads
 from counters import CounterInterval
-from network_floor import measure_floor, start_reply_server
+from network_floor import measure_floor
 from nodes import Client, LocalNode, wait_until
 from options import Options
 from workloads import WORKLOADS
@@ -35,8 +35,6 @@ class Host:
             for address in options.list_nodes()
             if address.host == options.own_host
         ]
-        self._floor_port = options.port - 2
-        start_reply_server(options.own_host, self._floor_port)
 
     def select_victims(self, step: str) -> list[str]:
         select_victims = WORKLOADS[step].select_victims if step in WORKLOADS else None
@@ -148,7 +146,7 @@ class Host:
         def measure_network() -> None:
             time.sleep(delay)
             peers = [host for host in options.hosts if host != options.own_host]
-            result["floor"] = measure_floor(peers, self._floor_port, seconds)
+            result["floor"] = measure_floor(peers, options.get_floor_port(), seconds)
 
         def kill_victims() -> None:
             time.sleep(delay + seconds / 3)
