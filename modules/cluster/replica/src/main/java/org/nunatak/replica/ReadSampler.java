@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.Keyspace;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
+import org.nunatak.storage.read.RunCounts;
 import org.nunatak.storage.read.StatementCursor;
 
 /** Samples the keys that reads start at, in proportion to their work. Thread-safe. */
@@ -85,6 +86,11 @@ final class ReadSampler {
     @Override
     public void setFilterHint(long value) {
       cursor.setFilterHint(value);
+    }
+
+    @Override
+    public void setRunCounts(RunCounts counts) {
+      cursor.setRunCounts(counts);
     }
 
     @Override

@@ -8,6 +8,11 @@ public interface Accumulator {
   /** Adds {@code values[i]}, which is 0 if unbound, to group {@code groups[i]}. */
   void add(int[] groups, long[] values, int count);
 
+  /** Adds each value {@code weights[i]} times, where 0 means 1. Only SUM and AVG support it. */
+  default void addWeighted(int[] groups, long[] values, long[] weights, int count) {
+    throw new UnsupportedOperationException(getClass().getSimpleName() + " accepts no weights");
+  }
+
   /** Adds each group {@code g} of {@code other}, of the same aggregate, to {@code groupMap[g]}. */
   void merge(Accumulator other, int[] groupMap);
 

@@ -99,6 +99,9 @@ final class Casts {
     if (type == null || type.getKind() != TermKind.NUMERIC) {
       return null;
     }
+    if (tag == TermIds.TAG_BOOLEAN) {
+      return castNumber(type, parsedNumber.setInteger(term.getId() - InlineLiterals.FALSE), result);
+    }
     if (kind == TermKind.STRING && term.getText().getLength() <= MAX_SHORT_LENGTH) {
       Text text = term.getText();
       buffer.clear();

@@ -1,9 +1,11 @@
 package org.nunatak.expression;
 
+import com.google.common.math.LongMath;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.math.BigDecimal;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.term.InlineDecimals;
 import org.nunatak.term.InlineIntegers;
 import org.nunatak.term.TermBatch;
@@ -28,6 +30,9 @@ final class SumAccumulator implements Accumulator {
   /** A subtotal beyond this moves to {@link #bigSums}, so that adding two cannot overflow. */
   private static final long SUBTOTAL_LIMIT = 1L << 61;
 
+  /** A product is rounded differently from repeated additions, which small sums would show. */
+  private static final int MAX_REPEATED_ADDITION_COUNT = 256;
+
   private final QueryTerms terms;
   private final boolean averages;
   private final EvaluationFrame frame = new EvaluationFrame();
@@ -42,62 +47,49 @@ final class SumAccumulator implements Accumulator {
 
   @Override
   public void add(int[] groups, long[] values, int count) {
+    addRows(groups, values, null, count);
+  }
+
+  @Override
+  public void addWeighted(int[] groups, long[] values, long[] weights, int count) {
+    addRows(groups, values, weights, count);
+  }
+
+  private void addRows(int[] groups, long[] values, long @Nullable [] weights, int count) {
     frame.openBatch(new long[][] {values}, null, count, terms);
     try {
-      addRows(groups, values, count);
+      for (int row = 0; row < count; ) {
+        int firstRow = row;
+        long weight = 0;
+        do {
+          weight += weights == null ? 1 : Math.max(1, weights[row]);
+          row++;
+        } while (row < count && values[row] == values[firstRow] && groups[row] == groups[firstRow]);
+        addRun(groups[firstRow], firstRow, values[firstRow], weight);
+      }
     } finally {
       frame.closeBatch();
     }
   }
 
-  private void addRows(int[] groups, long[] values, int count) {
-    for (int row = 0; row < count; row++) {
-      int group = groups[row];
-      int offset = reserveGroup(group);
-      states[offset + COUNT]++;
-      if (InlineIntegers.isInteger(values[row])) {
-        row = addRun(groups, values, row, count, INTEGER_SUM, InlineIntegers.getValue(values[row]));
-      } else if (TermIds.getTag(values[row]) == TermIds.TAG_DECIMAL) {
-        row =
-            addRun(
-                groups,
-                values,
-                row,
-                count,
-                DECIMAL_SUM,
-                InlineDecimals.getUnscaledValue(values[row]));
-        states[offset + FLAGS] |= HAS_DECIMAL;
-      } else if (TermIds.isComputedNumber(values[row])
-          && !ComputedNumbers.isQuotient(values[row])) {
-        addDouble(group, ComputedNumbers.getDouble(values[row]));
-        states[offset + FLAGS] |=
-            ComputedNumbers.getType(values[row]) == NumberType.FLOAT ? HAS_FLOAT : HAS_DOUBLE;
-      } else {
-        frame.moveTo(row);
-        Value value = argument.evaluate();
-        states[offset + FLAGS] |= value == null ? FAILED : addValue(group, value);
-      }
+  /** Adds {@code id}, which is the value of {@code row}, {@code weight} times. */
+  private void addRun(int group, int row, long id, long weight) {
+    int offset = reserveGroup(group);
+    states[offset + COUNT] += weight;
+    if (InlineIntegers.isInteger(id)) {
+      addProduct(group, INTEGER_SUM, InlineIntegers.getValue(id), weight);
+    } else if (TermIds.getTag(id) == TermIds.TAG_DECIMAL) {
+      addProduct(group, DECIMAL_SUM, InlineDecimals.getUnscaledValue(id), weight);
+      states[offset + FLAGS] |= HAS_DECIMAL;
+    } else if (TermIds.isComputedNumber(id) && !ComputedNumbers.isQuotient(id)) {
+      addDouble(group, ComputedNumbers.getDouble(id), weight);
+      states[offset + FLAGS] |=
+          ComputedNumbers.getType(id) == NumberType.FLOAT ? HAS_FLOAT : HAS_DOUBLE;
+    } else {
+      frame.moveTo(row);
+      Value value = argument.evaluate();
+      states[offset + FLAGS] |= value == null ? FAILED : addValue(group, value, weight);
     }
-  }
-
-  /**
-   * Adds {@code value} for the counted {@code firstRow} and the equal rows after it; returns the
-   * last.
-   */
-  private int addRun(int[] groups, long[] values, int firstRow, int count, int field, long value) {
-    int group = groups[firstRow];
-    int lastRow = firstRow;
-    long sum = value;
-    while (lastRow + 1 < count
-        && values[lastRow + 1] == values[firstRow]
-        && groups[lastRow + 1] == group
-        && Math.abs(sum) <= SUBTOTAL_LIMIT / 2) {
-      sum += value;
-      lastRow++;
-    }
-    states[group * FIELD_COUNT + COUNT] += lastRow - firstRow;
-    addExact(group, field, sum);
-    return lastRow;
   }
 
   @Override
@@ -111,7 +103,7 @@ final class SumAccumulator implements Accumulator {
         states[offset + FLAGS] |= source.states[from + FLAGS];
         addExact(group, INTEGER_SUM, source.states[from + INTEGER_SUM]);
         addExact(group, DECIMAL_SUM, source.states[from + DECIMAL_SUM]);
-        addDouble(group, Double.longBitsToDouble(source.states[from + DOUBLE_SUM]));
+        addDouble(group, Double.longBitsToDouble(source.states[from + DOUBLE_SUM]), 1);
       }
     }
     source
@@ -189,13 +181,13 @@ final class SumAccumulator implements Accumulator {
   }
 
   /** Adds {@code value} to {@code group} and returns the flags that it sets. */
-  private long addValue(int group, Value value) {
+  private long addValue(int group, Value value, long weight) {
     NumberType type = value.isOversized() ? NumberType.NONE : value.getNumberType();
     switch (type) {
-      case INTEGER -> addExact(group, INTEGER_SUM, value.getExactValue());
-      case DECIMAL -> addExact(group, DECIMAL_SUM, value.getExactValue());
-      case BIG -> addBig(group, value.getDecimal());
-      case FLOAT, DOUBLE -> addDouble(group, value.getDouble());
+      case INTEGER -> addProduct(group, INTEGER_SUM, value.getExactValue(), weight);
+      case DECIMAL -> addProduct(group, DECIMAL_SUM, value.getExactValue(), weight);
+      case BIG -> addBig(group, value.getDecimal().multiply(BigDecimal.valueOf(weight)));
+      case FLOAT, DOUBLE -> addDouble(group, value.getDouble(), weight);
       case NONE -> {}
     }
     return switch (type) {
@@ -240,15 +232,35 @@ final class SumAccumulator implements Accumulator {
     int index = group * FIELD_COUNT + field;
     states[index] += value;
     if (Math.abs(states[index]) > SUBTOTAL_LIMIT) {
-      int scale = field == DECIMAL_SUM ? InlineDecimals.SCALE : 0;
-      addBig(group, BigDecimal.valueOf(states[index], scale));
+      addBig(group, convertToBig(field, states[index]));
       states[index] = 0;
     }
   }
 
-  private void addDouble(int group, double value) {
+  private void addProduct(int group, int field, long value, long weight) {
+    long product = LongMath.saturatedMultiply(value, weight);
+    if (product >= -SUBTOTAL_LIMIT && product <= SUBTOTAL_LIMIT) {
+      addExact(group, field, product);
+    } else {
+      addBig(group, convertToBig(field, value).multiply(BigDecimal.valueOf(weight)));
+    }
+  }
+
+  private static BigDecimal convertToBig(int field, long value) {
+    return BigDecimal.valueOf(value, field == DECIMAL_SUM ? InlineDecimals.SCALE : 0);
+  }
+
+  private void addDouble(int group, double value, long weight) {
     int index = group * FIELD_COUNT + DOUBLE_SUM;
-    states[index] = Double.doubleToRawLongBits(Double.longBitsToDouble(states[index]) + value);
+    double sum = Double.longBitsToDouble(states[index]);
+    if (weight > MAX_REPEATED_ADDITION_COUNT) {
+      sum += value * (double) weight;
+    } else {
+      for (int addition = 0; addition < weight; addition++) {
+        sum += value;
+      }
+    }
+    states[index] = Double.doubleToRawLongBits(sum);
   }
 
   private void addBig(int group, BigDecimal value) {

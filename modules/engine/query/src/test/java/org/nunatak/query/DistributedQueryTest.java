@@ -110,7 +110,7 @@ class DistributedQueryTest {
   void analyzedPlanShowsTheStages() {
     assertThat(
             cluster.analyzeQuery(
-                "SELECT (COUNT(?c) AS ?n) { ?a :knows ?b OPTIONAL { ?b :livesIn ?c } }"))
+                "SELECT (MAX(?c) AS ?n) { ?a :knows ?b OPTIONAL { ?b :livesIn ?c } }"))
         .contains("MergeGroup", "PartialGroup", "Exchange ")
         .containsPattern("Gather .* from [2-5] nodes")
         .containsPattern("Scan .* rows [1-9]\\d*, time");

@@ -99,8 +99,23 @@ class QueryControlTest {
   }
 
   @Test
+  void countOfACrossProductIsExactUpToItsLimit() {
+    assertThat(
+            cluster
+                .selectRows("SELECT (COUNT(*) AS ?n) " + CROSS_PRODUCT, QueryDataset.STORED)
+                .getFirst()
+                .getFirst()
+                .getLiteralLexicalForm())
+        .isEqualTo("1000000000000");
+    assertThatThrownBy(() ->
+            cluster.analyzeQuery("SELECT (COUNT(*) AS ?n) { ?g :name ?h " + CROSS_PRODUCT + " }"))
+        .hasMessageContaining("or more solutions");
+  }
+
+  @Test
   void deadlineEndsAQueryThatHasNoOutput() {
-    PreparedQuery query = cluster.prepareQuery("SELECT (COUNT(*) AS ?n) " + CROSS_PRODUCT);
+    PreparedQuery query =
+        cluster.prepareQuery("SELECT (COUNT(?a = ?c && ?c = ?e) AS ?n) " + CROSS_PRODUCT);
     assertThatThrownBy(() ->
             cluster.runRequest(
                 cluster.startRequest(Duration.ofMillis(200)),

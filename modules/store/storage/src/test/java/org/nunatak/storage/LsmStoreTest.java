@@ -3,8 +3,10 @@ package org.nunatak.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -34,6 +36,7 @@ import org.nunatak.storage.file.StoreDamage;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
 import org.nunatak.storage.key.KeyInterval;
+import org.nunatak.storage.read.RunCounts;
 import org.nunatak.storage.read.StatementCursor;
 import org.nunatak.storage.read.StoreView;
 import org.nunatak.storage.read.TransferChunk;
@@ -96,6 +99,70 @@ class LsmStoreTest {
     store.close();
     store = openStore();
     assertThat(readKeys(7)).isEqualTo(keys.subList(1_001, 49_001));
+  }
+
+  @Test
+  void omittedRunsHaveExactCountsAfterCommitsAndRestart() {
+    Random random = new Random(1);
+    List<Key> keys = new ArrayList<>();
+    for (int run = 1; run <= 60; run++) {
+      for (int row = (int) Math.pow(40_000, random.nextDouble()); row > 0; row--) {
+        keys.add(
+            new Key(1 + run / 20, run, row, run % 7 == 0 || random.nextInt(30_000) == 0 ? 5 : 0));
+      }
+    }
+    loadKeys(1, keys);
+    assertThat(verifyRunCounts(1)).isLessThan(keys.size() / 10);
+    for (int timestamp = 2; timestamp <= 4; timestamp++) {
+      List<Key> changed =
+          new Random(timestamp / 2).ints(5, 0, keys.size()).mapToObj(keys::get).toList();
+      store.addVersions(
+          StoreReads.createBatch(
+              ORDER, StoreReads.flattenKeys(changed), timestamp, timestamp % 2 == 0));
+      verifyRunCounts(timestamp);
+    }
+    simulation.await(store.checkpoint(new byte[0], DONE));
+    store.close();
+    store = openStore();
+    for (int snapshot = 1; snapshot <= 4; snapshot++) {
+      verifyRunCounts(snapshot);
+    }
+  }
+
+  /**
+   * Compares the runs of each prefix length with the statements; returns the number of rows read.
+   */
+  private int verifyRunCounts(long snapshot) {
+    List<Key> keys = readKeys(snapshot);
+    int totalRowCount = 0;
+    for (int length = 0; length <= 2; length++) {
+      Multiset<Key> expected = HashMultiset.create();
+      for (Key key : keys) {
+        expected.add(
+            new Key(length > 0 ? key.first() : 0, length > 1 ? key.second() : 0, 0, key.fourth()));
+      }
+      Multiset<Key> actual = HashMultiset.create();
+      int limit = 7;
+      long[][] buffers = new long[4][limit];
+      long[][] columns = {
+        length > 0 ? buffers[0] : null, length > 1 ? buffers[1] : null, null, buffers[3]
+      };
+      RunCounts counts = new RunCounts(length);
+      try (StoreView view = store.openView()) {
+        StatementCursor cursor = view.openCursor(ORDER, snapshot);
+        cursor.setRunCounts(counts);
+        cursor.seek(Key.MIN.toArray(), Key.MAX.toArray());
+        for (int rowCount = limit; rowCount == limit; totalRowCount += rowCount) {
+          counts.clearCounts(limit);
+          rowCount = cursor.read(columns, 0, limit);
+          for (int row = 0; row < rowCount; row++) {
+            actual.add(StoreReads.getKey(buffers, row), 1 + (int) counts.getOmittedCounts()[row]);
+          }
+        }
+      }
+      assertThat(actual).isEqualTo(expected);
+    }
+    return totalRowCount;
   }
 
   @Test

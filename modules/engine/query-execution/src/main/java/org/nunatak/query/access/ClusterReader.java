@@ -18,6 +18,7 @@ import org.nunatak.query.access.SpanMessages.Request;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
 import org.nunatak.storage.key.KeyInterval;
+import org.nunatak.storage.read.RunCounts;
 
 /**
  * Reads spans in pages, from all their nodes at once, and returns the rows in key order. Each page
@@ -44,6 +45,7 @@ final class ClusterReader implements RowReader {
   private final IdentityHashMap<LocalData.Store, RowReader> localReaders = new IdentityHashMap<>(2);
   private @Nullable Long filterHint;
   private @Nullable RunFilter runFilter;
+  private @Nullable RunCounts runCounts;
   private @Nullable RowReader delegate;
   private ArrayDeque<Piece> pieces = new ArrayDeque<>();
   private Prefixes prefixes = Prefixes.EMPTY_PREFIX;
@@ -89,7 +91,15 @@ final class ClusterReader implements RowReader {
     if (filterHint != null) {
       reader.setFilterHint(filterHint);
     }
+    if (runCounts != null) {
+      reader.setRunCounts(runCounts);
+    }
     return reader;
+  }
+
+  @Override
+  public void setRunCounts(RunCounts counts) {
+    runCounts = counts;
   }
 
   @Override

@@ -8,6 +8,7 @@ import org.nunatak.replica.LocalRead;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
 import org.nunatak.storage.key.KeyInterval;
+import org.nunatak.storage.read.RunCounts;
 import org.nunatak.storage.read.StatementCursor;
 
 /** Reads this node's store. Its results are meaningful only for the keys that the node serves. */
@@ -87,6 +88,11 @@ public final class LocalSource implements StatementSource {
     @Override
     public void setFilterHint(long value) {
       cursor.setFilterHint(value);
+    }
+
+    @Override
+    public void setRunCounts(RunCounts counts) {
+      cursor.setRunCounts(counts);
     }
 
     @Override

@@ -3,6 +3,7 @@ package org.nunatak.query.access;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.storage.key.KeyInterval;
+import org.nunatak.storage.read.RunCounts;
 
 /** Reads the statements of one index order in key order. Used by one thread at a time. */
 public interface RowReader {
@@ -26,6 +27,9 @@ public interface RowReader {
 
   /** Lets all later reads omit rows whose second key column is not {@code value}. */
   default void setFilterHint(long value) {}
+
+  /** Lets all later reads omit rows as {@code counts} describes. Precedes the first seek. */
+  default void setRunCounts(RunCounts counts) {}
 
   /**
    * Lets all later reads of intervals or of one prefix omit the rows that {@code filter} does not

@@ -4,6 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.KeyInterval;
+import org.nunatak.storage.read.RunCounts;
 
 /** Passes its seeks to the sampler from which the node chooses its read copies. */
 record SampledReader(RowReader reader, IndexOrder order, SeekSampler sampler) implements RowReader {
@@ -34,6 +35,11 @@ record SampledReader(RowReader reader, IndexOrder order, SeekSampler sampler) im
   @Override
   public void setFilterHint(long value) {
     reader.setFilterHint(value);
+  }
+
+  @Override
+  public void setRunCounts(RunCounts counts) {
+    reader.setRunCounts(counts);
   }
 
   @Override

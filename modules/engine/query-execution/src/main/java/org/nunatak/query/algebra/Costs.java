@@ -14,6 +14,9 @@ public final class Costs {
   public static final double INTERVAL_SORT = 240;
   public static final double INTERVAL_SEARCH = 160;
 
+  /** The share of the cost of a hash table that remains if a join only counts its matches. */
+  public static final double KEY_COUNT_SHARE = 0.2;
+
   /** One key of a sorted batch. */
   public static final double SEEK = 200;
 

@@ -144,6 +144,18 @@ public sealed interface Pattern {
           };
     }
 
+    /** Returns whether one input row may stand for several equal solutions. */
+    public boolean acceptsWeights() {
+      return ignoresDuplicates() || function == null || sumsAllRows();
+    }
+
+    /** Returns whether this is a SUM or AVG without DISTINCT. */
+    public boolean sumsAllRows() {
+      return !isDistinct
+          && function != null
+          && (function.kind() == Aggregate.Kind.SUM || function.kind() == Aggregate.Kind.AVG);
+    }
+
     /** Returns whether the number of copies of a row has no effect on the result. */
     public boolean ignoresDuplicates() {
       return isDistinct || selectsArgument();

@@ -14,6 +14,7 @@ import org.nunatak.query.access.Star;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
 import org.nunatak.storage.key.KeyInterval;
+import org.nunatak.storage.read.RunCounts;
 import org.nunatak.term.TermIds;
 
 /** Chooses between a copied column and the base reader at each seek in the SPO or POS order. */
@@ -24,6 +25,7 @@ final class ColumnReader implements RowReader {
   private @Nullable RowReader baseReader;
   private @Nullable RowReader copyReader;
   private @Nullable RowReader objectReader;
+  private @Nullable RunCounts runCounts;
   private boolean readsCopy;
 
   /** Whether the read is one of a column with one object, which has the POS order. */
@@ -68,6 +70,11 @@ final class ColumnReader implements RowReader {
   @Override
   public void setFilterHint(long value) {
     getBaseReader().setFilterHint(value);
+  }
+
+  @Override
+  public void setRunCounts(RunCounts counts) {
+    runCounts = counts;
   }
 
   /** The filter only permits omissions, so the copies may ignore it. */
@@ -175,6 +182,9 @@ final class ColumnReader implements RowReader {
     }
     if (copyReader == null) {
       copyReader = source.getCopySource().openReader(isSwapped() ? ColumnRead.PSO_ORDER : order);
+      if (runCounts != null && !isSwapped()) {
+        copyReader.setRunCounts(runCounts);
+      }
     }
     return copyReader;
   }
@@ -182,6 +192,9 @@ final class ColumnReader implements RowReader {
   private RowReader getBaseReader() {
     if (baseReader == null) {
       baseReader = baseFactory.get();
+      if (runCounts != null) {
+        baseReader.setRunCounts(runCounts);
+      }
     }
     return baseReader;
   }

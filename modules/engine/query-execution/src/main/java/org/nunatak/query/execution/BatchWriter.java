@@ -4,6 +4,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.query.table.Batch;
 import org.nunatak.query.table.Buffers;
+import org.nunatak.query.table.Weights;
 import org.nunatak.runtime.memory.MemoryAccount;
 import org.nunatak.runtime.memory.Priority;
 
@@ -51,9 +52,15 @@ public final class BatchWriter {
     return flushRowCount;
   }
 
+  /** Sets {@link Batch#getSortedSlot} of later batches. No rows may be buffered. */
+  public void setSortedSlot(int slot) {
+    output.setSortedSlot(slot);
+  }
+
   /**
    * Appends {@code count} rows, each of which merges {@code leftRows[i]} and {@code rightRows[i]}.
-   * A variable that both bind gets the left value. Returns false if no further rows are needed.
+   * A variable that both bind gets the left value, and weights are multiplied. Returns false if no
+   * further rows are needed.
    */
   public boolean appendRows(
       Batch left, int[] leftRows, @Nullable Batch right, int[] rightRows, int count) {
@@ -115,7 +122,13 @@ public final class BatchWriter {
     for (int i = 0; i < slots.length && count > 0; i++) {
       long[] leftColumn = left.findColumn(slots[i]);
       long[] rightColumn = right == null ? null : right.findColumn(slots[i]);
-      if (leftColumn != null && rightColumn != null) {
+      if (leftColumn != null && rightColumn != null && slots[i] == Batch.WEIGHT_SLOT) {
+        long[] target = reserveColumn(i, count);
+        for (int row = 0; row < count; row++) {
+          target[rowCount + row] =
+              Weights.multiplyWeights(leftColumn[leftRows[row]], rightColumn[rightRows[row]]);
+        }
+      } else if (leftColumn != null && rightColumn != null) {
         long[] target = reserveColumn(i, count);
         for (int row = 0; row < count; row++) {
           long value = leftColumn[leftRows[row]];

@@ -130,8 +130,9 @@ public final class Execution {
     isSingleThreaded = true;
   }
 
-  boolean isParallel() {
-    return isParallel && !isSingleThreaded;
+  /** Returns the number of threads that the query may use now. */
+  public int getParallelism() {
+    return isParallel && !isSingleThreaded ? query.getThreadShare() : 1;
   }
 
   TaskPool getTaskPool() {

@@ -147,7 +147,7 @@ public final class PipelineRun {
   }
 
   int getParallelism() {
-    return !execution.isParallel() || isOrdered ? 1 : execution.getQuery().getThreadShare();
+    return isOrdered ? 1 : execution.getParallelism();
   }
 
   /** Returns whether a thread would be idle unless a batch for {@code next} were queued. */

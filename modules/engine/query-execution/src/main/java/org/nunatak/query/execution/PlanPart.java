@@ -25,7 +25,7 @@ public record PlanPart(
       new PlanPart(Map.of(), Map.of(), Map.of(), Set.of(), false);
 
   /** Returns the steps that this node runs for {@code planned}. */
-  List<Step> getSteps(Pipeline planned) {
+  public List<Step> getSteps(Pipeline planned) {
     List<Step> steps = planned.steps();
     if (!substitutes.isEmpty() && !steps.isEmpty()) {
       steps = substitutes.getOrDefault(steps.getFirst(), planned).steps();

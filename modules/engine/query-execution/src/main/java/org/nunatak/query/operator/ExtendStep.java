@@ -60,6 +60,7 @@ public final class ExtendStep extends Step {
       int rowCount = batch.getRowCount();
       long[] values = isCopy ? copyColumn(driver, batch) : evaluator.evaluateRows(batch);
       results.setColumn(slot, values);
+      writer.setSortedSlot(batch.getSortedSlot());
       long[] existing = batch.findColumn(slot);
       if (existing == null) {
         return writer.pushRows(batch, Batch.ALL_ROWS, results, Batch.ALL_ROWS, rowCount);

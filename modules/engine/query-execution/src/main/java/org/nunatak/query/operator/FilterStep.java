@@ -74,6 +74,7 @@ public final class FilterStep extends Step {
                 .expression()
                 .filter(
                     inputs.getColumns(batch), rowCount, selectedRows, driver.getBindings().terms());
+        writer.setSortedSlot(batch.getSortedSlot());
         return writer.pushRows(batch, selectedRows, count);
       }
     };

@@ -7,6 +7,7 @@ import org.nunatak.query.access.AccessPath;
 import org.nunatak.query.access.Prefixes;
 import org.nunatak.query.access.RowReader;
 import org.nunatak.query.access.RunFilter;
+import org.nunatak.query.access.StatementSource;
 import org.nunatak.query.access.ValueRanges;
 import org.nunatak.query.algebra.Pattern;
 import org.nunatak.query.execution.BatchWriter;
@@ -27,6 +28,12 @@ final class IndexJoin {
   private static final int MIN_COLLAPSED_ROW_COUNT = 32;
 
   private static final int SORTED_ROWS_PER_SEEK = 8;
+
+  /** The statements that a reader omits from a run in the time that it takes to scan one. */
+  private static final int OMITTED_ROWS_PER_WORK = 16;
+
+  /** A run that has this many statements at the end of a read probably has many more. */
+  private static final int MIN_SKIPPED_RUN_LENGTH = 4096;
 
   /** For a merge that also reads the statements between those of its pattern. */
   private static final int MERGED_KEYS_PER_SEEK = 3;
@@ -57,9 +64,13 @@ final class IndexJoin {
   /** Whether replicas return one row per run, so that one message reads a large pattern. */
   private final boolean skipsRunsRemotely;
 
+  /** The variable by which a scan is sorted; see {@link Batch#getSortedSlot}. */
+  private final int sortedSlot;
+
   private Prefixes prefixes = Prefixes.EMPTY_PREFIX;
   private int[] prefixIndexes = Buffers.NO_INTS;
   private @Nullable PairWriter pairs;
+  private long lastRunLength;
 
   /** The intervals being read; null if whole prefixes are. */
   private @Nullable List<KeyInterval> intervals;
@@ -92,6 +103,10 @@ final class IndexJoin {
       }
     }
     this.outputColumnMask = mask;
+    this.sortedSlot =
+        quad.variableMask == 0 && (mask >> path.prefixLength() & 1) != 0
+            ? quad.operands[path.getNextPosition()]
+            : Demand.NO_SLOT;
     this.readColumnMask = mask | filter.getCheckedColumns();
     this.testsExistence = mask == 0 && demand.ignoresDuplicates() && !filter.dependsOnInput();
     this.ignoresDuplicates = demand.ignoresDuplicates();
@@ -101,7 +116,10 @@ final class IndexJoin {
             && mask >> runLength == 0
             && !filter.dependsOnInput();
     boolean acceptsRuns = ignoresDuplicates || demand.slots().contains(Batch.WEIGHT_SLOT);
-    this.collapser = hasRuns && acceptsRuns ? new RunCollapser(mask) : null;
+    this.collapser = hasRuns && acceptsRuns ? new RunCollapser(mask, runLength) : null;
+    if (collapser != null && !testsExistence) {
+      reader.setRunCounts(collapser.getRunCounts());
+    }
     this.skipsRunsRemotely =
         hasRuns
             && ignoresDuplicates
@@ -143,6 +161,25 @@ final class IndexJoin {
     return (long) prefixes.count() + input.getRowCount() / SORTED_ROWS_PER_SEEK;
   }
 
+  /**
+   * Estimates the statements that one output row of a splittable input stands for, without a
+   * message.
+   */
+  long estimateRunLength() {
+    StatementSource source = driver.getBindings().source();
+    if (collapser == null || !source.isLocal()) {
+      return 1;
+    }
+    boolean isByPredicate = path.order() == IndexOrder.POS;
+    if (outputColumnMask == 0 || (isByPredicate && outputColumnMask == 1)) {
+      return Long.MAX_VALUE;
+    }
+    return isByPredicate && path.prefixLength() == 1
+        ? source.estimateRowCounts(IndexOrder.POS, prefixes)[0]
+            / Math.max(1, source.estimateObjectCount(prefixes.columns()[0][0]))
+        : 1;
+  }
+
   /** Returns the intervals that the one key of the input matches. */
   List<KeyInterval> getIntervals() {
     return ValueRanges.getIntervals(quad.ranges, path, prefixes);
@@ -176,14 +213,27 @@ final class IndexJoin {
   private boolean readMatches(Batch input) {
     filter.startRead();
     int limit = Math.max(prefixIndexes.length, prefixes.count() + prefixes.count() / 2 + 7);
+    boolean skipsRuns =
+        ignoresDuplicates
+            && collapser != null
+            && prefixes.count() == 1
+            && Integer.bitCount(outputColumnMask) == 1;
+    limit = skipsRuns ? MIN_COLLAPSED_ROW_COUNT : limit;
+    writer.setSortedSlot(input.getRowCount() == 1 ? sortedSlot : Demand.NO_SLOT);
     while (true) {
       limit = Math.min(limit, Math.max(writer.getFlushRowCount(), prefixes.count() + 1));
       limit = Math.min(limit, Batch.MAX_ROW_COUNT);
       reserveRows(limit);
       int readCount = reader.readRows(columns, prefixIndexes, limit);
-      driver.getWorker().addWork(readCount);
+      long omittedCount = collapser == null ? 0 : collapser.sumOmittedCounts(readCount);
+      driver.getWorker().addWork(readCount + omittedCount / OMITTED_ROWS_PER_WORK);
       boolean isLast = readCount < limit;
-      int count = filter.removeMismatches(columns, prefixIndexes, readCount);
+      int count =
+          filter.removeMismatches(
+              columns,
+              prefixIndexes,
+              collapser == null ? null : collapser.getRunCounts().getOmittedCounts(),
+              readCount);
       if (testsExistence && count > 0) {
         count = keepFirstMatches(count);
         int nextPrefix = prefixIndexes[count - 1] + 1;
@@ -193,8 +243,9 @@ final class IndexJoin {
         }
       } else {
         limit *= 4;
-        count = collapseRuns(input, count);
-        if (ignoresDuplicates && count == 1 && !isLast && collapser != null && skipRun()) {
+        count = collapseRuns(count, omittedCount > 0);
+        if (skipsRuns && !isLast && (count == 1 || lastRunLength >= MIN_SKIPPED_RUN_LENGTH)) {
+          skipRun(columns[path.prefixLength()][count - 1]);
           limit = MIN_COLLAPSED_ROW_COUNT;
         }
       }
@@ -207,34 +258,31 @@ final class IndexJoin {
     }
   }
 
-  /** Rows that already have weights are not collapsed, because the weights would multiply. */
-  private int collapseRuns(Batch input, int count) {
+  private int collapseRuns(int count, boolean hasOmissions) {
     matches.setColumn(Batch.WEIGHT_SLOT, null);
-    if (collapser == null
-        || count < MIN_COLLAPSED_ROW_COUNT
-        || input.findColumn(Batch.WEIGHT_SLOT) != null) {
+    lastRunLength = 0;
+    if (collapser == null || count < (hasOmissions ? 1 : MIN_COLLAPSED_ROW_COUNT)) {
       return count;
     }
-    int runCount = collapser.collapseRows(columns, prefixIndexes, count);
-    matches.setColumn(Batch.WEIGHT_SLOT, ignoresDuplicates ? null : collapser.getWeights());
+    int runCount = collapser.collapseRows(columns, prefixIndexes, count, hasOmissions);
+    lastRunLength = collapser.getWeights()[runCount - 1];
+    if (!ignoresDuplicates && (hasOmissions || runCount < count)) {
+      matches.setColumn(Batch.WEIGHT_SLOT, collapser.getWeights());
+    }
     return runCount;
   }
 
-  /**
-   * Continues a scan after the rows that have the same first output column as the first row, and
-   * returns whether it could.
-   */
-  private boolean skipRun() {
-    if (prefixes.count() != 1 || Integer.bitCount(outputColumnMask) != 1) {
-      return false;
-    }
-    KeyInterval rest = prefixes.getInterval(columns[path.prefixLength()][0] + 1, Long.MAX_VALUE);
+  /** Continues a scan after the rows that have {@code value} in the column after the prefix. */
+  private void skipRun(long value) {
+    KeyInterval rest = prefixes.getInterval(value + 1, Long.MAX_VALUE);
     List<KeyInterval> scanned = intervals == null ? getIntervals() : intervals;
     reader.seekIntervals(scanned.stream().filter(rest::overlaps).map(rest::intersect).toList());
-    return true;
   }
 
   private void reserveRows(int count) {
+    if (collapser != null) {
+      collapser.getRunCounts().clearCounts(count);
+    }
     if (prefixIndexes.length >= count) {
       return;
     }

@@ -49,7 +49,7 @@ final class JoinIndex implements AutoCloseable {
     this.rows = new RowStore(memory, storedWidth);
     words.clearValues(2 * lastWord, 2 * (lastWord + 1));
     try (PositionPartitions partitions =
-        new PositionPartitions(memory, source, width, storedWidth, positions, worker)) {
+        new PositionPartitions(memory, source, storedWidth, positions, worker)) {
       int[] rankCounts = new int[partitions.getCount()];
       partitions.visitPartitions(
           worker, partition -> rankCounts[partition] = markPositions(partitions, partition));
@@ -109,8 +109,8 @@ final class JoinIndex implements AutoCloseable {
 
   /** Fills the bitmap of a partition and returns the number of its ranks. */
   private int markPositions(PositionPartitions partitions, int partition) {
-    long firstWord = partitions.getFirstPosition(partition) / Long.SIZE;
-    long endWord = Math.ceilDiv(partitions.getFirstPosition(partition + 1), Long.SIZE);
+    long firstWord = partitions.getFirstWord(partition);
+    long endWord = partitions.getFirstWord(partition + 1);
     int start = partitions.getStart(partition);
     int end = partitions.getStart(partition + 1);
     words.clearValues(2 * firstWord, 2 * endWord);

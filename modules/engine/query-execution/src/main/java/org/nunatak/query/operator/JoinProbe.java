@@ -1,5 +1,7 @@
 package org.nunatak.query.operator;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Arrays;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,8 @@ final class JoinProbe implements Operator, BoundMasks.MaskConsumer {
   private final boolean acceptsWeights;
   private final long[][] inputColumns;
   private final Batch matches;
+  private @Nullable KeyPositions keyPositions;
+  private @Nullable KeyCounts counts;
   private @Nullable JoinIndex index;
   private int indexBoundMask;
   private long[] positions = Buffers.NO_LONGS;
@@ -67,25 +71,58 @@ final class JoinProbe implements Operator, BoundMasks.MaskConsumer {
 
   @Override
   public boolean acceptRows(int boundMask, Batch batch) {
-    if (index == null || boundMask != indexBoundMask) {
-      index = table.getIndex(boundMask, overlapSlots != null, driver.getWorker());
+    boolean hasEqualMatches = overlapSlots == null && slots.length == table.getSharedCount();
+    if (keyPositions == null || boundMask != indexBoundMask) {
+      counts =
+          hasEqualMatches && (stopsAtFirstMatch || acceptsWeights)
+              ? table.findCounts(boundMask, stopsAtFirstMatch, driver.getWorker())
+              : null;
+      index =
+          counts != null
+              ? null
+              : table.getIndex(boundMask, overlapSlots != null, driver.getWorker());
+      keyPositions = index != null ? index.getKeyPositions() : table.createPositions(boundMask);
       indexBoundMask = boundMask;
     }
     int rowCount = batch.getRowCount();
     batch.getColumns(slots, inputColumns);
-    positions = index.getKeyPositions().computePositions(inputColumns, rowCount, positions);
+    if (keyPositions.excludesRows(inputColumns, rowCount)) {
+      return true;
+    }
+    positions = keyPositions.computePositions(inputColumns, rowCount, positions);
     foundRows = Buffers.ensureLength(foundRows, rowCount);
+    return counts != null
+        ? probeCounts(counts, batch)
+        : probeIndex(requireNonNull(index), boundMask, batch);
+  }
+
+  private boolean probeCounts(KeyCounts source, Batch batch) {
+    int rowCount = batch.getRowCount();
+    weights = Buffers.ensureLength(weights, stopsAtFirstMatch ? 0 : rowCount);
+    int foundCount = source.findCounts(positions, rowCount, foundRows, weights);
+    for (int slot : slots) {
+      matches.setColumn(slot, null);
+    }
+    matches.setColumn(
+        Batch.WEIGHT_SLOT,
+        stopsAtFirstMatch || Buffers.sumValues(weights, foundCount) == foundCount ? null : weights);
+    return writer.pushRows(
+        batch,
+        foundCount == rowCount ? Batch.ALL_ROWS : foundRows,
+        matches,
+        Batch.ALL_ROWS,
+        foundCount);
+  }
+
+  private boolean probeIndex(JoinIndex index, int boundMask, Batch batch) {
+    int rowCount = batch.getRowCount();
     ranks = Buffers.ensureLength(ranks, rowCount);
     int foundCount = index.findRanks(positions, rowCount, foundRows, ranks);
     boolean isExact =
         overlapSlots == null && index.getKeyPositions().isExact(table.getSharedCount());
     boolean hasOneMatch = index.isUnique() || stopsAtFirstMatch;
     boolean countsMatches =
-        isExact
-            && !hasOneMatch
-            && acceptsWeights
-            && slots.length == table.getSharedCount()
-            && batch.findColumn(Batch.WEIGHT_SLOT) == null;
+        isExact && !hasOneMatch && acceptsWeights && slots.length == table.getSharedCount();
     matches.setColumn(Batch.WEIGHT_SLOT, countsMatches ? countMatches(index, foundCount) : null);
     if (isExact && (hasOneMatch || countsMatches)) {
       int[] rows = foundCount == rowCount ? Batch.ALL_ROWS : foundRows;

@@ -2,6 +2,7 @@ package org.nunatak.query.operator;
 
 import java.util.Arrays;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -23,6 +24,12 @@ final class JoinTable implements AutoCloseable {
   /** Further shared variables are compared after the index lookup. */
   static final int MAX_KEY_COUNT = 16;
 
+  /**
+   * Smaller tables are only indexed, so that small queries allocate little and touch no shared
+   * counter.
+   */
+  private static final int MIN_LARGE_ROW_COUNT = 256;
+
   private final QueryMemory memory;
   private final RowStore rows;
   private final int[] slots;
@@ -32,12 +39,18 @@ final class JoinTable implements AutoCloseable {
   private final StampedLock resizeLock = new StampedLock();
 
   private final Map<Integer, SharedResult<JoinIndex>> indexesByKeyMask = new ConcurrentHashMap<>(2);
-  private final Queue<JoinIndex> builtIndexes = new ConcurrentLinkedQueue<>();
+  private final Queue<Runnable> closeActions = new ConcurrentLinkedQueue<>();
 
   /** For each possible key column, the bits that are set in some row, and those set in all. */
   private final long[] bitsInAnyRow;
 
   private final long[] bitsInAllRows;
+
+  /** The IDs of the only shared column; null if there are several, or few rows are expected. */
+  private final @Nullable KeyRanges keyRanges;
+
+  private final Map<Boolean, SharedResult<Optional<KeyCounts>>> countsByIsBitmap =
+      new ConcurrentHashMap<>(2);
 
   /** The shared columns that are unbound in some row, and so cannot be keys. */
   private int partialColumnMask;
@@ -49,6 +62,8 @@ final class JoinTable implements AutoCloseable {
     this.sharedCount = sharedCount;
     this.bitsInAnyRow = new long[Math.min(sharedCount, MAX_KEY_COUNT)];
     this.bitsInAllRows = new long[bitsInAnyRow.length];
+    this.keyRanges =
+        sharedCount == 1 && expectedRowCount >= MIN_LARGE_ROW_COUNT ? new KeyRanges(memory) : null;
     Arrays.fill(bitsInAllRows, -1);
     rows.reserveRows(expectedRowCount);
   }
@@ -86,6 +101,9 @@ final class JoinTable implements AutoCloseable {
           anyBits,
           allBits,
           allBits == 0 && Buffers.countBoundValues(ids, rowCount) < rowCount);
+    }
+    if (keyRanges != null) {
+      keyRanges.addIds(columns[0], rowCount);
     }
     int firstRow = claimRows(rowCount);
     long stamp = resizeLock.readLock();
@@ -125,20 +143,52 @@ final class JoinTable implements AutoCloseable {
         .getValue(worker, () -> buildIndex(keyMask, isOverlapTested, worker));
   }
 
-  private JoinIndex buildIndex(int keyMask, boolean isOverlapTested, Worker worker) {
+  /** Returns the positions for probes that bind the shared columns in {@code boundMask}. */
+  KeyPositions createPositions(int boundMask) {
+    return new KeyPositions(
+        boundMask & ~partialColumnMask, bitsInAnyRow, bitsInAllRows, keyRanges, rows.getRowCount());
+  }
+
+  /**
+   * Returns the row counts for probes that bind {@code boundMask}, or null if they need an index.
+   */
+  @Nullable KeyCounts findCounts(int boundMask, boolean isBitmap, Worker worker) {
     KeyPositions positions =
-        new KeyPositions(keyMask, bitsInAnyRow, bitsInAllRows, rows.getRowCount());
+        getRowCount() < MIN_LARGE_ROW_COUNT ? null : createPositions(boundMask);
+    if (positions == null || !positions.isExact(sharedCount)) {
+      return null;
+    }
+    return countsByIsBitmap
+        .computeIfAbsent(isBitmap, _ -> new SharedResult<>())
+        .getValue(
+            worker,
+            () -> {
+              Optional<KeyCounts> counts =
+                  Optional.ofNullable(
+                      KeyCounts.tryCountRows(memory, rows, positions, isBitmap, worker));
+              counts.ifPresent(built -> closeActions.add(built::close));
+              return counts;
+            })
+        .orElse(null);
+  }
+
+  private JoinIndex buildIndex(int keyMask, boolean isOverlapTested, Worker worker) {
+    KeyPositions positions = createPositions(keyMask);
     int omittedColumnCount = !isOverlapTested && positions.isExact(sharedCount) ? sharedCount : 0;
     JoinIndex index =
         new JoinIndex(memory, rows, slots.length, positions, omittedColumnCount, worker);
-    builtIndexes.add(index);
+    closeActions.add(index::close);
     return index;
   }
 
   /** Releases the memory of a table that ends before its query. */
   @Override
   public synchronized void close() {
-    builtIndexes.forEach(JoinIndex::close);
+    closeActions.forEach(Runnable::run);
+    closeActions.clear();
+    if (keyRanges != null) {
+      keyRanges.close();
+    }
     rows.close();
   }
 }

@@ -40,6 +40,12 @@ public final class LookupStep extends Step {
   private static final int MIN_REMOTE_MORSEL_ROW_COUNT = 16_384;
   private static final int MORSELS_PER_THREAD = 8;
   private static final int STAGE_SWITCH_FACTOR = 20;
+
+  /**
+   * A scan of runs has larger morsels, up to a size that stays short if commits interrupt the runs.
+   */
+  private static final int MAX_RUN_MORSEL_FACTOR = 1024;
+
   private static final int MIN_REPEATED_MATCH_FACTOR = 16;
   private static final int DENSE_BIT = 1 << IndexOrder.COLUMN_COUNT;
 
@@ -65,6 +71,7 @@ public final class LookupStep extends Step {
   private final boolean hasSubjectRestriction;
   private boolean ignoresGraphOrder;
   private boolean filtersDuplicates;
+  private boolean readsOnlyCounts;
   private @Nullable SortCutoff cutoff;
   private @Nullable KeyedScan keyedScan;
 
@@ -185,6 +192,9 @@ public final class LookupStep extends Step {
         demand.ignoresDuplicates()
             && demand.isJoinedLater()
             && !demand.slots().containsAll(quad.scope().certain());
+    readsOnlyCounts =
+        (demand.ignoresDuplicates() || demand.slots().contains(Batch.WEIGHT_SLOT))
+            && boundSlots.containsAll(demand.slots().intersect(quad.scope().certain()));
     if (hashSwitch != null) {
       hashSwitch.pipeline.applyDemand(demand);
     }
@@ -269,7 +279,11 @@ public final class LookupStep extends Step {
     }
 
     private long getSeekLimit(HashSwitch target) {
-      return sharesReplicas() ? STAGE_SWITCH_FACTOR * target.seekCount : target.seekCount;
+      return sharesReplicas()
+          ? STAGE_SWITCH_FACTOR * target.seekCount
+          : readsOnlyCounts && driver.getBindings().source().isLocal()
+              ? (long) ((double) target.seekCount * Costs.KEY_COUNT_SHARE)
+              : target.seekCount;
     }
 
     /** In a stage, every node would fetch the whole pattern from the same few replicas. */
@@ -335,7 +349,10 @@ public final class LookupStep extends Step {
       join.groupInput(batch);
       if (isLargeScan && join.isSplittable() && driver.acceptsMorsels(batch.getRowCount())) {
         deferMorsels(
-            variantKey, new ScanKeys(join.getPath(), join.getIntervals()), batch.copyRows());
+            variantKey,
+            new ScanKeys(join.getPath(), join.getIntervals()),
+            join.estimateRunLength(),
+            batch.copyRows());
         return true;
       }
       if (hashSwitch != null
@@ -347,7 +364,7 @@ public final class LookupStep extends Step {
       return join.joinInput(batch);
     }
 
-    private void deferMorsels(int variantKey, ScanKeys keys, Batch input) {
+    private void deferMorsels(int variantKey, ScanKeys keys, long runLength, Batch input) {
       AccessPath path = keys.path();
       List<List<KeyInterval>> morsels =
           Morsels.splitIntervals(
@@ -355,7 +372,7 @@ public final class LookupStep extends Step {
               path.order(),
               keys.intervals(),
               driver.getBindings().source().isLocal()
-                  ? MIN_MORSEL_ROW_COUNT
+                  ? MIN_MORSEL_ROW_COUNT * Math.clamp(runLength, 1, MAX_RUN_MORSEL_FACTOR)
                   : MIN_REMOTE_MORSEL_ROW_COUNT,
               MORSELS_PER_THREAD * driver.getParallelism());
       deferMorsels(variantKey, path, morsels, input);

@@ -101,6 +101,9 @@ public final class NestedStep extends Step {
   @Override
   protected Demand propagateDemand(Demand demand) {
     SlotSet innerSlots = isJoin() ? demand.slots().intersect(outputSlots) : SlotSet.EMPTY;
+    if (isJoin() && isRowWise && demand.slots().contains(Batch.WEIGHT_SLOT)) {
+      innerSlots = innerSlots.add(Batch.WEIGHT_SLOT);
+    }
     pipeline.applyDemand(
         Demand.of(
             innerSlots.add(checkedSlots).add(Batch.ROW_NUMBER_SLOT),
@@ -136,7 +139,10 @@ public final class NestedStep extends Step {
     private final long[][] keyColumns = new long[passedSlots.length][];
     private final Batch keys;
     private Batch input;
-    private boolean[] isMatched = new boolean[0];
+
+    /** For each group, 1 if it has a match and otherwise 0. */
+    private byte[] matchFlags = new byte[0];
+
     private int[] selectedRows = Buffers.NO_INTS;
     private int unmatchedGroupCount;
 
@@ -156,7 +162,7 @@ public final class NestedStep extends Step {
       this.chain =
           isRowWise && !isJoin()
               ? driver.createTestChain(
-                  pipeline, this::markGroups, rowNumber -> isMatched[(int) rowNumber - 1])
+                  pipeline, this::markGroups, rowNumber -> matchFlags[(int) rowNumber - 1] != 0)
               : driver.createNestedChain(pipeline, isJoin() ? this::joinRows : this::markGroups);
     }
 
@@ -205,10 +211,10 @@ public final class NestedStep extends Step {
       }
       keys.setColumn(Batch.ROW_NUMBER_SLOT, Batch.ROW_NUMBERS);
       keys.setRowCount(groupCount);
-      if (isMatched.length < groupCount) {
-        isMatched = new boolean[groupCount];
+      if (matchFlags.length < groupCount) {
+        matchFlags = new byte[groupCount];
       } else {
-        Arrays.fill(isMatched, 0, groupCount, false);
+        Arrays.fill(matchFlags, 0, groupCount, (byte) 0);
       }
       unmatchedGroupCount = groupCount;
       return groupCount;
@@ -216,20 +222,40 @@ public final class NestedStep extends Step {
 
     private boolean markGroups(Batch results) {
       long[] rowNumbers = results.getColumn(Batch.ROW_NUMBER_SLOT);
-      for (int row = 0; row < results.getRowCount(); row++) {
+      byte[] flags = matchFlags;
+      int newCount = 0;
+      for (int row = 0, rowCount = results.getRowCount(); row < rowCount; row++) {
         int group = (int) rowNumbers[row] - 1;
-        unmatchedGroupCount -= isMatched[group] ? 0 : 1;
-        isMatched[group] = true;
+        newCount += 1 - flags[group];
+        flags[group] = 1;
       }
+      unmatchedGroupCount -= newCount;
       return unmatchedGroupCount > 0 && !isPerRow;
     }
 
+    /** Joins each result with the one row of its group. */
+    private boolean joinSingleRows(Batch results) {
+      int count = results.getRowCount();
+      long[] rowNumbers = results.getColumn(Batch.ROW_NUMBER_SLOT);
+      int[] sortedRows = groups.getSortedRows();
+      selectedRows = Buffers.ensureLength(selectedRows, count);
+      int[] inputRows = selectedRows;
+      for (int row = 0; row < count; row++) {
+        inputRows[row] = sortedRows[(int) rowNumbers[row] - 1];
+      }
+      return writer.appendRows(input, inputRows, results, Batch.ALL_ROWS, count);
+    }
+
     private boolean joinRows(Batch results) {
+      markGroups(results);
+      if (groups.isDistinct() && checkedSlots.length == 0) {
+        needsMoreRows = needsMoreRows && joinSingleRows(results);
+        return needsMoreRows;
+      }
       long[] rowNumbers = results.getColumn(Batch.ROW_NUMBER_SLOT);
       int[] sortedRows = groups.getSortedRows();
       for (int row = 0; row < results.getRowCount() && needsMoreRows; row++) {
         int group = (int) rowNumbers[row] - 1;
-        isMatched[group] = true;
         int start = groups.getGroupStart(group);
         int end = groups.getGroupEnd(group);
         if (checkedSlots.length > 0) {
@@ -255,11 +281,27 @@ public final class NestedStep extends Step {
     }
 
     private boolean pushGroups(boolean selectsMatched) {
+      int groupCount = groups.getGroupCount();
+      if (unmatchedGroupCount == 0 || unmatchedGroupCount == groupCount) {
+        return (unmatchedGroupCount == 0) == selectsMatched
+            ? writer.pushRows(input, Batch.ALL_ROWS, input.getRowCount())
+            : writer.flushRows();
+      }
       selectedRows = Buffers.ensureLength(selectedRows, input.getRowCount());
       int[] sortedRows = groups.getSortedRows();
       int count = 0;
+      if (groups.isDistinct()) {
+        int[] rows = selectedRows;
+        byte[] flags = matchFlags;
+        int rejectedFlag = selectsMatched ? 0 : 1;
+        for (int group = 0; group < groupCount; group++) {
+          rows[count] = sortedRows[group];
+          count += flags[group] ^ rejectedFlag;
+        }
+        return writer.pushRows(input, rows, count);
+      }
       for (int group = 0; group < groups.getGroupCount(); group++) {
-        if (isMatched[group] == selectsMatched) {
+        if ((matchFlags[group] != 0) == selectsMatched) {
           for (int i = groups.getGroupStart(group); i < groups.getGroupEnd(group); i++) {
             selectedRows[count++] = sortedRows[i];
           }
@@ -272,7 +314,7 @@ public final class NestedStep extends Step {
       long[] marks = new long[input.getRowCount()];
       for (int group = 0; group < groups.getGroupCount(); group++) {
         for (int i = groups.getGroupStart(group); i < groups.getGroupEnd(group); i++) {
-          marks[groups.getSortedRows()[i]] = InlineLiterals.fromBoolean(isMatched[group]);
+          marks[groups.getSortedRows()[i]] = InlineLiterals.fromBoolean(matchFlags[group] != 0);
         }
       }
       Batch results = driver.getExecution().createBatch();

@@ -4,7 +4,6 @@ import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.nunatak.query.execution.PipelineRun;
 import org.nunatak.query.execution.Worker;
-import org.nunatak.query.table.Buffers;
 import org.nunatak.query.table.LongStore;
 import org.nunatak.query.table.QueryMemory;
 import org.nunatak.query.table.RowStore;
@@ -14,13 +13,13 @@ final class PositionPartitions implements AutoCloseable {
   private static final int PARTITION_ROW_BITS = 13;
   private static final int MAX_PARTITION_BITS = 9;
 
-  private static final int BLOCK_ROW_COUNT = 1024;
   private static final int MIN_CHUNK_ROW_COUNT = 8192;
   private static final int MAX_CHUNK_COUNT = 256;
 
   /** The number of low bits of a position that vary within a partition. */
   private final int offsetBits;
 
+  private final long positionCount;
   private final int[] starts;
 
   /** The position of each entry. */
@@ -38,12 +37,12 @@ final class PositionPartitions implements AutoCloseable {
   PositionPartitions(
       QueryMemory memory,
       RowStore source,
-      int width,
       int storedWidth,
       KeyPositions keyPositions,
       Worker worker) {
     int rowCount = source.getRowCount();
-    int positionBits = Long.numberOfTrailingZeros(keyPositions.getPositionCount());
+    int positionBits = keyPositions.getPositionBits();
+    positionCount = keyPositions.getPositionCount();
     int rowCountBits = Integer.SIZE - Integer.numberOfLeadingZeros(rowCount);
     // A partition consists of whole words of the bitmap.
     int partitionBits =
@@ -62,18 +61,14 @@ final class PositionPartitions implements AutoCloseable {
                 worker,
                 nextEntries.length,
                 (chunk, helper) -> {
-                  int start = (int) ((long) rowCount * chunk / nextEntries.length);
-                  int end = (int) ((long) rowCount * (chunk + 1) / nextEntries.length);
                   int[] counters = nextEntries[chunk].clone();
-                  long[][] columns = new long[width][];
-                  long[] positions = Buffers.NO_LONGS;
-                  for (int first = start; first < end; first += BLOCK_ROW_COUNT) {
-                    int count = Math.min(BLOCK_ROW_COUNT, end - first);
-                    keyPositions.readKeys(source, first, count, columns);
-                    positions = keyPositions.computePositions(columns, count, positions);
-                    visitor.visitPositions(counters, first, positions, count);
-                    helper.addWork(count / 2);
-                  }
+                  keyPositions.visitChunk(
+                      source,
+                      chunk,
+                      nextEntries.length,
+                      helper,
+                      (first, positions, count) ->
+                          visitor.visitPositions(counters, first, positions, count));
                   nextEntries[chunk] = counters;
                 });
     if (partitionBits > 0 || nextEntries.length > 1) {
@@ -94,8 +89,9 @@ final class PositionPartitions implements AutoCloseable {
     return starts[partition];
   }
 
-  long getFirstPosition(int partition) {
-    return (long) partition << offsetBits;
+  /** Returns the first word of the bitmap of positions that no earlier partition has. */
+  long getFirstWord(int partition) {
+    return Math.ceilDiv(Math.min(positionCount, (long) partition << offsetBits), Long.SIZE);
   }
 
   long getPosition(int entry) {

@@ -76,8 +76,12 @@ final class StatementFilter {
     }
   }
 
-  /** Removes the statements that match no input row, and returns the number that remain. */
-  int removeMismatches(long[][] columns, int[] prefixIndexes, int count) {
+  /**
+   * Removes the statements that match no input row from all arrays, and returns the number that
+   * remain.
+   */
+  int removeMismatches(
+      long[][] columns, int[] prefixIndexes, long @Nullable [] omittedCounts, int count) {
     if (graphColumn == NO_COLUMN && repeatedColumns == 0 && hasAllConstants(columns, count)) {
       return count;
     }
@@ -97,6 +101,9 @@ final class StatementFilter {
       if (column != null) {
         Buffers.gatherValues(column, selectedRows, selectedCount, column, 0);
       }
+    }
+    if (omittedCounts != null) {
+      Buffers.gatherValues(omittedCounts, selectedRows, selectedCount, omittedCounts, 0);
     }
     return selectedCount;
   }

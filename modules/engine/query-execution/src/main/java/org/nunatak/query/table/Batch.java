@@ -42,6 +42,7 @@ public final class Batch {
 
   private final long[] @Nullable [] columns;
   private int rowCount;
+  private int sortedSlot = -1;
 
   public Batch(int slotCount) {
     columns = new long[slotCount][];
@@ -66,6 +67,18 @@ public final class Batch {
 
   public void setRowCount(int rowCount) {
     this.rowCount = rowCount;
+  }
+
+  /**
+   * Returns the variable by which the rows are sorted if they are consecutive rows of one scan, or
+   * else -1. No other batch of that scan then has a value between the first and the last.
+   */
+  public int getSortedSlot() {
+    return sortedSlot;
+  }
+
+  public void setSortedSlot(int slot) {
+    sortedSlot = slot;
   }
 
   /** Returns the column of {@code slot}, or null if it is absent. */
@@ -122,8 +135,10 @@ public final class Batch {
 
   /** Returns a batch that owns a copy of the rows from {@code start} to {@code end}. */
   public Batch copyRange(int start, int end) {
-    return selectRows(
-        start == 0 ? ALL_ROWS : Arrays.copyOfRange(ALL_ROWS, start, end), end - start);
+    Batch copy =
+        selectRows(start == 0 ? ALL_ROWS : Arrays.copyOfRange(ALL_ROWS, start, end), end - start);
+    copy.sortedSlot = sortedSlot;
+    return copy;
   }
 
   /** Returns a batch that owns a copy of the rows {@code rows[0..count)}. */

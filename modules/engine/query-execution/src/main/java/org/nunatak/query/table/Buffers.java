@@ -51,6 +51,14 @@ public final class Buffers {
     return count;
   }
 
+  public static long sumValues(long[] values, int count) {
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += values[i];
+    }
+    return sum;
+  }
+
   /** Returns how many of the first {@code count} IDs are not 0. */
   public static int countBoundValues(long[] ids, int count) {
     long boundCount = 0;

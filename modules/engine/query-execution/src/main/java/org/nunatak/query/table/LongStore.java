@@ -17,7 +17,7 @@ public final class LongStore implements AutoCloseable {
   /** The most heap that a store holds without a reservation, also once it has spilled. */
   public static final long RESIDENT_BYTES = (long) MAX_UNACCOUNTED_LENGTH * Long.BYTES;
 
-  private static final int MAX_HEAP_LENGTH = 1 << 30;
+  static final int MAX_HEAP_LENGTH = 1 << 30;
   private static final int WRITES_PER_DEADLINE_CHECK = 16;
   private static final long COPIED_WORDS_PER_DEADLINE_CHECK = 1 << 18;
 
@@ -65,6 +65,31 @@ public final class LongStore implements AutoCloseable {
         memory.checkDeadline();
       }
       file.setWord(index, value);
+    }
+  }
+
+  /**
+   * Copies {@code count} values from {@code start} on, each {@code stride} after the last, to
+   * {@code target}.
+   */
+  void readValues(long start, int stride, long[] target, int count) {
+    if (file == null && stride == 1) {
+      System.arraycopy(array, (int) start, target, 0, count);
+      return;
+    }
+    for (int i = 0; i < count; i++) {
+      target[i] = getValue(start + (long) i * stride);
+    }
+  }
+
+  /** Copies {@code source[rows[0..count)]} to the indexes that {@link #readValues} reads. */
+  void writeValues(long start, int stride, long[] source, int[] rows, int count) {
+    if (file == null && stride == 1) {
+      Buffers.gatherValues(source, rows, count, array, (int) start);
+      return;
+    }
+    for (int i = 0; i < count; i++) {
+      setValue(start + (long) i * stride, source[rows[i]]);
     }
   }
 

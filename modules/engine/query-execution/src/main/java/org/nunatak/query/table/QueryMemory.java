@@ -109,7 +109,14 @@ public final class QueryMemory implements AutoCloseable, TermMemory {
     return array;
   }
 
-  synchronized void releaseArray(long[] array) {
+  /** Returns {@code minLength} or more zeros, or null if the heap limit does not allow them. */
+  public long @Nullable [] tryAllocateArray(long minLength) {
+    return minLength > LongStore.MAX_HEAP_LENGTH
+        ? null
+        : tryCopyArray(Buffers.NO_LONGS, (int) ArrayPool.roundLength(minLength), true);
+  }
+
+  public synchronized void releaseArray(long[] array) {
     checkState(arrays != null && arrays.remove(array), "the array is not in use");
     releaseBytes((long) array.length * Long.BYTES);
     arrayPool.returnArray(array);

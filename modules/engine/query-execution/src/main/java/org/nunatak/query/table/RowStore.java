@@ -53,11 +53,7 @@ public final class RowStore implements AutoCloseable {
    */
   public void writeRows(int firstRow, long[][] columns, int[] rows, int count) {
     for (int column = 0; column < width; column++) {
-      long[] source = columns[column];
-      long offset = (long) firstRow * width + column;
-      for (int i = 0; i < count; i++) {
-        values.setValue(offset + (long) i * width, source[rows[i]]);
-      }
+      values.writeValues((long) firstRow * width + column, width, columns[column], rows, count);
     }
   }
 
@@ -88,9 +84,7 @@ public final class RowStore implements AutoCloseable {
   public void readColumn(int column, int start, int count, long[][] columns) {
     long[] target = Buffers.ensureLength(columns[column], count);
     columns[column] = target;
-    for (int i = 0; i < count; i++) {
-      target[i] = getValue(start + i, column);
-    }
+    values.readValues((long) start * width + column, width, target, count);
   }
 
   /** Copies one column of the rows {@code rows[0..count)} to {@code target}. */

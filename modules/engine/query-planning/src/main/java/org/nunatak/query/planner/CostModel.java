@@ -39,6 +39,11 @@ final class CostModel {
 
   private static final double LARGE_SCAN_ROW_COUNT = 8192;
 
+  /**
+   * The least share of its cost that a scan of runs has, since recent commits can interrupt them.
+   */
+  private static final double MIN_RUN_COST_SHARE = 1.0 / 64;
+
   /** A pattern that closes a cycle keeps at least this share, as its variables are correlated. */
   private static final double MIN_CYCLE_SELECTIVITY = 0.05;
 
@@ -58,6 +63,7 @@ final class CostModel {
   private final Deadline deadline;
   private final long hashTableRowLimit;
   private boolean stopsEarly;
+  private SlotSet unreadSlots = SlotSet.EMPTY;
   private final IdentityHashMap<Pattern.Quad, QuadEstimate> estimates;
   private final Map<JoinKey, Double> selectivities = new HashMap<>();
 
@@ -134,11 +140,23 @@ final class CostModel {
             : Double.POSITIVE_INFINITY;
     boolean expectsSwitch = input.rowCount() > breakEvenRowCount * 1.2 && !stopsEarly;
     double switchRowCount = breakEvenRowCount * (expectsSwitch ? EXPECTED_SWITCH_SHARE : 1);
+    double countingCost =
+        switchRowCount * seekCost * Costs.KEY_COUNT_SHARE
+            + buildCost * Costs.KEY_COUNT_SHARE
+            + input.rowCount() * Costs.HASH_PROBE
+            + Math.min(rowCount, input.rowCount()) * Costs.OUTPUT_ROW;
     double cost =
         rowCount * Costs.OUTPUT_ROW
             + (expectsSwitch
                 ? switchRowCount * seekCost + buildCost + input.rowCount() * Costs.HASH_PROBE
                 : rowCount * matchCost + (hasKeys ? input.rowCount() * seekCost : 0));
+    if (countingCost < cost
+        && !stopsEarly
+        && boundSlots.union(unreadSlots).containsAll(quad.scope().certain())
+        && unreadSlots.intersects(quad.scope().certain())) {
+      cost = countingCost;
+      rowCount = Math.min(rowCount, input.rowCount());
+    }
     @Nullable Origin[] origins = new Origin[input.origins().length];
     for (int position = 0; position < IndexOrder.COLUMN_COUNT; position++) {
       if (Operands.isVariable(quad.operands()[position])) {
@@ -225,6 +243,33 @@ final class CostModel {
     PartialPlan plan = planning.get();
     stopsEarly = previous;
     return plan;
+  }
+
+  /** Returns the result of {@code planning}, for a pattern whose {@code slots} are only counted. */
+  PartialPlan planWithUnreadSlots(SlotSet slots, Supplier<PartialPlan> planning) {
+    SlotSet previous = unreadSlots;
+    unreadSlots = inputs.isLocal() ? slots : SlotSet.EMPTY;
+    PartialPlan plan = planning.get();
+    unreadSlots = previous;
+    return plan;
+  }
+
+  /** Estimates the share of a grouping's cost that remains if its only scan returns runs. */
+  double estimateRunShare(UnreadVariables unread) {
+    Pattern.Quad quad = unread.findOnlyQuad();
+    if (quad == null
+        || !inputs.isLocal()
+        || getEstimate(quad).rowCount() < MIN_VALUE_COUNTING_ROW_COUNT
+        || !unread.getSlots().contains(quad.operands()[Pattern.Quad.SUBJECT])) {
+      return 1;
+    }
+    int object = quad.operands()[Pattern.Quad.OBJECT];
+    QuadEstimate estimate = getEstimate(quad);
+    double runCount =
+        Operands.isConstant(object) || unread.getSlots().contains(object)
+            ? 1
+            : estimateValueCount(new Origin(estimate, Pattern.Quad.OBJECT));
+    return Math.max(MIN_RUN_COST_SHARE, runCount / (double) estimate.rowCount());
   }
 
   /** Returns whether the query ends after a few rows, so that hash tables rarely pay. */

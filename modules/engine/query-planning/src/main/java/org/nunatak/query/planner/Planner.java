@@ -495,10 +495,17 @@ final class Planner {
   }
 
   private PartialPlan addModifier(PartialPlan input, Pattern.Modifier modifier) {
+    UnreadVariables unread =
+        input.isUnit() && modifier instanceof Pattern.Group group
+            ? new UnreadVariables(group)
+            : null;
     PartialPlan inner =
         costs.planWithEarlyStop(
             modifier instanceof Pattern.Distinct ? costs.stopsEarly() : stopsEarly(modifier),
-            () -> joinPattern(input.startBranch(), modifier.input()));
+            () ->
+                costs.planWithUnreadSlots(
+                    unread == null ? SlotSet.EMPTY : unread.getSlots(),
+                    () -> joinPattern(input.startBranch(), modifier.input())));
     double cost = inner.cost() + inner.rowCount() * Costs.HASH_PROBE;
     PartialPlan result =
         switch (modifier) {
@@ -507,7 +514,8 @@ final class Planner {
             yield input.addStep(
                 () -> new GroupStep(inner.buildPipeline(), group, symbols::needsStoreIds),
                 groupCount,
-                inner.cost() + CostModel.estimateGroupCost(group, inner.rowCount(), groupCount));
+                (inner.cost() + CostModel.estimateGroupCost(group, inner.rowCount(), groupCount))
+                    * (unread == null ? 1 : costs.estimateRunShare(unread)));
           }
           case Pattern.Distinct distinct ->
               input.addStep(

@@ -24,6 +24,9 @@ abstract class RowSource {
   /** The value that rows must have in their second column, or {@link #NO_SELECTION}. */
   long selectedValue = NO_SELECTION;
 
+  /** Null unless {@link #readUnbuffered} may return one row for several. */
+  @Nullable RunCounts runCounts;
+
   private int fillRowCount;
   private long @Nullable [] lastKey;
 

@@ -13,11 +13,16 @@ import org.nunatak.storage.segment.Block;
 import org.nunatak.storage.segment.Segment;
 import org.nunatak.storage.segment.SegmentFormat;
 import org.nunatak.storage.segment.SegmentSearch;
+import org.nunatak.storage.segment.ZoneMap;
 import org.nunatak.storage.state.Slice;
 
 /** The versions in a key range of some consecutive rows of a segment. */
 final class SegmentSource extends RowSource {
   private static final int SELECTED_COLUMN = 1;
+  private static final int LAST_COLUMN = Rows.KEY_WIDTH - 1;
+
+  /** Shorter runs are cheaper to decode than to find by bisection. */
+  private static final int MIN_SKIPPED_RUN_LENGTH = 24;
 
   /** The read-ahead window of a scan doubles from the first size to the second, about 0.5 MB. */
   private static final int MIN_PREFETCH_BLOCK_COUNT = 32;
@@ -166,20 +171,89 @@ final class SegmentSource extends RowSource {
       if (!isClean() && !isBlockVisible()) {
         break;
       }
-      int rowCount = Math.min(getBlockRowCount(), maxRowCount - readCount);
-      int targetOffset = columnOffset + readCount;
-      for (int column = 0; column < columns.length; column++) {
-        long[] target = columns[column];
-        if (target != null && rowCount == 1) {
-          target[targetOffset] = block.readValue(column, getBlockRow());
-        } else if (target != null) {
-          block.decodeColumn(column, getBlockRow(), rowCount, target, targetOffset);
-        }
+      readCount += readBlock(columns, columnOffset + readCount, maxRowCount - readCount);
+      if (runCounts != null
+          && getBlockRow() == 0
+          && runCounts.omittedCounts[columnOffset + readCount - 1] > 0) {
+        runCounts.omittedCounts[columnOffset + readCount - 1] +=
+            skipRunBlocks(runCounts.prefixLength, columns);
       }
-      nextRow += rowCount;
-      readCount += rowCount;
     }
     return readCount;
+  }
+
+  /**
+   * Skips rows that continue the run at the end of the loaded block, without reading their blocks.
+   * Returns their number.
+   */
+  private int skipRunBlocks(int prefixLength, long[] @Nullable [] columns) {
+    if (endRow - nextRow <= BLOCK_ROW_COUNT || !isClean()) {
+      return 0;
+    }
+    for (int column = prefixLength; column < Math.min(columns.length, LAST_COLUMN); column++) {
+      if (columns[column] != null) {
+        return 0;
+      }
+    }
+    long lastValue = block.readValue(LAST_COLUMN, BLOCK_MASK);
+    boolean readsLastColumn = columns.length > LAST_COLUMN && columns[LAST_COLUMN] != null;
+    ZoneMap zones = segment.getZoneMap();
+    if (readsLastColumn && zones.skipConstantZones(lastValue, nextRow, nextRow + 1) == nextRow) {
+      return 0;
+    }
+    int runEnd = endRow;
+    if (prefixLength > 0) {
+      long[] endKey = new long[Rows.KEY_WIDTH];
+      for (int column = 0; column < prefixLength; column++) {
+        endKey[column] = block.readValue(column, BLOCK_MASK);
+      }
+      endKey[prefixLength - 1]++;
+      runEnd = search.findRowAhead(segment, endKey, nextRow, endRow);
+    }
+    int rowCount =
+        (readsLastColumn ? zones.skipConstantZones(lastValue, nextRow, runEnd) : runEnd) - nextRow;
+    nextRow += rowCount;
+    return rowCount;
+  }
+
+  private int decodeColumns(long[] @Nullable [] columns, int columnOffset, int maxRowCount) {
+    int rowCount = Math.min(getBlockRowCount(), maxRowCount);
+    for (int column = 0; column < columns.length; column++) {
+      long[] target = columns[column];
+      if (target != null && rowCount == 1) {
+        target[columnOffset] = block.readValue(column, getBlockRow());
+      } else if (target != null) {
+        block.decodeColumn(column, getBlockRow(), rowCount, target, columnOffset);
+      }
+    }
+    nextRow += rowCount;
+    return rowCount;
+  }
+
+  /**
+   * Returns one row for the run at the next row of the loaded block. If that run and the following
+   * one are short, it returns all rows of the block instead.
+   */
+  private int readRun(
+      RunCounts runs, long[] @Nullable [] columns, int columnOffset, int maxRowCount) {
+    for (int column = runs.prefixLength; column < columns.length; column++) {
+      if (columns[column] != null && !block.isConstant(column)) {
+        return decodeColumns(columns, columnOffset, maxRowCount);
+      }
+    }
+    int start = getBlockRow();
+    int end = start + getBlockRowCount();
+    int runEnd = block.findRunEnd(runs.prefixLength, start, end);
+    if (runEnd - start < MIN_SKIPPED_RUN_LENGTH
+        && runEnd + MIN_SKIPPED_RUN_LENGTH < end
+        && !block.hasEqualPrefixes(runs.prefixLength, runEnd, runEnd + MIN_SKIPPED_RUN_LENGTH)) {
+      return decodeColumns(columns, columnOffset, maxRowCount);
+    }
+    decodeColumns(columns, columnOffset, 1);
+    int omittedCount = runEnd - start - 1;
+    runs.omittedCounts[columnOffset] = omittedCount;
+    nextRow += omittedCount;
+    return 1;
   }
 
   /** Moves past the zones without the selected value, and returns whether rows remain. */
@@ -193,7 +267,9 @@ final class SegmentSource extends RowSource {
   /** Reads as {@link #readUnbuffered} does, but only from the loaded block, which is visible. */
   int readBlock(long[] @Nullable [] columns, int columnOffset, int maxRowCount) {
     if (!hasSelection()) {
-      return readUnbuffered(columns, columnOffset, Math.min(getBlockRowCount(), maxRowCount));
+      return runCounts == null || getBlockRowCount() < MIN_SKIPPED_RUN_LENGTH
+          ? decodeColumns(columns, columnOffset, maxRowCount)
+          : readRun(runCounts, columns, columnOffset, maxRowCount);
     }
     if (values.length < BLOCK_ROW_COUNT) {
       values = new long[BLOCK_ROW_COUNT];

@@ -30,6 +30,7 @@ final class SnapshotCursor implements StatementCursor {
 
   private long hintValue = RowSource.NO_SELECTION;
 
+  private @Nullable RunCounts runCounts;
   private @Nullable OverlayMerger merger;
 
   /** The source that {@link #merger} merges with the heap, or null. */
@@ -87,6 +88,11 @@ final class SnapshotCursor implements StatementCursor {
   public void setFilterHint(long value) {
 
     hintValue = value;
+  }
+
+  @Override
+  public void setRunCounts(RunCounts counts) {
+    runCounts = counts;
   }
 
   @Override
@@ -163,6 +169,9 @@ final class SnapshotCursor implements StatementCursor {
     if (hintValue != RowSource.NO_SELECTION) {
       // A source that kept its other rows would return some that another source retracts.
       heap.selectValue(hintValue);
+    }
+    if (runCounts != null) {
+      heap.setRunCounts(runCounts);
     }
     if (heap.getSize() > 1) {
       base = heap.removeBase(MIN_BASE_ROW_COUNT);

@@ -33,6 +33,12 @@ final class SourceHeap {
     }
   }
 
+  void setRunCounts(RunCounts counts) {
+    for (int i = 0; i < size; i++) {
+      sources[i].runCounts = counts;
+    }
+  }
+
   /**
    * Removes and returns the source with the most clean rows, if it has at least {@code
    * minRowCount}. Precedes {@link #buildHeap}.

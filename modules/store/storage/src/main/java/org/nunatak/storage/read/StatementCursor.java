@@ -19,6 +19,9 @@ public interface StatementCursor {
   /** Makes all later seeks omit the rows whose second key column is not {@code value}. */
   void setFilterHint(long value);
 
+  /** Lets the reads after all later seeks omit rows as {@code counts} describes. */
+  void setRunCounts(RunCounts counts);
+
   /** Consumes and counts the remaining rows. Decodes only blocks that hold invisible versions. */
   long countRemainingRows();
 

@@ -77,6 +77,34 @@ public final class Block {
     return false;
   }
 
+  /** Returns whether the encoding of {@code column} implies that all rows have one value. */
+  public boolean isConstant(int column) {
+    return PackedColumn.getCodeWidth(readDescriptor(column)) == 0;
+  }
+
+  /** Returns whether two rows agree in their first {@code prefixLength} columns. */
+  public boolean hasEqualPrefixes(int prefixLength, int row, int otherRow) {
+    for (int column = 0; column < prefixLength; column++) {
+      if (!isConstant(column) && readValue(column, row) != readValue(column, otherRow)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Returns the first row in (from, to) whose prefix of at most 2 columns differs from that of
+   * {@code from}, or {@code to}.
+   */
+  public int findRunEnd(int prefixLength, int from, int to) {
+    if (hasEqualPrefixes(prefixLength, from, to - 1)) {
+      return to;
+    }
+    return prefixLength == 1
+        ? findPair(0, readValue(0, from) + 1, 0, from + 1, to)
+        : findPair(0, readValue(0, from), readValue(1, from) + 1, from + 1, to);
+  }
+
   /** Returns the first row in [from, to) whose key is at least {@code key}, or {@code to}. */
   int findRow(long[] key, int from, int to) {
     int low = findPair(0, key[0], key[1], from, to);

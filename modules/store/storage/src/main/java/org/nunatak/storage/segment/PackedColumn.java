@@ -223,7 +223,7 @@ final class PackedColumn {
         + (code & ((1L << deltaWidth) - 1));
   }
 
-  private static int getCodeWidth(int descriptor) {
+  static int getCodeWidth(int descriptor) {
     return (descriptor >>> 8) & 0xff;
   }
 

@@ -6,10 +6,12 @@ import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.concurrent.atomic.AtomicLongArray;
+import org.nunatak.storage.row.Rows;
 
 /**
  * For each zone of 8,192 rows of a segment, a split-block Bloom filter of the second key column. In
- * the SPO order it tells which zones lack a predicate. A filter is computed when the file is
+ * the SPO order it tells which zones lack a predicate. It also has the last key column, which is
+ * mostly the graph, of each zone in which that is constant. Both are computed when the file is
  * written, or on first use after a restart. Thread-safe.
  */
 public final class ZoneMap {
@@ -21,13 +23,51 @@ public final class ZoneMap {
   /** A filter of more values would exclude little, so it admits all. */
   private static final int MAX_VALUE_COUNT = 128;
 
+  private static final int LAST_COLUMN = Rows.KEY_WIDTH - 1;
+  private static final long UNKNOWN = 0;
+  private static final long VARYING = 1;
+
   private final Segment segment;
   private final AtomicLongArray words;
+
+  /**
+   * For each zone the complement of its constant last column, {@link #VARYING} or {@link #UNKNOWN}.
+   */
+  private final AtomicLongArray lastValues;
 
   ZoneMap(Segment segment) {
     this.segment = segment;
     this.words =
         new AtomicLongArray(WORDS_PER_ZONE * Math.ceilDiv(segment.getRowCount(), 1 << ZONE_SHIFT));
+    this.lastValues = new AtomicLongArray(words.length() / WORDS_PER_ZONE);
+  }
+
+  /**
+   * Returns a row up to {@code endRow} before which all rows from {@code row} on have {@code value}
+   * in their last key column. Reads one zone at most.
+   */
+  public int skipConstantZones(long value, int row, int endRow) {
+    int zone = row >>> ZONE_SHIFT;
+    if (row < endRow && lastValues.get(zone) == UNKNOWN) {
+      lastValues.set(zone, findLastValue(segment, zone));
+    }
+    while ((long) zone << ZONE_SHIFT < endRow && lastValues.get(zone) == ~value) {
+      zone++;
+    }
+    return Math.clamp((long) zone << ZONE_SHIFT, row, endRow);
+  }
+
+  private static long findLastValue(Segment source, int zone) {
+    Block block = new Block();
+    long value = block.readValue(LAST_COLUMN, block.loadRow(source, zone << ZONE_SHIFT));
+    long endRow = Math.min(source.getRowCount(), (zone + 1L) << ZONE_SHIFT);
+    for (long row = (long) zone << ZONE_SHIFT; row < endRow; row += BLOCK_ROW_COUNT) {
+      if (block.readValue(LAST_COLUMN, block.loadRow(source, (int) row)) != value
+          || !block.isConstant(LAST_COLUMN)) {
+        return VARYING;
+      }
+    }
+    return ~value;
   }
 
   /**
@@ -46,6 +86,7 @@ public final class ZoneMap {
   public void computeFilters(Segment copy) {
     for (int zone = 0; zone < words.length() / WORDS_PER_ZONE; zone++) {
       computeFilter(copy, zone);
+      lastValues.set(zone, findLastValue(copy, zone));
     }
   }
 

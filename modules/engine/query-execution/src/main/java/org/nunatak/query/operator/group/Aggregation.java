@@ -20,6 +20,7 @@ import org.nunatak.query.table.Batch;
 import org.nunatak.query.table.DistinctRows;
 import org.nunatak.query.table.HashPartitioner;
 import org.nunatak.query.table.PartitionBuffers;
+import org.nunatak.query.table.RowStore;
 import org.nunatak.query.table.RowTable;
 
 /**
@@ -32,6 +33,8 @@ final class Aggregation implements AutoCloseable {
 
   /** Every thread has the states of a common group, and those cannot spill. */
   private static final int QUERY_BYTES_PER_COMMON_GROUP = 16 << 10;
+
+  private static final int QUERY_BYTES_PER_FINISHED_STATE = 1 << 10;
 
   record Partitions(RowTable[] tables, GroupStates[] states, PartitionBuffers buffers) {}
 
@@ -49,13 +52,33 @@ final class Aggregation implements AutoCloseable {
   /** Whether all calls are counts, so that a row can be added to one of them alone. */
   final boolean hasOnlyCounts;
 
+  private final boolean hasDistinctCalls;
+
+  /** Whether the last column of an input row is its weight. */
+  final boolean hasWeights;
+
+  /** Whether {@link Batch#getSortedSlot} holds among all input batches. */
+  final boolean readsOneScan;
+
+  private final IntPredicate needsStoreIds;
+
   private final int commonGroupLimit;
   private final List<ThreadAggregator> aggregators = new ArrayList<>(1);
   private volatile @Nullable Partitions partitions;
 
   Aggregation(
-      Execution execution, int[] keySlots, List<Pattern.AggregateCall> calls, GroupPhase phase) {
+      Execution execution,
+      int[] keySlots,
+      List<Pattern.AggregateCall> calls,
+      GroupPhase phase,
+      IntPredicate needsStoreIds,
+      boolean readsOneScan) {
     this.phase = phase;
+    this.needsStoreIds = needsStoreIds;
+    this.readsOneScan = readsOneScan;
+    this.hasDistinctCalls = Iterables.any(calls, Pattern.AggregateCall::isDistinct);
+    this.hasWeights =
+        phase != GroupPhase.MERGE && Iterables.any(calls, Pattern.AggregateCall::sumsAllRows);
     this.execution = execution;
     this.keySlots = keySlots;
     this.calls = calls;
@@ -83,11 +106,25 @@ final class Aggregation implements AutoCloseable {
 
   /**
    * Returns the columns of an input row: the keys, each call's argument and, if needed, each call's
-   * flag.
+   * flag and the weight.
    */
   int getInputWidth() {
-    boolean hasFlags = !hasOnlyCounts && Iterables.any(calls, Pattern.AggregateCall::isDistinct);
-    return keySlots.length + (hasFlags ? 2 : 1) * calls.size();
+    boolean hasFlags = !hasOnlyCounts && hasDistinctCalls;
+    return keySlots.length + (hasFlags ? 2 : 1) * calls.size() + (hasWeights ? 1 : 0);
+  }
+
+  /**
+   * Returns whether a thread may compute up to {@code groupCount} groups alone, in states that
+   * cannot spill.
+   */
+  boolean canFinishGroups(int groupCount) {
+    return !hasDistinctCalls
+        && (hasOnlyCounts
+            || (long) groupCount
+                    * calls.size()
+                    * execution.getParallelism()
+                    * QUERY_BYTES_PER_FINISHED_STATE
+                <= execution.getMemory().getHeapByteLimit());
   }
 
   @Nullable Partitions findPartitions() {
@@ -140,7 +177,7 @@ final class Aggregation implements AutoCloseable {
         });
   }
 
-  boolean emitGroups(Worker worker, ResultEmitter emitter, IntPredicate needsStoreIds) {
+  boolean emitGroups(Worker worker, ResultEmitter emitter) {
     for (int index = 0; index < seenArguments.length && hasOnlyCounts; index++) {
       int call = index;
       DistinctRows seen = seenArguments[call];
@@ -164,11 +201,18 @@ final class Aggregation implements AutoCloseable {
     int[] resultSlots = getResultSlots();
     boolean needsMoreRows =
         emitTable(
-            commonGroups,
+            commonGroups.getRows(),
             commonCount,
             resultSlots,
-            computeResults(commonStates, commonCount, resultSlots, needsStoreIds),
+            computeResults(commonStates, commonCount),
             emitter);
+    for (ThreadAggregator aggregator : aggregators) {
+      RowStore groups = aggregator.findFinishedGroups();
+      needsMoreRows =
+          needsMoreRows
+              && (groups == null
+                  || emitTable(groups, groups.getRowCount(), resultSlots, new long[0][], emitter));
+    }
     Partitions current = partitions;
     // Counts need no computation, and deferred values return to the heap one partition at a time.
     int waveSize =
@@ -187,15 +231,14 @@ final class Aggregation implements AutoCloseable {
           waveSize,
           (index, helper) -> {
             int groupCount = current.tables()[first + index].getRowCount();
-            results[index] =
-                computeResults(
-                    current.states()[first + index], groupCount, resultSlots, needsStoreIds);
+            results[index] = computeResults(current.states()[first + index], groupCount);
             current.states()[first + index].close();
             helper.addWork(groupCount);
           });
       for (int index = 0; index < waveSize && needsMoreRows; index++) {
         RowTable table = current.tables()[first + index];
-        needsMoreRows = emitTable(table, table.getRowCount(), resultSlots, results[index], emitter);
+        needsMoreRows =
+            emitTable(table.getRows(), table.getRowCount(), resultSlots, results[index], emitter);
         table.close();
       }
     }
@@ -212,8 +255,8 @@ final class Aggregation implements AutoCloseable {
     return resultSlots;
   }
 
-  private long[][] computeResults(
-      GroupStates states, int groupCount, int[] resultSlots, IntPredicate needsStoreIds) {
+  long[][] computeResults(GroupStates states, int groupCount) {
+    int[] resultSlots = getResultSlots();
     long[][] results = new long[resultSlots.length][];
     Arrays.setAll(
         results,
@@ -222,14 +265,15 @@ final class Aggregation implements AutoCloseable {
     return results;
   }
 
+  /** Emits the rows of {@code table}, whose remaining columns are {@code results}. */
   private boolean emitTable(
-      RowTable table, int groupCount, int[] resultSlots, long[][] results, ResultEmitter emitter) {
+      RowStore table, int groupCount, int[] resultSlots, long[][] results, ResultEmitter emitter) {
     int[] slots = Ints.concat(keySlots, resultSlots);
     long[][] columns = new long[slots.length][];
     int rowLimit = Batch.getRowLimit(slots.length);
     for (int start = 0; start < groupCount; start += rowLimit) {
       int count = Math.min(rowLimit, groupCount - start);
-      table.getRows().readRows(start, count, columns);
+      table.readRows(start, count, columns);
       for (int i = 0; i < results.length; i++) {
         columns[keySlots.length + i] =
             start == 0 && count == groupCount

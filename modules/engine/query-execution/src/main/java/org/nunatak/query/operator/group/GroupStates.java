@@ -13,6 +13,7 @@ import org.nunatak.query.execution.Execution;
 import org.nunatak.query.table.Batch;
 import org.nunatak.query.table.LongStore;
 import org.nunatak.query.table.RowStore;
+import org.nunatak.query.table.Weights;
 import org.nunatak.term.InlineIntegers;
 
 /**
@@ -27,7 +28,7 @@ final class GroupStates implements AutoCloseable {
   private final @Nullable LongStore[] counts;
   private final @Nullable Accumulator[] accumulators;
 
-  /** For each call, rows of a group and a value. */
+  /** For each call, rows of a group, a value and possibly a weight. */
   private final @Nullable RowStore[] deferredValues;
 
   private long reservedByteCount;
@@ -52,20 +53,31 @@ final class GroupStates implements AutoCloseable {
 
   /**
    * Adds {@code values[i]} to {@code groups[i]}, which is below {@code groupLimit}. The values of a
-   * count are increments.
+   * count are increments, which include the {@code weights}.
    */
-  void addValues(int call, int[] groups, long[] values, int count, int groupLimit) {
+  void addValues(
+      int call, int[] groups, long[] values, long @Nullable [] weights, int count, int groupLimit) {
     reserveShortArrays(groupLimit);
     LongStore callCounts = counts[call];
     if (callCounts != null) {
       callCounts.ensureCapacity(groupLimit);
       countValues(callCounts, groups, values, count);
     } else if (isDeferring) {
-      deferValues(call, groups, values, count);
+      deferValues(call, groups, values, weights, count);
     } else {
-      requireNonNull(accumulators[call]).add(groups, values, count);
-      reserveAccumulatorBytes();
+      accumulateValues(call, groups, values, weights, count);
     }
+  }
+
+  private void accumulateValues(
+      int call, int[] groups, long[] values, long @Nullable [] weights, int count) {
+    Accumulator accumulator = requireNonNull(accumulators[call]);
+    if (weights == null) {
+      accumulator.add(groups, values, count);
+    } else {
+      accumulator.addWeighted(groups, values, weights, count);
+    }
+    reserveAccumulatorBytes();
   }
 
   boolean isDeferring() {
@@ -99,18 +111,24 @@ final class GroupStates implements AutoCloseable {
       for (int group = 0; group < groupCount; group++) {
         long count = callCounts.getValue(group);
         results[group] = phase == GroupPhase.PARTIAL ? count : InlineIntegers.createId(count);
+        if (results[group] == 0 && count != 0) {
+          throw Weights.createOverflowException();
+        }
       }
       return results;
     }
     Accumulator accumulator = requireNonNull(accumulators[call]);
     RowStore deferred = deferredValues[call];
-    long[][] columns = new long[2][];
+    long[][] columns = new long[3][];
     for (int start = 0; deferred != null && start < deferred.getRowCount(); ) {
       int count = Math.min(Batch.MAX_ROW_COUNT, deferred.getRowCount() - start);
       deferred.readRows(start, count, columns);
-      accumulator.add(
-          Arrays.stream(columns[0], 0, count).mapToInt(g -> (int) g).toArray(), columns[1], count);
-      reserveAccumulatorBytes();
+      accumulateValues(
+          call,
+          Arrays.stream(columns[0], 0, count).mapToInt(g -> (int) g).toArray(),
+          columns[1],
+          columns[2],
+          count);
       start += count;
     }
     if (phase == GroupPhase.MERGE) {
@@ -138,13 +156,18 @@ final class GroupStates implements AutoCloseable {
     }
   }
 
-  private void deferValues(int call, int[] groups, long[] values, int count) {
+  private void deferValues(
+      int call, int[] groups, long[] values, long @Nullable [] weights, int count) {
     RowStore deferred = deferredValues[call];
     if (deferred == null) {
-      deferred = new RowStore(execution.getMemory(), 2);
+      deferred = new RowStore(execution.getMemory(), weights == null ? 2 : 3);
       deferredValues[call] = deferred;
     }
-    long[][] columns = {Arrays.stream(groups, 0, count).asLongStream().toArray(), values};
+    long[][] columns = {
+      Arrays.stream(groups, 0, count).asLongStream().toArray(),
+      values,
+      weights == null ? values : weights
+    };
     deferred.appendRows(columns, Batch.ALL_ROWS, count);
   }
 

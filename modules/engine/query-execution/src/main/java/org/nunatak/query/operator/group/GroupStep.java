@@ -1,5 +1,6 @@
 package org.nunatak.query.operator.group;
 
+import com.google.common.collect.Iterables;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
@@ -12,6 +13,9 @@ import org.nunatak.query.execution.Pipeline;
 import org.nunatak.query.execution.PipelineDriver;
 import org.nunatak.query.execution.PipelineRun;
 import org.nunatak.query.execution.Step;
+import org.nunatak.query.operator.ExtendStep;
+import org.nunatak.query.operator.FilterStep;
+import org.nunatak.query.operator.LookupStep;
 import org.nunatak.query.operator.ResultEmitter;
 import org.nunatak.query.table.Batch;
 import org.nunatak.query.table.Buffers;
@@ -112,8 +116,7 @@ public final class GroupStep extends Step {
       inputSlots = inputSlots.add(call.argumentSlots());
     }
     boolean ignoresDuplicates = calls.stream().allMatch(Pattern.AggregateCall::ignoresDuplicates);
-    if (!ignoresDuplicates
-        && calls.stream().allMatch(c -> c.ignoresDuplicates() || c.function() == null)) {
+    if (!ignoresDuplicates && calls.stream().allMatch(Pattern.AggregateCall::acceptsWeights)) {
       inputSlots = inputSlots.add(Batch.WEIGHT_SLOT);
     }
     // In the order of the only argument of DISTINCT, MIN or MAX, a scan skips runs of equal values.
@@ -150,12 +153,27 @@ public final class GroupStep extends Step {
     BatchWriter writer = new BatchWriter(driver, getLiveSlots(), next);
     return seed -> {
       try (Aggregation aggregation =
-          new Aggregation(driver.getExecution(), keySlots, calls, phase)) {
+          new Aggregation(
+              driver.getExecution(),
+              keySlots,
+              calls,
+              phase,
+              needsStoreIds,
+              seed.getRowCount() == 1 && readsOneScan(driver))) {
         PipelineRun.runPipeline(
             pipeline, seed, driver.getWorker(), Long.MAX_VALUE, aggregation::createAggregator);
-        return aggregation.emitGroups(
-            driver.getWorker(), new ResultEmitter(driver, writer, seed), needsStoreIds);
+        return aggregation.emitGroups(driver.getWorker(), new ResultEmitter(driver, writer, seed));
       }
     };
+  }
+
+  /** Returns whether all input batches for one seed row come from the same scan. */
+  private boolean readsOneScan(PipelineDriver driver) {
+    List<Step> steps = driver.getExecution().getPlanPart().getSteps(pipeline);
+    return !steps.isEmpty()
+        && steps.getFirst() instanceof LookupStep
+        && Iterables.all(
+            Iterables.skip(steps, 1),
+            step -> step instanceof FilterStep || step instanceof ExtendStep);
   }
 }

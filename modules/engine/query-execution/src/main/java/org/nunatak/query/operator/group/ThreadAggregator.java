@@ -2,6 +2,7 @@ package org.nunatak.query.operator.group;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ObjectArrays;
 import com.google.common.primitives.Ints;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
@@ -13,13 +14,16 @@ import org.nunatak.query.table.Batch;
 import org.nunatak.query.table.Buffers;
 import org.nunatak.query.table.DistinctRows;
 import org.nunatak.query.table.PartitionBuffers;
+import org.nunatak.query.table.RowStore;
 import org.nunatak.query.table.RowTable;
+import org.nunatak.query.table.Weights;
 
 /** Adds one thread's rows to an {@link Aggregation}. */
 final class ThreadAggregator implements Operator {
   /** Up to this many rows take the shared table's lock, which costs less than a private cache. */
   private static final int UNCACHED_ROW_COUNT = 512;
 
+  private static final int MIN_INNER_ROW_COUNT = 64;
   private static final long[] ZERO_COLUMN = new long[Batch.MAX_ROW_COUNT];
 
   private final Aggregation shared;
@@ -40,12 +44,16 @@ final class ThreadAggregator implements Operator {
   private final DistinctRows.@Nullable BufferedWriter[] argumentWriters;
   private PartitionBuffers.@Nullable Writer groupWriter;
 
+  /** The keys and results of the groups that one sorted batch held completely. */
+  private @Nullable RowStore finishedGroups;
+
   /** The groups that this thread has seen, with their numbers in the shared table. */
   private @Nullable RowTable cachedGroups;
 
   private final IntArrayList cachedGroupNumbers = new IntArrayList();
   private final DistinctRows.Selector selector = new DistinctRows.Selector();
   private long inputRowCount;
+  private long solutionCount;
   private long[] hashes = Buffers.NO_LONGS;
   private int[] groups = Buffers.NO_INTS;
   private int[] cacheIndexes = Buffers.NO_INTS;
@@ -53,6 +61,7 @@ final class ThreadAggregator implements Operator {
   private int[] commonRows = Buffers.NO_INTS;
   private int[] selectedGroups = Buffers.NO_INTS;
   private long[] selectedValues = Buffers.NO_LONGS;
+  private long[] selectedWeights = Buffers.NO_LONGS;
 
   ThreadAggregator(Aggregation shared, Worker worker) {
     this.shared = shared;
@@ -82,10 +91,26 @@ final class ThreadAggregator implements Operator {
     return states;
   }
 
+  @Nullable RowStore findFinishedGroups() {
+    return finishedGroups;
+  }
+
   @Override
   public boolean pushBatch(Batch batch) {
     int rowCount = batch.getRowCount();
     worker.addWork(rowCount);
+    if (shared.phase != GroupPhase.MERGE) {
+      long batchSolutionCount =
+          Weights.countSolutions(batch.findColumn(Batch.WEIGHT_SLOT), rowCount);
+      solutionCount = Weights.addWeights(solutionCount, batchSolutionCount);
+      if (keyCount == 0 && shared.hasOnlyCounts) {
+        inputRowCount += rowCount;
+        for (int call = 0; call < callCount; call++) {
+          countRows(batch, call, batchSolutionCount);
+        }
+        return true;
+      }
+    }
     int bufferedCallCount = 0;
     for (int call = 0; call < callCount; call++) {
       DistinctRows.BufferedWriter writer = argumentWriters[call];
@@ -99,9 +124,99 @@ final class ThreadAggregator implements Operator {
       for (int call = 0; call < callCount; call++) {
         prepareArguments(batch, call);
       }
-      addInput(rowCount);
+      if (shared.hasWeights) {
+        input[input.length - 1] = batch.getColumn(Batch.WEIGHT_SLOT);
+      }
+      addInput(
+          shared.canFinishGroups(rowCount) && isSortedBy(batch, shared.keySlots)
+              ? finishInnerGroups(rowCount)
+              : rowCount);
     }
     return true;
+  }
+
+  private boolean isSortedBy(Batch batch, int[] slots) {
+    return shared.readsOneScan
+        && slots.length == 1
+        && slots[0] == batch.getSortedSlot()
+        && batch.getRowCount() >= MIN_INNER_ROW_COUNT;
+  }
+
+  /** Adds {@code batch} to a count of the only group. */
+  private void countRows(Batch batch, int call, long batchSolutionCount) {
+    Pattern.AggregateCall aggregate = shared.calls.get(call);
+    int rowCount = batch.getRowCount();
+    long[] ids =
+        aggregate.countsRows() ? Batch.ROW_NUMBERS : batch.getColumn(aggregate.argumentSlots()[0]);
+    DistinctRows.BufferedWriter writer = argumentWriters[call];
+    long increment = 0;
+    if (writer != null && !aggregate.countsRows() && isSortedBy(batch, aggregate.argumentSlots())) {
+      long changeCount = 0;
+      for (int row = 1; row < rowCount; row++) {
+        changeCount += (ids[row - 1] - ids[row]) >>> 63;
+      }
+      // Only the first and the last value can be in another batch.
+      increment = Math.max(0, changeCount - 1);
+      writer.addRows(new long[][] {{ids[0], ids[rowCount - 1]}}, 2);
+    } else if (writer != null) {
+      writer.addRows(getDistinctColumns(batch, call), rowCount);
+    } else if (aggregate.countsRows() || Buffers.countBoundValues(ids, rowCount) == rowCount) {
+      increment = batchSolutionCount;
+    } else {
+      prepareArguments(batch, call);
+      increment = Buffers.sumValues(input[call], rowCount);
+    }
+    states.addValues(call, Batch.FIRST_ROW, new long[] {increment}, null, 1, 1);
+  }
+
+  /**
+   * Computes the groups of the sorted {@link #input} apart from the first and the last, which may
+   * continue in other batches. Leaves the other rows in it, and returns their number.
+   */
+  private int finishInnerGroups(int rowCount) {
+    long[] keys = input[0];
+    int start = 1;
+    while (start < rowCount && keys[start] == keys[0]) {
+      start++;
+    }
+    int end = rowCount - 1;
+    while (end > start && keys[end - 1] == keys[rowCount - 1]) {
+      end--;
+    }
+    if (end - start < MIN_INNER_ROW_COUNT) {
+      return rowCount;
+    }
+    groups = Buffers.ensureLength(groups, rowCount);
+    long[] groupKeys = new long[end - start];
+    int groupCount = 0;
+    for (int row = start; row < end; row++) {
+      groupCount += (int) ((keys[row - 1] - keys[row]) >>> 63);
+      groups[row] = groupCount - 1;
+      groupKeys[groupCount - 1] = keys[row];
+    }
+    if (finishedGroups == null) {
+      finishedGroups = new RowStore(shared.execution.getMemory(), 1 + callCount);
+    }
+    try (GroupStates innerStates = new GroupStates(shared.execution, shared.calls, false)) {
+      addRows(
+          innerStates,
+          groupCount,
+          input,
+          Arrays.copyOfRange(Batch.ALL_ROWS, start, end),
+          end - start);
+      finishedGroups.appendRows(
+          ObjectArrays.concat(groupKeys, shared.computeResults(innerStates, groupCount)),
+          Batch.ALL_ROWS,
+          groupCount);
+    }
+    int outerCount = rowCount - (end - start);
+    for (int column = 0; column < input.length; column++) {
+      long[] values = input[column];
+      long[] outerValues = reserveColumn(column, outerCount);
+      System.arraycopy(values, 0, outerValues, 0, start);
+      System.arraycopy(values, end, outerValues, start, rowCount - end);
+    }
+    return outerCount;
   }
 
   /** Counts the buffered arguments of a DISTINCT count in one partition. */
@@ -297,11 +412,18 @@ final class ThreadAggregator implements Operator {
    */
   private void addRows(
       GroupStates target, int groupLimit, long[][] columns, int[] rows, int count) {
+    long[] weights = shared.hasWeights ? columns[columns.length - 1] : null;
+    if (weights != null && !Batch.isAllRows(rows)) {
+      selectedWeights = Buffers.ensureLength(selectedWeights, count);
+      Buffers.gatherValues(weights, rows, count, selectedWeights, 0);
+      weights = selectedWeights;
+    }
     for (int call = 0; call < callCount; call++) {
       long[] arguments = columns[keyCount + call];
+      long[] callWeights = shared.calls.get(call).sumsAllRows() ? weights : null;
       boolean hasFlags = !shared.hasOnlyCounts && shared.calls.get(call).isDistinct();
       if (!hasFlags && Batch.isAllRows(rows)) {
-        target.addValues(call, groups, arguments, count, groupLimit);
+        target.addValues(call, groups, arguments, callWeights, count, groupLimit);
         continue;
       }
       long[] flags = hasFlags ? columns[keyCount + callCount + call] : Batch.ROW_NUMBERS;
@@ -314,12 +436,16 @@ final class ThreadAggregator implements Operator {
         selectedValues[selectedCount] = arguments[row];
         selectedCount += flags[row] != 0 ? 1 : 0;
       }
-      target.addValues(call, selectedGroups, selectedValues, selectedCount, groupLimit);
+      target.addValues(
+          call, selectedGroups, selectedValues, callWeights, selectedCount, groupLimit);
     }
   }
 
   void close() {
     states.close();
+    if (finishedGroups != null) {
+      finishedGroups.close();
+    }
     if (cachedGroups != null) {
       cachedGroups.close();
     }
