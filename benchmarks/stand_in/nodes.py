@@ -16,11 +16,16 @@ JOIN_LIST_LENGTH = 3
 POLL_INTERVAL_SECONDS = 0.5
 
 
-def wait_until(condition: Callable[[], bool], deadline: float, description: str) -> None:
+def wait_until(
+    condition: Callable[[], bool],
+    deadline: float,
+    description: str,
+    interval_seconds: float = POLL_INTERVAL_SECONDS,
+) -> None:
     while not condition():
         if time.monotonic() > deadline:
             raise TimeoutError(f"timed out waiting until {description}")
-        time.sleep(POLL_INTERVAL_SECONDS)
+        time.sleep(interval_seconds)
 
 
 class Client:

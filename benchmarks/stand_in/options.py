@@ -2,6 +2,7 @@
 
 import argparse
 import copy
+import re
 import shlex
 from dataclasses import dataclass
 from pathlib import Path
@@ -25,6 +26,12 @@ class NodeAddress:
 
 
 @dataclass(frozen=True)
+class GraphParts:
+    indexes: range
+    count: int
+
+
+@dataclass(frozen=True)
 class Options:
     step: str
     directory: Path
@@ -41,6 +48,7 @@ class Options:
     bench_options: list[str]
     profiler: str | None
     triples: int
+    parts: GraphParts
     warmup: int
     duration: int
     query_rate: int
@@ -76,6 +84,13 @@ def split_names(text: str) -> list[str]:
     return text.split(",")
 
 
+def parse_parts(text: str) -> GraphParts:
+    first, last, count = map(int, re.split("[-/]", text))
+    if not first <= last < count:
+        raise argparse.ArgumentTypeError(f"{text} must have FIRST <= LAST < COUNT")
+    return GraphParts(range(first, last + 1), count)
+
+
 def resolve_path(text: str) -> Path:
     return Path(text).resolve()
 
@@ -103,6 +118,9 @@ def parse_steps(description: str, step_names: list[str], default_steps: list[str
     add("--bench-options", type=shlex.split, default="", help="passed to 'nunatak bench'")
     add("--profiler", help="a command that gets each measured step and a node's process ID")
     add("--triples", type=int, default=2_000_000_000, help="size of the graph")
+    add(
+        "--parts", type=parse_parts, default="0-0/1", help="FIRST-LAST/COUNT: those that are loaded"
+    )
     add("--warmup", type=int, default=20, help="unmeasured seconds of each workload")
     add("--duration", type=int, default=60, help="measured seconds of each workload")
     add("--query-rate", type=int, default=4000, help="queries/s of all drivers")

@@ -132,6 +132,9 @@ def summarize_nodes(nodes: list[Any], has_queries: bool) -> Column:
 def summarize_step(step: Any) -> Column:
     results = list(step["results"].values())
     column: Column = {("Step", "seconds"): step["seconds"]}
+    for result in step["results"].values():
+        if "repair_seconds" in result:
+            column["Step", "seconds until repaired"] = result["repair_seconds"]
     column |= summarize_drivers([result["driver"] for result in results if "driver" in result])
     for result in results:
         if "loader" in result:

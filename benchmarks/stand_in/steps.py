@@ -19,6 +19,8 @@ from workloads import WORKLOADS
 # The time that a driver needs before its warm-up begins.
 DRIVER_START_SECONDS = 2
 
+STATUS_INTERVAL_SECONDS = 3
+
 Result = dict[str, Any]
 
 
@@ -55,6 +57,8 @@ class Host:
             tasks = self._create_driver_tasks(step, victims, result, deadline)
             if self._nodes:
                 tasks += self._create_node_tasks(step, victims, result, deadline)
+            if step == "repair" and self._is_collector:
+                tasks.append(lambda: self._measure_repair(victims[0], result, deadline))
         with ThreadPoolExecutor(len(tasks) + 1) as executor:
             for future in [executor.submit(task) for task in tasks]:
                 if error := future.exception():
@@ -103,6 +107,24 @@ class Host:
             self._client.run_command(command, "load", deadline)
         finally:
             result.update(interval.compute_rates())
+
+    def _measure_repair(self, victim: str, result: Result, deadline: float) -> None:
+        """Records the time from the detection of the kill until no range depends on `victim`."""
+        node = next(node for node in self._options.list_nodes() if str(node) != victim)
+
+        def fetch_list(name: str) -> Any:
+            return json.loads(self._client.fetch_text(node, "/status"))[name]
+
+        def is_unreachable() -> bool:
+            return any(n["address"] == victim and not n["reachable"] for n in fetch_list("nodes"))
+
+        def is_repaired() -> bool:
+            return all(victim not in key_range["voters"] for key_range in fetch_list("ranges"))
+
+        wait_until(is_unreachable, deadline, f"{victim} is unreachable", STATUS_INTERVAL_SECONDS)
+        start = time.monotonic()
+        wait_until(is_repaired, deadline, f"{victim} has no range", STATUS_INTERVAL_SECONDS)
+        result["repair_seconds"] = time.monotonic() - start
 
     def _create_driver_tasks(
         self, step: str, victims: list[str], result: Result, deadline: float

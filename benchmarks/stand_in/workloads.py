@@ -51,6 +51,7 @@ WORKLOADS = {
     "peak": Workload("interactive", is_closed_loop=True),
     "commit-peak": Workload("commits", is_closed_loop=True),
     "kill-node": Workload("interactive", select_victims=select_storage_node),
+    "repair": Workload(WORKING_DAY, has_load=True, select_victims=select_storage_node),
     "kill-leader": Workload(WORKING_DAY, has_load=True, select_victims=select_leader),
     "kill-zone": Workload(WORKING_DAY, has_load=True, select_victims=select_leader_zone),
 }
@@ -68,22 +69,22 @@ def create_init_command(options: Options) -> str:
 
 
 def create_base_load_command(options: Options, node: NodeAddress) -> str:
-    """Each host of nodes generates and loads one shard of the graph."""
-    shard = f"--shard={options.hosts.index(node.host)}/{len(options.hosts)}"
-    generate = [options.program, "generate", f"--triples={options.triples}", shard]
-    load = [
-        options.get_server_program(),
-        "load",
-        f"--endpoint={options.get_url(node)}",
-        "--join=base",
-        shard,
+    """Each host of nodes generates and loads one shard of each of --parts."""
+    host_index, host_count = options.hosts.index(node.host), len(options.hosts)
+    generators = [
+        format_command(
+            *[options.program, "generate", f"--triples={options.triples}"],
+            f"--shard={part * host_count + host_index}/{options.parts.count * host_count}",
+            *options.generate_options,
+        )
+        for part in options.parts.indexes
     ]
-    return " | ".join(
-        [
-            format_command(*generate, *options.generate_options),
-            format_command(*load, "--no-spool", "--format=ntriples", "-"),
-        ]
+    load = format_command(
+        *[options.get_server_program(), "load", f"--endpoint={options.get_url(node)}"],
+        *[f"--join=base-{options.parts.indexes.start}", f"--shard={host_index}/{host_count}"],
+        *["--no-spool", "--format=ntriples", "-"],
     )
+    return f"({' && '.join(generators)}) | {load}"
 
 
 def create_nightly_load_command(options: Options, node: NodeAddress, json_file: Path) -> str:
