@@ -1,5 +1,6 @@
 package org.nunatak.clustersimulation;
 
+import org.nunatak.simulatedruntime.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -25,11 +26,15 @@ import org.nunatak.simulatedruntime.SimulatedNetwork;
  * second. {@code slow-members} slows a tenth of the nodes down, {@code slow-in-zone} does so within
  * one zone, so that every range keeps a fast majority, and {@code slow-voter} slows a follower.
  * {@code busy-storage} halves the speed of all nodes that store ranges, as a working day does.
- * {@code stragglers} delays 15% of all packets by up to 12 ms.
+ * {@code stragglers} delays 15% of all packets by up to 12 ms. {@code stalls:N} pauses the
+ * nodes that store ranges for N% of the time, dedicated ones for a third of that, and a tenth of
+ * either kind for twice as long, as their hosts and their other work do.
  */
 final class CommitPathBenchmark {
   private static final int SLOWDOWN_FACTOR = 3;
-  private static final Duration RUN_DURATION = Duration.ofSeconds(1);
+  private static final Duration MEAN_STALL_DURATION = Duration.ofMillis(4);
+  private static final int RUN_SECONDS = Integer.getInteger("seconds", 1);
+  private static final Duration RUN_DURATION = Duration.ofSeconds(RUN_SECONDS);
 
   private final CommitTraffic traffic;
   private final List<Member> members;
@@ -52,7 +57,10 @@ final class CommitPathBenchmark {
   }
 
   private void runStep(String step) {
-    switch (step) {
+    String[] parts = step.split(":", 2);
+    switch (parts[0]) {
+      case "set" -> { String[] p = parts[1].split("="); System.setProperty(p[0], p[1]); System.out.println(step); }
+      case "stalls" -> startStalls(Integer.parseInt(parts[1]) / 100.0);
       case "slow-members" -> slowMembersDown(CommitPathBenchmark::hasNoRole, members.size() / 10);
       case "slow-in-zone" ->
           slowMembersDown(
@@ -89,8 +97,32 @@ final class CommitPathBenchmark {
     traffic.runCommits(1000, Duration.ofSeconds(1));
   }
 
+  private void startStalls(double storageFraction) {
+    ClusterState state = leader.getSession().getNode().getGateway().getClusterState();
+    Simulation simulation = traffic.getContext().simulation();
+    List<Member> contendedMembers =
+        Choices.pickSeveral(
+            new Random(1), selectMembers(member -> !member.equals(leader)), members.size() / 10);
+    for (Member member : members) {
+      double fraction =
+          storageFraction
+              / (state.isDedicatedNode(member.getNodeId()) ? 3 : 1)
+              * (contendedMembers.contains(member) ? 2 : 1);
+      long meanNanos = MEAN_STALL_DURATION.toNanos();
+      Choices.repeatRandomly(
+          simulation,
+          Duration.ofNanos((long) (meanNanos / -Math.log1p(-fraction))),
+          () -> true,
+          () -> {
+            double stallNanos = meanNanos * simulation.getRandom().nextExponential();
+            member.getMachine().pause(Duration.ofNanos((long) stallNanos));
+          });
+    }
+    traffic.runCommits(1000, Duration.ofSeconds(1));
+  }
+
   private void measureRates(int commitRate, int snapshotRate) {
-    Duration warmUpDuration = RUN_DURATION.dividedBy(2);
+    Duration warmUpDuration = Duration.ofMillis(500);
     SnapshotTraffic warmUp = new SnapshotTraffic(traffic, snapshotRate, warmUpDuration);
     traffic.runCommits(commitRate, warmUpDuration);
 
@@ -118,11 +150,11 @@ final class CommitPathBenchmark {
         snapshotRate,
         snapshots.getLatencyMillis(0.5),
         snapshots.getLatencyMillis(0.99),
-        commits.messageCounts().getOrDefault(TermProbe.METHOD.name(), 0L) / 2.0 / snapshotRate,
+        commits.messageCounts().getOrDefault(TermProbe.METHOD.name(), 0L) / 2.0 / snapshotRate / RUN_SECONDS,
         findHighestCount(packetCounts, leader::equals),
         findHighestCount(packetCounts, this::isFollower),
         findHighestCount(packetCounts, CommitPathBenchmark::isRelay),
-        commits.messageCounts().get(LeaderMethods.REPORT_GROUP_PROGRESS.name()),
+        commits.messageCounts().get(LeaderMethods.REPORT_GROUP_PROGRESS.name()) / RUN_SECONDS,
         commits.failureCount());
     nanosByPhase.forEach(
         (phase, nanos) -> System.out.printf("  %s %.1f", phase, nanos.getAverage() / 1e6));
@@ -131,7 +163,7 @@ final class CommitPathBenchmark {
 
   private long findHighestCount(Map<String, Long> countsByHost, Predicate<Member> hasRole) {
     return selectMembers(hasRole).stream()
-        .mapToLong(member -> countsByHost.get(member.getMachine().getHost()))
+        .mapToLong(member -> countsByHost.get(member.getMachine().getHost()) / RUN_SECONDS)
         .max()
         .orElse(0);
   }
