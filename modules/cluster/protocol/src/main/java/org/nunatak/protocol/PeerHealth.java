@@ -32,6 +32,9 @@ public final class PeerHealth {
   private static final int UNRESPONSIVENESS_PENALTY = 10_000;
   private static final int READ_AVERAGE_LENGTH = 64;
 
+  /** Hedging at once is worth its calls only if late reads exceed the mean by this much. */
+  private static final long MIN_READ_TAIL_NANOS = Duration.ofMillis(5).toNanos();
+
   private static final Duration SLOW_START_DURATION = Duration.ofSeconds(30);
   private static final long SLOW_START_CYCLE_MILLIS = 100;
 
@@ -44,6 +47,7 @@ public final class PeerHealth {
   private final long creationNanos;
   private final Map<Long, PeerState> statesByNode = new ConcurrentHashMap<>();
   private final HedgeDelay hedgeDelay = new HedgeDelay();
+  private final HedgeBudget hedgeBudget;
   private volatile Suspicions suspicions = new Suspicions(Set.of(), 0);
   private volatile Set<Long> laggingNodeIds = Set.of();
   private volatile Set<Long> watchedNodeIds = Set.of();
@@ -55,6 +59,7 @@ public final class PeerHealth {
   public PeerHealth(LongSupplier nanoClock) {
     this.nanoClock = nanoClock;
     creationNanos = nanoClock.getAsLong();
+    hedgeBudget = new HedgeBudget(creationNanos);
   }
 
   public PeerState getPeer(long nodeId) {
@@ -111,6 +116,16 @@ public final class PeerHealth {
     long meanNanos = meanReadLatencyNanos;
     meanReadLatencyNanos = meanNanos + (boundedNanos - meanNanos) / READ_AVERAGE_LENGTH;
     peer.recordReadLatency(boundedNanos);
+  }
+
+  /**
+   * Returns whether to hedge the {@code callCount} calls of one read without a delay, and if so
+   * charges them. That needs a long tail of latencies, no overload, and few such calls.
+   */
+  public boolean tryReserveImmediateHedges(int callCount) {
+    return hedgeDelay.getDelay().toNanos() - meanReadLatencyNanos > MIN_READ_TAIL_NANOS
+        && !areReadsOverloaded()
+        && hedgeBudget.tryReserveCalls(callCount, nanoClock.getAsLong());
   }
 
   /** Returns the time after which a short read is late. */

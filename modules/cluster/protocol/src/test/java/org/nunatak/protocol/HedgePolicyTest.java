@@ -28,6 +28,31 @@ class HedgePolicyTest {
   }
 
   @Test
+  void hedgesAtOnceOnlyWithALongTailAndWithinTheBudget() {
+    recordLatencies(3, 4);
+    assertThat(health.tryReserveImmediateHedges(1)).isFalse();
+
+    recordLatencies(3, 20);
+    assertThat(health.tryReserveImmediateHedges(HedgeBudget.BURST_CALL_COUNT)).isTrue();
+    assertThat(health.tryReserveImmediateHedges(1)).isFalse();
+    nowNanos += ofSeconds(5).toNanos() / HedgeBudget.CALLS_PER_SECOND;
+    assertThat(health.tryReserveImmediateHedges(6)).isFalse();
+    assertThat(health.tryReserveImmediateHedges(4)).isTrue();
+
+    recordLatencies(3, 200);
+    health.recordReadLatency(health.getPeer(NODE_ID), ofMillis(200).toNanos());
+    assertThat(health.tryReserveImmediateHedges(1)).isFalse();
+  }
+
+  /** Records reads of which a tenth take {@code lateMillis}. */
+  private void recordLatencies(int usualMillis, int lateMillis) {
+    for (int count = 1; count <= 2000; count++) {
+      int millis = count % 10 == 0 ? lateMillis : usualMillis;
+      health.recordReadLatency(health.getPeer(NODE_ID), ofMillis(millis).toNanos());
+    }
+  }
+
+  @Test
   void hedgesABulkReadOnceAProbeIsUnanswered() {
     assertThat(bulkReads.needsProbe(ofMillis(40), true)).isFalse();
     assertThat(bulkReads.needsProbe(ofMillis(40), false)).isTrue();

@@ -1,6 +1,5 @@
 package org.nunatak.clustersimulation;
 
-import org.nunatak.simulatedruntime.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -17,6 +16,7 @@ import org.nunatak.rpc.Peer;
 import org.nunatak.runtime.CommitTimer;
 import org.nunatak.simulatedruntime.Latency;
 import org.nunatak.simulatedruntime.SimulatedNetwork;
+import org.nunatak.simulatedruntime.Simulation;
 
 /**
  * Measures commits and snapshots in simulated time, with a cost per packet and a lexicon that no
@@ -26,9 +26,9 @@ import org.nunatak.simulatedruntime.SimulatedNetwork;
  * second. {@code slow-members} slows a tenth of the nodes down, {@code slow-in-zone} does so within
  * one zone, so that every range keeps a fast majority, and {@code slow-voter} slows a follower.
  * {@code busy-storage} halves the speed of all nodes that store ranges, as a working day does.
- * {@code stragglers} delays 15% of all packets by up to 12 ms. {@code stalls:N} pauses the
- * nodes that store ranges for N% of the time, dedicated ones for a third of that, and a tenth of
- * either kind for twice as long, as their hosts and their other work do.
+ * {@code stragglers} delays 15% of all packets by up to 12 ms. {@code stalls:N} pauses the nodes
+ * that store ranges for N% of the time, dedicated ones for a third of that, and a tenth of either
+ * kind for twice as long, as their hosts and their other work do.
  */
 final class CommitPathBenchmark {
   private static final int SLOWDOWN_FACTOR = 3;
@@ -59,7 +59,6 @@ final class CommitPathBenchmark {
   private void runStep(String step) {
     String[] parts = step.split(":", 2);
     switch (parts[0]) {
-      case "set" -> { String[] p = parts[1].split("="); System.setProperty(p[0], p[1]); System.out.println(step); }
       case "stalls" -> startStalls(Integer.parseInt(parts[1]) / 100.0);
       case "slow-members" -> slowMembersDown(CommitPathBenchmark::hasNoRole, members.size() / 10);
       case "slow-in-zone" ->
@@ -150,7 +149,10 @@ final class CommitPathBenchmark {
         snapshotRate,
         snapshots.getLatencyMillis(0.5),
         snapshots.getLatencyMillis(0.99),
-        commits.messageCounts().getOrDefault(TermProbe.METHOD.name(), 0L) / 2.0 / snapshotRate / RUN_SECONDS,
+        commits.messageCounts().getOrDefault(TermProbe.METHOD.name(), 0L)
+            / 2.0
+            / snapshotRate
+            / RUN_SECONDS,
         findHighestCount(packetCounts, leader::equals),
         findHighestCount(packetCounts, this::isFollower),
         findHighestCount(packetCounts, CommitPathBenchmark::isRelay),

@@ -51,12 +51,14 @@ public final class NewTermFinder {
     this.reader = reader;
     lookupRead =
         new ShardedRead<>(
-            context,
-            rangeReader,
-            RpcMethod.of("lexicon.findNewTerms", TermBatch.class, Lookup.class),
-            (read, _, terms) ->
-                new Lookup(
-                    read.getTimestamp(), lookUpTerms(read.getLexicon(), terms, SearchStarts.NONE)));
+                context,
+                rangeReader,
+                RpcMethod.of("lexicon.findNewTerms", TermBatch.class, Lookup.class),
+                (read, _, terms) ->
+                    new Lookup(
+                        read.getTimestamp(),
+                        lookUpTerms(read.getLexicon(), terms, SearchStarts.NONE)))
+            .withImmediateHedges();
   }
 
   /**

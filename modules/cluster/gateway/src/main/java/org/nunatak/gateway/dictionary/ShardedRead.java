@@ -78,6 +78,20 @@ final class ShardedRead<Q, R> {
             handler);
   }
 
+  private ShardedRead(ShardedRead<Q, R> original, RangeReader.Operation<Q, R> smallOperation) {
+    this.smallOperation = smallOperation;
+    context = original.context;
+    isBackground = original.isBackground;
+    largeOperation = original.largeOperation;
+    backgroundOperation = original.backgroundOperation;
+    sequentialOperation = original.sequentialOperation;
+  }
+
+  /** Applies {@link RangeReader.Operation#withImmediateHedges} to small batches. */
+  ShardedRead<Q, R> withImmediateHedges() {
+    return new ShardedRead<>(this, smallOperation.withImmediateHedges());
+  }
+
   private static <Q, R> RpcMethod<Q, R> createBulkMethod(RpcMethod<Q, R> method, String suffix) {
     return new RpcMethod<>(
         method.name() + suffix, method.requestCodec(), method.responseCodec(), true);

@@ -41,6 +41,12 @@ public interface RangeReader {
     CompletableFuture<List<Part<R>>> read(
         long snapshot, List<Span> spans, Function<List<Span>, Q> createRequest, Duration timeout);
 
+    /**
+     * Returns this short operation for callers that wait for the slowest of several nodes. While
+     * single nodes often stall, it asks two replicas of each range at once.
+     */
+    Operation<Q, R> withImmediateHedges();
+
     /** Reads {@code spans} from one given replica, with no failover. */
     CompletableFuture<R> readFrom(
         Peer replica, long snapshot, List<Span> spans, Q request, Duration timeout);

@@ -54,10 +54,11 @@ final class RoutedRead<Q, R> {
   }
 
   /** Reads {@code spans}, and starts over with a newer range map if all replicas of one fail. */
-  CompletableFuture<List<RangeReader.Part<R>>> read(List<Span> spans) {
+  CompletableFuture<List<RangeReader.Part<R>>> read(List<Span> spans, boolean hedgesImmediately) {
     return context
         .retrier()
-        .retryAsync(RetryPolicy.INTERACTIVE, deadline, () -> readSpans(spans, Set.of()))
+        .retryAsync(
+            RetryPolicy.INTERACTIVE, deadline, () -> readSpans(spans, Set.of(), hedgesImmediately))
         .exceptionally(error -> {
           StoreException failure = StoreException.from(error);
           throw failure.isTransient() && !deadline.hasPassed()
@@ -68,16 +69,24 @@ final class RoutedRead<Q, R> {
   }
 
   private CompletableFuture<List<RangeReader.Part<R>>> readSpans(
-      List<Span> spans, Set<Long> excludedNodeIds) {
+      List<Span> spans, Set<Long> excludedNodeIds, boolean hedgesImmediately) {
     List<CompletableFuture<List<RangeReader.Part<R>>>> results = new ArrayList<>();
     try {
       // A repeated read goes to the replicas, which are certain to have the data.
 
       Map<Peer, List<Span>> spansByTarget = chooser.assignSpans(spans, snapshot, excludedNodeIds);
       boolean hasLocalPart = spansByTarget.containsKey(context.self());
-      RoundTrace.recordRound(endpoint.getName(), spansByTarget.size() - (hasLocalPart ? 1 : 0));
+      int callCount = spansByTarget.size() - (hasLocalPart ? 1 : 0);
+      if (excludedNodeIds.isEmpty()) {
+        RoundTrace.recordRound(endpoint.getName(), callCount);
+      }
+      List<GroupRead> reads = new ArrayList<>();
       spansByTarget.forEach(
-          (target, group) -> results.add(new GroupRead(target, group, excludedNodeIds).start()));
+          (target, group) -> reads.add(new GroupRead(target, group, excludedNodeIds)));
+      reads.forEach(read -> results.add(read.start()));
+      if (hedgesImmediately && health.tryReserveImmediateHedges(callCount)) {
+        reads.stream().filter(GroupRead::isRemote).forEach(GroupRead::startBackup);
+      }
     } catch (RuntimeException failure) {
       return CompletableFuture.failedFuture(failure);
     }
@@ -113,11 +122,15 @@ final class RoutedRead<Q, R> {
           endpoint.read(peer, snapshot, spans, createRequest.apply(spans), deadline.getRemaining());
       peerState.recordRequest();
       isAwaitingResponse = true;
-      if (peer.nodeId() != context.self().nodeId()) {
+      if (isRemote()) {
         scheduleCheck();
       }
       response.whenComplete(this::handleResponse);
       return result;
+    }
+
+    boolean isRemote() {
+      return peer.nodeId() != context.self().nodeId();
     }
 
     private void handleResponse(R response, @Nullable Throwable error) {
@@ -189,13 +202,13 @@ final class RoutedRead<Q, R> {
       scheduleCheck();
     }
 
-    private void startBackup() {
+    void startBackup() {
       if (result.isDone() || isBackupRunning.getAndSet(true)) {
         return;
       }
       Set<Long> excluded = new HashSet<>(excludedNodeIds);
       excluded.add(peer.nodeId());
-      readSpans(spans, excluded)
+      readSpans(spans, excluded, /* hedgesImmediately= */ false)
           .whenComplete((parts, error) -> {
             if (error == null) {
               result.complete(parts);

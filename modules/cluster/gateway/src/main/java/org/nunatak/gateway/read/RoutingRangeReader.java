@@ -25,22 +25,34 @@ public final class RoutingRangeReader implements RangeReader {
       RpcMethod<Q, R> method, Executor executor, Handler<Q, R> handler) {
     ReadEndpoint<Q, R> endpoint = new ReadEndpoint<>(context, method, executor, handler);
     endpoint.registerHandler();
-    return new Operation<>() {
-      @Override
-      public CompletableFuture<List<Part<R>>> read(
-          long snapshot,
-          List<Span> spans,
-          Function<List<Span>, Q> createRequest,
-          Duration timeout) {
-        return new RoutedRead<>(context, chooser, endpoint, snapshot, createRequest, timeout)
-            .read(spans);
-      }
+    return new RoutedOperation<>(endpoint, /* hedgesImmediately= */ false);
+  }
 
-      @Override
-      public CompletableFuture<R> readFrom(
-          Peer replica, long snapshot, List<Span> spans, Q request, Duration timeout) {
-        return endpoint.read(replica, snapshot, spans, request, timeout);
-      }
-    };
+  private final class RoutedOperation<Q, R> implements Operation<Q, R> {
+    private final ReadEndpoint<Q, R> endpoint;
+    private final boolean hedgesImmediately;
+
+    RoutedOperation(ReadEndpoint<Q, R> endpoint, boolean hedgesImmediately) {
+      this.endpoint = endpoint;
+      this.hedgesImmediately = hedgesImmediately;
+    }
+
+    @Override
+    public CompletableFuture<List<Part<R>>> read(
+        long snapshot, List<Span> spans, Function<List<Span>, Q> createRequest, Duration timeout) {
+      return new RoutedRead<>(context, chooser, endpoint, snapshot, createRequest, timeout)
+          .read(spans, hedgesImmediately);
+    }
+
+    @Override
+    public Operation<Q, R> withImmediateHedges() {
+      return new RoutedOperation<>(endpoint, /* hedgesImmediately= */ true);
+    }
+
+    @Override
+    public CompletableFuture<R> readFrom(
+        Peer replica, long snapshot, List<Span> spans, Q request, Duration timeout) {
+      return endpoint.read(replica, snapshot, spans, request, timeout);
+    }
   }
 }
