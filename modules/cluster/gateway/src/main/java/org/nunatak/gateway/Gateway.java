@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.access.AccessService;
 import org.nunatak.gateway.bulk.BulkCommits;
+import org.nunatak.gateway.commit.ConflictRetry;
 import org.nunatak.gateway.commit.ShapeRuleService;
 import org.nunatak.gateway.commit.Transaction;
 import org.nunatak.gateway.context.LeaderClient;
@@ -70,6 +71,13 @@ public interface Gateway {
    * {@link #getKnownTimestamp}, because that node may have commits that the cluster has lost.
    */
   CompletableFuture<Snapshot> openPeerSnapshot(long timestamp);
+
+  /**
+   * Opens the base snapshot of an update's current evaluation. The first one needs no request, and
+   * is {@linkplain ConflictRetry#isSpeculative speculative}: only a commit whose read set has
+   * {@code retry} may reveal what it has read.
+   */
+  CompletableFuture<Snapshot> openBaseSnapshot(ConflictRetry retry, Duration timeout);
 
   /**
    * Commits a transaction and returns its timestamp once it is durable. After {@code TIMEOUT} the

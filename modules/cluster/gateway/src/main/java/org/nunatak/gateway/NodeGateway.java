@@ -9,6 +9,7 @@ import org.nunatak.gateway.access.AccessService;
 import org.nunatak.gateway.bulk.BulkCommitService;
 import org.nunatak.gateway.bulk.BulkCommits;
 import org.nunatak.gateway.commit.Committer;
+import org.nunatak.gateway.commit.ConflictRetry;
 import org.nunatak.gateway.commit.ReadSet;
 import org.nunatak.gateway.commit.ShapeRuleService;
 import org.nunatak.gateway.commit.Transaction;
@@ -177,6 +178,13 @@ public final class NodeGateway implements Gateway {
   @Override
   public CompletableFuture<Snapshot> openPeerSnapshot(long timestamp) {
     return snapshots.pinSnapshot(timestamp);
+  }
+
+  @Override
+  public CompletableFuture<Snapshot> openBaseSnapshot(ConflictRetry retry, Duration timeout) {
+    return context.leaderTracker().hasServingLeader() && retry.trySpeculate()
+        ? snapshots.pinSnapshot(Math.max(getKnownTimestamp(), getAppliedPosition()))
+        : snapshots.openSnapshot(timeout);
   }
 
   @Override

@@ -91,6 +91,27 @@ class SerializableUpdateTest {
   }
 
   @Test
+  void racingConditionalUpdatesGiveEachRevisionOneWinner() {
+    int revisionCount = 10;
+    cluster.runUpdate("INSERT DATA { :record :revision 0 }");
+
+    runClients(client -> {
+      for (int revision = 0; revision < revisionCount; revision++) {
+        cluster.runUpdate(
+            """
+            DELETE { :record :revision %1$d } INSERT { :record :revision %2$d . :client%3$d :won %1$d }
+            WHERE { :record :revision %1$d }
+            """
+                .formatted(revision, revision + 1, client));
+      }
+    });
+
+    assertThat(cluster.selectLines("SELECT ?revision { ?client :won ?revision }"))
+        .hasSize(revisionCount)
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
   void racingReplacementsOfANewGraphLeaveOneDocument() {
     AtomicInteger creationCount = new AtomicInteger();
 

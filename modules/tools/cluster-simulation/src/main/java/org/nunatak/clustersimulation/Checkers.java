@@ -8,6 +8,7 @@ record Checkers(
     UniqueTermIds uniqueTermIds,
     TruthfulOutcomes truthfulOutcomes,
     RetractionConflicts retractionConflicts,
+    SerializableUpdates serializableUpdates,
     MinorityRefusal minorityRefusal,
     NoInternalErrors noInternalErrors,
     SafeReconfiguration safeReconfiguration,
@@ -20,6 +21,7 @@ record Checkers(
         new UniqueTermIds(context.recorder()),
         new TruthfulOutcomes(context),
         new RetractionConflicts(context),
+        new SerializableUpdates(context),
         new MinorityRefusal(context),
         new NoInternalErrors(context),
         new SafeReconfiguration(context.recorder()),
@@ -38,7 +40,7 @@ record Checkers(
             (terms, ids) -> checkers.uniqueTermIds.checkMappings("the log", terms, ids));
     context.history().addChangeListener(checkers.truthfulOutcomes);
     context.history().addChangeListener(checkers.retractionConflicts);
-    context.history().addChangeListener(new SerializableUpdates(context));
+    context.history().addChangeListener(checkers.serializableUpdates);
     context.cluster().addSubmissionListener(checkers.retractionConflicts);
     context.cluster().addSubmissionListener(checkers.retainedData);
     context.cluster().setHaltListener(checkers.noInternalErrors::checkHalt);

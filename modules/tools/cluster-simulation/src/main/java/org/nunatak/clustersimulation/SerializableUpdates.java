@@ -20,10 +20,17 @@ final class SerializableUpdates implements ReferenceModel.ChangeListener {
   private final ReferenceModel history;
   private final Recorder recorder;
   private final NavigableMap<Long, Commit> commitsByPosition = new TreeMap<>();
+  private final Set<Key> outdatedMarkers = new HashSet<>();
 
   SerializableUpdates(RunContext context) {
     history = context.history();
     recorder = context.recorder();
+  }
+
+  /** Records that the base of {@code change} lacks a commit that preceded its request. */
+  void addOutdatedChange(Change change) {
+    recorder.countEvent("outdated evaluation");
+    outdatedMarkers.add(change.getMarker());
   }
 
   @Override
@@ -34,6 +41,7 @@ final class SerializableUpdates implements ReferenceModel.ChangeListener {
       recorder.check(
           this,
           change.mayReorder()
+              && !outdatedMarkers.contains(change.getMarker())
               && commitsByPosition.tailMap(stalePosition).values().stream()
                   .allMatch(later -> canPrecede(change, later)),
           "%s is committed at %d, although the matches of its reads %s have differed since %d",

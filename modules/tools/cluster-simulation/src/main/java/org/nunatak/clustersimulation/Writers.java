@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -68,12 +68,28 @@ final class Writers {
         session,
         key,
         timeout,
-        () ->
-            createChange(session, 1 + random.nextInt(4), 1)
+        retry ->
+            createChange(
+                    session,
+                    random.nextBoolean()
+                        ? requestBaseTimestamp(session, retry)
+                        : readers.requestTimestamp(session),
+                    1 + random.nextInt(4),
+                    1)
                 .thenCompose(change ->
                     context
                         .delay(Choices.drawDuration(random, 300))
                         .thenApply(_ -> addReads(change))));
+  }
+
+  /** Returns a base snapshot, which is speculative in the first evaluation. */
+  CompletableFuture<Long> requestBaseTimestamp(Session session, ConflictRetry retry) {
+    return session
+        .call("base snapshot", gateway -> gateway.openBaseSnapshot(retry, Readers.TIMEOUT))
+        .thenApply(snapshot -> {
+          snapshot.close();
+          return snapshot.getTimestamp();
+        });
   }
 
   /** Commits the change of {@code evaluation}, which is called again after each conflict. */
@@ -81,36 +97,49 @@ final class Writers {
       Session session,
       @Nullable IdempotencyKey key,
       Duration timeout,
-      Supplier<CompletableFuture<Change>> evaluation) {
-    return session.call(
-        "update",
-        _ -> {
-          Deadline deadline = new Deadline(timeout, session.getLoop()::getNanoTime);
-          return ConflictRetry.runUpdate(
-              deadline,
-              session.getLoop(),
-              retry ->
-                  evaluation
-                      .get()
-                      .thenCompose(change -> {
-                        context.history().registerCommit(change);
-                        context.recorder().countEvent("evaluation");
-                        Transaction transaction =
-                            new Transaction(
-                                key,
-                                "updater",
-                                change.baseSnapshot(),
-                                Quads.flatten(change.adds()),
-                                Quads.flatten(change.retractions()),
-                                TermBatch.EMPTY,
-                                change.createReadSet(retry));
-                        return submitChange(
-                            session,
-                            change,
-                            false,
-                            gateway -> gateway.commit(transaction, deadline));
-                      })
-                      .whenCompleteAsync((_, _) -> {}, session.getLoop()));
+      Function<ConflictRetry, CompletableFuture<Change>> evaluation) {
+    long seenTimestamp = checkers.monotonicSnapshots().getHighestTimestamp();
+    AtomicLong lastBase = new AtomicLong();
+    return session
+        .call(
+            "update",
+            _ -> {
+              Deadline deadline = new Deadline(timeout, session.getLoop()::getNanoTime);
+              return ConflictRetry.runUpdate(
+                  deadline,
+                  session.getLoop(),
+                  retry ->
+                      evaluation
+                          .apply(retry)
+                          .thenCompose(change -> {
+                            lastBase.set(change.baseSnapshot());
+                            context.history().registerCommit(change);
+                            context.recorder().countEvent("evaluation");
+                            if (change.baseSnapshot() < seenTimestamp) {
+                              checkers.serializableUpdates().addOutdatedChange(change);
+                            }
+                            Transaction transaction =
+                                new Transaction(
+                                    key,
+                                    "updater",
+                                    change.baseSnapshot(),
+                                    Quads.flatten(change.adds()),
+                                    Quads.flatten(change.retractions()),
+                                    TermBatch.EMPTY,
+                                    change.createReadSet(retry));
+                            return submitChange(
+                                session,
+                                change,
+                                false,
+                                gateway -> gateway.commit(transaction, deadline));
+                          })
+                          .whenCompleteAsync((_, _) -> {}, session.getLoop()));
+            })
+        .whenComplete((_, error) -> {
+          if (error != null
+              && StoreException.from(error).getCode() == StoreException.Code.CONFLICT) {
+            checkers.monotonicSnapshots().checkSnapshot(session, seenTimestamp, lastBase.get());
+          }
         });
   }
 
@@ -153,6 +182,11 @@ final class Writers {
         retractionCount == 0
             ? CompletableFuture.completedFuture(0L)
             : readers.requestTimestamp(session);
+    return createChange(session, base, newQuadCount, retractionCount);
+  }
+
+  private CompletableFuture<Change> createChange(
+      Session session, CompletableFuture<Long> base, int newQuadCount, int retractionCount) {
     return base.thenCompose(baseSnapshot ->
         vocabulary
             .createQuads(session, newQuadCount)

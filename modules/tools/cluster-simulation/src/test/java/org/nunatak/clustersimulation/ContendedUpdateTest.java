@@ -15,11 +15,13 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.gateway.commit.Transaction;
 import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.IdempotencyKey;
 import org.nunatak.protocol.PatternSet;
+import org.nunatak.protocol.TermProbe;
 import org.nunatak.simulatedruntime.Simulation;
 import org.nunatak.storage.key.Key;
 import org.nunatak.term.TermIds;
@@ -139,6 +141,65 @@ final class ContendedUpdateTest {
         .isBetween(EVALUATION_TIME, EVALUATION_TIME.multipliedBy(3));
   }
 
+  @Test
+  void aSpeculativeEvaluationSendsNoProbe() {
+    Long probeCount = simulation.getNetwork().getMessageCounts().get(TermProbe.METHOD.name());
+
+    simulation.await(startSpeculativeUpdate(Duration.ofMinutes(1)));
+
+    assertThat(evaluationCount).isOne();
+    assertThat(simulation.getNetwork().getMessageCounts().get(TermProbe.METHOD.name()))
+        .isEqualTo(probeCount);
+  }
+
+  /** A current evaluation would be reordered beside commits, and aborted with the short timeout. */
+  @ParameterizedTest
+  @CsvSource({"true, 60", "false, 3"})
+  void anOutdatedEvaluationIsNeitherReorderedNorAborted(
+      boolean hasContendedReads, int timeoutSeconds) {
+    Session leader = context.cluster().findMember(settled.status().leaderId()).getSession();
+    simulation.getNetwork().partition(List.of(updater.getMember().getMachine()));
+    long missedTimestamp = simulation.await(startCommit(leader, READ_PREDICATE));
+
+    CompletableFuture<Long> update = startSpeculativeUpdate(Duration.ofSeconds(timeoutSeconds));
+    simulation.runFor(Duration.ofMillis(10));
+    long firstSnapshot = lastEvaluatedSnapshot;
+    simulation.getNetwork().heal();
+    if (hasContendedReads) {
+      runCommitsDuring(update, leader);
+    }
+    simulation.await(update);
+
+    assertThat(firstSnapshot).isBetween(1L, missedTimestamp - 1);
+    assertThat(lastEvaluatedSnapshot).isGreaterThanOrEqualTo(missedTimestamp);
+    assertThat(evaluationCount).isEqualTo(2);
+    assertThat(longestLatencyByPredicate.get(READ_PREDICATE)).isLessThan(USUAL_LATENCY);
+  }
+
+  private CompletableFuture<Long> startSpeculativeUpdate(Duration timeout) {
+    Writers writers = settled.workload().getWriters();
+    return writers.runUpdate(
+        updater,
+        new IdempotencyKey("update", 1),
+        timeout,
+        retry ->
+            evaluateUpdate(
+                writers.requestBaseTimestamp(updater, retry),
+                List.of(createScan(READ_PREDICATE)),
+                true));
+  }
+
+  private CompletableFuture<Change> evaluateUpdate(
+      CompletableFuture<Long> base, List<Key> reads, boolean mayReorder) {
+    evaluationCount++;
+    return base.thenCompose(snapshot -> {
+      lastEvaluatedSnapshot = snapshot;
+      return context
+          .delay(EVALUATION_TIME)
+          .thenApply(_ -> createChange(snapshot, WRITTEN_PREDICATE).withReads(reads, mayReorder));
+    });
+  }
+
   private CompletableFuture<Long> startUpdate(List<Key> reads, boolean mayReorder) {
     return settled
         .workload()
@@ -147,20 +208,9 @@ final class ContendedUpdateTest {
             updater,
             new IdempotencyKey("update", 1),
             Duration.ofMinutes(1),
-            () -> {
-              evaluationCount++;
-              return settled
-                  .workload()
-                  .getReaders()
-                  .requestTimestamp(updater)
-                  .thenApply(snapshot -> lastEvaluatedSnapshot = snapshot)
-                  .thenCompose(snapshot ->
-                      context
-                          .delay(EVALUATION_TIME)
-                          .thenApply(_ ->
-                              createChange(snapshot, WRITTEN_PREDICATE)
-                                  .withReads(reads, mayReorder)));
-            });
+            _ ->
+                evaluateUpdate(
+                    settled.workload().getReaders().requestTimestamp(updater), reads, mayReorder));
   }
 
   /** Half of the commits change {@link #READ_PREDICATE}. */

@@ -16,6 +16,9 @@ import org.nunatak.runtime.StoreException;
  * Evaluates an update again after each conflict, while its deadline allows. Only the last conflict
  * becomes the outcome of its idempotency key. The evaluations share one {@link Reservation}.
  * Thread-safe.
+ *
+ * <p>The first evaluation may be speculative: its snapshot may lack acknowledged commits. That is
+ * safe because the leader validates its reads, provided that it neither aborts nor is reordered.
  */
 public final class ConflictRetry {
   /** The time that remains, after the last evaluation, to log its conflict. */
@@ -27,6 +30,8 @@ public final class ConflictRetry {
   private Duration remainingAtStart = Duration.ZERO;
   private @Nullable Duration preparationTime;
   private boolean isRetryGranted;
+  private int evaluationCount;
+  private boolean isSpeculative;
 
   private ConflictRetry(Deadline deadline) {
     this.deadline = deadline;
@@ -52,6 +57,8 @@ public final class ConflictRetry {
       remainingAtStart = deadline.getRemaining();
       preparationTime = null;
       isRetryGranted = false;
+      isSpeculative = false;
+      evaluationCount++;
     }
     CompletableFuture<T> result;
     try {
@@ -67,7 +74,22 @@ public final class ConflictRetry {
   }
 
   private synchronized boolean isRetryDue(StoreException failure) {
-    return isRetryGranted && failure.getCode() == StoreException.Code.CONFLICT;
+    return switch (failure.getCode()) {
+      case CONFLICT -> isRetryGranted;
+      // Outdated data may have caused these. After an unanswered submission, the code is TIMEOUT.
+      case FORBIDDEN, LIMIT_EXCEEDED, SNAPSHOT_COLLECTED -> isSpeculative;
+      default -> false;
+    };
+  }
+
+  /** Makes the current evaluation speculative, or returns false if it is not the first. */
+  public synchronized boolean trySpeculate() {
+    isSpeculative = evaluationCount == 1;
+    return isSpeculative;
+  }
+
+  public synchronized boolean isSpeculative() {
+    return isSpeculative;
   }
 
   /**
@@ -86,11 +108,12 @@ public final class ConflictRetry {
   /** Returns whether the conflict of the current evaluation leads to another one. */
   synchronized boolean requestRetry() {
     isRetryGranted =
-        !deadline.isCancelled()
-            && deadline
-                    .getRemaining()
-                    .compareTo(getElapsedTime().multipliedBy(2).plus(ABORT_MARGIN))
-                > 0;
+        isSpeculative
+            || (!deadline.isCancelled()
+                && deadline
+                        .getRemaining()
+                        .compareTo(getElapsedTime().multipliedBy(2).plus(ABORT_MARGIN))
+                    > 0);
     return isRetryGranted;
   }
 
@@ -98,9 +121,10 @@ public final class ConflictRetry {
    * Returns whether a reservation would hold back commits until the next evaluation is submitted.
    */
   synchronized boolean isReservationUseful() {
-    return requireNonNull(preparationTime)
-            .compareTo(LeaderMethods.ReservationRequest.COMMIT_HOLD_LIMIT)
-        < 0;
+    return !isSpeculative
+        && requireNonNull(preparationTime)
+                .compareTo(LeaderMethods.ReservationRequest.COMMIT_HOLD_LIMIT)
+            < 0;
   }
 
   ContendedReads getContendedReads() {

@@ -20,6 +20,9 @@ public record ReadSet(
     boolean mayReorder,
     @Nullable ConflictRetry retry,
     GraphScope graphs) {
+  public ReadSet {
+    mayReorder = mayReorder && (retry == null || !retry.isSpeculative());
+  }
 
   /** Returns the patterns that must hold at the commit of a reordered update. */
   long[] selectStablePatterns() {

@@ -104,7 +104,7 @@ public final class UpdateRunner {
       String text, RequestOptions options, RequestDigest digest, ConflictRetry retry) {
     try (UpdateTransaction transaction =
         new UpdateTransaction(runner, bulkWriters, options, digest, false)) {
-      DataUpdate data = evaluateRequest(text, transaction);
+      DataUpdate data = evaluateRequest(text, transaction, retry);
       return data != null ? transaction.commitData(data, retry) : transaction.commitChanges(retry);
     }
   }
@@ -119,12 +119,13 @@ public final class UpdateRunner {
                 options.withSnapshot(snapshot.getTimestamp(), options.deadline()),
                 new RequestDigest("update", text, options),
                 true)) {
-      return transaction.countChanges(evaluateRequest(text, transaction));
+      return transaction.countChanges(evaluateRequest(text, transaction, null));
     }
   }
 
   /** Returns the changes if {@code text} spells them out, or else applies them and returns null. */
-  private @Nullable DataUpdate evaluateRequest(String text, UpdateTransaction transaction) {
+  private @Nullable DataUpdate evaluateRequest(
+      String text, UpdateTransaction transaction, @Nullable ConflictRetry retry) {
     RequestOptions options = transaction.getOptions();
     if (options.usesInference()) {
       throw new StoreException(
@@ -141,7 +142,7 @@ public final class UpdateRunner {
     }
     ShapeCache.Match<PreparedQuery> condition = data == null ? null : findCondition(data, options);
     if (condition != null) {
-      transaction.startEarlyLookup(requireNonNull(data).terms());
+      transaction.prepareCondition(requireNonNull(data), retry);
       return transaction.hasSolution(condition.shape(), condition.parameters()) ? data : null;
     }
 

@@ -125,13 +125,12 @@ final class UpdateTransaction implements AutoCloseable {
   /** Like {@link #commitChanges}, for a request whose changes are {@code data}. */
   CompletableFuture<Long> commitData(DataUpdate data, @Nullable ConflictRetry retry) {
     checkData(data);
-    Transaction transaction = createTransaction(data);
-    if (transaction == null) {
+    if (!fitsTransaction(data)) {
       applyData(data);
       return commitChanges(retry);
     }
     termAdmission.admitTerms(data.terms());
-    return keepSnapshotDuring(commitTransaction(transaction, retry));
+    return keepSnapshotDuring(commitTransaction(createTransaction(data), retry));
   }
 
   /** Returns the effect that a commit would have, with {@code data} as further changes. */
@@ -167,19 +166,28 @@ final class UpdateTransaction implements AutoCloseable {
     }
   }
 
-  /** Returns null if {@code data} is too large for the log, or may retract its own adds. */
-  private @Nullable Transaction createTransaction(DataUpdate data) {
-    if (data.terms().getByteCount() > DATA_BATCH_BYTES) {
-      return null;
+  /** Returns false if {@code data} is too large for the log, or may retract its own adds. */
+  private static boolean fitsTransaction(DataUpdate data) {
+    long quadCount = 0;
+    boolean hasAdds = false;
+    for (DataUpdate.Block block : data.blocks()) {
+      if (hasAdds && !block.inserts()) {
+        return false;
+      }
+      hasAdds |= block.inserts() && block.quadTerms().length > 0;
+      quadCount += block.quadTerms().length / WIDTH;
     }
+    return quadCount <= Transaction.QUAD_LIMIT && data.terms().getByteCount() <= DATA_BATCH_BYTES;
+  }
+
+  /** A condition that has read no statement leaves the base open, as that of DELETE DATA is. */
+  private Transaction createTransaction(DataUpdate data) {
+    boolean hasBase =
+        options.snapshot().isPresent() || readRecorder.getReads().patterns().length > 0;
     LongArrayList adds = new LongArrayList();
     LongArrayList retractions = new LongArrayList();
     for (DataUpdate.Block block : data.blocks()) {
       int[] quadTerms = block.quadTerms();
-      long quadCount = ((long) adds.size() + retractions.size() + quadTerms.length) / WIDTH;
-      if (quadCount > Transaction.QUAD_LIMIT || (!block.inserts() && !adds.isEmpty())) {
-        return null;
-      }
       LongArrayList quads = block.inserts() ? adds : retractions;
       quads.ensureCapacity(quads.size() + quadTerms.length);
       for (int termIndex : quadTerms) {
@@ -190,7 +198,7 @@ final class UpdateTransaction implements AutoCloseable {
     return new Transaction(
         digest.getKey(),
         options.user(),
-        snapshot != null ? getSnapshot().getTimestamp() : Transaction.CURRENT_SNAPSHOT,
+        hasBase ? getSnapshot().getTimestamp() : Transaction.CURRENT_SNAPSHOT,
         adds.toLongArray(),
         retractions.toLongArray(),
         data.terms());
@@ -314,9 +322,15 @@ final class UpdateTransaction implements AutoCloseable {
         TermBatch.EMPTY);
   }
 
-  /** Lets the lookup of the terms of a later {@link #commitData} overlap the reads. */
-  void startEarlyLookup(TermBatch terms) {
-    earlyLookup = runner.getGateway().startEarlyLookup(terms);
+  /**
+   * Prepares the condition of a later {@link #commitData}. The lookup of the terms overlaps its
+   * reads, and those of a small update first wait for no current snapshot.
+   */
+  void prepareCondition(DataUpdate data, @Nullable ConflictRetry retry) {
+    earlyLookup = runner.getGateway().startEarlyLookup(data.terms());
+    if (retry != null && snapshot == null && fitsTransaction(data)) {
+      snapshot = runner.getGateway().openBaseSnapshot(retry, options.deadline().getRemaining());
+    }
   }
 
   boolean hasSolution(PreparedQuery plan, TermBatch parameters) {
