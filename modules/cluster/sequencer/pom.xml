@@ -24,5 +24,10 @@
       <type>test-jar</type>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>org.nunatak</groupId>
+      <artifactId>nunatak-simulated-runtime</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

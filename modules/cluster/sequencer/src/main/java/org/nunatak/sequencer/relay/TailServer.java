@@ -1,5 +1,6 @@
 package org.nunatak.sequencer.relay;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -51,10 +52,29 @@ public final class TailServer {
         return createTail(log.readBatch(request.afterPosition() + 1), true);
       }
     }
-    // Some history lets the relay serve members that are slightly behind.
-    List<LogEntry> entries =
-        log.readBatch(Math.max(1, lastPosition - ServedLog.RECENT_ENTRY_COUNT));
-    return createTail(entries.isEmpty() ? log.readEntries(lastPosition, 0) : entries, false);
+    return createTail(readHistory(lastPosition), false);
+  }
+
+  /**
+   * Returns at most one batch that ends at {@code lastPosition}, with which a new relay can serve
+   * members that are slightly behind.
+   */
+  private List<LogEntry> readHistory(long lastPosition) {
+    List<LogEntry> entries = new ArrayList<>();
+    long byteCount = 0;
+    long firstPosition = Math.max(1, lastPosition - ServedLog.RECENT_ENTRY_COUNT);
+    for (long position = lastPosition; position >= firstPosition; position--) {
+      List<LogEntry> found = log.readEntries(position, 0);
+      if (found.isEmpty()) {
+        break;
+      }
+      byteCount += found.getFirst().payload().length;
+      if (byteCount > ServedLog.BATCH_BYTE_LIMIT && !entries.isEmpty()) {
+        break;
+      }
+      entries.add(found.getFirst());
+    }
+    return entries.reversed();
   }
 
   private static LogFetch.Response createTail(List<LogEntry> entries, boolean isContinuation) {

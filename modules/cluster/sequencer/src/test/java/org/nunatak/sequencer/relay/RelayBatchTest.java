@@ -4,13 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Random;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.nunatak.log.LogEntry;
 import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.Lineage;
+import org.nunatak.protocol.LogFetch;
 import org.nunatak.protocol.LogRecord;
+import org.nunatak.runtime.EventLoop;
 import org.nunatak.runtime.memory.NodeMemory;
 import org.nunatak.sequencer.delivery.ServedLog;
+import org.nunatak.simulatedruntime.Simulation;
 
 final class RelayBatchTest {
   @Test
@@ -30,6 +34,32 @@ final class RelayBatchTest {
 
     assertThat(log.readBatch(1)).map(LogEntry::position).containsExactly(1L, 2L);
     assertThat(log.readBatch(3)).map(LogEntry::position).containsExactly(3L);
+    log.clearEntries();
+  }
+
+  @Test
+  void aNewRelayReceivesOneBatchThatEndsAtTheLastEntry() {
+    byte[] payload =
+        LogRecord.CODEC.encode(
+            new LogRecord.RetainKeys(new long[ServedLog.BATCH_BYTE_LIMIT / 3 / Long.BYTES], 0));
+    RelayLog log =
+        new RelayLog(
+            NodeMemory.getStandalone().getSystemAccount().openChild("relay"),
+            () -> ClusterState.EMPTY);
+    log.addEntries(
+        LongStream.rangeClosed(1, 20)
+            .mapToObj(position -> new LogEntry(position, position, payload))
+            .toList());
+    EventLoop loop = new Simulation(1).addNode("voter").getEnvironment().createEventLoop("control");
+
+    LogFetch.Response response =
+        new TailServer(loop, Runnable::run, log)
+            .handleFetch(new LogFetch(1, 0, 0, 0, 0, null))
+            .join();
+
+    assertThat(((LogFetch.Tail) response).entries())
+        .map(LogFetch.HashedEntry::position)
+        .containsExactly(19L, 20L);
     log.clearEntries();
   }
 }
