@@ -57,7 +57,7 @@ final class DedicatedVoterPolicy {
             .toList();
     // Two more would leave such a multiple without disjoint replica groups.
     int voterLimit =
-        !relays.isEmpty()
+        (!relays.isEmpty() && nodeCount >= RelayCandidates.MIN_NODE_COUNT_FOR_ALL_VOTERS)
                 || (nodeCount >= MIN_NODE_COUNT_FOR_ALL_VOTERS
                     && (nodeCount - QUORUM_VOTER_COUNT) % state.getReplicationFactor() != 0)
             ? state.getLogVoters().size()

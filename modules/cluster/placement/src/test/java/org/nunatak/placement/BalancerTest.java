@@ -87,7 +87,7 @@ class BalancerTest {
     assertThat(cluster.getState().getNodes())
         .filteredOn(node -> !cluster.getState().isDedicatedNode(node.getNodeId()))
         .map(node -> lexicon.stream().filter(range -> range.isStoredOn(node.getNodeId())).count())
-        .hasSize(45)
+        .hasSize(42)
         .containsOnly(4L, 5L);
     cluster.actionCount = 0;
     for (int second = 0; second < 30; second++) {
@@ -304,7 +304,7 @@ class BalancerTest {
     failedIds.forEach(cluster::restoreNode);
     cluster.runFor(Duration.ofSeconds(30));
     assertThat(cluster.getRelativeWork().getMax()).isLessThan(1.5);
-    assertThat(cluster.countGroups()).isEqualTo(15);
+    assertThat(cluster.countGroups()).isEqualTo(14);
   }
 
   /** Earlier versions gave every node of a small cluster read replicas of whole key spaces. */

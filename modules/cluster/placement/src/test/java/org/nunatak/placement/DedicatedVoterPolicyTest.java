@@ -59,7 +59,34 @@ final class DedicatedVoterPolicyTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"149, 5", "150, 15", "201, 18"})
+  @CsvSource({"39, 1", "42, 2", "48, 2", "69, 3"})
+  void eachZoneOfALargeClusterDedicatesEquallyManyNodes(int nodeCount, int expectedCountPerZone) {
+    ModelCluster cluster = new ModelCluster(ClusterSettings.DEFAULTS, nodeCount, 3);
+
+    cluster.runFor(Duration.ofSeconds(15));
+
+    for (String zone : List.of("zone0", "zone1", "zone2")) {
+      assertThat(listZoneNodes(cluster, zone))
+          .filteredOn(cluster.getState()::isDedicatedNode)
+          .hasSize(expectedCountPerZone);
+    }
+    assertThat(cluster.countGroups()).isEqualTo(nodeCount / 3 - expectedCountPerZone);
+  }
+
+  @Test
+  void theRelaysOfALargeClusterSettleAfterAZoneWasLost() {
+    ModelCluster cluster = createFilledCluster(48);
+    List<Long> nodeIds = listZoneNodes(cluster, "zone0");
+    nodeIds.forEach(cluster::failNode);
+    cluster.runFor(SETTLING_DURATION);
+    nodeIds.forEach(cluster::restoreNode);
+
+    assertSettles(cluster, 3);
+    assertThat(cluster.getState().getDedicatedNodes()).hasSize(6);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"149, 14", "150, 15", "201, 18"})
   void aVeryLargeClusterDedicatesItsRelaysAndKeepsEqualZones(int nodeCount, int expectedCount) {
     ModelCluster cluster = new ModelCluster(ClusterSettings.DEFAULTS, nodeCount, 3);
 

@@ -13,8 +13,8 @@ public final class Pacing {
   /** Bounds the snapshot requests of all relays to under 10,000 per second. */
   private static final Duration INTERVAL_PER_RELAY = Duration.ofNanos(100_000);
 
-  /** Bounds the snapshot requests at a relay, which has about one member per relay, to 4,000/s. */
-  private static final Duration MEMBER_INTERVAL_PER_RELAY = Duration.ofNanos(250_000);
+  /** Bounds the snapshot requests at a relay to about 4,000 per second. */
+  private static final Duration INTERVAL_PER_MEMBER = Duration.ofNanos(250_000);
 
   /** About the duration of a round that only waits for the previous one's commit. */
   private static final Duration UNPACED_ROUND_DURATION = Duration.ofMillis(5);
@@ -66,9 +66,11 @@ public final class Pacing {
   }
 
   /** Returns the interval for the snapshot requests of a node that uses its relay. */
-  public static Duration getMemberInterval(int relayCount) {
-    return Comparators.max(
-        getInterval(relayCount), MEMBER_INTERVAL_PER_RELAY.multipliedBy(relayCount));
+  public static Duration getMemberInterval(int relayCount, ClusterState state) {
+    int memberCount =
+        (state.getNodes().size() - state.getLogVoters().size() - relayCount)
+            / Math.max(1, relayCount);
+    return Comparators.max(getInterval(relayCount), INTERVAL_PER_MEMBER.multipliedBy(memberCount));
   }
 
   /** Returns the interval for the snapshot requests of a busy relay or log voter. */

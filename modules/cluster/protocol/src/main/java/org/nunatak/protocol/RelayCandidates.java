@@ -1,5 +1,9 @@
 package org.nunatak.protocol;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -10,21 +14,29 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * The nodes that a very large cluster keeps free of ranges, to use them as its relays
+ * The nodes that a large cluster keeps free of ranges, to use them as its relays
  * (journal/dedicated-relays.md). They follow from the members and the log voters alone.
  */
 public final class RelayCandidates {
-  /** From this size on, the relays and the voters are at most an eighth of the nodes. */
-  public static final int MIN_NODE_COUNT = 150;
+  /** From this size on, the relays and three voters are at most a seventh of the nodes. */
+  private static final int MIN_NODE_COUNT = 42;
+
+  /** From this size on, the candidates are counted as if all log voters were dedicated. */
+  public static final int MIN_NODE_COUNT_FOR_ALL_VOTERS = 150;
+
+  private static final int NODES_PER_RELAY = 15;
 
   private RelayCandidates() {}
 
   /**
-   * Returns about the square root of the node count: the oldest nodes of the largest zones, so that
-   * the remaining ones divide into equal zones and disjoint replica groups.
+   * Returns the oldest nodes of the zones, so that the remaining ones divide into equal zones and
+   * disjoint replica groups where possible. A very large cluster takes about the square root of the
+   * node count from its largest zones. A smaller one takes equally many from each zone, as it does
+   * of its voters.
    */
   public static List<NodeInfo> selectNodes(ClusterState state) {
-    if (state.getNodes().size() < MIN_NODE_COUNT) {
+    int clusterSize = state.getNodes().size();
+    if (clusterSize < MIN_NODE_COUNT) {
       return List.of();
     }
     Map<String, Deque<NodeInfo>> nodesByZone = new TreeMap<>();
@@ -36,14 +48,24 @@ public final class RelayCandidates {
         nodeCount++;
       }
     }
-    int countLimit = (int) Math.sqrt(nodeCount);
-    int relayCount =
-        countLimit - Math.floorMod(countLimit - nodeCount, state.getReplicationFactor());
+    int factor = state.getReplicationFactor();
+    Multiset<String> candidateZones = HashMultiset.create();
+    Comparator<String> preference =
+        Comparator.comparingInt(zone -> -requireNonNull(nodesByZone.get(zone)).size());
+    int relayCount;
+    if (clusterSize >= MIN_NODE_COUNT_FOR_ALL_VOTERS) {
+      int countLimit = (int) Math.sqrt(nodeCount);
+      relayCount = countLimit - Math.floorMod(countLimit - nodeCount, factor);
+    } else {
+      relayCount = factor * Math.round((float) clusterSize / (factor * NODES_PER_RELAY));
+      preference = Comparator.<String>comparingInt(candidateZones::count).thenComparing(preference);
+    }
     List<NodeInfo> candidates = new ArrayList<>();
-    while (candidates.size() < relayCount) {
-      candidates.add(
-          Collections.max(nodesByZone.values(), Comparator.comparingInt(Deque::size))
-              .removeFirst());
+    while (candidates.size() < Math.min(relayCount, nodeCount)) {
+      String zone = Collections.min(nodesByZone.keySet(), preference);
+      candidates.add(requireNonNull(nodesByZone.get(zone)).removeFirst());
+      candidateZones.add(zone);
+      nodesByZone.values().removeIf(Deque::isEmpty);
     }
     return List.copyOf(candidates);
   }

@@ -77,7 +77,15 @@ final class RelayPlannerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"18, 3, 3", "48, 3, 6", "48, 1, 6", "201, 3, 13", "201, 1, 13", "501, 3, 22"})
+  @CsvSource({
+    "18, 3, 3",
+    "39, 3, 6",
+    "48, 3, 3",
+    "48, 1, 3",
+    "201, 3, 13",
+    "201, 1, 13",
+    "501, 3, 22"
+  })
   void separatesTheVotersOfEachRangeIntoEvenGroups(int nodeCount, int zoneCount, int relayCount) {
     ClusterState state = createState(nodeCount, zoneCount);
 
