@@ -256,3 +256,4 @@ One file per bug. Those that are still open, wholly or in part, are in the [know
 - [A power loss kept terms of entries that it discarded](new-lexicon-ahead-of-log.md)
 - [A lagging node kept a revoked grant](new-revocation-not-in-snapshot.md)
 - [A joined replacement merged blank nodes and lost statements](new-joined-replacement-merges-blank-nodes.md)
+- [A starting node dropped a connection, and `cluster init` gave up](new-connections-dropped-at-start.md)

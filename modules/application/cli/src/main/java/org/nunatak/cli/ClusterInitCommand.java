@@ -34,12 +34,19 @@ final class ClusterInitCommand implements Callable<Integer> {
     NodeClient client = endpoint.createClient();
     Deadline deadline = new Deadline(waitDuration);
     int reportedStatus = -1;
+    boolean hasLostResponse = false;
     while (true) {
       try {
         System.out.print(client.createRequest("POST", "/init").sendForText());
         return 0;
-      } catch (CommandException e) {
-        int status = e.getHttpStatus();
+      } catch (IOException | CommandException e) {
+        // A node that has just bound its port closes connections, as a proxy before it may.
+        hasLostResponse |= e instanceof IOException;
+        int status = e instanceof CommandException refusal ? refusal.getHttpStatus() : 0;
+        if (status == 409 && hasLostResponse) {
+          throw new CommandException(
+              e.getMessage() + "\nAn earlier attempt got no response, and may have created it.");
+        }
         if ((status != 0 && status != 503) || deadline.hasPassed()) {
           throw e;
         }

@@ -136,6 +136,17 @@ class NodeClientTest {
   }
 
   @Test
+  void initRetriesAfterAClosedConnection() throws Exception {
+    assertThat(createInitAfterClosedConnection(204).call()).isZero();
+  }
+
+  @Test
+  void initReportsThatAnAttemptWithoutResponseMayHaveSucceeded() {
+    assertThatThrownBy(createInitAfterClosedConnection(409)::call)
+        .hasMessageContainingAll("HTTP 409", "may have created it");
+  }
+
+  @Test
   void failsWhenTheNodeStopsReadingTheBody() {
     server.createContext("/running", respondWith(404));
     NodeClient.BodyWriter endlessBody =
@@ -168,6 +179,20 @@ class NodeClientTest {
                 .createRequest("GET", "/chunked")
                 .sendForText())
         .isEqualTo("ab");
+  }
+
+  private ClusterInitCommand createInitAfterClosedConnection(int retryStatus) {
+    AtomicInteger requestCount = new AtomicInteger();
+    server.createContext(
+        "/init",
+        exchange -> {
+          if (requestCount.getAndIncrement() == 0) {
+            throw new IOException("the server closes the first connection");
+          }
+          respondWith(retryStatus).handle(exchange);
+        });
+    return CommandLine.populateCommand(
+        new ClusterInitCommand(), "--endpoint=" + client.getEndpoint());
   }
 
   private void sendInTwoParts(HttpExchange exchange, int contentLength) throws IOException {

@@ -1,5 +1,7 @@
 package org.nunatak.server.http;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -7,6 +9,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.util.AttributeKey;
 import java.util.concurrent.Semaphore;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.FileDescriptorBudget;
 import org.nunatak.runtime.memory.Priority;
 
@@ -32,6 +35,7 @@ final class ConnectionAdmission extends ChannelInboundHandlerAdapter {
   private final Semaphore connectionPermits =
       new Semaphore(FileDescriptorBudget.HTTP_CONNECTION_LIMIT);
   private final Semaphore refusalPermits;
+  private volatile @Nullable Channel listener;
 
   ConnectionAdmission(ConnectionMemory memory, boolean usesTls, LongSupplier positionSource) {
     this.memory = memory;
@@ -47,6 +51,27 @@ final class ConnectionAdmission extends ChannelInboundHandlerAdapter {
   /** Returns false if {@code connection} must be answered with 503 and closed. */
   static boolean isAdmitted(Channel connection) {
     return connection.hasAttr(IS_ADMITTED);
+  }
+
+  /**
+   * Blocks until the change holds. While {@code isAccepting} is false, as it is at first,
+   * connections wait in the kernel's backlog. Vert.x binds the socket before it has a worker, and
+   * removes its workers before it closes the socket; it drops what is accepted meanwhile.
+   */
+  void setAccepting(boolean isAccepting) {
+    Channel channel = requireNonNull(listener);
+    if (channel.isOpen()) {
+      channel
+          .eventLoop()
+          .submit(() -> channel.config().setAutoRead(isAccepting))
+          .syncUninterruptibly();
+    }
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    context.channel().config().setAutoRead(false);
+    listener = context.channel();
   }
 
   @Override

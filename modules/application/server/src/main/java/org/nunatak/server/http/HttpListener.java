@@ -32,6 +32,7 @@ public final class HttpListener {
   private static final int HEADER_BYTES_LIMIT = 32 << 10;
   private static final int ACCEPT_BACKLOG = 4096;
 
+  private final ConnectionAdmission admission;
   private final Vertx vertx;
   private final List<HttpServer> servers = new CopyOnWriteArrayList<>();
 
@@ -48,6 +49,11 @@ public final class HttpListener {
       ConnectionTimeouts timeouts,
       HttpDispatcher dispatcher)
       throws IOException {
+    admission =
+        new ConnectionAdmission(
+            dispatcher.getConnectionMemory(),
+            keyManagers != null,
+            dispatcher::getExpiredKeyPosition);
     vertx =
         Vertx.builder()
             .with(
@@ -58,12 +64,7 @@ public final class HttpListener {
                     .setDisableTCCL(true)
                     .setFileSystemOptions(
                         new FileSystemOptions().setClassPathResolvingEnabled(false)))
-            .withTransport(
-                new AcceptorTransport(
-                    new ConnectionAdmission(
-                        dispatcher.getConnectionMemory(),
-                        keyManagers != null,
-                        dispatcher::getExpiredKeyPosition)))
+            .withTransport(new AcceptorTransport(admission))
             .build();
     HttpServerOptions options =
         new HttpServerOptions()
@@ -110,10 +111,12 @@ public final class HttpListener {
               .formatted(host, port, Objects.requireNonNullElse(e.getCause(), e).getMessage()),
           e);
     }
+    admission.setAccepting(true);
   }
 
   /** Stops accepting connections, and waits up to {@code timeout} for requests in progress. */
   public void stop(Duration timeout) {
+    admission.setAccepting(false);
     servers.stream()
         .map(server -> server.shutdown(timeout.toMillis(), TimeUnit.MILLISECONDS))
         .toList()
