@@ -24,6 +24,8 @@ Operators skip a lookup if a constant has no ID, in at least three places. So th
 The commit mints those terms in its own trip through the log, as it does for retractions. A separate check of the lexicon would have been a second kind of validation, and would abort for a term that was minted for another purpose.
 
 A wrong guess: that a two-pattern join from a constant always looks up. With statistics from a nearly empty store the plan scanned the predicate, so the read set depends on the plan.
+Estimates also count the versions that a replica has not compacted. `SerializableUpdateTest` rewrote one chain of 500 statements 26 times. If only the replica of the predicate had compacted, one subject seemed to have 47 rows
+and the predicate 501, so the plan scanned it, and the update conflicted as documented. A loop of that case reproduced it. Each case now has its own predicate.
 
 ## How they are checked
 

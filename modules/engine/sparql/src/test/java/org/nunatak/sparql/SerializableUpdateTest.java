@@ -147,7 +147,10 @@ class SerializableUpdateTest {
     assertThat(cluster.selectLines("SELECT * { GRAPH :g { ?s ?p ?o } }")).hasSize(1);
   }
 
-  /** Each {@code NEW} becomes a name that has no ID at the update's snapshot. */
+  /**
+   * Each {@code NEW} becomes a name that has no ID at the update's snapshot, and {@code :nextNEW}
+   * the predicate of a chain.
+   */
   @ParameterizedTest
   @CsvSource(
       delimiterString = " | ",
@@ -177,8 +180,8 @@ class SerializableUpdateTest {
           false | INSERT { :x :y :z } WHERE { :a :p ?o } | INSERT DATA { GRAPH :g { :a :p :d } }
           false | INSERT { :a :p :b } WHERE { :a :p ?o } | INSERT DATA { :a :p :b }
           false | INSERT { :x :y :z } WHERE { ?s :p "NEW" } | INSERT DATA { :a :p "NEW too" ; :q "NEW" }
-          false | INSERT { :x :y ?o } WHERE { :n497 :next+ ?o } | INSERT DATA { :d :next :a }
-          false | INSERT { :x :y ?v } WHERE { :n1 :next ?o . ?o :next ?v } | INSERT DATA { :d :next :a }
+          false | INSERT { :x :y ?o } WHERE { :n497 :nextNEW+ ?o } | INSERT DATA { :d :nextNEW :a }
+          false | INSERT { :x :y ?v } WHERE { :n1 :nextNEW ?o . ?o :nextNEW ?v } | INSERT DATA { :d :nextNEW :a }
           false | INSERT DATA { :c :p :d } | INSERT DATA { :c :p :d }
           true  | INSERT { ?g :y ?n } WHERE { GRAPH ?g { SELECT (COUNT(*) AS ?n) { :NEW :p ?o } } } | DELETE DATA { GRAPH :g { :a :p :b } }
           true  | INSERT { :x :y ?n } WHERE { GRAPH :NEW { SELECT (COUNT(*) AS ?n) { :a :p ?o } } } | INSERT DATA { GRAPH :NEW { :c :q 1 } }
@@ -189,10 +192,11 @@ class SerializableUpdateTest {
           """)
   void conflictsExactlyIfAReadHasChanged(boolean expectsConflict, String update, String change) {
     String newName = "new" + newTermCount++ + "x";
-    // The plans would scan a short chain.
+    // The plans would scan a short chain, or one with many versions that only some replicas have
+    // compacted (journal/serializable-updates.md).
     cluster.runUpdate(
         IntStream.range(0, 500)
-            .mapToObj(index -> ":n%d :next :n%d .".formatted(index, index + 1))
+            .mapToObj(index -> ":n%d :next%s :n%d .".formatted(index, newName, index + 1))
             .collect(Collectors.joining(" ", "INSERT DATA { ", " }")));
     long snapshot =
         cluster.runUpdate("INSERT DATA { :a :p :b ; :q 1 . :b :p :c GRAPH :g { :a :p :b } }");
