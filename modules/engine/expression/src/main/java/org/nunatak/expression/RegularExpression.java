@@ -151,7 +151,7 @@ final class RegularExpression {
       matcher.reset(input);
       return operation.get();
     } catch (StackOverflowError overflow) {
-      return MatcherStacks.runMatch(
+      return DeepStack.runRepeatableTask(
           () -> {
             matcher.reset(input);
             return operation.get();

@@ -3,7 +3,6 @@ package org.nunatak.expression;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -11,9 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Random;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.apache.jena.graph.NodeFactory;
 import org.apache.jena.sparql.core.Var;
@@ -26,6 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.memory.DerivedValues;
 import org.nunatak.runtime.memory.NodeMemory;
+import org.nunatak.runtime.memory.StackMemory;
 import org.nunatak.term.MemoryDictionary;
 
 /** The time, stack and retained heap of expressions over long strings. */
@@ -139,34 +137,21 @@ class ExpressionLimitsTest {
   }
 
   @Test
-  void aDeepMatchWaitsWhileOthersHoldAllStacks() throws InterruptedException {
+  void aDeepMatchWaitsWhileOthersHoldAllStacks() {
     Expression expression = compileText("REGEX(?a, '^(A|C|G|T)+$')");
     String sequence = "ACGT".repeat(5000);
-    int holderCount = MatcherStacks.TOTAL_LIMIT_MIB / 8;
-    CountDownLatch started = new CountDownLatch(holderCount);
-    CountDownLatch released = new CountDownLatch(1);
-    try (ExecutorService executor = Executors.newCachedThreadPool()) {
-      for (int index = 0; index < holderCount; index++) {
-        executor.execute(() ->
-            MatcherStacks.runMatch(
-                () -> {
-                  started.countDown();
-                  Uninterruptibles.awaitUninterruptibly(released);
-                  return true;
-                },
-                "overflow",
-                Deadline.createUnlimited()));
-      }
-      try {
-        started.await();
-        assertThatThrownBy(
-                () -> testString(expression, sequence, new Deadline(Duration.ofSeconds(1))))
-            .hasMessageContaining("timeout");
-      } finally {
-        released.countDown();
-      }
+    NodeMemory memory = new NodeMemory(1 << 30);
+    Function<Duration, Deadline> startRequest =
+        timeout -> Deadline.startRequest(timeout, memory.openRequest("alice"));
+    StackMemory stacks = memory.getStacks();
+    try (var _ = stacks.reserveStack(stacks.getMaxStackBytes(), Deadline.createUnlimited())) {
+      assertThatThrownBy(
+              () -> testString(expression, sequence, startRequest.apply(Duration.ofSeconds(1))))
+          .hasMessageContaining("timeout");
     }
-    assertThat(testString(expression, sequence.repeat(2))).isTrue();
+    assertThat(testString(expression, sequence.repeat(2), startRequest.apply(Duration.ofHours(1))))
+        .isTrue();
+    assertThat(memory.getDirectAccount().getUsedBytes()).isZero();
   }
 
   /** The first has a long input, and the second a long pattern. */

@@ -20,6 +20,7 @@ import org.nunatak.load.parse.ParseBudget;
 import org.nunatak.load.parse.RdfFormat;
 import org.nunatak.load.parse.RdfParser;
 import org.nunatak.load.parse.RdfSource;
+import org.nunatak.runtime.memory.NodeMemory;
 import org.nunatak.term.TermBatch;
 
 /** Returns the output of {@link RdfParser} as Jena quads. */
@@ -65,7 +66,7 @@ public final class ParsedQuads {
       RdfParser.parseDocument(
           new ByteArrayInputStream(bytes),
           source,
-          ParseBudget.createUnlimited(),
+          ParseBudget.createForLoads(NodeMemory.getStandalone()),
           batch -> quads.addAll(toQuads(batch)));
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);

@@ -100,6 +100,6 @@ public record RequestOptions(
   }
 
   public ParseBudget createParseBudget() {
-    return new ParseBudget(deadline, deadline.getMemory()::reserveBytes);
+    return new ParseBudget(deadline, deadline.getMemory()::reserveBytes, /* isLoad= */ false);
   }
 }

@@ -18,6 +18,7 @@ import org.slf4j.LoggerFactory;
  *     caches       what requests leave
  *   headroom  25%  unreported objects and the garbage collector
  * direct buffers
+ *   stacks         of deep regular expressions
  * </pre>
  */
 public final class NodeMemory {
@@ -38,6 +39,7 @@ public final class NodeMemory {
   private final CacheMemory caches;
   private final MemoryAccount systemAccount;
   private final MemoryAccount directAccount;
+  private final StackMemory stacks;
   private final DerivedValues derivedValues;
   private final Users users = new Users();
   private final LongAdder leakedBytes = new LongAdder();
@@ -57,6 +59,7 @@ public final class NodeMemory {
             "the log and replication", getHeapPercent(SYSTEM_HEAP_PERCENT), this::setSystemBytes);
     directAccount =
         createRoot("direct buffers", ProcessMemory.computeDirectBytes(heapBytes) / 3 * 2, _ -> {});
+    stacks = new StackMemory(directAccount, heapBytes);
     derivedValues = new DerivedValues(caches, heapBytes / DerivedValues.HEAP_DIVISOR);
   }
 
@@ -111,6 +114,10 @@ public final class NodeMemory {
   /** Returns the account of direct buffers. It leaves a third for those of a fixed size. */
   public MemoryAccount getDirectAccount() {
     return directAccount;
+  }
+
+  public StackMemory getStacks() {
+    return stacks;
   }
 
   public long getHeapBytes() {

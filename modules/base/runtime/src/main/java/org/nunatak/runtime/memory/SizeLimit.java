@@ -19,8 +19,7 @@ public enum SizeLimit {
   EXPANDED_IRIS(16),
   /** The bytes of the statements that one request spells out. */
   PARSED_STATEMENTS(8),
-  /** The bytes, outside the heap, of the stacks on which regular expressions match. */
-  MATCHER_STACKS(64),
+
   /** The bytes of a new term. */
   NEW_TERM(32, 0, 32 << 20),
   /** The bytes of a JSON-LD document, which is processed as a whole. */
@@ -39,8 +38,7 @@ public enum SizeLimit {
   RESTORED_FRAME(5),
   /** The same in a cluster, where the frame's terms are also sent to replicas. */
   REPLICATED_FRAME(6),
-  /** The documents that may hold a statement of several megabytes at once. */
-  OVERSIZED_DOCUMENTS(Integer.MAX_VALUE, 1, 16),
+
   /** The bytes of the longest term that a lexicon segment compresses. */
   COMPRESSED_TERM(256),
   /** The bytes of the durable log entries that stay in memory. */

@@ -54,8 +54,8 @@ final class LineParser {
     return lineNumber;
   }
 
-  void parseLines(InputStream input, LargeBufferPermit permit) throws IOException {
-    LineSplitter splitter = new LineSplitter(input, source, CHUNK_BYTES, permit::prepareToBuffer);
+  void parseLines(InputStream input, BufferReservation buffers) throws IOException {
+    LineSplitter splitter = new LineSplitter(input, source, CHUNK_BYTES, buffers::prepareToBuffer);
     for (DocumentPart part = splitter.readPart(null);
         part != null;
         part = splitter.readPart(part.data())) {

@@ -1,17 +1,50 @@
 package org.nunatak.load.parse;
 
+import java.time.Duration;
 import java.util.function.LongConsumer;
 import org.nunatak.runtime.Deadline;
+import org.nunatak.runtime.memory.NodeMemory;
+import org.nunatak.runtime.memory.RequestAccount;
 
 /**
  * The time and the memory account of the request that parses a document.
  *
  * @param memoryReserver receives the bytes that parsed terms need beyond a small multiple of their
  *     text, and throws if the node lacks them
+ * @param isLoad whether the parser's ordinary buffers belong to the memory for loads, and not to a
+ *     reservation of {@link ParserMemory}
  */
-public record ParseBudget(Deadline deadline, LongConsumer memoryReserver) {
-  /** Returns the budget of a parser thread, whose buffers belong to the memory for loads. */
-  public static ParseBudget createUnlimited() {
-    return new ParseBudget(Deadline.createUnlimited(), _ -> {});
+public record ParseBudget(Deadline deadline, LongConsumer memoryReserver, boolean isLoad) {
+  /** The user to whom the memory for loads is charged. */
+  public static final String LOAD_USER = "(loads)";
+
+  /** A load is costly to repeat. */
+  private static final Duration LOAD_WAIT_TIMEOUT = Duration.ofMinutes(5);
+
+  /** The most that a parser reserves, so that two documents at {@link ParseLimits} never fit. */
+  private static final int PARSER_HEAP_PERCENT = 25;
+
+  /** The part of that which the memory for loads includes. */
+  private static final int LOAD_PARSER_HEAP_PERCENT = 5;
+
+  /**
+   * Returns the budget that the parser threads of a node share. They take turns at long statements,
+   * like the threads of one request.
+   */
+  public static ParseBudget createForLoads(NodeMemory memory) {
+    RequestAccount account = memory.openRequest(LOAD_USER);
+    account.setWaitTimeout(LOAD_WAIT_TIMEOUT);
+    Deadline deadline = Deadline.startRequest(Duration.ofNanos(Long.MAX_VALUE), account);
+    deadline.preventShedding();
+    return new ParseBudget(deadline, _ -> {}, /* isLoad= */ true);
+  }
+
+  /** Returns the most that a parser adds to the {@code coveredBytes} of its format. */
+  long computeMaxBufferBytes(long coveredBytes) {
+    long onePercent = deadline.getMemory().getNode().getHeapBytes() / 100;
+    return Math.max(
+        0,
+        PARSER_HEAP_PERCENT * onePercent
+            - (isLoad ? LOAD_PARSER_HEAP_PERCENT * onePercent : coveredBytes));
   }
 }

@@ -8,7 +8,7 @@ public record ParserMemory(int bytesPerInputByte, int maxHeldBytes) {
   /** A parser holds a few pieces of a document, and the terms and quads of each. */
   private static final ParserMemory STREAMED = new ParserMemory(4, 8 << 20);
 
-  /** JSON-LD is processed whole. Beyond this much, its parser admits one document at a time. */
+  /** JSON-LD is processed whole. Beyond this much, it takes a {@link BufferReservation}. */
   private static final ParserMemory JSON_LD = new ParserMemory(80, 20 << 20);
 
   public static ParserMemory forFormat(RdfFormat format) {

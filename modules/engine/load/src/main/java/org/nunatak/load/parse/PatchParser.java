@@ -56,8 +56,8 @@ public final class PatchParser {
       InputStream input, String name, ParseBudget budget, RowConsumer consumer) throws IOException {
     ExpansionAccount account = new ExpansionAccount(input, budget.memoryReserver());
     PatchParser parser = new PatchParser(name, account, consumer);
-    try (LargeBufferPermit permit = new LargeBufferPermit(RdfFormat.NQUADS, budget.deadline())) {
-      parser.lineParser.parseLines(account.getInput(), permit);
+    try (BufferReservation buffers = new BufferReservation(RdfFormat.NQUADS, budget)) {
+      parser.lineParser.parseLines(account.getInput(), buffers);
       if (parser.transactionLineNumber != 0) {
         throw parser.source.createSyntaxError(
             parser.transactionLineNumber, 0, "TX has no matching TC");

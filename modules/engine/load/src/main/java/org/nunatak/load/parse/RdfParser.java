@@ -7,7 +7,6 @@ import java.util.Arrays;
 import java.util.function.Consumer;
 import org.apache.jena.sys.JenaSystem;
 import org.jspecify.annotations.Nullable;
-import org.nunatak.runtime.Deadline;
 import org.nunatak.term.TermBatch;
 
 /**
@@ -41,7 +40,7 @@ public final class RdfParser {
       if (part.source().format().isLineBased()) {
         new LineParser(part.source(), batcher, null).parseChunk(part.data(), part.length());
       } else {
-        // Waiting for a permit could deadlock with the splitting thread, and the piece is small.
+        // The piece is small, so its buffers need no reservation.
         try {
           new DocumentParser(part.source(), batcher).parseDocument(part.openStream(), _ -> {});
         } catch (IOException impossible) {
@@ -76,13 +75,13 @@ public final class RdfParser {
       throws IOException {
     int pieceBytes = source.format().isLineBased() ? PIECE_BYTES : TURTLE_PIECE_BYTES;
     ExpansionAccount account = new ExpansionAccount(input, budget.memoryReserver());
-    try (LargeBufferPermit permit = new LargeBufferPermit(source.format(), budget.deadline())) {
+    try (BufferReservation buffers = new BufferReservation(source.format(), budget)) {
       DocumentSplitter splitter =
           DocumentSplitter.create(
               ForeignFormats.checkStart(account.getInput(), source),
               source,
               pieceBytes,
-              permit::prepareToBuffer);
+              buffers::prepareToBuffer);
       for (DocumentPart part = splitter.readPart(null);
           part != null;
           part = splitter.readPart(null)) {
@@ -90,11 +89,10 @@ public final class RdfParser {
           consumer.accept(new UnparsedText(part, account));
           if (part.length() <= OVERSIZED_PIECE_BYTES) {
             // After a longer part, the splitter may still hold a long remainder.
-            permit.releasePermit();
+            buffers.releaseBuffers();
           }
         } else if (source.format().isLineBased()) {
-          // This thread holds the permit already. The batcher is not reused, so its batch stays
-          // valid.
+          // The batcher is not reused, so its batch stays valid.
           QuadBatcher batcher =
               new QuadBatcher(
                   batch -> consumer.accept(new ParsedQuads(batch)), account::reserveBatch);
@@ -104,7 +102,7 @@ public final class RdfParser {
         } else {
           QuadBatcher batcher =
               new QuadBatcher(batch -> consumer.accept(copyQuads(batch)), account::reserveBatch);
-          parseStream(part.openStream(), part.source(), budget.deadline(), batcher, null);
+          parseStream(part.openStream(), part.source(), budget, batcher, null);
         }
       }
     }
@@ -151,23 +149,24 @@ public final class RdfParser {
               account.reserveBatch(batchBytes);
               return false;
             });
-    return parseStream(account.getInput(), source, budget.deadline(), batcher, invalidLineHandler);
+    return parseStream(account.getInput(), source, budget, batcher, invalidLineHandler);
   }
 
   private static @Nullable String parseStream(
       InputStream rawInput,
       RdfSource source,
-      Deadline deadline,
+      ParseBudget budget,
       QuadBatcher batcher,
       @Nullable InvalidLineHandler invalidLineHandler)
       throws IOException {
     InputStream input = ForeignFormats.checkStart(rawInput, source);
     String warning = null;
-    try (LargeBufferPermit permit = new LargeBufferPermit(source.format(), deadline)) {
+    try (BufferReservation buffers = new BufferReservation(source.format(), budget)) {
       if (source.format().isLineBased()) {
-        new LineParser(source, batcher, invalidLineHandler).parseLines(input, permit);
+        new LineParser(source, batcher, invalidLineHandler).parseLines(input, buffers);
       } else {
-        warning = new DocumentParser(source, batcher).parseDocument(input, permit::prepareToBuffer);
+        warning =
+            new DocumentParser(source, batcher).parseDocument(input, buffers::prepareToBuffer);
       }
       batcher.flush();
     }

@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.apache.jena.sys.JenaSystem;
 import org.nunatak.gateway.Gateway;
+import org.nunatak.load.parse.ParseBudget;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.SystemEnvironment;
 import org.nunatak.runtime.WorkAccount;
@@ -72,7 +73,7 @@ public final class BulkWriters implements AutoCloseable {
     directory = scratchDirectory;
     directory.listNames().forEach(directory::delete);
     this.memoryByteLimit = memoryByteLimit;
-    account = gateway.getMemory().openRequest("(loads)");
+    account = gateway.getMemory().openRequest(ParseBudget.LOAD_USER);
     workAccount = gateway.getBackgroundScheduler().getAccount(WorkClass.LOAD);
     documentEncoder = new DocumentEncoder(gateway, memoryByteLimit / 3);
     int coreCount = Runtime.getRuntime().availableProcessors();

@@ -71,6 +71,7 @@ public final class DocumentEncoder {
 
   private final TermResolver resolver;
   private final InternBatcher internBatcher;
+  private final ParseBudget loadBudget;
   private final int workerCount;
   private final ExecutorService workers;
   private final ThreadLocal<QuadEncoder> encoders;
@@ -79,6 +80,7 @@ public final class DocumentEncoder {
 
   DocumentEncoder(Gateway gateway, long memoryByteLimit) {
     resolver = gateway.getTermResolver();
+    loadBudget = ParseBudget.createForLoads(gateway.getMemory());
     TermDictionary dictionary = gateway.getDictionary();
     internBatcher =
         new InternBatcher(
@@ -130,11 +132,7 @@ public final class DocumentEncoder {
         batchConsumer ->
             warning.set(
                 RdfParser.parseDocument(
-                    input,
-                    addNodeContexts(source),
-                    ParseBudget.createUnlimited(),
-                    batchConsumer,
-                    invalidLineHandler));
+                    input, addNodeContexts(source), loadBudget, batchConsumer, invalidLineHandler));
     Futures.await(CompletableFuture.runAsync(() -> encodeBatches(batches, consumer), workers));
     return warning.get();
   }
@@ -200,8 +198,7 @@ public final class DocumentEncoder {
 
   /**
    * A piece that holds one of {@code piecePermits}. Its request never waits for a free worker:
-   * loads may occupy all of them, and may wait for the parser's buffer permit, which the request
-   * holds.
+   * loads may occupy all of them, and may wait for memory that the request holds.
    */
   private final class QueuedPiece {
     private final AtomicReference<@Nullable DocumentPiece> unclaimedPiece;

@@ -23,6 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.load.ParsedQuads;
+import org.nunatak.runtime.memory.NodeMemory;
 import org.nunatak.term.IriSyntax;
 
 /** The documents are written with single quotes. */
@@ -359,7 +360,7 @@ class JsonLdParserTest {
             RdfParser.parseDocument(
                 new ByteArrayInputStream(document),
                 RdfSource.of("input", RdfFormat.JSON_LD, null, null),
-                ParseBudget.createUnlimited(),
+                ParseBudget.createForLoads(NodeMemory.getStandalone()),
                 batch -> {
                   throw new CancellationException(batch.getCount() + " terms");
                 }))

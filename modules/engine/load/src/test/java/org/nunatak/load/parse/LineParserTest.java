@@ -31,6 +31,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.nunatak.load.ParsedQuads;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.runtime.memory.NodeMemory;
 
 class LineParserTest {
   /** An empty scope keeps labels as written. */
@@ -138,7 +139,7 @@ class LineParserTest {
     RdfParser.splitDocument(
         new ByteArrayInputStream(document),
         SOURCE,
-        ParseBudget.createUnlimited(),
+        ParseBudget.createForLoads(NodeMemory.getStandalone()),
         piece -> piece.parsePiece(batch -> termCounts.add(batch.getCount())));
     assertThat(termCounts).containsExactly(4, 4, 4);
 
@@ -162,8 +163,9 @@ class LineParserTest {
         new SequenceInputStream(
             new ByteArrayInputStream(prefix.getBytes(StandardCharsets.UTF_8)),
             new InfiniteCircularInputStream(new byte[] {(byte) character}));
-    assertThatThrownBy(
-            () -> RdfParser.parseDocument(input, SOURCE, ParseBudget.createUnlimited(), _ -> {}))
+    assertThatThrownBy(() ->
+            RdfParser.parseDocument(
+                input, SOURCE, ParseBudget.createForLoads(NodeMemory.getStandalone()), _ -> {}))
         .hasMessageContainingAll("line 1", "exceeds the limit");
   }
 

@@ -8,13 +8,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.runtime.Deadline;
+import org.nunatak.runtime.memory.NodeMemory;
+import org.nunatak.runtime.memory.RequestAccount;
 
 class ParseBudgetTest {
   private static final RdfSource TURTLE_SOURCE =
@@ -22,7 +26,7 @@ class ParseBudgetTest {
 
   private final AtomicLong reservedBytes = new AtomicLong();
   private final ParseBudget budget =
-      new ParseBudget(Deadline.createUnlimited(), reservedBytes::addAndGet);
+      new ParseBudget(Deadline.createUnlimited(), reservedBytes::addAndGet, /* isLoad= */ false);
 
   @Test
   void reservesMemoryOnlyForNamesThatFarExceedTheirText() throws IOException {
@@ -75,7 +79,7 @@ class ParseBudgetTest {
   }
 
   @Test
-  void aSmallJsonLdDocumentNeedsTheBufferPermitOnlyForALargeExpansion() throws IOException {
+  void aSmallJsonLdDocumentNeedsABufferReservationOnlyForALargeExpansion() throws IOException {
     String template =
         "{\"@context\": {\"@vocab\": \"u:%s\"}, \"@type\": [" + "\"a\",".repeat(200) + "\"a\"]}";
     budget.deadline().cancel();
@@ -87,7 +91,7 @@ class ParseBudgetTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"1", "0.5", "true", "null"})
-  void jsonLdValuesThatShareTheirDatatypeNeedNoBufferPermit(String value) {
+  void jsonLdValuesThatShareTheirDatatypeNeedNoBufferReservation(String value) {
     String document = createJsonLdArray("'@type': 'long:T', '@container': '@list'", "%s", value);
     budget.deadline().cancel();
 
@@ -103,7 +107,7 @@ class ParseBudgetTest {
         "'@container': '@id' | {'long:k': %s}",
         "'@container': '@index', '@index': 'long:q' | {'k': %s}"
       })
-  void jsonLdNumbersThatEachMayGetAnIriNeedTheBufferPermit(
+  void jsonLdNumbersThatEachMayGetAnIriNeedABufferReservation(
       String definition, String valueTemplate) {
     String document = createJsonLdArray(definition, valueTemplate, "1");
     budget.deadline().cancel();
@@ -120,12 +124,30 @@ class ParseBudgetTest {
   }
 
   @Test
-  void aCancelledRequestDoesNotWaitForTheBufferPermit() {
+  void aCancelledRequestDoesNotWaitForABufferReservation() {
     budget.deadline().cancel();
 
     assertThatThrownBy(() ->
             parseText(RdfFormat.NTRIPLES, "<u:s> <u:p> \"%s\" .".formatted("x".repeat(2 << 20))))
         .hasMessageContaining("cancelled");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NTRIPLES", "TURTLE"})
+  void aLongStatementIsChargedToItsRequestWhileItIsParsed(RdfFormat format) throws IOException {
+    NodeMemory memory = new NodeMemory(1 << 30);
+    byte[] text = "<u:s> <u:p> \"%s\" .".formatted("x".repeat(3 << 20)).getBytes(UTF_8);
+    try (RequestAccount account = memory.openRequest("alice")) {
+      RdfParser.parseDocument(
+          new ByteArrayInputStream(text),
+          RdfSource.of("input", format, null, null),
+          new ParseBudget(
+              Deadline.startRequest(Duration.ofHours(1), account), _ -> {}, /* isLoad= */ false),
+          _ -> reservedBytes.set(account.getUsedBytes()));
+
+      assertThat(reservedBytes).hasValueBetween(15L << 20, 32L << 20);
+      assertThat(account.getUsedBytes()).isZero();
+    }
   }
 
   private void parseText(RdfFormat format, String text) throws IOException {

@@ -28,6 +28,7 @@ import org.nunatak.load.parse.ParseBudget;
 import org.nunatak.load.parse.RdfFormat;
 import org.nunatak.load.parse.RdfParser;
 import org.nunatak.load.parse.RdfSource;
+import org.nunatak.runtime.memory.NodeMemory;
 
 class DocumentEncoderTest {
   @ParameterizedTest
@@ -50,14 +51,14 @@ class DocumentEncoderTest {
           .encodeDocument(
               new ByteArrayInputStream(bytes),
               source,
-              ParseBudget.createUnlimited(),
+              ParseBudget.createForLoads(NodeMemory.getStandalone()),
               ids -> actual.addElements(actual.size(), ids));
       LongArrayList expected = new LongArrayList();
       QuadEncoder encoder = new QuadEncoder(writers.getGateway().getDictionary());
       RdfParser.parseDocument(
           new ByteArrayInputStream(bytes),
           source,
-          ParseBudget.createUnlimited(),
+          ParseBudget.createForLoads(NodeMemory.getStandalone()),
           batch -> expected.addElements(expected.size(), encoder.encodeQuads(batch)));
       assertThat(actual.toLongArray()).hasSize(400_000).isEqualTo(expected.toLongArray());
 
@@ -66,7 +67,11 @@ class DocumentEncoderTest {
       assertThatThrownBy(() ->
               writers
                   .getDocumentEncoder()
-                  .encodeDocument(invalid, source, ParseBudget.createUnlimited(), _ -> {}))
+                  .encodeDocument(
+                      invalid,
+                      source,
+                      ParseBudget.createForLoads(NodeMemory.getStandalone()),
+                      _ -> {}))
           .hasMessageStartingWith("input, line 100001, column 1");
     }
   }
@@ -97,7 +102,7 @@ class DocumentEncoderTest {
         encoder.encodeDocument(
             new ByteArrayInputStream(bytes),
             source,
-            ParseBudget.createUnlimited(),
+            ParseBudget.createForLoads(NodeMemory.getStandalone()),
             ids -> idCount.addAndGet(ids.length));
       } finally {
         endOfInput.complete(0);
