@@ -186,11 +186,14 @@ class AdmissionTest {
   @Test
   void answersAConnectionThatDoesNotFitWith503() throws Exception {
     startListener(LONG_TIMEOUT, LONG_TIMEOUT);
-    RequestAccount other = memory.openRequest("other");
-    other.forceReserveBytes(SHARED_BYTES);
+    List<RequestAccount> smallRequests = new ArrayList<>();
+    while (memory.getRequestBytes() < SHARED_BYTES) {
+      smallRequests.add(memory.openRequest("other"));
+      smallRequests.getLast().forceReserveBytes(64 << 10);
+    }
 
     assertThat(readStatus(openSocket(""))).isEqualTo(503);
-    other.close();
+    smallRequests.forEach(RequestAccount::close);
     assertThat(readStatus(openSocket(SMALL_REQUEST))).isEqualTo(200);
   }
 

@@ -106,7 +106,8 @@ final class MemoryArbiter {
       usedBytes.addAndGet(byteCount);
     } else if (userBytes > grant.user.getLimits().memoryBytes()
         || displacesRequiredMemory(grant, newBytes, userBytes, priority)
-        || !tryAddBytes(byteCount, computeUsedLimit(oldBytes, newBytes, userBytes, priority))) {
+        || !(tryAddBytes(byteCount, computeUsedLimit(oldBytes, newBytes, userBytes, priority))
+            || tryAddGuaranteedBytes(byteCount, newBytes, priority))) {
       grant.user.addMemoryBytes(-byteCount);
       return false;
     }
@@ -151,6 +152,21 @@ final class MemoryArbiter {
       }
     }
     return false;
+  }
+
+  /** Small requests and connections keep their part even if forced reservations have taken it. */
+  private boolean tryAddGuaranteedBytes(long byteCount, long newBytes, Priority priority) {
+    // All connections share one grant.
+    boolean isSmall =
+        priority == Priority.CONNECTION
+            ? newBytes <= MEDIUM_REQUEST_BYTES
+            : priority == Priority.REQUIRED && newBytes <= SMALL_REQUEST_BYTES;
+    if (!isSmall) {
+      return false;
+    }
+    long largeBytes = largeGrants.stream().mapToLong(RequestGrant::getGrantedBytes).sum();
+    return tryAddBytes(
+        byteCount, largeBytes + sharedBytes.getAsLong() / 100 * (100 - MEDIUM_REQUEST_PERCENT));
   }
 
   private long computeUsedLimit(long oldBytes, long newBytes, long userBytes, Priority priority) {

@@ -56,6 +56,17 @@ class NodeMemoryTest {
   }
 
   @Test
+  void forcedReservationsLeaveMemoryForConnectionsAndSmallRequests() {
+    memory.openRequest(NodeMemory.INTERNAL_USER).forceReserveBytes(110 * MEBIBYTE);
+
+    assertThat(memory.openRequest("(connections)").tryReserveBytes(6 << 10, Priority.CONNECTION))
+        .isTrue();
+    assertThat(fillMemory("alice", 2 * MEBIBYTE, Priority.REQUIRED)).isZero();
+    assertThat(fillMemory("alice", 64 << 10, Priority.REQUIRED))
+        .isBetween(9 * MEBIBYTE, 10 * MEBIBYTE);
+  }
+
+  @Test
   void oneUserLeavesOptionalMemoryForAnother() {
     assertThat(fillMemory("alice", MEBIBYTE, Priority.OPTIONAL)).isEqualTo(56 * MEBIBYTE);
     assertThat(fillMemory("bob", MEBIBYTE, Priority.OPTIONAL)).isEqualTo(11 * MEBIBYTE);

@@ -14,8 +14,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -24,6 +26,7 @@ import org.nunatak.protocol.NodeInfo;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.ThreadClass;
+import org.nunatak.runtime.ThreadPools;
 import org.nunatak.runtime.memory.MemoryAccount;
 import org.nunatak.runtime.memory.NodeMemory;
 
@@ -44,24 +47,43 @@ public final class TaskDispatcher implements AutoCloseable {
   private static final int TASKS_PER_NODE =
       Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 4);
 
+  /** The tasks of all jobs hold at most this part of a node's heap. Further ones are queued. */
+  private static final int TASK_HEAP_DIVISOR = 10;
+
   /** A result, and the node that computed it. */
   public record Completion<R>(long nodeId, R result) {}
 
   private final Gateway gateway;
   private final Workers workers;
   private final long taskBytes;
-  private final ExecutorService executor =
-      Executors.newCachedThreadPool(ThreadClass.BACKGROUND.createDaemonFactory("admin-task-"));
+  private final ExecutorService executor;
+  private final ExecutorService urgentExecutor;
 
   /** Each running task counts as {@code taskBytes} of its node's memory. */
   public TaskDispatcher(Gateway gateway, long taskBytes) {
     this.gateway = gateway;
     this.taskBytes = taskBytes;
     workers = new Workers(gateway);
+    ThreadFactory threads = ThreadClass.BACKGROUND.createDaemonFactory("admin-task-");
+    long taskLimit = gateway.getMemory().getHeapBytes() / TASK_HEAP_DIVISOR / taskBytes;
+    executor =
+        ThreadPools.createElasticPool(
+            Math.clamp(taskLimit, 1, Integer.MAX_VALUE), Duration.ofMinutes(1), threads);
+    urgentExecutor = Executors.newCachedThreadPool(threads);
   }
 
   /** Registers a kind of task; every node must do so at startup. */
   public <Q, R> void registerTask(RpcMethod<Q, R> method, Function<Q, R> handler) {
+    registerHandler(method, handler, executor);
+  }
+
+  /** Like {@link #registerTask}, for tasks that are never queued. Only one job may run them. */
+  public <Q, R> void registerUrgentTask(RpcMethod<Q, R> method, Function<Q, R> handler) {
+    registerHandler(method, handler, urgentExecutor);
+  }
+
+  private <Q, R> void registerHandler(
+      RpcMethod<Q, R> method, Function<Q, R> handler, Executor taskExecutor) {
     gateway
         .getTransport()
         .register(
@@ -78,7 +100,7 @@ public final class TaskDispatcher implements AutoCloseable {
                         throw JobService.classifyFailure(failure);
                       }
                     },
-                    executor));
+                    taskExecutor));
   }
 
   /**
@@ -107,6 +129,7 @@ public final class TaskDispatcher implements AutoCloseable {
   @Override
   public void close() {
     executor.shutdown();
+    urgentExecutor.shutdown();
   }
 
   private record Call<R>(int taskIndex, long nodeId, CompletableFuture<R> response) {}
