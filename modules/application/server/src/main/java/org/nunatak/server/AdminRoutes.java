@@ -141,11 +141,7 @@ record AdminRoutes(
     Duration replicaTimeout =
         exchange.getParameters().getSeconds("replica-timeout").orElse(DEFAULT_REPLICA_TIMEOUT);
     try (Snapshot snapshot = openSnapshot(exchange)) {
-      CheckReport report =
-          service.checkSnapshot(
-              snapshot,
-              replicaTimeout,
-              () -> deadline.isCancelled() || deadline.getRemaining().isZero());
+      CheckReport report = service.checkSnapshot(snapshot, replicaTimeout, deadline);
       startAuditEvent(exchange, "check", report.snapshot())
           .addKeyValue("statements", report.statementCount())
           .addKeyValue("problems", report.problems().size())

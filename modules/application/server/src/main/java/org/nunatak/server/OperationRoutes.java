@@ -8,6 +8,7 @@ import org.nunatak.node.Node;
 import org.nunatak.runtime.AuditLog;
 import org.nunatak.server.http.HttpException;
 import org.nunatak.server.http.HttpExchange;
+import org.nunatak.server.http.Principal;
 import org.nunatak.server.http.Role;
 import org.nunatak.server.http.Routes;
 import org.nunatak.server.monitoring.StatementCounter;
@@ -41,7 +42,8 @@ record OperationRoutes(
     if (!node.isReady()) {
       throw new HttpException(503, "the node has no leader or is catching up");
     }
-    if (exchange.getParameters().getFlag("settled") && !statusService.isSettled()) {
+    if (exchange.getParameters().getFlag("settled")
+        && !exchange.callWithTimeout(statusService::isSettled)) {
       throw new HttpException(503, "a node is unreachable or replicas are being filled");
     }
     exchange.sendText("text/plain", "ready\n");
@@ -51,10 +53,10 @@ record OperationRoutes(
     exchange.setHeader("Cache-Control", "no-store");
     exchange.reserveMemory(
         REPORT_BYTES_PER_RANGE * node.getGateway().getClusterState().getMetadata().ranges().size());
+    Principal principal = exchange.getPrincipal();
+    StatementCounter counter = exchange.getParameters().getFlag("count") ? statementCounter : null;
     exchange.sendJson(
-        statusService.createReport(
-            exchange.getPrincipal(),
-            exchange.getParameters().getFlag("count") ? statementCounter : null));
+        exchange.callWithTimeout(() -> statusService.createReport(principal, counter)));
   }
 
   private void sendMetrics(HttpExchange exchange) throws IOException {
@@ -89,11 +91,12 @@ record OperationRoutes(
 
   private void sendUpgradeStatus(HttpExchange exchange) throws IOException {
     exchange.setHeader("Cache-Control", "no-store");
-    exchange.sendJson(UpgradeReport.of(node.getUpgrades().fetchStatus().join()));
+    exchange.sendJson(
+        UpgradeReport.of(exchange.callWithTimeout(node.getUpgrades().fetchStatus()::join)));
   }
 
   private void finalizeUpgrade(HttpExchange exchange) throws IOException {
-    int version = node.getUpgrades().finalizeUpgrade().join();
+    int version = exchange.callWithTimeout(node.getUpgrades().finalizeUpgrade()::join);
     AuditLog.startEvent("finalize-upgrade", exchange.getPrincipal().name())
         .addKeyValue("version", Integer.toString(version))
         .log();
@@ -106,7 +109,7 @@ record OperationRoutes(
       throw new HttpException(400, "expected ?id=ID, once for each node");
     }
     List<String> memberIds =
-        node.getClusterStatus().join().metadata().nodes().stream()
+        exchange.callWithTimeout(node.getClusterStatus()::join).metadata().nodes().stream()
             .map(member -> Long.toString(member.getNodeId()))
             .toList();
     for (String nodeId : nodeIds) {
@@ -114,7 +117,8 @@ record OperationRoutes(
         throw new HttpException(404, "no node has ID " + nodeId);
       }
     }
-    node.decommission(nodeIds.stream().mapToLong(Long::parseLong).toArray()).join();
+    exchange.callWithTimeout(
+        node.decommission(nodeIds.stream().mapToLong(Long::parseLong).toArray())::join);
     for (String nodeId : nodeIds) {
       AuditLog.startEvent("decommission", exchange.getPrincipal().name())
           .addKeyValue("node", nodeId)

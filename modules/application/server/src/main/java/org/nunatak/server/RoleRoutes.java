@@ -8,13 +8,13 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.access.AccessService;
 import org.nunatak.protocol.AccessRules.GraphRole;
 import org.nunatak.runtime.AuditLog;
-import org.nunatak.runtime.Deadline;
 import org.nunatak.server.http.HttpException;
 import org.nunatak.server.http.HttpExchange;
 import org.nunatak.server.http.Json;
 import org.nunatak.server.http.Parameters;
 import org.nunatak.server.http.Role;
 import org.nunatak.server.http.Routes;
+import org.nunatak.server.monitoring.RunningRequests;
 import org.nunatak.server.security.RoleDefinition;
 import org.nunatak.server.security.UserDirectory;
 
@@ -22,25 +22,28 @@ import org.nunatak.server.security.UserDirectory;
  * Lists and changes the roles that grant permissions on graphs. {@code users} is null on a node
  * without credentials.
  */
-record RoleRoutes(AccessService service, @Nullable UserDirectory users) {
+record RoleRoutes(
+    AccessService service, @Nullable UserDirectory users, RunningRequests runningRequests) {
   private static final String PATH = "/roles";
   private static final Duration TIMEOUT = Duration.ofSeconds(20);
   private static final int BODY_BYTE_LIMIT = 1 << 20;
 
   void addTo(Routes routes) {
-    routes.add("GET", PATH, Role.ADMIN, this::listRoles);
-    routes.add("PUT", PATH, Role.ADMIN, this::putRole, "name");
-    routes.add("DELETE", PATH, Role.ADMIN, this::removeRole, "name");
+    routes.add("GET", PATH, Role.ADMIN, runningRequests.addDeadline(TIMEOUT, this::listRoles));
+    routes.add(
+        "PUT", PATH, Role.ADMIN, runningRequests.addDeadline(TIMEOUT, this::putRole), "name");
+    routes.add(
+        "DELETE", PATH, Role.ADMIN, runningRequests.addDeadline(TIMEOUT, this::removeRole), "name");
   }
 
   private void listRoles(HttpExchange exchange) throws IOException {
     exchange.setHeader("Cache-Control", "no-store");
-    exchange.sendJson(new RoleDefinition.Listing(fetchDefinitions()));
+    exchange.sendJson(new RoleDefinition.Listing(fetchDefinitions(exchange)));
   }
 
-  private Map<String, RoleDefinition> fetchDefinitions() {
+  private Map<String, RoleDefinition> fetchDefinitions(HttpExchange exchange) {
     Map<String, RoleDefinition> definitions = new TreeMap<>();
-    for (GraphRole role : service.fetchRules(TIMEOUT).roles()) {
+    for (GraphRole role : service.fetchRules(exchange.getDeadline().getRemaining()).roles()) {
       definitions.put(role.name(), RoleDefinition.describeRole(role));
     }
     return definitions;
@@ -58,7 +61,7 @@ record RoleRoutes(AccessService service, @Nullable UserDirectory users) {
       checkRestricted(userName, users.findRole(userName));
     }
     exchange.confirmGrantsAfterBody();
-    service.putRole(definition.createRole(name), new Deadline(TIMEOUT));
+    service.putRole(definition.createRole(name), exchange.getDeadline());
     AuditLog.startEvent("set-role", exchange.getPrincipal().name())
         .addKeyValue("role", name)
         .addKeyValue("definition", Json.MAPPER.writeValueAsString(definition))
@@ -78,10 +81,10 @@ record RoleRoutes(AccessService service, @Nullable UserDirectory users) {
 
   private void removeRole(HttpExchange exchange) {
     String name = readRoleName(exchange);
-    if (!fetchDefinitions().containsKey(name)) {
+    if (!fetchDefinitions(exchange).containsKey(name)) {
       throw new HttpException(404, "no role is named " + name);
     }
-    service.removeRole(name, new Deadline(TIMEOUT));
+    service.removeRole(name, exchange.getDeadline());
     AuditLog.startEvent("remove-role", exchange.getPrincipal().name())
         .addKeyValue("role", name)
         .log();

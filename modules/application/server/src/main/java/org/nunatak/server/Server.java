@@ -244,7 +244,8 @@ public final class Server implements AutoCloseable {
     closer.register(new NodeMetrics(registry, startedNode, statusService, dispatcher)::close);
     new OperationRoutes(startedNode, statusService, services.getStatementCounter(), registry)
         .addTo(routes);
-    new RoleRoutes(startedNode.getGateway().getAccess(), userDirectory).addTo(routes);
+    new RoleRoutes(startedNode.getGateway().getAccess(), userDirectory, runningRequests)
+        .addTo(routes);
     WebPageRoutes.addTo(routes);
     new SessionRoutes(
             settings.shared,

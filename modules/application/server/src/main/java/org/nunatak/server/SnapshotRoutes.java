@@ -25,18 +25,21 @@ record SnapshotRoutes(
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   void addTo(Routes routes) {
-    routes.add("GET", "/snapshots", Role.READ, addDeadline(this::listSnapshots));
     routes.add(
-        "POST", "/snapshots", Role.WRITE, addDeadline(this::createSnapshot), "name", "snapshot");
-    routes.add("DELETE", "/snapshots", Role.ADMIN, addDeadline(this::dropSnapshot), "name");
-  }
-
-  private Routes.Handler addDeadline(Routes.Handler handler) {
-    return exchange -> {
-      try (var _ = runningRequests.registerRequest(exchange, TIMEOUT)) {
-        handler.handle(exchange);
-      }
-    };
+        "GET", "/snapshots", Role.READ, runningRequests.addDeadline(TIMEOUT, this::listSnapshots));
+    routes.add(
+        "POST",
+        "/snapshots",
+        Role.WRITE,
+        runningRequests.addDeadline(TIMEOUT, this::createSnapshot),
+        "name",
+        "snapshot");
+    routes.add(
+        "DELETE",
+        "/snapshots",
+        Role.ADMIN,
+        runningRequests.addDeadline(TIMEOUT, this::dropSnapshot),
+        "name");
   }
 
   private void listSnapshots(HttpExchange exchange) throws IOException {

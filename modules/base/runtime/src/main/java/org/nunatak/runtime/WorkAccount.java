@@ -85,8 +85,14 @@ public final class WorkAccount {
    * proceed in the order of their calls.
    */
   public void acquireNanos(long costNanos) {
+    acquireNanos(costNanos, Deadline.createUnlimited());
+  }
+
+  /** Like the other form, but throws when {@code deadline} passes or is cancelled. */
+  public void acquireNanos(long costNanos, Deadline deadline) {
     long earlierCost = updateBalance(costNanos, getAllocatedCores()).chargedCost - costNanos;
     while (true) {
+      deadline.checkActive();
       double cores = getAllocatedCores();
       long delayNanos = computeDelayNanos(updateBalance(0, cores), earlierCost, cores);
       if (delayNanos == 0) {

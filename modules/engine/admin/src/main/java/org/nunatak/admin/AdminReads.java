@@ -165,7 +165,7 @@ public final class AdminReads implements AutoCloseable {
   }
 
   /** Like the other form, but stops waiting when {@code deadline} passes or is cancelled. */
-  static <T> T waitFor(CompletableFuture<T> future, Deadline deadline) {
+  public static <T> T waitFor(CompletableFuture<T> future, Deadline deadline) {
     Futures.await(future.handle((_, _) -> true), deadline);
     return waitFor(future);
   }

@@ -3,7 +3,6 @@ package org.nunatak.admin;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.OptionalLong;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.access.GraphFilter;
@@ -64,9 +63,8 @@ public final class AdminService implements AutoCloseable {
    *
    * @param replicaTimeout how long a failing replica is retried before it is reported as a problem
    */
-  public CheckReport checkSnapshot(
-      Snapshot snapshot, Duration replicaTimeout, BooleanSupplier isCancelled) {
-    return checker.checkSnapshot(snapshot.getTimestamp(), replicaTimeout, isCancelled);
+  public CheckReport checkSnapshot(Snapshot snapshot, Duration replicaTimeout, Deadline deadline) {
+    return checker.checkSnapshot(snapshot.getTimestamp(), replicaTimeout, deadline);
   }
 
   /** Writes all statements as N-Quads. */

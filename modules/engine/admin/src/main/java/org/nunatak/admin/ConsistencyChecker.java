@@ -7,14 +7,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BooleanSupplier;
 import org.nunatak.gateway.read.RangeReader;
 import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.Span;
 import org.nunatak.rpc.RpcMethod;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.Empty;
-import org.nunatak.runtime.StoreException;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
 import org.nunatak.term.IriTemplates;
@@ -42,22 +41,22 @@ final class ConsistencyChecker {
             TermCheck::digestTerms);
   }
 
-  CheckReport checkSnapshot(long snapshot, Duration replicaTimeout, BooleanSupplier isCancelled) {
-    return new Check(snapshot, replicaTimeout, isCancelled).run();
+  CheckReport checkSnapshot(long snapshot, Duration replicaTimeout, Deadline deadline) {
+    return new Check(snapshot, replicaTimeout, deadline).run();
   }
 
   private final class Check {
     private final long snapshot;
-    private final BooleanSupplier isCancelled;
+    private final Deadline deadline;
     private final ReplicaPoll poll;
     private final List<String> problems = new ArrayList<>();
     private final Map<Keyspace, Digest> digests = new ConcurrentHashMap<>();
     private final AtomicReference<Digest> namedDigest = new AtomicReference<>(Digest.EMPTY);
 
-    Check(long snapshot, Duration replicaTimeout, BooleanSupplier isCancelled) {
+    Check(long snapshot, Duration replicaTimeout, Deadline deadline) {
       this.snapshot = snapshot;
-      this.isCancelled = isCancelled;
-      poll = new ReplicaPoll(reads, snapshot, replicaTimeout, this::addProblem);
+      this.deadline = deadline;
+      poll = new ReplicaPoll(reads, snapshot, replicaTimeout, deadline, this::addProblem);
     }
 
     CheckReport run() {
@@ -101,7 +100,7 @@ final class ConsistencyChecker {
     private long[] countTermsOfLongestReplicas() {
       long[] termCounts = new long[TermIds.SHARD_COUNT];
       for (int shard = 0; shard < termCounts.length; ) {
-        checkNotCancelled();
+        deadline.checkActive();
         Span remainder = Span.of(Keyspace.LEXICON, Span.getShardKey(shard), Key.MAX);
         int shardCount = 0;
         for (long[] counts :
@@ -117,7 +116,7 @@ final class ConsistencyChecker {
     }
 
     private Key checkStatements(Span span, boolean allowsTemplatedIris) {
-      checkNotCancelled();
+      deadline.checkActive();
       Map<String, StatementCheck.Result> results =
           poll.readReplicas(statementRead, span, isFirst -> isFirst);
       StatementCheck.Result first = results.values().iterator().next();
@@ -145,7 +144,7 @@ final class ConsistencyChecker {
 
     private void checkShard(Span span, long termCount) {
       for (long index = 0; index < termCount; ) {
-        checkNotCancelled();
+        deadline.checkActive();
         TermCheck.Request request = new TermCheck.Request(index, termCount);
         Map<String, TermCheck.Result> results = poll.readReplicas(termRead, span, _ -> request);
         Digest digest = results.values().iterator().next().digest();
@@ -166,12 +165,6 @@ final class ConsistencyChecker {
     private synchronized void addProblem(String problem) {
       if (problems.size() < PROBLEM_LIMIT) {
         problems.add(problem);
-      }
-    }
-
-    private void checkNotCancelled() {
-      if (isCancelled.getAsBoolean()) {
-        throw new StoreException(StoreException.Code.CANCELLED, "the check was cancelled");
       }
     }
   }

@@ -1,5 +1,6 @@
 package org.nunatak.admin;
 
+import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -17,6 +18,7 @@ import org.nunatak.protocol.Range;
 import org.nunatak.protocol.RetryPolicy;
 import org.nunatak.protocol.Span;
 import org.nunatak.rpc.Peer;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
 
 /** Sends the same read to every filled replica of a range, for one check. Thread-safe. */
@@ -25,6 +27,7 @@ final class ReplicaPoll {
   private final AdminReads reads;
   private final long snapshot;
   private final Duration replicaTimeout;
+  private final Deadline deadline;
   private final Consumer<String> problemHandler;
   private final Set<Long> failedNodeIds = ConcurrentHashMap.newKeySet();
 
@@ -34,10 +37,15 @@ final class ReplicaPoll {
    * @param replicaTimeout how long a failing replica is retried before it is reported and skipped
    */
   ReplicaPoll(
-      AdminReads reads, long snapshot, Duration replicaTimeout, Consumer<String> problemHandler) {
+      AdminReads reads,
+      long snapshot,
+      Duration replicaTimeout,
+      Deadline deadline,
+      Consumer<String> problemHandler) {
     this.reads = reads;
     this.snapshot = snapshot;
     this.replicaTimeout = replicaTimeout;
+    this.deadline = deadline;
     this.problemHandler = problemHandler;
   }
 
@@ -76,7 +84,9 @@ final class ReplicaPoll {
       if (responses.size() == futures.size()) {
         return responses;
       }
-      Uninterruptibles.sleepUninterruptibly(backoff.reserveRetry());
+      Uninterruptibles.sleepUninterruptibly(
+          Comparators.min(backoff.reserveRetry(), deadline.getRemaining()));
+      deadline.checkActive();
     }
   }
 
@@ -86,7 +96,7 @@ final class ReplicaPoll {
     futures.forEach((peer, future) -> {
       String address = peer.host() + ":" + peer.port();
       try {
-        responses.put(address, AdminReads.waitFor(future));
+        responses.put(address, AdminReads.waitFor(future, deadline));
       } catch (StoreException failure) {
         if (!failure.isTransient()) {
           throw failure;

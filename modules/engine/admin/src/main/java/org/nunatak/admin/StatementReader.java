@@ -47,7 +47,7 @@ public final class StatementReader {
     readSegments(snapshot, span, Deadline.createUnlimited(), consumer);
   }
 
-  void readSegments(long snapshot, Span span, Deadline deadline, Consumer<byte[]> consumer) {
+  public void readSegments(long snapshot, Span span, Deadline deadline, Consumer<byte[]> consumer) {
     AdminReads.scanSpan(
         span,
         remainder -> {

@@ -12,6 +12,7 @@ import org.nunatak.lexicon.ShardDigest;
 import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.Span;
 import org.nunatak.rpc.RpcMethod;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.term.TermBatch;
@@ -56,9 +57,9 @@ public final class TermReader {
   }
 
   /** Returns whether each shard starts with the terms of its digest in {@code digestByShard}. */
-  public boolean hasPrefixes(List<ShardDigest> digestByShard) {
+  public boolean hasPrefixes(List<ShardDigest> digestByShard, Deadline deadline) {
     AtomicBoolean hasMismatch = new AtomicBoolean();
-    try (Snapshot snapshot = reads.openSnapshot(OptionalLong.empty())) {
+    try (Snapshot snapshot = reads.openSnapshot(OptionalLong.empty(), deadline)) {
       // A backup may hold terms that were minted after the newest snapshot.
       long position =
           Math.max(
@@ -75,7 +76,11 @@ public final class TermReader {
             if (!hasMismatch.get()
                 && !expected.equals(
                     reads.readFirstRange(
-                        digestRead, position, Span.ofShard(shard), expected.termCount()))) {
+                        digestRead,
+                        position,
+                        Span.ofShard(shard),
+                        expected.termCount(),
+                        deadline))) {
               hasMismatch.set(true);
             }
           });
@@ -89,12 +94,13 @@ public final class TermReader {
   }
 
   /** Returns the length of each shard at some position from {@code snapshot} on. */
-  public long[] countTerms(long snapshot) {
+  public long[] countTerms(long snapshot, Deadline deadline) {
     long[] termCounts = new long[TermIds.SHARD_COUNT];
     List<Span> spans = List.of(Span.ofAll(Keyspace.LEXICON));
     for (RangeReader.Part<long[]> part :
         AdminReads.waitFor(
-            countRead.read(snapshot, spans, _ -> Empty.INSTANCE, AdminReads.READ_TIMEOUT))) {
+            countRead.read(snapshot, spans, _ -> Empty.INSTANCE, AdminReads.READ_TIMEOUT),
+            deadline)) {
       int[] shards = part.spans().stream().flatMapToInt(Span::getShards).toArray();
       for (int i = 0; i < shards.length; i++) {
         termCounts[shards[i]] = part.response()[i];
@@ -104,8 +110,8 @@ public final class TermReader {
   }
 
   /** Returns a prefix of the requested terms, which is empty only before a disallowed long term. */
-  public TermBatch readTerms(long snapshot, int shard, Request request) {
-    return reads.readFirstRange(termRead, snapshot, Span.ofShard(shard), request);
+  public TermBatch readTerms(long snapshot, int shard, Request request, Deadline deadline) {
+    return reads.readFirstRange(termRead, snapshot, Span.ofShard(shard), request, deadline);
   }
 
   private static TermBatch readRequestedTerms(Lexicon lexicon, int shard, Request request) {

@@ -181,7 +181,8 @@ final class AdminCluster implements AutoCloseable {
 
   CheckReport checkConsistency() {
     try (Snapshot snapshot = openSnapshot()) {
-      return getService().checkSnapshot(snapshot, Duration.ofSeconds(3), () -> false);
+      return getService()
+          .checkSnapshot(snapshot, Duration.ofSeconds(3), Deadline.createUnlimited());
     }
   }
 

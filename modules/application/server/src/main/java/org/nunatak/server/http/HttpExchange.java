@@ -12,13 +12,16 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.access.GraphAccess;
 import org.nunatak.gateway.snapshot.SnapshotService;
 import org.nunatak.load.parse.Decompression;
+import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.GraphScope;
 import org.nunatak.runtime.Cancellable;
 import org.nunatak.runtime.Deadline;
@@ -351,6 +354,19 @@ public final class HttpExchange {
   /** Returns the argument of {@link #setDeadline}, or else an unlimited deadline. */
   public Deadline getDeadline() {
     return Objects.requireNonNullElseGet(deadline, Deadline::createUnlimited);
+  }
+
+  /**
+   * Returns the result of {@code call}, which has only timeouts of its own, or fails with 504 once
+   * the timeout parameter has passed. The call then continues, so it must not use this exchange.
+   */
+  public <T> T callWithTimeout(Supplier<T> call) {
+    Optional<Duration> timeout = getParameters().getSeconds("timeout");
+    return timeout.isEmpty()
+        ? call.get()
+        : Futures.await(
+            CompletableFuture.supplyAsync(call, Thread::startVirtualThread),
+            new Deadline(timeout.get().minusNanos(getElapsedNanos())));
   }
 
   /** Runs {@code action}, which must not block, if the client disconnects before the response. */

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.server.http.HttpExchange;
 import org.nunatak.server.http.Principal;
+import org.nunatak.server.http.Routes;
 import org.nunatak.server.monitoring.StatusReport.LoadReport;
 import org.nunatak.server.monitoring.StatusReport.RequestReport;
 
@@ -75,6 +76,15 @@ public final class RunningRequests {
         new Registration(ThreadLocalRandom.current().nextLong(Long.MAX_VALUE), exchange, deadline);
     registrations.put(registration.requestId, registration);
     return registration;
+  }
+
+  /** Returns a handler that runs {@code handler} as a registered request. */
+  public Routes.Handler addDeadline(Duration defaultTimeout, Routes.Handler handler) {
+    return exchange -> {
+      try (var _ = registerRequest(exchange, defaultTimeout)) {
+        handler.handle(exchange);
+      }
+    };
   }
 
   private Duration capTimeout(Duration timeout) {

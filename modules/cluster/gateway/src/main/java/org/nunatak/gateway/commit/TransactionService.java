@@ -168,17 +168,19 @@ public final class TransactionService {
 
     CompletableFuture<Long> submitAfterLookup(CompletableFuture<NewTermFinder.Result> firstLookup) {
       CommitTimer timer = context.environment().getCommitTimer();
-      return firstLookup.thenCompose(lookup -> {
-        long submissionNanos = context.loop().getNanoTime();
-        timer.recordPhase(CommitTimer.Phase.LOOKUP, submissionNanos - startNanos);
-        return submitRecord(lookup)
-            .exceptionally(failure -> {
-              throw attempt.interpretFailure(StoreException.from(failure));
-            })
-            .whenComplete((_, _) ->
-                timer.recordPhase(
-                    CommitTimer.Phase.SUBMISSION, context.loop().getNanoTime() - submissionNanos));
-      });
+      return limitToDeadline(firstLookup)
+          .thenCompose(lookup -> {
+            long submissionNanos = context.loop().getNanoTime();
+            timer.recordPhase(CommitTimer.Phase.LOOKUP, submissionNanos - startNanos);
+            return submitRecord(lookup)
+                .exceptionally(failure -> {
+                  throw attempt.interpretFailure(StoreException.from(failure));
+                })
+                .whenComplete((_, _) ->
+                    timer.recordPhase(
+                        CommitTimer.Phase.SUBMISSION,
+                        context.loop().getNanoTime() - submissionNanos));
+          });
     }
 
     private CompletableFuture<Long> repeatLookup(long position) {
@@ -244,9 +246,22 @@ public final class TransactionService {
     }
 
     private CompletableFuture<NewTermFinder.Result> lookUpTerms(long position) {
-      return context
-          .waitForAppliedOrTimeout(position)
-          .thenCompose(_ -> newTermFinder.findNewTerms(unknownTerms, position, SearchStarts.NONE));
+      return limitToDeadline(
+          context
+              .waitForAppliedOrTimeout(position)
+              .thenCompose(
+                  _ -> newTermFinder.findNewTerms(unknownTerms, position, SearchStarts.NONE)));
+    }
+
+    /** A lookup has a timeout of its own, which may exceed that of the request. */
+    private <T> CompletableFuture<T> limitToDeadline(CompletableFuture<T> lookup) {
+      return Futures.waitAtMost(context.loop(), lookup, getRemainingTime())
+          .thenCompose(_ -> {
+            if (!lookup.isDone()) {
+              attempt.getDeadline().checkActive();
+            }
+            return lookup;
+          });
     }
 
     private static @Nullable ReadSet resolveReads(@Nullable ReadSet reads, long[] ids) {

@@ -18,6 +18,7 @@ import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.protocol.RuleVersion;
 import org.nunatak.protocol.Timeline;
+import org.nunatak.runtime.Deadline;
 
 /**
  * One attempt at an archive job: it appends an {@link ArchiveRecord} in each round that has
@@ -120,7 +121,7 @@ final class ArchiveWriter {
           new ChangeCollector.Window(afterPosition, snapshot.getTimestamp());
       ChangeCollector.Changes changes =
           collector.collectChanges(job, location, window, last.termDigests());
-      ClusterCatalog catalog = new ClusterCatalog(reads.getGateway());
+      ClusterCatalog catalog = new ClusterCatalog(reads.getGateway(), Deadline.createUnlimited());
       return new ArchiveRecord(
           last.clusterId(),
           getTimeline(),

@@ -71,8 +71,9 @@ public final class BackupService implements AutoCloseable {
         new IndexWriter(
             admin.getStatementReader(),
             admin.getTermReader(),
-            gateway.getBackgroundScheduler().getAccount(WorkClass.BACKUP));
-    backupWriter = new BackupWriter(reads, admin.getTermReader());
+            gateway.getBackgroundScheduler().getAccount(WorkClass.BACKUP),
+            Deadline.createUnlimited());
+    backupWriter = new BackupWriter(reads, admin.getTermReader(), Deadline.createUnlimited());
     backupJobs = new BackupJobs(roots, dispatcher, backupWriter, indexWriter);
     exportJobs = new ExportJobs(admin, roots, dispatcher);
     changeCollector = new ChangeCollector(reads, roots, dispatcher, indexWriter);
@@ -132,14 +133,15 @@ public final class BackupService implements AutoCloseable {
       Deadline deadline)
       throws IOException {
     StreamedStore store = new StreamedStore(request, response);
+    BackupWriter writer = new BackupWriter(reads, admin.getTermReader(), deadline);
     BackupWriter.Plan plan =
-        backupWriter.planBackup(
+        writer.planBackup(
             store,
             ThreadLocalRandom.current().nextLong(Long.MAX_VALUE),
             snapshot.getTimestamp(),
             attribution);
     Manifest manifest =
-        backupWriter.writeBackup(
+        writer.writeBackup(
             store,
             plan,
             tasks -> {
@@ -150,7 +152,8 @@ public final class BackupService implements AutoCloseable {
                   index -> {
                     deadline.checkActive();
                     snapshot.renewPin();
-                    results[index] = indexWriter.writeIndex(store, tasks.get(index));
+                    results[index] =
+                        indexWriter.withDeadline(deadline).writeIndex(store, tasks.get(index));
                   });
               return List.of(results);
             });

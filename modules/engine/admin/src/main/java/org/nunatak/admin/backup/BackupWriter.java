@@ -17,12 +17,13 @@ import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.ShapeRules;
 import org.nunatak.protocol.Span;
 import org.nunatak.runtime.Codecs;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.FileFormat;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.term.TermIds;
 
 /** Divides a backup into the tasks of {@link IndexWriter}, and completes it. Methods block. */
-record BackupWriter(AdminReads reads, TermReader termReader) {
+record BackupWriter(AdminReads reads, TermReader termReader, Deadline deadline) {
   private static final int SHARDS_PER_TASK = 4;
 
   /** Everything that all attempts at one backup must agree on. */
@@ -60,13 +61,13 @@ record BackupWriter(AdminReads reads, TermReader termReader) {
         throw createRefusal("the earlier backup has the later snapshot " + base.snapshot());
       }
     }
-    ClusterCatalog catalog = new ClusterCatalog(reads.getGateway());
+    ClusterCatalog catalog = new ClusterCatalog(reads.getGateway(), deadline);
     return new Plan(
         baseNumber + 1,
         jobId,
         position,
         attribution,
-        termReader.countTerms(position),
+        termReader.countTerms(position, deadline),
         reads.getRangeSpans(Keyspace.SPO),
         catalog.listNames(position),
         // The current roles also govern reads of earlier snapshots.
@@ -91,7 +92,7 @@ record BackupWriter(AdminReads reads, TermReader termReader) {
           "the earlier backup is of cluster %d, but this is cluster %d"
               .formatted(storedClusterId, clusterId));
     }
-    if (!termReader.hasPrefixes(termDigests)) {
+    if (!termReader.hasPrefixes(termDigests, deadline)) {
       throw createRefusal(
           "the earlier backup has terms that this cluster lacks or stores under other IDs, as after a recovery or a start from copied data directories");
     }
@@ -182,7 +183,9 @@ record BackupWriter(AdminReads reads, TermReader termReader) {
                           : contents.getLast().statementIndexes())));
         } catch (StoreException failure) {
           // A snapshot whose name has been dropped meanwhile is omitted.
-          if (new ClusterCatalog(reads.getGateway()).listNames(plan.position()).contains(name)) {
+          if (new ClusterCatalog(reads.getGateway(), deadline)
+              .listNames(plan.position())
+              .contains(name)) {
             throw failure;
           }
         }

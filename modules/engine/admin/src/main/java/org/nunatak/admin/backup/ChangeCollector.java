@@ -77,7 +77,7 @@ final class ChangeCollector {
                         window.after(),
                         window.through(),
                         READ_BYTE_LIMIT));
-    dispatcher.registerTask(COLLECT_CHANGES, this::runTask);
+    dispatcher.registerUrgentTask(COLLECT_CHANGES, this::runTask);
   }
 
   /**
@@ -108,7 +108,8 @@ final class ChangeCollector {
           .getRanges(Keyspace.SPO)
           .forEach(range -> findTask.apply(range).spans().add(range.span()));
     }
-    long[] termCounts = indexWriter.termReader().countTerms(window.through());
+    long[] termCounts =
+        indexWriter.termReader().countTerms(window.through(), indexWriter.deadline());
     for (int shard = 0; shard < termCounts.length; shard++) {
       if (termCounts[shard] > startDigests.get(shard).termCount()) {
         findTask

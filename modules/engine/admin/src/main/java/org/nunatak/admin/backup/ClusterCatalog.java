@@ -1,5 +1,6 @@
 package org.nunatak.admin.backup;
 
+import com.google.common.collect.Comparators;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
@@ -16,10 +17,11 @@ import org.nunatak.protocol.ShapeRules;
 import org.nunatak.runtime.Deadline;
 
 /** Reads and restores what a backup holds besides terms and statements. Methods block. */
-record ClusterCatalog(Gateway gateway) {
+record ClusterCatalog(Gateway gateway, Deadline deadline) {
   /** Returns the named snapshots up to {@code position}, oldest first. */
   List<SnapshotName> listNames(long position) {
-    return Futures.await(gateway.getNamedSnapshots().listSnapshots(AdminReads.READ_TIMEOUT))
+    return Futures.await(
+            gateway.getNamedSnapshots().listSnapshots(AdminReads.READ_TIMEOUT), deadline)
         .stream()
         .filter(named -> named.position() <= position)
         .sorted(Comparator.comparingLong(NamedSnapshot::position))
@@ -45,7 +47,9 @@ record ClusterCatalog(Gateway gateway) {
   }
 
   AccessRules readAccessRules() {
-    return gateway.getAccess().fetchRules(AdminReads.READ_TIMEOUT);
+    return gateway
+        .getAccess()
+        .fetchRules(Comparators.min(AdminReads.READ_TIMEOUT, deadline.getRemaining()));
   }
 
   void restoreAccessRules(AccessRules accessRules) {
@@ -54,7 +58,7 @@ record ClusterCatalog(Gateway gateway) {
 
   /** Returns the rules at {@code position}, or the first that the log retains. */
   RuleVersion readRules(long position) {
-    return AdminReads.waitFor(gateway.getCommitHistory().readRules(position));
+    return AdminReads.waitFor(gateway.getCommitHistory().readRules(position), deadline);
   }
 
   /** Returns the rules at the start of {@code window}, and then those after each change in it. */

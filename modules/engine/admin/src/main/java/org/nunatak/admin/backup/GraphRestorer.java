@@ -57,7 +57,7 @@ final class GraphRestorer {
   /** Commits the statements of all frames so far. */
   RestoreReport replaceGraphs(
       BackupFrame.EndRestore contents, GraphScanner scanner, String user, Deadline deadline) {
-    if (!termReader.hasPrefixes(contents.termDigests())) {
+    if (!termReader.hasPrefixes(contents.termDigests(), deadline)) {
       throw new StoreException(
           StoreException.Code.INVALID_INPUT,
           "the backup has other term IDs than this cluster; restore it into a new cluster, export the graph and load it");

@@ -4,18 +4,23 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.nunatak.admin.StatementReader;
 import org.nunatak.admin.TermReader;
 import org.nunatak.admin.storage.ObjectStore;
 import org.nunatak.lexicon.ShardDigest;
 import org.nunatak.protocol.Span;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.WorkAccount;
 import org.nunatak.term.TermBatch;
 
 /** Backs up one span: the unit of work that one node does. Methods block and are thread-safe. */
 record IndexWriter(
-    StatementReader statementReader, TermReader termReader, WorkAccount workAccount) {
+    StatementReader statementReader,
+    TermReader termReader,
+    WorkAccount workAccount,
+    Deadline deadline) {
   // The approximate CPU time of scanning, encoding and hashing.
   private static final long NANOS_PER_ROW = 100;
   private static final long NANOS_PER_TERM_BYTE = 20;
@@ -35,7 +40,11 @@ record IndexWriter(
   record TermInterval(int shard, ShardDigest start, long endIndex) {}
 
   /** A term may take 1/32 of the heap, so only one thread at a time holds a long one. */
-  private static final Object LONG_TERM_LOCK = new Object();
+  private static final Semaphore LONG_TERM_LOCK = new Semaphore(1);
+
+  IndexWriter withDeadline(Deadline newDeadline) {
+    return new IndexWriter(statementReader, termReader, workAccount, newDeadline);
+  }
 
   /** Returns the stored result if an earlier attempt has completed the task. */
   Result writeIndex(ObjectStore store, Task task) {
@@ -71,8 +80,11 @@ record IndexWriter(
       List<FrameReference> frames = new ArrayList<>();
       digest = writeTermFrame(position, remainder, /* allowsLongTerm= */ false, writer, frames);
       if (frames.isEmpty()) {
-        synchronized (LONG_TERM_LOCK) {
+        deadline.acquirePermits(LONG_TERM_LOCK, 1);
+        try {
           digest = writeTermFrame(position, remainder, /* allowsLongTerm= */ true, writer, frames);
+        } finally {
+          LONG_TERM_LOCK.release();
         }
       }
       frames.forEach(consumer);
@@ -91,7 +103,8 @@ record IndexWriter(
         termReader.readTerms(
             position,
             interval.shard(),
-            new TermReader.Request(firstIndex, interval.endIndex(), allowsLongTerm));
+            new TermReader.Request(firstIndex, interval.endIndex(), allowsLongTerm),
+            deadline);
     if (terms.getCount() > 0) {
       frames.add(
           writer.addFrame(
@@ -122,7 +135,7 @@ record IndexWriter(
               writer,
               frame -> {
                 frames.add(frame);
-                workAccount.acquireNanos(frame.contentSize() * NANOS_PER_TERM_BYTE);
+                workAccount.acquireNanos(frame.contentSize() * NANOS_PER_TERM_BYTE, deadline);
               }));
     }
     return new FrameIndex(frames, digests, writer.getByteCount());
@@ -135,6 +148,7 @@ record IndexWriter(
     statementReader.readSegments(
         task.position(),
         task.span(),
+        deadline,
         segment -> {
           byte[] encoded = BackupStream.encodeFrame(new BackupFrame.Statements(segment));
           FrameReference.Hash hash = FrameReference.Hash.computeHash(encoded, 0, encoded.length);
@@ -144,7 +158,7 @@ record IndexWriter(
                   ? stored
                   : writer.addFrame(
                       encoded, hash, FrameReference.NO_SHARD, StatementReader.countRows(segment)));
-          workAccount.acquireNanos(frames.getLast().contentSize() * NANOS_PER_ROW);
+          workAccount.acquireNanos(frames.getLast().contentSize() * NANOS_PER_ROW, deadline);
         });
     return new FrameIndex(frames, List.of(), writer.getByteCount());
   }

@@ -17,6 +17,7 @@ import org.nunatak.protocol.ClusterJob;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.protocol.RuleVersion;
+import org.nunatak.runtime.Deadline;
 
 /**
  * One attempt at a restore job. It commits the backup's snapshots, oldest first, and then the
@@ -47,7 +48,7 @@ final class RestoreAttempt {
         new SharedLocation(request.location(), BackupChain.getManifestName(request.backupNumber()));
     store = roots.openStore(location);
     gateway = admin.getReads().getGateway();
-    catalog = new ClusterCatalog(gateway);
+    catalog = new ClusterCatalog(gateway, Deadline.createUnlimited());
     JobRequest.Replay replay = request.replay();
     checkpoint =
         job.getState().checkpoint() instanceof JobCheckpoint.Restore saved

@@ -37,7 +37,7 @@ final class StreamRestorer implements AutoCloseable {
     this.user = user;
     this.deadline = deadline;
     terms = new TermRestorer(bulkWriters.getGateway());
-    catalog = new ClusterCatalog(bulkWriters.getGateway());
+    catalog = new ClusterCatalog(bulkWriters.getGateway(), deadline);
     writer = bulkWriters.createWriter();
   }
 
