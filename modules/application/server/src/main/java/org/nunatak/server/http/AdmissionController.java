@@ -35,17 +35,21 @@ final class AdmissionController {
   private static final int HELD_BYTES_PER_URL_BYTE = 4;
 
   private final class ActiveUser {
-    final HandlerWindow window = new HandlerWindow(handlerStarter, timer, nanoClock);
+    final HandlerWindow window =
+        new HandlerWindow(
+            handlerStarter, timer, nanoClock, new StartRateLimiter(coreCount, cpuClock));
 
     /** Lost updates are harmless. */
     volatile int peakRequestCount;
   }
 
   private final FairSlots requestSlots;
+  private final int coreCount;
   private final int minWindowSize;
   private final Executor handlerStarter;
   private final Executor timer;
   private final LongSupplier nanoClock;
+  private final LongSupplier cpuClock;
   private final Map<UserUsage, ActiveUser> activeUsers = new ConcurrentHashMap<>();
   private final AtomicLong intervalStartNanos;
 
@@ -55,14 +59,18 @@ final class AdmissionController {
   /**
    * Creates a controller.
    *
-   * @param timer runs a task after {@link HandlerWindow#LEASE_DURATION}
+   * @param timer runs a task after {@link HandlerWindow#TIMER_INTERVAL}
+   * @param cpuClock gives the CPU time of the process in nanoseconds
    */
   AdmissionController(
       int requestCountLimit,
       int coreCount,
       Executor handlerStarter,
       Executor timer,
-      LongSupplier nanoClock) {
+      LongSupplier nanoClock,
+      LongSupplier cpuClock) {
+    this.coreCount = coreCount;
+    this.cpuClock = cpuClock;
     this.handlerStarter = handlerStarter;
     this.timer = timer;
     this.nanoClock = nanoClock;

@@ -4,12 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
+import com.sun.management.OperatingSystemMXBean;
 import io.vertx.core.Context;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
+import java.lang.management.ManagementFactory;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -107,10 +109,11 @@ public final class HttpDispatcher {
             Runtime.getRuntime().availableProcessors(),
             handlers::addHandler,
             CompletableFuture.delayedExecutor(
-                HandlerWindow.LEASE_DURATION.toNanos(),
+                HandlerWindow.TIMER_INTERVAL.toNanos(),
                 TimeUnit.NANOSECONDS,
                 Thread::startVirtualThread),
-            System::nanoTime);
+            System::nanoTime,
+            ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)::getProcessCpuTime);
     this.memory = memory;
     this.connectionMemory = ConnectionMemory.openAccounts(memory);
     this.completionListener = completionListener;

@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.runtime.memory.NodeMemory;
 import org.nunatak.runtime.memory.RequestAccount;
 
@@ -19,10 +22,16 @@ class AdmissionControllerTest {
   private final Queue<Runnable> startedHandlers = new ArrayDeque<>();
   private final Queue<Runnable> timers = new ArrayDeque<>();
   private final AtomicLong nowNanos = new AtomicLong();
+  private final AtomicLong cpuNanos = new AtomicLong();
   private final List<String> outcomes = new ArrayList<>();
   private final AdmissionController controller =
       new AdmissionController(
-          4096, /* coreCount= */ 1, startedHandlers::add, timers::add, nowNanos::get);
+          4096,
+          /* coreCount= */ 1,
+          startedHandlers::add,
+          timers::add,
+          nowNanos::get,
+          cpuNanos::get);
 
   @Test
   void theOnlyUserIsNotHeldBack() {
@@ -49,6 +58,10 @@ class AdmissionControllerTest {
     sendRequests("alice", 500);
     sendRequests("bob", 1);
     runHandlers();
+    while (!timers.isEmpty()) {
+      fireTimer(HandlerWindow.TIMER_INTERVAL);
+      runHandlers();
+    }
 
     assertThat(outcomes).hasSize(501).containsOnly("alice", "bob");
     assertThat(outcomes.indexOf("bob")).isLessThan(10);
@@ -70,6 +83,25 @@ class AdmissionControllerTest {
     assertThat(outcomes)
         .filteredOn(outcome -> outcome.contains("limit of 800 ms"))
         .hasSize(100 - startedCount);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {100_000, 1_000_000})
+  void aPersistentBacklogGetsHalfOfTheCore(long handlerCpuNanos) {
+    runInterval(Map.of("alice", 200, "bob", 1));
+    sendRequests("alice", 200);
+    long startNanos = nowNanos.get();
+
+    for (int tickIndex = 0; tickIndex < 5000; tickIndex++) {
+      sendRequests("bob", tickIndex % 100 == 0 ? 1 : 0);
+      fireTimer(HandlerWindow.TIMER_INTERVAL);
+      runHandlers();
+      cpuNanos.addAndGet(outcomes.size() * handlerCpuNanos);
+      sendRequests("alice", Collections.frequency(outcomes, "alice"));
+      outcomes.clear();
+    }
+
+    assertThat(cpuNanos.doubleValue() / (nowNanos.get() - startNanos)).isBetween(0.4, 0.55);
   }
 
   private void fireTimer(Duration delay) {

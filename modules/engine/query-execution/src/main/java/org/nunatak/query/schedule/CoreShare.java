@@ -19,7 +19,7 @@ final class CoreShare {
 
   final Set<RunningQuery> queries = ConcurrentHashMap.newKeySet();
 
-  private final UserUsage user;
+  final UserUsage user;
 
   /** The time at which the share has paid for all charged CPU time. */
   private final AtomicLong paidNanos;

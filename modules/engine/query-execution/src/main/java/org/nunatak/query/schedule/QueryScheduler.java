@@ -53,6 +53,9 @@ public final class QueryScheduler implements AutoCloseable {
 
   private static final double MIN_FLOOD_FRACTION = 1.0 / 16;
 
+  /** The part of a busy node for a user with more running and waiting queries than that. */
+  private static final double MAX_FLOOD_CORE_FRACTION = 0.25;
+
   /** Nodes that share a machine are given up to this many times their share of its cores. */
   private static final int MAX_CORE_OVERSUBSCRIPTION = 3;
 
@@ -272,11 +275,13 @@ public final class QueryScheduler implements AutoCloseable {
     double minCoreCount = Math.min(1, MAX_QUERIES_ON_FULL_CORE / (double) Math.max(1, queryCount));
     coreShare = Math.max(minCoreCount, coreCount * coreFraction) / userCount;
     hasIdleCores = shortQueryLoad < 1 && queryCount <= 1;
-    activeCounts.forEach((share, count) ->
-        share.setCores(
-            count > MAX_QUERIES_ON_FULL_CORE * coreCount ? coreShare * floodFraction : coreShare,
-            count,
-            now));
+    int floodQueryCount = MAX_QUERIES_ON_FULL_CORE * coreCount;
+    double maxFloodCores = coreCount * (1 - (1 - MAX_FLOOD_CORE_FRACTION) * shortQueryLoad);
+    activeCounts.forEach((share, count) -> {
+      double userCores = count > floodQueryCount ? coreShare * floodFraction : coreShare;
+      boolean isFlood = count + startPermits.getWaitingCount(share.user) > floodQueryCount;
+      share.setCores(isFlood ? Math.min(userCores, maxFloodCores) : userCores, count, now);
+    });
   }
 
   @Override

@@ -120,6 +120,12 @@ public final class RunningQuery implements AutoCloseable {
   public void acquireStartPermit() {
     hasStartPermit = true;
     scheduler.getStartPermits().acquirePermit(this);
+    if (scheduler.hasManyLongQueries(getUser())) {
+      // Slices are charged afterwards, so the first ones of many queries would all run at once.
+      markLong();
+      long now = System.nanoTime();
+      sleepUntil(now + requireNonNull(coreShare).chargeCpuTime(MAX_ESTIMATED_SLICE_NANOS, now));
+    }
   }
 
   /** Records that the query returns rows, whose pace its client sets. */

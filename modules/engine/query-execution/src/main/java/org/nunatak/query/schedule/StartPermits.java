@@ -61,6 +61,13 @@ final class StartPermits {
         });
   }
 
+  synchronized int getWaitingCount(UserUsage user) {
+    SequencedMap<RunningQuery, Thread> queue = queuesByUser.get(user);
+    return queue == null || !isEnforced.getAsBoolean()
+        ? 0
+        : Math.max(0, queue.size() - permitCount);
+  }
+
   private synchronized boolean hasPermit(RunningQuery query) {
     SequencedMap<RunningQuery, Thread> queue = queuesByUser.get(query.getUser());
     return queue != null && Iterables.contains(Iterables.limit(queue.keySet(), permitCount), query);

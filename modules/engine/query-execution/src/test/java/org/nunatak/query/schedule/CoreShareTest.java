@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.OverloadController;
@@ -58,6 +59,28 @@ class CoreShareTest {
           .hasMessageContaining("limit of 64 long queries");
 
       assertThat(startLongQuery(scheduler, "bob").getThreadShare()).isGreaterThanOrEqualTo(2);
+    }
+  }
+
+  @Test
+  void manyLongQueriesOfAUserGetAQuarterOfABusyNode() {
+    AtomicLong nowNanos = new AtomicLong();
+    OverloadController controller = new OverloadController(nowNanos::get, 2);
+    for (int index = 0; index < 100; index++) {
+      controller.recordRequest(0);
+    }
+    nowNanos.set(OverloadController.INTERVAL.toNanos());
+    try (QueryScheduler scheduler = new QueryScheduler(2, 1 << 30, () -> 1, controller)) {
+      for (int index = 0; index < 50; index++) {
+        startLongQuery(scheduler, "alice");
+      }
+
+      CoreShare share =
+          scheduler.admitLongQuery(
+              scheduler.admitQuery(
+                  Deadline.startRequest(Duration.ofHours(1), memory.openRequest("alice"))));
+
+      assertThat(share.getCoresPerQuery() * share.getActiveQueryCount()).isBetween(0.49, 0.51);
     }
   }
 
