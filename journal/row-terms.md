@@ -69,9 +69,10 @@ a mapped file cannot be truncated under readers without a lock.
 | Question | Chosen | Rejected, and why |
 |---|---|---|
 | Returning space | One immutable file per extent. Unmapping frees it, and a concurrent reader gets an empty page | Punching holes needs a native call and support by the file system |
-| Budget | Half of the spare space, checked twice a second. The fewest reads per page go first | A fixed share of the disk ignores loads and repairs |
+| Budget | Half of the spare space, checked twice a second. The least recently read go first | A fixed share of the disk ignores loads and repairs |
 | What to build | The extent of one random missed key per reply, so in the order of demand, and nothing unread | Everything: at that size about 5,700 extents per node |
 | When | One extent of full size per 1,024 replies that lacked terms, after the first million rows | One per miss, until the budget is full. On [36 machines](stand-in-runs.md#36-machines), 500 remote reads a second then kept 6 cores and about 400 MB/s busy for the whole run |
+| Replacement | Only of an extent that 65,536 misses have passed unread | Always of the least read one. With room for 200 of 5,700 extents, that would build forever and gain nothing |
 | Size | Symbol tables per extent, whose subjects are mostly of one kind | Narrower IDs might save a tenth; not built |
 | Restart | Built again, by demand | Keeping the files: a restart must discard [term IDs of lost commits](lineage.md) |
 

@@ -11,7 +11,7 @@ import org.nunatak.storage.key.KeyInterval;
  * @param firstTriples the subject, predicate and object of the first row of each page
  * @param rowCount the store's estimate for the interval when the pages were built
  * @param missCount the terms that replies have lacked since then
- * @param readCount the pages that replies have read since the last ranking for eviction
+ * @param lastReadTick the {@link TermDemand#getMissCount} at the build or at the last read
  */
 record Extent(
     KeyInterval interval,
@@ -20,7 +20,7 @@ record Extent(
     TermCompressor.Decoder decoder,
     long rowCount,
     AtomicLong missCount,
-    AtomicLong readCount) {
+    AtomicLong lastReadTick) {
   static final int TRIPLE_LENGTH = 3;
 
   /** Mostly the decoder's tables. */

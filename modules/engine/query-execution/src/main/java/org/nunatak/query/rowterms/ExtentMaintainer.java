@@ -42,6 +42,12 @@ final class ExtentMaintainer {
   /** The most rows that are built ahead of such payments. */
   private static final long MAX_CREDIT_ROW_COUNT = 1 << 20;
 
+  /**
+   * With a full budget, an extent is replaced only if it was not read during this many misses. A
+   * miss says little about the demand for its extent, of which a large node lacks thousands.
+   */
+  private static final long REPLACEMENT_MISS_COUNT = 1 << 16;
+
   /** Building stops this share below the budget, so that its small changes evict nothing. */
   private static final int BUDGET_MARGIN_DIVISOR = 8;
 
@@ -54,6 +60,7 @@ final class ExtentMaintainer {
   private final MemoryAccount memory;
   private final int rowLimit;
   private Key nextCheckedKey = Key.MIN;
+  private long creditedMissCount;
   private long creditRowCount = MAX_CREDIT_ROW_COUNT;
 
   ExtentMaintainer(
@@ -107,8 +114,11 @@ final class ExtentMaintainer {
 
   /** Builds one extent that is missing or stale, and returns whether it has found one. */
   boolean buildNextExtent() throws IOException {
+    long missCount = demand.getMissCount();
     creditRowCount =
-        Math.min(MAX_CREDIT_ROW_COUNT, creditRowCount + ROWS_PER_MISS * demand.takeMissCount());
+        Math.min(
+            MAX_CREDIT_ROW_COUNT, creditRowCount + ROWS_PER_MISS * (missCount - creditedMissCount));
+    creditedMissCount = missCount;
     if (creditRowCount <= 0 || !demand.hasMissedKey()) {
       return false;
     }
@@ -120,7 +130,9 @@ final class ExtentMaintainer {
     boolean isFull = extents.isFull(budgetBytes - budgetBytes / BUDGET_MARGIN_DIVISOR);
     try (Snapshot snapshot = Futures.await(gateway.openPeerSnapshot(gateway.getKnownTimestamp()))) {
       LocalRead read = snapshot.getLocalRead();
-      KeyInterval interval = findMissedInterval(read);
+      KeyInterval interval =
+          findMissedInterval(
+              read, !isFull || extents.hasExtentUnreadSince(missCount - REPLACEMENT_MISS_COUNT));
       if (interval == null) {
         return false;
       }
@@ -133,8 +145,10 @@ final class ExtentMaintainer {
       long rowCount = read.getView().estimateRowCount(IndexOrder.SPO, interval);
       boolean isKeptWhole = rowCount < 2L * rowLimit;
       creditRowCount -= isKeptWhole ? rowCount : rowLimit;
-      extents.addExtent(
-          builder.buildExtent(read, interval, isKeptWhole ? 2 * rowLimit : rowLimit, previous));
+      Extent extent =
+          builder.buildExtent(read, interval, isKeptWhole ? 2 * rowLimit : rowLimit, previous);
+      extent.lastReadTick().set(missCount);
+      extents.addExtent(extent);
       return true;
     } finally {
       memory.forceSetBytes(extents.getHeapBytes());
@@ -142,10 +156,12 @@ final class ExtentMaintainer {
   }
 
   /** Returns the keys of a stale extent or of a gap that a reply has read. */
-  private @Nullable KeyInterval findMissedInterval(LocalRead read) {
+  private @Nullable KeyInterval findMissedInterval(LocalRead read, boolean includesGaps) {
     SpanSet served = read.getServedSpans();
     List<Span> gaps =
-        served.subtract(extents.getCoveredSpans()).intersect(Span.ofAll(Keyspace.SPO));
+        includesGaps
+            ? served.subtract(extents.getCoveredSpans()).intersect(Span.ofAll(Keyspace.SPO))
+            : List.of();
     for (Key key = demand.pollMissedKey(); key != null; key = demand.pollMissedKey()) {
       Extent extent = extents.findExtent(key);
       if (extent != null

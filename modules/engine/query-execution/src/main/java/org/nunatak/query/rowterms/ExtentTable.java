@@ -2,8 +2,6 @@ package org.nunatak.query.rowterms;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -21,13 +19,8 @@ final class ExtentTable {
   /** Each extent is one of the process's memory mappings. */
   private static final int MAX_EXTENT_COUNT = 1 << 13;
 
-  private static final int READ_AVERAGE_LENGTH = 8;
-
   private final NavigableMap<Key, Extent> extentsByStart = new ConcurrentSkipListMap<>();
   private SpanSet coveredSpans = SpanSet.EMPTY;
-
-  /** A moving average of the reads per page between two rankings. */
-  private final Map<Key, Double> readRatesByStart = new HashMap<>();
 
   private long diskBytes;
   private long heapBytes;
@@ -69,29 +62,27 @@ final class ExtentTable {
     coveredSpans = coveredSpans.add(List.of(new Span(Keyspace.SPO, extent.interval())));
   }
 
-  /** Removes the extents with the fewest reads per page until {@code limitBytes} remain at most. */
+  /** Removes the least recently read extents until {@code limitBytes} remain at most. */
   void evictExtents(long limitBytes) {
     if (diskBytes <= limitBytes) {
       return;
     }
-    extentsByStart.forEach((start, extent) ->
-        readRatesByStart.merge(
-            start,
-            (double) extent.readCount().getAndSet(0) / extent.file().getPageCount(),
-            (average, rate) -> average + (rate - average) / READ_AVERAGE_LENGTH));
-    Queue<Extent> victims =
-        new PriorityQueue<>(
-            Comparator.comparingDouble(
-                extent -> readRatesByStart.getOrDefault(extent.interval().start(), 0.0)));
-    victims.addAll(extentsByStart.values());
+    // Readers change the order meanwhile.
+    Queue<Map.Entry<Extent, Long>> victims = new PriorityQueue<>(Map.Entry.comparingByValue());
+    extentsByStart
+        .values()
+        .forEach(extent -> victims.add(Map.entry(extent, extent.lastReadTick().get())));
     while (diskBytes > limitBytes && !victims.isEmpty()) {
-      removeExtent(victims.remove());
+      removeExtent(victims.remove().getKey());
     }
+  }
+
+  boolean hasExtentUnreadSince(long tick) {
+    return extentsByStart.values().stream().anyMatch(extent -> extent.lastReadTick().get() < tick);
   }
 
   void removeExtent(Extent extent) {
     extentsByStart.remove(extent.interval().start());
-    readRatesByStart.remove(extent.interval().start());
     releaseExtent(extent);
   }
 

@@ -196,7 +196,7 @@ public final class RowTermStore implements AutoCloseable {
       int newPageIndex = extent.findPageIndex(key);
       if (newPageIndex != pageIndex) {
         pageIndex = newPageIndex;
-        extent.readCount().incrementAndGet();
+        extent.lastReadTick().lazySet(demand.getMissCount());
         extent.file().readPage(pageIndex, page);
       }
       return page;

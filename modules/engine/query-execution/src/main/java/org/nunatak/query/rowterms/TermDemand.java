@@ -3,6 +3,7 @@ package org.nunatak.query.rowterms;
 import com.google.common.collect.EvictingQueue;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.storage.key.Key;
 
@@ -15,7 +16,8 @@ final class TermDemand {
   // Guarded by this.
   private final LongOpenHashSet missingIds = new LongOpenHashSet();
   private final Queue<Key> missedKeys = EvictingQueue.create(MAX_MISSED_KEY_COUNT);
-  private long missCount;
+
+  private final AtomicLong missCount = new AtomicLong();
 
   /** Records a term that its page lacks, and returns false if it is already to be fetched. */
   synchronized boolean addMissingId(long id) {
@@ -31,7 +33,7 @@ final class TermDemand {
   /** Records the key of a row whose term a reply lacks. */
   synchronized void addMissedKey(Key key) {
     missedKeys.add(key);
-    missCount++;
+    missCount.incrementAndGet();
   }
 
   synchronized @Nullable Key pollMissedKey() {
@@ -42,10 +44,8 @@ final class TermDemand {
     return !missedKeys.isEmpty();
   }
 
-  /** Returns the number of replies that have lacked a term since the last call. */
-  synchronized long takeMissCount() {
-    long count = missCount;
-    missCount = 0;
-    return count;
+  /** Returns the number of replies that have lacked a term. */
+  long getMissCount() {
+    return missCount.get();
   }
 }

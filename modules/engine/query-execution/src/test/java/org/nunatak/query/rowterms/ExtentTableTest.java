@@ -13,10 +13,10 @@ import org.nunatak.storage.key.KeyInterval;
 
 class ExtentTableTest {
   @Test
-  void evictsTheLeastReadExtentsFirst(@TempDir Path directory) throws IOException {
+  void evictsTheLeastRecentlyReadExtentsFirst(@TempDir Path directory) throws IOException {
     ExtentTable table = new ExtentTable();
-    int[] readCounts = {5, 0, 9, 1};
-    for (int subject = 0; subject < readCounts.length; subject++) {
+    int[] readTicks = {5, 0, 9, 1};
+    for (int subject = 0; subject < readTicks.length; subject++) {
       Extent extent =
           new Extent(
               new KeyInterval(new Key(subject, 0, 0, 0), new Key(subject + 1, 0, 0, 0)),
@@ -24,7 +24,7 @@ class ExtentTableTest {
               new PageFile(directory, List.of(TermPage.encodeTerms(Long2ObjectMaps.emptyMap()))),
               (_, _) -> 0,
               1);
-      extent.readCount().set(readCounts[subject]);
+      extent.lastReadTick().set(readTicks[subject]);
       table.addExtent(extent);
     }
 
@@ -33,6 +33,8 @@ class ExtentTableTest {
         .map(extent -> extent.interval().start().first())
         .containsExactly(0L, 2L);
 
+    assertThat(table.hasExtentUnreadSince(5)).isFalse();
+    assertThat(table.hasExtentUnreadSince(6)).isTrue();
     table.evictExtents(-1);
     assertThat(table.getDiskBytes()).isZero();
     assertThat(table.getHeapBytes()).isZero();
