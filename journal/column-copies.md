@@ -77,6 +77,18 @@ With three replicas, 2 million triples, opaque IRIs, uniform keys, 20 commits/s 
 the queries were forwarded, and nodes were still copying after 100 s. The likely causes are that a load too short for a head start opens a gap in every
 layer, which withdraws the routes for seconds, and that the growth made the coordinator pack profiles again.
 
+## The budget at 12 billion triples
+
+The replay assumed 16 GB per node, but a disk of 23 GiB leaves under 2. We scaled both to 3 million triples on 20 nodes with one replica, no row terms and 256 kB of cache; one run each.
+
+| Budget at full size | Forwarded | Rounds per query, with constants | At most two rounds |
+|---|---|---|---|
+| 2 GB | 22% | 3.5 | 24% |
+| 14 GB, still filling on two nodes | 72% | 2.6 | 72% |
+
+So the replay was too optimistic: on 201 machines the largest shapes took up to 4.8 GB, which would be 29. Small files also weigh more here, and 20 nodes hold only half the profiles of 48.
+A machine of 32 GB has the memory for the second row, so `copy-dir` can put the copies in a tmpfs. That is no default, since `memory` would no longer bound a node.
+
 ## Mistakes
 
 - Terms filled the budget, after which a new column of statements never fitted. Statements now displace terms.

@@ -24,6 +24,9 @@ import org.nunatak.server.settings.ServerSettings;
 
 /** Servers with real sockets and disks inside one JVM, for tests. */
 public final class EmbeddedCluster implements AutoCloseable {
+  /** In the value of a setting, this stands for the index of each node. */
+  public static final String INDEX_PLACEHOLDER = "{index}";
+
   private static final long NODE_HEAP_BYTES = 384 << 20;
   private static final Duration SETTLE_TIMEOUT = Duration.ofMinutes(3);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
@@ -84,6 +87,7 @@ public final class EmbeddedCluster implements AutoCloseable {
     List<CompletableFuture<Void>> starts = new ArrayList<>();
     for (int index : indexes) {
       Map<String, String> values = new HashMap<>(settingValues);
+      values.replaceAll((_, value) -> value.replace(INDEX_PLACEHOLDER, Integer.toString(index)));
       values.put("data-dir", directory.resolve("node-" + index).toString());
       values.put("port", Integer.toString(basePort + index));
       values.put(

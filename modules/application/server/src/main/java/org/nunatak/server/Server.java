@@ -118,6 +118,11 @@ public final class Server implements AutoCloseable {
             : NodeCredentials.findCredentials(shared.credentialsDirectory);
     DataDirectory dataDirectory = new DataDirectory(settings.getDataDirectory());
     closer.register(dataDirectory::close);
+    DataDirectory copyDirectory =
+        settings.copyDirectory == null ? null : new DataDirectory(settings.copyDirectory);
+    if (copyDirectory != null) {
+      closer.register(copyDirectory::close);
+    }
     closer.register(this::closeNode);
 
     if (credentials != null) {
@@ -143,6 +148,9 @@ public final class Server implements AutoCloseable {
     SystemEnvironment environment =
         new SystemEnvironment(dataDirectory.getDisk(), memory, haltHandler);
     closer.register(environment::close);
+    if (copyDirectory != null) {
+      environment.setCopyDisk(copyDirectory.getDisk());
+    }
     environment.setCommitTimer(new CommitMetrics(registry));
     NettyTransport transport =
         new NettyTransport(

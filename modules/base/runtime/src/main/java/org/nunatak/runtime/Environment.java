@@ -2,6 +2,7 @@ package org.nunatak.runtime;
 
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.lifecycle.NodeLifecycle;
 import org.nunatak.runtime.memory.NodeMemory;
 
@@ -31,6 +32,11 @@ public interface Environment {
 
   /** Returns the data directory of this node. */
   Disk getDisk();
+
+  /** Returns the directory for read copies, or null if they share {@link #getDisk}. */
+  default @Nullable Disk getCopyDisk() {
+    return null;
+  }
 
   /** Returns the state of this run of the node, which {@link #halt} fences. */
   NodeLifecycle getLifecycle();

@@ -14,6 +14,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.lifecycle.NodeLifecycle;
 import org.nunatak.runtime.memory.NodeMemory;
 import org.slf4j.Logger;
@@ -51,6 +52,7 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   private final ThreadPoolExecutor backgroundExecutor;
   private final ThreadPoolExecutor bulkReadExecutor;
   private volatile CommitTimer commitTimer = CommitTimer.NONE;
+  private volatile @Nullable Disk copyDisk;
 
   /** Creates an environment whose halt ends the process. */
   public SystemEnvironment(Path dataDirectory) {
@@ -147,6 +149,16 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   @Override
   public CommitTimer getCommitTimer() {
     return commitTimer;
+  }
+
+  /** Must be called before the node starts. */
+  public void setCopyDisk(Disk newCopyDisk) {
+    copyDisk = newCopyDisk;
+  }
+
+  @Override
+  public @Nullable Disk getCopyDisk() {
+    return copyDisk;
   }
 
   /** Must be called before the node starts. */

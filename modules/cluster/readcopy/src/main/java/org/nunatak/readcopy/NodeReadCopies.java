@@ -24,10 +24,12 @@ import org.nunatak.replica.Replica;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.Transport;
 import org.nunatak.runtime.DerivedSpace;
+import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.EventLoop;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.runtime.WorkClass;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
 import org.nunatak.term.TermBatch;
@@ -51,9 +53,14 @@ public final class NodeReadCopies implements ReadCopies {
   /** Smaller copies consist of smaller files, and keep this part of their space for compactions. */
   private static final int COMPACTION_SHARE_DIVISOR = 8;
 
+  /** The guaranteed rate grows by this factor while queries wait for a profile's first holder. */
+  private static final int FIRST_HOLDER_RATE_FACTOR = 2;
+
   private final CopyContext context;
   private final ClusterSettings settings;
   private final long memoryBytes;
+  private final Disk disk;
+  private final DerivedSpace space;
   private final WholeCopyPolicy wholeCopyPolicy = new WholeCopyPolicy();
   private final CopySources sources;
   private final ProfileClient profiles;
@@ -89,6 +96,10 @@ public final class NodeReadCopies implements ReadCopies {
       long memoryBytes) {
     this.settings = settings;
     this.memoryBytes = memoryBytes;
+    Disk copyDisk = environment.getCopyDisk();
+    disk = copyDisk == null ? environment.getDisk() : copyDisk;
+    space =
+        copyDisk == null ? replica.getDerivedSpace() : new DerivedSpace(copyDisk::getUsableBytes);
     EventLoop loop = environment.createEventLoop("read-copy");
     int chunkBytes = Math.clamp(settings.rangeByteLimit() / CHUNKS_PER_RANGE, 1, MAX_CHUNK_BYTES);
     context =
@@ -275,8 +286,7 @@ public final class NodeReadCopies implements ReadCopies {
   }
 
   private long computeDiskBytes(long usedBytes) {
-    long limitBytes =
-        context.replica().getDerivedSpace().updateLimit(DerivedSpace.Kind.READ_COPIES, usedBytes);
+    long limitBytes = space.updateLimit(DerivedSpace.Kind.READ_COPIES, usedBytes);
     if (context.replica().getServedSpans().isComplete()
         || context.getState().isDedicatedNode(context.self().nodeId())) {
       return 0;
@@ -286,6 +296,14 @@ public final class NodeReadCopies implements ReadCopies {
 
   private void applyPlan(CopySession current, CopyPlan plan, long budgetBytes) {
     current.setPlan(plan);
+    boolean isFirstHolder =
+        !plan.columns().isEmpty() && !profiles.getRoutes().hasHolder(plan.columns());
+    context
+        .environment()
+        .getBackgroundScheduler()
+        .getAccount(WorkClass.READ_COPY)
+        .setGuaranteedCores(
+            WorkClass.READ_COPY.guaranteedCores * (isFirstHolder ? FIRST_HOLDER_RATE_FACTOR : 1));
     servedColumns = current.listServedColumns();
     localShards =
         SpanSet.of(context.replica().getServedSpans().intersect(Span.ofAll(Keyspace.LEXICON)))
@@ -309,7 +327,7 @@ public final class NodeReadCopies implements ReadCopies {
                     context.withEnvironment(environment, environment),
                     sources,
                     new QuotaDisk(
-                        environment.getDisk().openDirectory(DIRECTORY_NAME).openDirectory(name),
+                        disk.openDirectory(DIRECTORY_NAME).openDirectory(name),
                         settings.localCopyByteLimit()),
                     memoryBytes,
                     settings.copyBytesPerSecond()),
@@ -343,8 +361,7 @@ public final class NodeReadCopies implements ReadCopies {
 
   private CompletableFuture<Void> deleteFiles() {
     return CompletableFuture.runAsync(
-            () -> context.environment().getDisk().delete(DIRECTORY_NAME),
-            context.environment().getBackgroundExecutor())
+            () -> disk.delete(DIRECTORY_NAME), context.environment().getBackgroundExecutor())
         .whenComplete((_, failure) -> {
           if (failure != null) {
             LOGGER.warn("cannot delete {}", DIRECTORY_NAME, failure);

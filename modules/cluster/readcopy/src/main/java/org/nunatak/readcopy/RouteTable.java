@@ -37,6 +37,10 @@ final class RouteTable {
     return holdersByColumns.isEmpty();
   }
 
+  boolean hasHolder(List<Column> columns) {
+    return holdersByColumns.keySet().stream().anyMatch(served -> served.containsAll(columns));
+  }
+
   /** See {@link org.nunatak.gateway.context.ReadCopies#findHolders}. */
   List<Long> findHolders(long shapeKey, Supplier<List<Column>> expectedColumns) {
     List<Long> routed = holdersByShape.getOrDefault(shapeKey, List.of());

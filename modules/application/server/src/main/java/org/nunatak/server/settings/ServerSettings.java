@@ -27,6 +27,13 @@ public final class ServerSettings {
   private @Nullable Path dataDirectory;
 
   @Option(
+      names = "--copy-dir",
+      paramLabel = "DIR",
+      description =
+          "Directory for this node's read copies, on another file system than data-dir; it may be a tmpfs. They take at most half of its free space. Default: they are in data-dir.")
+  public @Nullable Path copyDirectory;
+
+  @Option(
       names = "--port",
       paramLabel = "PORT",
       defaultValue = "7070",
