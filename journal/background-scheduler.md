@@ -30,4 +30,4 @@ On separate machines commits take over 20 ms even without background work, so th
 and the targets, and only that of row terms was halved, after a fill took 5 cores of 24 machines. No run has compared latencies with and without the scheduler.
 
 A node sees only the latency of its own clients. One without clients sets no limit, even while it answers the reads of others. The sources of read copies and of row terms are not charged,
-nor are flushes or lexicon merges. A lexicon merge is one task of up to 2 GiB, so pacing it needs a writer that can resume.
+nor are flushes or lexicon merges. A source of copies has one background thread, and its limit already delays the [fill](filling-columns.md#201-machines). A lexicon merge is one task of up to 2 GiB, so pacing it needs a writer that can resume.

@@ -60,9 +60,24 @@ a profile of 14 GB takes four under load. These are figures of a model.
 A node is added for 0.1 cores of work instead of 0.4, so that a burst finds four times the holders. The first 20,000 queries of a shape hardly change its estimated work, because they run before their code is compiled.
 Adding any column is charged with the scan of the SPO order, about 13 core seconds per holder at 2 billion triples. A node moves only if its new profile would still be busier than the old one.
 
+## 201 machines
+
+With 2 billion triples, 16 profiles on about 80 nodes took 246 GB, half of it terms, and two and a half minutes. Background threads took up to 96 cores, or 12%, at about 45 ns per byte.
+Of that work, sources spent 29% on terms and 27% on scanning SPO; holders spent 30%, and the transport 11%. Forwarded queries made 1.2 calls, and the others 19.
+
+| Observation | Change |
+|---|---|
+| 67 nodes filled at about 33 MB/s each, although the first 32 would have served every shape | Half as many fill while holders are not busy, and a profile's first holders get twice the guaranteed rate |
+| Sources were 35% busy, and a twentieth of them saturated. All fetches of a holder probably gathered at those | A source is avoided after a slow reply |
+| A pause of two minutes released 17 holders, which filled again during the working day | A surplus stays for 20 minutes |
+| Each 8 MB of SPO made two files per predicate. At 12 billion triples that could exceed the 65,530 mappings of a process | A reply joins up to eight such chunks |
+| Extraction read single values, 6% of the work | Dense blocks are decoded by column |
+
+None of these changes has been timed. The model of the planner shows the first and the third.
+
 ## Not built
 
 | Idea | Why not |
 |---|---|
-| New holders copy from other holders | It saves the encoding, but the sources would be the few nodes that a burst overloads. SPO and the lexicon lie on all nodes, and POS is copied as stored blocks |
+| New holders copy from other holders | By the profile it halves their cost, but the sources would be the few nodes that a burst overloads. SPO and the lexicon lie on all nodes, and POS is copied as stored blocks |
 | Fetch terms only after `LIMIT` | The shape that makes the most calls sorts by, and returns, 20 IRIs of the largest kind. Those alone reach about 17 of 61 groups |

@@ -4,10 +4,12 @@ import com.google.common.util.concurrent.MoreExecutors;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import org.nunatak.gateway.read.RangeReader;
 import org.nunatak.lexicon.Lexicon;
 import org.nunatak.lexicon.TermFile;
@@ -16,7 +18,6 @@ import org.nunatak.protocol.Gap;
 import org.nunatak.protocol.Lineage;
 import org.nunatak.protocol.OpenLoad;
 import org.nunatak.protocol.Span;
-import org.nunatak.protocol.SpanSet;
 import org.nunatak.replica.LocalRead;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.rpc.Transport;
@@ -137,8 +138,15 @@ final class CopySources {
 
   /** Returns those of the minted {@code ids} that are in the lexicon's {@code spans}. */
   static long[] selectIds(long[] ids, List<Span> spans) {
-    SpanSet shards = SpanSet.of(spans);
-    return Arrays.stream(ids).filter(id -> shards.containsShard(TermIds.getShard(id))).toArray();
+    BitSet shards = new BitSet();
+    spans.stream().flatMapToInt(Span::getShards).forEach(shards::set);
+    LongArrayList selected = new LongArrayList(ids.length);
+    for (long id : ids) {
+      if (shards.get(TermIds.getShard(id))) {
+        selected.add(id);
+      }
+    }
+    return selected.toLongArray();
   }
 
   /** Encodes the differences, because whole IDs would add a third to the bytes of their terms. */
@@ -160,9 +168,20 @@ final class CopySources {
   }
 
   private Versions readVersions(LocalRead read, List<Span> spans, VersionRequest request) {
-    Gap gap = new Gap(spans.getFirst(), request.afterTimestamp(), request.throughTimestamp());
+    Span span = spans.getFirst();
+    Function<Key, TransferChunk> exportChunk =
+        start ->
+            new Gap(
+                    Span.of(span.keyspace(), start, span.getEnd()),
+                    request.afterTimestamp(),
+                    request.throughTimestamp())
+                .exportChunk(read.getView(), request.byteLimit());
     return new Versions(
-        request.layer().extractRows(gap.exportChunk(read.getView(), request.byteLimit())),
+        request
+            .layer()
+            .extractRows(
+                exportChunk.apply(span.getStart()),
+                start -> start.compareTo(span.getEnd()) < 0 ? exportChunk.apply(start) : null),
         context.getState().getWatermark());
   }
 

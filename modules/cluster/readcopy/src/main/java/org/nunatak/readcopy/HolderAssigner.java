@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -39,6 +40,15 @@ final class HolderAssigner {
 
   private static final int MIN_FILLING_LIMIT = 20;
 
+  /**
+   * Below this work per second and node, a further node is only a reserve. Half as many fill then,
+   * so that the first holders of all profiles finish earlier.
+   */
+  private static final double URGENT_WORK_NANOS = 500e6;
+
+  /** Keeping an unused copy for this long costs about half as much as filling it again. */
+  private static final Duration SURPLUS_RETENTION = Duration.ofMinutes(20);
+
   private final Collection<Profile> profiles;
   private final Map<Long, ProfileMessages.Holdings> holdingsByNode;
   private final long nowNanos;
@@ -70,9 +80,13 @@ final class HolderAssigner {
               profile.sumShapes(shape -> shape.getRate(nowNanos) * shape.getQueryNanos())
                   / NODE_WORK_NANOS,
               countPaidNodes(profile));
-      while (profile.isMature(nowNanos)
-          && profile.nodeIds.size()
-              > Math.max(Profile.MIN_NODE_COUNT, Profile.HYSTERESIS_FACTOR * usefulCount)) {
+      double retainedCount =
+          Math.max(Profile.MIN_NODE_COUNT, Profile.HYSTERESIS_FACTOR * usefulCount);
+      if (profile.nodeIds.size() <= retainedCount) {
+        profile.surplusStartNanos = nowNanos;
+      }
+      while (profile.nodeIds.size() > retainedCount
+          && nowNanos - profile.surplusStartNanos > SURPLUS_RETENTION.toNanos()) {
         profile.nodeIds.remove(findSpareNode(profile));
       }
       freeNodeIds.removeAll(profile.nodeIds);
@@ -86,9 +100,10 @@ final class HolderAssigner {
               usefulCounts.keySet(),
               Comparator.comparing(HolderAssigner::lacksMinimum)
                   .thenComparingDouble(other -> computeNodeWork(other, 0)));
+      boolean isUrgent = computeNodeWork(profile, 0) >= URGENT_WORK_NANOS;
       boolean needsNode =
           lacksMinimum(profile)
-              || (fillingCount < fillingLimit
+              || (fillingCount < (isUrgent ? fillingLimit : fillingLimit / 2)
                   && profile.nodeIds.size() < requireNonNull(usefulCounts.get(profile)));
       if (needsNode && (addFreeNode(profile, freeNodeIds) || moveNode(profile))) {
         fillingCount++;

@@ -35,11 +35,15 @@ final class Profile {
   /** The estimated size of {@link #columns} at the end of the last packing. */
   long byteCount;
 
+  /** The last time at which the queries justified all {@link #nodeIds}. */
+  long surplusStartNanos;
+
   private final long createdNanos;
 
   Profile(long id, long createdNanos) {
     this.id = id;
     this.createdNanos = createdNanos;
+    surplusStartNanos = createdNanos;
   }
 
   boolean isMature(long nowNanos) {

@@ -32,13 +32,19 @@ import org.nunatak.storage.read.TransferChunk;
  */
 final class VersionFetcher {
 
-  /** A replica scans this many chunks for one reply with columns, up to {@link #MAX_SCAN_BYTES}. */
+  /**
+   * A replica scans this many chunks at a time for a reply with columns, up to {@link
+   * #MAX_SCAN_BYTES}.
+   */
   private static final int SCANNED_CHUNK_COUNT = 32;
 
   private static final int MAX_SCAN_BYTES = 8 << 20;
 
   /** After data did not fit, nothing is added for this long unless the plan changes. */
   private static final Duration BUDGET_RETRY_DELAY = Duration.ofMinutes(1);
+
+  /** A reply takes about 0.1 s of CPU time. Sources with a long queue would hold all fetches. */
+  private static final Duration SLOW_REPLY_LATENCY = Duration.ofSeconds(2);
 
   /** The read of a part of a gap. It is void once any of its keys has been dropped. */
   private static final class Fetch {
@@ -68,8 +74,8 @@ final class VersionFetcher {
   /** The planned chunks that were not stored when the plan arrived, in random order. */
   private final Deque<Span> missingChunks = new ArrayDeque<>();
 
-  /** The nodes that are avoided until some range has no other source. */
-  private final Set<Long> failedSourceIds = new HashSet<>();
+  /** Failed and slow nodes, which are avoided until some range has no other source. */
+  private final Set<Long> avoidedSourceIds = new HashSet<>();
 
   /** The planned columns by subject, of which some may be in no layer yet. */
   private List<Long> missingPredicates = List.of();
@@ -204,14 +210,15 @@ final class VersionFetcher {
         context.getState().getRangeMap().findRange(part.span().keyspace(), part.span().getStart());
     Peer source =
         context.chooseSource(
-            range.voters().stream().filter(nodeId -> !failedSourceIds.contains(nodeId)).toList());
+            range.voters().stream().filter(nodeId -> !avoidedSourceIds.contains(nodeId)).toList());
     if (source == null) {
-      failedSourceIds.clear();
+      avoidedSourceIds.clear();
       failureDelay.recordFailure();
       return;
     }
 
     fetches.add(fetch);
+    long startNanos = context.loop().getNanoTime();
     Futures.onCompletion(
         timeouts.startCall(
             source,
@@ -219,9 +226,14 @@ final class VersionFetcher {
                 sources.versions.readFrom(
                     source, part.throughPosition(), List.of(part.span()), request, timeout)),
         context.loop(),
-        reply -> importVersions(fetch, reply),
+        reply -> {
+          if (context.loop().getNanoTime() - startNanos > SLOW_REPLY_LATENCY.toNanos()) {
+            avoidedSourceIds.add(source.nodeId());
+          }
+          importVersions(fetch, reply);
+        },
         failure -> {
-          failedSourceIds.add(source.nodeId());
+          avoidedSourceIds.add(source.nodeId());
           handleFailure(fetch, StoreException.from(failure));
         });
   }

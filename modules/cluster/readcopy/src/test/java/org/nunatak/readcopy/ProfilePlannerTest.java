@@ -133,6 +133,25 @@ final class ProfilePlannerTest {
   }
 
   @Test
+  void pauseOfTenMinutesChangesNothing() {
+    runWorkload(196, 4_000, 180);
+    changeCount = 0;
+
+    runWorkload(196, 0, 600);
+    runWorkload(196, 4_000, 60);
+
+    assertThat(changeCount).isZero();
+  }
+
+  @Test
+  void fewNodesFillAtOnceWithoutAPeak() {
+    runWorkload(196, 4_000, 120);
+
+    assertThat(maxFillingCount).isLessThanOrEqualTo(196 / 6);
+    assertThat(servedColumns.keySet()).hasSizeGreaterThanOrEqualTo(50);
+  }
+
+  @Test
   void copiesEndAfterTheirQueries() {
     runWorkload(48, 4_000, 60);
     runWorkload(48, 0, 1800);
