@@ -257,3 +257,4 @@ One file per bug. Those that are still open, wholly or in part, are in the [know
 - [A lagging node kept a revoked grant](new-revocation-not-in-snapshot.md)
 - [A joined replacement merged blank nodes and lost statements](new-joined-replacement-merges-blank-nodes.md)
 - [A starting node dropped a connection, and `cluster init` gave up](new-connections-dropped-at-start.md)
+- [A restore to a time had later commits](new-restore-to-time-used-later-backup.md)

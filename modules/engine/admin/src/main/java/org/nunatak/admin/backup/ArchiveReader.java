@@ -157,14 +157,16 @@ final class ArchiveReader {
   }
 
   /**
-   * Returns the start of the record at {@code index}, or of the records without times before it.
+   * Returns the last position with a time before the record at {@code index}, or else the start of
+   * its archive.
    */
   private long findLastTimedPosition(int index) {
     int firstIndex = index;
-    while (firstIndex > 0
-        && ids.get(firstIndex).sequence() > 0
-        && readRecord(firstIndex - 1).times().positions().length == 0) {
-      firstIndex--;
+    for (; firstIndex > 0 && ids.get(firstIndex).sequence() > 0; firstIndex--) {
+      long[] positions = readRecord(firstIndex - 1).times().positions();
+      if (positions.length > 0) {
+        return positions[positions.length - 1];
+      }
     }
     return readRecord(firstIndex).afterPosition();
   }
@@ -172,7 +174,8 @@ final class ArchiveReader {
   private JobRequest.Restore planReplay(
       String location, int lastIndex, long position, long lastTimedPosition) {
     Timeline timeline = readRecord(lastIndex).timeline();
-    int backupNumber = findBackup(timeline.toTimestamp(position));
+    // A later backup may hold changes without a time, which only the replay detects.
+    int backupNumber = findBackup(timeline.toTimestamp(lastTimedPosition));
     Manifest backup = chain.readManifest(backupNumber);
     long backupTimestamp = backup.snapshot();
     int firstIndex =

@@ -38,7 +38,16 @@ final class ArchiveReaderTest {
     writeRecord(new ArchiveRecord.Id(10, 1), 20, 30, 1500);
     writeRecord(new ArchiveRecord.Id(10, 2), 30, 40, 1500, 35);
     assertThat(new ArchiveReader(store).planTime("", 2200).replay())
-        .isEqualTo(new JobRequest.Replay(10, 0, 2, 10, 34, 20));
+        .isEqualTo(new JobRequest.Replay(10, 0, 2, 10, 34, 15));
+  }
+
+  @Test
+  void aBackupAfterReleasedTimesIsNotAssumedToPrecedeATime() {
+    writeBackup(2, 30);
+    writeRecord(new ArchiveRecord.Id(10, 1), 20, 40, 1500, 35);
+
+    assertThat(new ArchiveReader(store).planTime("", 2200))
+        .isEqualTo(new JobRequest.Restore("", 1, new JobRequest.Replay(10, 0, 1, 10, 34, 15)));
   }
 
   @Test
