@@ -218,6 +218,26 @@ A tester (a model) who wrote none of these mechanisms tried them in tests and in
 `TextIndexTest` now ignores accents, as the index does, so `TextSearchTest` checks that `CONTAINS` does not. `ProfilePlannerTest` had stopped counting routes, and does so again. Its limits on holders apply at a quarter and a tenth of the earlier query rates (a holder now takes a quarter of the work),
 and it waits twice as long for a stable plan, both since the planner changed. `ConsistencyCheckerTest`, `ShapeSyntaxTest` with `ConstraintCorrectionsTest`, `FocusValidatorTest`, `RelayPlannerTest`, `FunctionsTest` and `BackgroundSchedulerTest` are as strict as before.
 
+## Undo, S3, relays and upgrades
+
+A tester (a model) who wrote none of these ran each scenario once, on real processes unless its row says otherwise. Nobody else has tested the fixes.
+
+| Promise | Fault | Result |
+|---|---|---|
+| A restore to a time has exactly its commits | The log releases times during an outage of the location, and a backup follows | **It had later commits**; [fixed](bugs/new-restore-to-time-used-later-backup.md) |
+| Jobs survive their storage | Three runs with SeaweedFS killed for 45 s along with the leader, then during backups, exports and one restore, and paused | Held. Restores to a point had the exact counts and bindings. A released point got later bindings, as documented |
+| A term has one ID | The source of a move has the only copy, terms of lost commits, and no write-ahead log (simulation) | **A replica mints other IDs, and halts.** Open (`UnreplicatedLexiconTest`). Truncation would destroy committed terms beside an old manifest, so the move would have to restart |
+| A node trusts only its own files | The only running holder of 20 commits gets a lagging peer's log state, segments, both, or write-ahead log | Each was replaced, and no answer lacked a commit. A peer's later lexicon was truncated in 209 shards |
+| Patches and undos are atomic, and an undo overwrites nothing | 4,002 keyed patches of up to 150,000 rows, and 1,887 undos that each raced a duplicate, under 11 kills and pauses | Held: each commit of the feed equalled a replay of the requests |
+| No snapshot violates its shapes | 1,887 races of an insert with `DROP`, `MOVE`, `PUT`, `DELETE`, a patch, an undo or a revert of a graph that a prefix binds; 59 had 52,000 statements | Held |
+| Dedicated relays may fail | Six seeds of 156 simulated nodes, with three quarters of the faults aimed at one to four relays | Held |
+| A rolling upgrade and its rollback lose nothing | `tests/rolling-upgrade/run` on three nodes | Held in 69,702 reads and 26,116 commits, after [a fix of the listener](bugs/new-connections-dropped-at-start.md). The script had silently stopped changing the manifest, and does so again |
+| `DurableAcknowledgements` is as strict as before it followed the committed evaluation | A leader that does not wait for the replicas | Both versions fail the same 11 of 12 seeds |
+| A backup extends no damaged chain | Each of the eight largest files is halved | Refused |
+
+Only read: restores after a corrected clock, and the roles of a restored point. Not tried: the contents of exports to S3, dedicated relays on real processes, and undo by a restricted user under faults.
+The `statementCount` of a restore to a point is that of its backup.
+
 ## Not tried
 
 Most suspected crashes and hangs of the first tests are untried. The testers of this release's fixes added these, from reading the code or from single runs:
@@ -240,5 +260,4 @@ Most suspected crashes and hangs of the first tests are untried. The testers of 
 The independent tests of 0.4.0's mechanisms, and their authors, left these:
 
 - The check of term IDs from a peer with lost commits does not cover the results of stages.
-- A lexicon checkpoint [now waits](bugs/new-lexicon-ahead-of-log.md) for the write-ahead log. The start removes terms beyond the recovered position, except on a single node, or from an only copy whose write-ahead log file is missing. By the code, the two replicas of a shard that is moving from its only copy can still differ, if a crash interrupts the source's checkpoint, the cluster loses those commits, and the source's write-ahead log loses that file or the first join.
-- Nobody but their author has aimed faults at undo and patches.
+- A lexicon checkpoint [now waits](bugs/new-lexicon-ahead-of-log.md) for the write-ahead log. The start removes terms beyond the recovered position, except on a single node, or from an only copy whose write-ahead log file is missing. The two replicas of a shard that is moving from its only copy can still differ, if a crash interrupts the source's checkpoint, the cluster loses those commits, and the source's write-ahead log loses that file (reproduced) or the first join (by the code).

@@ -26,6 +26,7 @@ final class UnreplicatedLexiconTest {
   private final Map<Integer, Long> idsByTermNumber = new LinkedHashMap<>();
   private Simulation simulation;
   private SimulatedCluster cluster;
+  private boolean losesWriteAheadLog;
 
   @ParameterizedTest
   @CsvSource({"1, 3, false", "1, 3, true", "3, 1, false", "3, 1, true"})
@@ -102,6 +103,12 @@ final class UnreplicatedLexiconTest {
     assertStableIdsOnAllNodes();
   }
 
+  @Test
+  void theSourceOfAMoveKeepsNoSuchTermsWithoutItsWriteAheadLog() {
+    losesWriteAheadLog = true;
+    KnownIssue.expectFailure(() -> theSourceOfAMoveKeepsNoTermsThatTheTargetLacks(20));
+  }
+
   private static boolean hasFirstShards(Session session) {
     Lexicon lexicon = session.getNode().getGateway().getLocalLexicon();
     return IntStream.range(0, 8).anyMatch(shard -> lexicon.getTermCount(shard) > 0);
@@ -135,6 +142,11 @@ final class UnreplicatedLexiconTest {
     try (Lexicon lexicon = LexiconStore.open(machine.getEnvironment(), directory, 1 << 20)) {
       lexicon.intern(CommitTraffic.createTerms("interned", 500, 500));
       offline.await(lexicon.checkpoint());
+    }
+    if (losesWriteAheadLog) {
+      Disk wal = machine.getDisk().openDirectory(damaged.getStorePath()).openDirectory("wal");
+      wal.listNames().forEach(wal::delete);
+      wal.syncDirectory();
     }
     damaged.getMachine().getDisk().restoreFrom(machine.getDisk());
     cluster.listMembers().forEach(cluster::startMember);
