@@ -19,7 +19,10 @@ The sender requests its timestamp T after the query has arrived, as for a local 
 So the client sees exactly the state at T, never the holder's position, and the argument for monotonic snapshots does not change.
 
 With 24 nodes in one process and 20 commits/s, 1% of the early runs were repeated. A query then takes about 1.4 rounds including the snapshot's, against 2.3; this is computed from the counted rounds and hits.
-The snapshot's three probes remain, so the target of 2 calls holds only without them. The rate of repeats at 2,000 commits/s **was not measured**. A shape that misses over a quarter of the time takes the fallback.
+The snapshot's three probes remain, so the target of 2 calls holds only without them.
+
+On 201 machines at 2,000 commits/s, 12 to 19% of the queries were repeated, probably because the holder had not yet received the snapshot's log. The median node's mean rose from 5.1 to 8.9 ms.
+The sender now [extends the interval](speculative-queries.md#under-commits) for unchanged predicates. Another shape takes the fallback if it misses over half of the time, and not a quarter, since a miss is hardly slower.
 
 | Planted fault | Caught by |
 |---|---|
@@ -31,6 +34,7 @@ The snapshot's three probes remain, so the target of 2 calls holds only without 
 
 On real machines, one in five loses much of its CPU to the host and has three times the round trip. A sender in a large cluster reaches each holder only every few seconds, so it remembers the delay,
 without the execution time, with a half-life of 20 s. The hedge delay follows the median, because the 97th percentile would need a minute to fall again at 20 queries per second.
+In the working day on 201 machines, 6% of the attempts were cancelled, which is above the first budget of one hedge in 20 queries. It is now one in 8.
 
 At a sudden peak the holders are too few. One refuses when its oldest waiting query is older than three of the sender's own runs. The limit thus rises when all nodes are busy,
 where running a query without copies would only take more CPU.

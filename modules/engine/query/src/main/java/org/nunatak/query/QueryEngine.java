@@ -49,6 +49,7 @@ import org.nunatak.query.text.TextSearch;
 import org.nunatak.replica.LocalRead;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.ThreadClass;
+import org.nunatak.term.TermDictionary;
 
 /**
  * Plans and runs queries at snapshots, and answers the reads of other nodes' queries. Thread-safe.
@@ -179,6 +180,15 @@ public final class QueryEngine implements AutoCloseable {
 
   private PreparedQuery prepareAlgebra(QueryAlgebra algebra) {
     return new PreparedQuery(algebra, statistics, rowCountAdjuster, memoryLimits.heapByteLimit());
+  }
+
+  /** Finds {@link PreparedQuery#getPredicates} without a run, unless that was tried before. */
+  public void lookUpPredicates(PreparedQuery query, TermDictionary dictionary, Deadline deadline) {
+    if (query.getUnresolvedTerms().getCount() > 0) {
+      query.resolveConstants(
+          new long[query.getQuery().symbols().getParameterCount()],
+          new QueryTerms(dictionary, gateway.getKnownTimestamp(), deadline));
+    }
   }
 
   /** Runs a query to its end. A long one calls {@code sink} on other threads. */

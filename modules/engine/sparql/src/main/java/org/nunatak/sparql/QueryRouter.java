@@ -18,6 +18,7 @@ import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.Lineage;
 import org.nunatak.protocol.NodeInfo;
+import org.nunatak.query.QueryEngine;
 import org.nunatak.query.column.ColumnUsage;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
@@ -36,12 +37,14 @@ final class QueryRouter {
   private static final int LOCAL_AVERAGE_LENGTH = 16;
 
   private final Gateway gateway;
+  private final QueryEngine engine;
   private final QueryForwarder forwarder;
   private final SnapshotPredictor predictor;
   private final ShapeHistory.Table histories = new ShapeHistory.Table();
   private final AtomicLong meanLocalNanos = new AtomicLong();
 
-  QueryRouter(Gateway gateway, QueryForwarder forwarder) {
+  QueryRouter(Gateway gateway, QueryEngine engine, QueryForwarder forwarder) {
+    this.engine = engine;
     this.gateway = gateway;
     this.forwarder = forwarder;
     predictor = gateway.getSnapshotPredictor();
@@ -70,11 +73,7 @@ final class QueryRouter {
         holderIds.isEmpty() || holderIds.contains(gateway.getNodeId())
             ? OptionalLong.empty()
             : runOnHolder(
-                holderIds,
-                histories.getHistory(usage.getShapeKey()),
-                query.getPredicates(request.options()),
-                request,
-                ticket);
+                holderIds, histories.getHistory(usage.getShapeKey()), query, request, ticket);
     ClusterState state = gateway.getClusterState();
     // Each node has its own list of the hosts that SERVICE may call.
     if (timestamp.isPresent()
@@ -107,13 +106,16 @@ final class QueryRouter {
   private OptionalLong runOnHolder(
       List<Long> holderIds,
       ShapeHistory history,
-      long @Nullable [] predicates,
+      ParsedQuery query,
       QueryForwarder.Request request,
       long ticket) {
     if (!history.forwarding.tryAcquire()) {
       return OptionalLong.empty();
     }
     Deadline deadline = request.options().deadline();
+    query.shape.lookUpPredicates(
+        engine, new RequestDictionary(gateway.getTermResolver(), deadline), deadline);
+    long[] predicates = query.getPredicates(request.options());
     OptionalLong prediction = predictor.predictSnapshot(predicates);
     CompletableFuture<Long> current =
         gateway

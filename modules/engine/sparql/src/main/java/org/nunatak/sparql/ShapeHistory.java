@@ -11,13 +11,17 @@ import org.jspecify.annotations.Nullable;
  * no harm.
  */
 final class ShapeHistory {
-  /** Permits an optimization while three of four attempts succeed, and else one attempt in 25. */
+  /** Permits an optimization while enough attempts succeed, and else one attempt in 25. */
   static final class Credit {
-    private static final int SUCCESS_GAIN = 8;
-    private static final int FAILURE_LOSS = 3 * SUCCESS_GAIN;
+    private static final int FAILURE_LOSS = 24;
     private static final int MAX_BALANCE = 4 * FAILURE_LOSS;
 
+    private final int successGain;
     private final AtomicInteger balance = new AtomicInteger(FAILURE_LOSS);
+
+    Credit(int successesPerFailure) {
+      successGain = FAILURE_LOSS / successesPerFailure;
+    }
 
     boolean tryAcquire() {
       return balance.get() >= 0 || balance.getAndIncrement() >= 0;
@@ -26,7 +30,7 @@ final class ShapeHistory {
     void recordOutcome(boolean isSuccess) {
       balance.updateAndGet(value ->
           Math.clamp(
-              (long) value + (isSuccess ? SUCCESS_GAIN : -FAILURE_LOSS),
+              (long) value + (isSuccess ? successGain : -FAILURE_LOSS),
               -FAILURE_LOSS,
               MAX_BALANCE));
     }
@@ -53,10 +57,10 @@ final class ShapeHistory {
   private static final int AVERAGE_LENGTH = 8;
 
   /** Fails for a query that is long, or whose result is too large to buffer. */
-  final Credit forwarding = new Credit();
+  final Credit forwarding = new Credit(3);
 
   /** Fails for a query that ran ahead of its snapshot, and whose result was not valid there. */
-  final Credit speculation = new Credit();
+  final Credit speculation = new Credit(1);
 
   /** On a holder, the number of further runs that record their lookups. */
   final AtomicInteger recordedRunCount = new AtomicInteger();

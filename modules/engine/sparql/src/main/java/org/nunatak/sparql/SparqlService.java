@@ -61,7 +61,7 @@ public final class SparqlService {
     changeCounter = new ChangeCounter(gateway, engine.getBulkReadExecutor());
     long prefixHash = settings.defaultPrefixes().computeHash();
     predictor = gateway.getSnapshotPredictor();
-    router = new QueryRouter(gateway, new QueryForwarder(gateway, prefixHash));
+    router = new QueryRouter(gateway, engine, new QueryForwarder(gateway, prefixHash));
     holderRunner = new HolderRunner(gateway);
     new ForwardServer(gateway, prefixHash, this::executeForwarded).registerMethods();
   }

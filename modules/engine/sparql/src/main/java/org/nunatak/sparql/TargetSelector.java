@@ -37,7 +37,7 @@ final class TargetSelector {
 
   private static final int HEDGE_LATENCY_RATIO = 3;
   private static final Duration MIN_HEDGE_DELAY = Duration.ofMillis(10);
-  private static final int QUERIES_PER_HEDGE = 20;
+  private static final int QUERIES_PER_HEDGE = 8;
   private static final int MAX_HEDGE_CREDIT = 32 * QUERIES_PER_HEDGE;
 
   /** {@code delayNanos} is the mean time that queries have spent in the network and in queues. */

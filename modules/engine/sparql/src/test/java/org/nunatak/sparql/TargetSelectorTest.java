@@ -26,13 +26,13 @@ final class TargetSelectorTest {
   }
 
   @Test
-  void hedgesAreLimitedToOneQueryInTwenty() {
+  void hedgesAreLimitedToOneQueryInEight() {
     int hedgeCount = 0;
     for (int count = 0; count < 10_000; count++) {
       selector.recordAnswer(1, MILLISECOND, 0);
       hedgeCount += selector.tryAcquireHedge() ? 1 : 0;
     }
-    assertThat(hedgeCount).isBetween(500, 532);
+    assertThat(hedgeCount).isBetween(1250, 1282);
   }
 
   @Test

@@ -17,6 +17,7 @@ import org.nunatak.query.ResultSink;
 import org.nunatak.query.algebra.SchemaSource;
 import org.nunatak.query.column.ColumnUsage;
 import org.nunatak.query.table.QueryMemory;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.sparql.QueryForm;
 import org.nunatak.sparql.ResponseSink;
 import org.nunatak.sparql.ResultFormat;
@@ -25,6 +26,7 @@ import org.nunatak.sparql.results.RowWriter;
 import org.nunatak.sparql.syntax.QuerySyntax;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBatchBuilder;
+import org.nunatak.term.TermDictionary;
 
 /** A compiled query, shared by all queries that differ only in their parameters. Thread-safe. */
 public final class QueryShape {
@@ -102,6 +104,11 @@ public final class QueryShape {
   /** See {@link PreparedQuery#getPredicates}. */
   public long @Nullable [] getPredicates() {
     return form == QueryForm.DESCRIBE ? null : plan.getPredicates();
+  }
+
+  /** See {@link QueryEngine#lookUpPredicates}. */
+  public void lookUpPredicates(QueryEngine engine, TermDictionary dictionary, Deadline deadline) {
+    engine.lookUpPredicates(plan, dictionary, deadline);
   }
 
   public boolean hasService() {
