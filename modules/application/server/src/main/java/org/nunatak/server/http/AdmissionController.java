@@ -95,6 +95,11 @@ final class AdmissionController {
     requestSlots.acquireSlot(account.getUser());
   }
 
+  /** Returns whether {@code user} has more requests in progress than a window would run. */
+  boolean hasManyRequests(UserUsage user) {
+    return user.getRequestCount() > minWindowSize;
+  }
+
   void finishRequest(RequestAccount account) {
     requestSlots.releaseSlot(account.getUser());
   }

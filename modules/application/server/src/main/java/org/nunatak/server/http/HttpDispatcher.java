@@ -17,18 +17,14 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.Executor;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadFactory;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.HandlerQueue;
 import org.nunatak.runtime.StoreException;
-import org.nunatak.runtime.ThreadClass;
 import org.nunatak.runtime.memory.NodeMemory;
 import org.nunatak.runtime.memory.Priority;
 import org.nunatak.runtime.memory.RequestAccount;
@@ -68,16 +64,8 @@ public final class HttpDispatcher {
   /** Parsing so much takes many milliseconds, for which a virtual thread would keep its carrier. */
   private static final long LARGE_BODY_BYTES = 128 << 10;
 
-  private static final int LARGE_REQUEST_THREAD_LIMIT = 64;
-
-  private final Executor largeRequestThreads =
-      new ThreadPoolExecutor(
-          0,
-          LARGE_REQUEST_THREAD_LIMIT,
-          10,
-          TimeUnit.SECONDS,
-          new SynchronousQueue<>(),
-          ThreadClass.REQUEST.createDaemonFactory("large-request-"));
+  private final LargeRequestThreads largeRequestThreads =
+      new LargeRequestThreads(Runtime.getRuntime().availableProcessors());
   private final AccessPolicy accessPolicy;
   private final AdmissionController admission;
   private final NodeMemory memory;
@@ -297,27 +285,34 @@ public final class HttpDispatcher {
     Runnable handler =
         RequestFraming.getContentLength(request) < LARGE_BODY_BYTES
             ? work
-            : () -> runPreemptibly(work);
+            : () -> largeRequestThreads.runPreemptibly(work);
     if (MONITORING_PATHS.contains(route.path())) {
       handlers.addHandler(handler);
-    } else {
-      admission.scheduleHandler(
-          exchange.getMemory().getUser(),
-          handler,
-          reason -> finishRequest(request, exchange, () -> sendRefusal(request, reason)));
-    }
-  }
-
-  /** Runs {@code work} on a platform thread and waits for it, or else on the calling thread. */
-  private void runPreemptibly(Runnable work) {
-    CompletableFuture<Void> completion;
-    try {
-      completion = CompletableFuture.runAsync(work, largeRequestThreads);
-    } catch (RejectedExecutionException _) {
-      work.run();
       return;
     }
-    completion.join();
+    long queueStartNanos = System.nanoTime();
+    Consumer<String> refuser =
+        reason -> finishRequest(request, exchange, () -> sendRefusal(request, reason));
+    admission.scheduleHandler(
+        exchange.getMemory().getUser(),
+        () -> {
+          if (chargeQueueTime(exchange, queueStartNanos)) {
+            handler.run();
+          } else {
+            refuser.accept(memory.describeShortage());
+          }
+        },
+        refuser);
+  }
+
+  /**
+   * While the node lacks memory, the time in a queue counts toward a busy user's wait for it.
+   * Returns false if it has used up that wait.
+   */
+  private boolean chargeQueueTime(HttpExchange exchange, long queueStartNanos) {
+    return !memory.isExhausted()
+        || !admission.hasManyRequests(exchange.getMemory().getUser())
+        || exchange.getMemory().chargeWait(queueStartNanos);
   }
 
   private void refuseRequest(HttpServerRequest request, HttpExchange exchange, String reason) {

@@ -3,6 +3,7 @@ package org.nunatak.runtime.admission;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.StoreException;
 
 /**
@@ -51,25 +52,39 @@ public final class FairSlots {
   public void acquireSlot(UserUsage user) {
     int userCount = userCounter.apply(user).incrementAndGet();
     int userTotal = userCount == 1 ? holderCount.incrementAndGet() : holderCount.get();
-    int totalCount = usedCount.incrementAndGet();
-    int configuredLimit = userLimit.applyAsInt(user.getLimits());
-    String refusal;
-    if (userCount > configuredLimit) {
-      refusal =
-          "%s is at the limit of %d %s (user-limits)"
-              .formatted(user.getName(), configuredLimit, name);
-    } else if (totalCount > slotLimit) {
-      refusal = "the node is at its limit of %d %s (%s)".formatted(slotLimit, name, limitSource);
-    } else if (totalCount > slotLimit - slotLimit / RESERVE_DIVISOR
-        && userCount > Math.ceilDiv(slotLimit, Math.max(1, userTotal) + 1)) {
-      refusal =
-          "the node is near its limit of %d %s (%s), and %s has %d of them"
-              .formatted(slotLimit, name, limitSource, user.getName(), userCount - 1);
-    } else {
-      return;
+    String refusal = findRefusal(user, userCount, userTotal, usedCount.incrementAndGet());
+    if (refusal != null) {
+      releaseSlot(user);
+      throw new StoreException(StoreException.Code.UNAVAILABLE, refusal);
     }
-    releaseSlot(user);
-    throw new StoreException(StoreException.Code.UNAVAILABLE, refusal);
+  }
+
+  /** Returns why {@code user} could not take {@code slotCount} more slots now, or null. */
+  public @Nullable String findRefusal(UserUsage user, int slotCount) {
+    int heldCount = userCounter.apply(user).get();
+    return findRefusal(
+        user,
+        heldCount + slotCount,
+        holderCount.get() + (heldCount == 0 ? 1 : 0),
+        usedCount.get() + slotCount);
+  }
+
+  private @Nullable String findRefusal(
+      UserUsage user, int userCount, int userTotal, int totalCount) {
+    int configuredLimit = userLimit.applyAsInt(user.getLimits());
+    if (userCount > configuredLimit) {
+      return "%s is at the limit of %d %s (user-limits)"
+          .formatted(user.getName(), configuredLimit, name);
+    }
+    if (totalCount > slotLimit) {
+      return "the node is at its limit of %d %s (%s)".formatted(slotLimit, name, limitSource);
+    }
+    if (totalCount > slotLimit - slotLimit / RESERVE_DIVISOR
+        && userCount > Math.ceilDiv(slotLimit, Math.max(1, userTotal) + 1)) {
+      return "the node is near its limit of %d %s (%s), and %s has %d of them"
+          .formatted(slotLimit, name, limitSource, user.getName(), userCount - 1);
+    }
+    return null;
   }
 
   public void releaseSlot(UserUsage user) {

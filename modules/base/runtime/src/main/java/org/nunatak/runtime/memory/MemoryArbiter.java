@@ -243,6 +243,10 @@ final class MemoryArbiter {
   String recordRefusal() {
     refusalCount.increment();
     lastRefusalNanos = System.nanoTime();
+    return describeShortage();
+  }
+
+  String describeShortage() {
     return "other requests hold the node's memory for requests, which is %d bytes; see the memory setting"
         .formatted(sharedBytes.getAsLong());
   }

@@ -146,6 +146,11 @@ public final class NodeMemory {
     return arbiter.recordRefusal();
   }
 
+  /** Returns the message of {@link #recordRefusal} without prolonging {@link #isExhausted}. */
+  public String describeShortage() {
+    return arbiter.describeShortage();
+  }
+
   /** Returns whether anything was refused for lack of memory in the last seconds. */
   public boolean isExhausted() {
     return arbiter.isExhausted();

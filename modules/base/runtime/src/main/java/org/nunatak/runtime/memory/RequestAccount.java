@@ -41,6 +41,14 @@ public final class RequestAccount extends MemoryAccount {
     grant.waitTimeout = waitTimeout;
   }
 
+  /** Counts the time since {@code startNanos} as a wait, and returns whether it may still wait. */
+  public boolean chargeWait(long startNanos) {
+    long endNanos = grant.startWait(startNanos).endNanos();
+    long nowNanos = System.nanoTime();
+    grant.finishWait(nowNanos);
+    return endNanos - nowNanos > 0;
+  }
+
   /** Counts the refusal of a request that could not reserve {@code byteCount}, and returns why. */
   public String recordRefusal(long byteCount) {
     return node.getArbiter().recordRefusal(grant, byteCount);

@@ -67,6 +67,16 @@ class NodeMemoryTest {
   }
 
   @Test
+  void timeInAQueueUsesUpTheWaitForMemory() {
+    long startNanos = System.nanoTime() - Duration.ofSeconds(1).toNanos();
+    RequestAccount export = memory.openRequest("alice");
+    export.setWaitTimeout(LONG_TIMEOUT);
+
+    assertThat(memory.openRequest("alice").chargeWait(startNanos)).isFalse();
+    assertThat(export.chargeWait(startNanos)).isTrue();
+  }
+
+  @Test
   void oneUserLeavesOptionalMemoryForAnother() {
     assertThat(fillMemory("alice", MEBIBYTE, Priority.OPTIONAL)).isEqualTo(56 * MEBIBYTE);
     assertThat(fillMemory("bob", MEBIBYTE, Priority.OPTIONAL)).isEqualTo(11 * MEBIBYTE);

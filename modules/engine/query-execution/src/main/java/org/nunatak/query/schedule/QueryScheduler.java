@@ -108,7 +108,7 @@ public final class QueryScheduler implements AutoCloseable {
     this.longQuerySlots = FairSlots.createForLongQueries(longQueryLimit);
 
     this.startPermits =
-        new StartPermits(coreCount, longQueryLimit, overloadController::isServingClients);
+        new StartPermits(coreCount, longQuerySlots, overloadController::isServingClients);
     this.helpers =
         createPool(
             "query-helper-",

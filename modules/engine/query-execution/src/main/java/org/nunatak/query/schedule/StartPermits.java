@@ -9,6 +9,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.runtime.admission.FairSlots;
 import org.nunatak.runtime.admission.UserUsage;
 
 /**
@@ -19,14 +20,14 @@ import org.nunatak.runtime.admission.UserUsage;
  */
 final class StartPermits {
   private final int permitCount;
-  private final int queueLimit;
+  private final FairSlots longQuerySlots;
   private final BooleanSupplier isEnforced;
 
   /** The first {@link #permitCount} queries of a user hold the permits. Each has its thread. */
   private final Map<UserUsage, SequencedMap<RunningQuery, Thread>> queuesByUser = new HashMap<>();
 
-  StartPermits(int permitCount, int queueLimit, BooleanSupplier isEnforced) {
-    this.queueLimit = queueLimit;
+  StartPermits(int permitCount, FairSlots longQuerySlots, BooleanSupplier isEnforced) {
+    this.longQuerySlots = longQuerySlots;
     this.permitCount = permitCount;
     this.isEnforced = isEnforced;
   }
@@ -36,19 +37,25 @@ final class StartPermits {
     synchronized (this) {
       SequencedMap<RunningQuery, Thread> queue =
           queuesByUser.computeIfAbsent(query.getUser(), _ -> new LinkedHashMap<>());
-      if (queue.size() >= queueLimit) {
-        throw new StoreException(
-            StoreException.Code.UNAVAILABLE,
-            "the user has the node's limit of %d running and queued long queries"
-                .formatted(queueLimit));
-      }
       queue.put(query, Thread.currentThread());
+      // A query that would get no slot is refused now, and not after its wait.
+      String refusal =
+          longQuerySlots.findRefusal(
+              query.getUser(),
+              (int) queue.keySet().stream().filter(queued -> !queued.isLong()).count());
+      if (refusal != null) {
+        throw new StoreException(StoreException.Code.UNAVAILABLE, refusal);
+      }
     }
-    while (isEnforced.getAsBoolean() && !hasPermit(query)) {
+    while ((isEnforced.getAsBoolean() && !hasPermit(query)) || lacksSlot(query)) {
       query.getDeadline().markLongRequest();
       query.getDeadline().checkActive();
       LockSupport.parkNanos(Deadline.CHECK_INTERVAL.toNanos());
     }
+  }
+
+  private boolean lacksSlot(RunningQuery query) {
+    return !query.isLong() && longQuerySlots.findRefusal(query.getUser(), 1) != null;
   }
 
   synchronized void releasePermit(RunningQuery query) {

@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.OverloadController;
+import org.nunatak.runtime.admission.FairSlots;
 import org.nunatak.runtime.admission.UserLimits;
 import org.nunatak.runtime.admission.UserUsage;
 import org.nunatak.runtime.memory.NodeMemory;
@@ -75,10 +76,7 @@ class CoreShareTest {
         startLongQuery(scheduler, "alice");
       }
 
-      CoreShare share =
-          scheduler.admitLongQuery(
-              scheduler.admitQuery(
-                  Deadline.startRequest(Duration.ofHours(1), memory.openRequest("alice"))));
+      CoreShare share = scheduler.admitLongQuery(startQuery(scheduler, "alice"));
 
       assertThat(share.getCoresPerQuery() * share.getActiveQueryCount()).isBetween(0.49, 0.51);
     }
@@ -86,7 +84,7 @@ class CoreShareTest {
 
   @Test
   void aHeavyQueryWaitsOnlyForThoseOfItsOwnUser() throws Exception {
-    StartPermits permits = new StartPermits(1, 3, () -> true);
+    StartPermits permits = new StartPermits(1, FairSlots.createForLongQueries(64), () -> true);
     try (QueryScheduler scheduler =
         new QueryScheduler(1, 1 << 30, () -> 1, new OverloadController(() -> 0, 1))) {
       RunningQuery first = startLongQuery(scheduler, "alice");
@@ -110,21 +108,24 @@ class CoreShareTest {
 
   @Test
   void aHeavyQueryBehindAFullQueueIsRefusedAtOnce() {
-    StartPermits permits = new StartPermits(1, 1, () -> true);
+    StartPermits permits = new StartPermits(1, FairSlots.createForLongQueries(1), () -> true);
     try (QueryScheduler scheduler =
         new QueryScheduler(1, 1 << 30, () -> 1, new OverloadController(() -> 0, 1))) {
-      permits.acquirePermit(startLongQuery(scheduler, "alice"));
+      permits.acquirePermit(startQuery(scheduler, "alice"));
 
-      assertThatThrownBy(() -> permits.acquirePermit(startLongQuery(scheduler, "alice")))
-          .hasMessageContaining("limit of 1 running and queued");
-      permits.acquirePermit(startLongQuery(scheduler, "bob"));
+      assertThatThrownBy(() -> permits.acquirePermit(startQuery(scheduler, "alice")))
+          .hasMessageContaining("limit of 1 long queries");
+      permits.acquirePermit(startQuery(scheduler, "bob"));
     }
   }
 
+  private RunningQuery startQuery(QueryScheduler scheduler, String userName) {
+    return scheduler.admitQuery(
+        Deadline.startRequest(Duration.ofHours(1), memory.openRequest(userName)));
+  }
+
   private RunningQuery startLongQuery(QueryScheduler scheduler, String userName) {
-    RunningQuery query =
-        scheduler.admitQuery(
-            Deadline.startRequest(Duration.ofHours(1), memory.openRequest(userName)));
+    RunningQuery query = startQuery(scheduler, userName);
     query.markLong();
     return query;
   }
