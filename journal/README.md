@@ -109,6 +109,7 @@ An entry describes the code as it was at the time; [docs/](../README.md#document
 - [One tree of memory accounts](memory-accounts.md)
 - [Fair shares](fair-shares.md)
 - [Permissions per graph](graph-permissions.md)
+- [Responses that do not reveal hidden terms](term-order.md)
 - [Completion, the resource view and the dashboard](web-page.md)
 - [SHACL at commit](shacl.md)
 - [Inference at query time](inference.md)

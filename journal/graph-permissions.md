@@ -31,14 +31,7 @@ All were found by reading the code.
 | Export | An IRI that the lexicon lacks failed before an empty graph did | Graphs fail in their order |
 | Revert | "No such graph" depends on the lexicon, which has the IRIs of hidden statements | A restricted user gets an empty revert |
 
-Open: the shared lexicon reveals whether a guessed term exists. A writer sees it in the order of unsorted rows, which follows the
-IDs, and in the IDs that a loader receives. We wrongly thought that it takes a write grant: a join of `VALUES` with 40 guesses returned exactly the 20 hidden ones first. None of these was built:
-
-| Option | Assessment |
-|---|---|
-| Give a query's term its stored ID only if a visible statement has it | Further lookups for each constant and computed term. Writers, and plans that follow hidden counts, still leak |
-| Sort by term before each result, `LIMIT` and aggregate that depends on order | Covers rows, but a restricted `LIMIT 10` would read everything. Loaders' IDs would also need encryption |
-| A lexicon and statistics for each audience | Complete, but a term would no longer have one ID |
+The order of rows and the IDs that a loader receives also leaked; [term-order.md](term-order.md) closes that.
 
 ## Revocation
 

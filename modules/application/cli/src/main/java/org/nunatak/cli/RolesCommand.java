@@ -43,11 +43,16 @@ final class RolesCommand {
 
     @Option(names = "--admin", description = "Makes the members administrators.")
     boolean isAdministrator;
+
+    @Option(
+        names = "--storage-order",
+        description = "Streams unsorted results, whose order reveals terms of hidden graphs.")
+    boolean allowsStorageOrder;
   }
 
   @Command(name = "list", description = "Shows each role's members and grants.")
   void listRoles(@Mixin EndpointOptions endpoint) throws IOException {
-    TextTable table = new TextTable("ROLE", "USERS", "GROUPS", "READ", "WRITE", "ADMIN");
+    TextTable table = new TextTable("ROLE", "USERS", "GROUPS", "READ", "WRITE", "ADMIN", "ORDER");
     endpoint
         .createClient()
         .createRequest("GET", PATH)
@@ -60,7 +65,8 @@ final class RolesCommand {
                 formatList(role.groups()),
                 formatList(role.read()),
                 formatList(role.write()),
-                role.admin() ? "yes" : "no"));
+                role.admin() ? "yes" : "no",
+                role.storageOrder() ? "storage" : "terms"));
     System.out.print(table.formatRows());
   }
 
@@ -76,7 +82,8 @@ final class RolesCommand {
             options.groups,
             options.readableGraphs,
             options.writableGraphs,
-            options.isAdministrator);
+            options.isAdministrator,
+            options.allowsStorageOrder);
     endpoint
         .createClient()
         .createRequest("PUT", PATH)

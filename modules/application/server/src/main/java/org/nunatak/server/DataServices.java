@@ -7,6 +7,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import org.nunatak.admin.AdminService;
 import org.nunatak.admin.GraphExporter;
+import org.nunatak.admin.OutputOrder;
 import org.nunatak.admin.backup.BackupService;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.load.service.LoadService;
@@ -137,7 +138,8 @@ final class DataServices implements AutoCloseable {
         .addTo(routes);
     statementCounter = new StatementCounter(sparqlService, gateway.getMemory());
 
-    AdminService adminService = new AdminService(gateway, bulkWriters);
+    OutputOrder outputOrder = new OutputOrder(gateway, queryEngine::createMemory);
+    AdminService adminService = new AdminService(gateway, bulkWriters, outputOrder);
     closer.register(adminService::close);
     BackupService backupService =
         new BackupService(adminService, bulkWriters, graphScanner, settings.createStorageRoots());
@@ -147,7 +149,7 @@ final class DataServices implements AutoCloseable {
         new AdminRoutes(
             adminService,
             adminService.createUndoService(),
-            new GraphExporter(gateway, graphScanner),
+            new GraphExporter(gateway, graphScanner, outputOrder),
             timeResolver,
             gateway.getTimelines(),
             runningRequests);

@@ -193,7 +193,8 @@ class GrantPredictionTest {
     return new AccessRules(
         revision,
         List.of(
-            new RoleDefinition(List.of("ada"), List.of(), List.of(graphIri), List.of(), false)
+            new RoleDefinition(
+                    List.of("ada"), List.of(), List.of(graphIri), List.of(), false, false)
                 .createRole("team")));
   }
 }

@@ -15,12 +15,14 @@ import java.net.http.HttpResponse;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.SubmissionPublisher;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -91,6 +93,7 @@ class GraphPermissionsTest {
   static void createStores() throws Exception {
     CLUSTER.addUser("ada", Role.RESTRICTED);
     REFERENCE.addUser("ada", Role.WRITE);
+    REFERENCE.addUser("eve", Role.RESTRICTED);
     admin = CLUSTER.createClient(0, "admin");
     ada = CLUSTER.createClient(1, "ada");
   }
@@ -285,8 +288,11 @@ class GraphPermissionsTest {
     assertRefused((client, _) -> client.sendUpdate(PREFIXES + update));
   }
 
-  @Test
-  void completesAndLabelsLikeTheReferenceAmongManyHiddenClasses() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void completesAndLabelsLikeTheReferenceAmongManyHiddenClasses(boolean allowsStorageOrder)
+      throws Exception {
+    setRole(ROLE.replace("{", "{\"storageOrder\": %s, ".formatted(allowsStorageOrder)));
     // The hidden statements come first in each index, and exceed the limits of one search.
     admin.sendText(
         "POST",
@@ -311,6 +317,76 @@ class GraphPermissionsTest {
       assertThat(admin.sendRequest("GET", target).body()).contains("secret");
       compareResponses((client, _) -> client.sendRequest("GET", target));
     }
+  }
+
+  @Test
+  void ordersResponsesIndependentlyOfHiddenTerms() throws Exception {
+    REFERENCE
+        .createClient(0, "admin")
+        .sendText("PUT", "/roles?name=team", "application/json", ROLE.replace("ada", "eve"));
+    TestClient eve = REFERENCE.createClient(0, "eve");
+    IntFunction<String> formatTriple = ":guess%1$dx :guessed 'guess %1$d' ."::formatted;
+    commitUpdate(
+        admin,
+        IntStream.range(0, 20)
+            .map(index -> 2 * index)
+            .mapToObj(formatTriple)
+            .collect(Collectors.joining(" ", "INSERT DATA { ", " }")));
+    Timestamps start = commitToBoth("INSERT DATA { GRAPH own:1 { :a :b :c } }", "");
+    commitToBoth(
+        IntStream.range(0, 40)
+            .mapToObj(formatTriple)
+            .collect(Collectors.joining(" ", "INSERT DATA { GRAPH own:1 { ", " } }")),
+        "");
+
+    List<Request> requests = new ArrayList<>();
+    for (String target :
+        List.of(
+            "/export",
+            "/export?graph=urn:own:1",
+            "/data?graph=urn:own:1",
+            "/changes?after=TIMESTAMP",
+            "/diff?from=TIMESTAMP",
+            "/resource?term=urn:x:guessed&position=predicate&limit=5")) {
+      requests.add((client, timestamp) ->
+          client.sendRequest("GET", target.replace("TIMESTAMP", Long.toString(timestamp))));
+    }
+    requests.add((client, _) ->
+        client.sendUpdate(
+            PREFIXES
+                + "INSERT { GRAPH ?g { :a :b :c } } WHERE { VALUES ?g { :secret :unknown } }"));
+    for (Request request : requests) {
+      assertThat(fetchOrderedResponse(ada, start.restricted, request))
+          .containsAnyOf("guess", "may write")
+          .isEqualTo(fetchOrderedResponse(eve, start.reference, request));
+    }
+
+    setRole(ROLE.replace("{", "{\"storageOrder\": true, "));
+    assertThat(fetchOrderedResponse(ada, 0, requests.getFirst()))
+        .isNotEqualTo(fetchOrderedResponse(eve, 0, requests.getFirst()));
+    compareResponses(requests.getFirst());
+  }
+
+  @Test
+  void completesEveryClassOfAReadableDefaultGraph() throws Exception {
+    setRole("{\"users\": [\"ada\"], \"read\": [\"default\"]}");
+    for (String target : List.of("graph=urn:hidden:1", "default")) {
+      String name = target.equals("default") ? "Open" : "Hidden";
+      admin.sendText(
+          "POST",
+          "/data?" + target,
+          "text/turtle",
+          IntStream.range(0, 5000)
+              .mapToObj(index -> "<urn:s> a <urn:x:%s%dx> .".formatted(name, 4999 - index))
+              .collect(Collectors.joining("\n")));
+    }
+
+    assertThat(ada.sendRequest("GET", "/completions?kind=class").body())
+        .contains(IntStream.range(0, 10).mapToObj("urn:x:Open%dx"::formatted).toList())
+        .doesNotContain("Hidden");
+    assertThat(ada.sendRequest("GET", "/completions?kind=class&text=EN4321").body())
+        .contains("urn:x:Open4321x")
+        .doesNotContain("Hidden");
   }
 
   @Test
@@ -393,9 +469,12 @@ class GraphPermissionsTest {
   void refusesLoadMessagesAboutOtherUsersGraphsCommitsAndLoads() throws Exception {
     LoadConnection own = new Connection(ada);
     LoadConnection other = new Connection(CLUSTER.createClient(1, "admin"));
+    // Graph IDs are encrypted for each user, so only an earlier grant can have given ada this one.
+    setRole(ROLE.replace("urn:own:*", "urn:hidden:1"));
     long hiddenGraphId =
-        other.call(
+        own.call(
             LoadMethods.INTERN_GRAPH, new LoadMethods.GraphName("urn:hidden:1"), Duration.ZERO);
+    setRole(ROLE);
     long hiddenCommit = commitUpdate(admin, "CLEAR DEFAULT");
     long ownSession = own.call(LoadMethods.OPEN_SESSION, 1L, Duration.ZERO).sessionId();
     long otherSession = other.call(LoadMethods.OPEN_SESSION, 2L, Duration.ZERO).sessionId();
@@ -420,9 +499,9 @@ class GraphPermissionsTest {
           .hasMessageStartingWith("403")
           .hasMessageNotContaining("hidden");
     }
-    LoadMethods.SignedQuads unsignedQuads =
-        new LoadMethods.SignedQuads(
-            new long[] {hiddenGraphId, hiddenGraphId, hiddenGraphId, 0}, "");
+    LoadMethods.SealedQuads unsignedQuads =
+        new LoadMethods.SealedQuads(
+            ByteBuffer.allocate(4 * Long.BYTES).putLong(hiddenGraphId).array());
     assertThatThrownBy(() ->
             own.call(
                 LoadMethods.ADD_QUADS,
@@ -790,6 +869,12 @@ class GraphPermissionsTest {
   /** Omits what differs between any two stores: order, blank node labels, times and addresses. */
   private static String fetchResponse(TestClient client, long timestamp, Request request)
       throws Exception {
+    String[] parts = fetchOrderedResponse(client, timestamp, request).split("\n", 2);
+    return parts[0] + "\n" + parts[1].lines().sorted().collect(Collectors.joining("\n"));
+  }
+
+  private static String fetchOrderedResponse(TestClient client, long timestamp, Request request)
+      throws Exception {
     HttpResponse<String> response =
         request.sendTo(
             client.withHeaders(
@@ -801,9 +886,6 @@ class GraphPermissionsTest {
             .body()
             .replace(client.url(), "")
             .replaceAll("_:[\\w-]+", "_:")
-            .replaceAll("H time.*|\"timestamp\":\\d+", "")
-            .lines()
-            .sorted()
-            .collect(Collectors.joining("\n"));
+            .replaceAll("H time.*|\"timestamp\":\\d+", "");
   }
 }

@@ -177,21 +177,25 @@ class WebPageTest extends BrowserTestBase {
   }
 
   @Test
-  void opensASharedLinkInAnOpenPageWithItsUnionSetting() throws Exception {
+  void opensASharedLinkInAnOpenPageWithItsSettings() throws Exception {
     openPage();
     setText("ASK { ?shared ?p 'a+b&c' }");
+    clickElement("#inference");
     clickElement("#union-graph");
     clickElement("#share");
     String link = browser.findElement(By.id("link")).getDomProperty("value");
     setText("ASK { ?other ?p ?o }");
+    clickElement("#inference");
     clickElement("#union-graph");
 
     browser.get(link);
 
     awaitText("#editor", "?shared ?p 'a+b&c'");
     assertThat(browser.findElement(By.id("union-graph")).isSelected()).isTrue();
+    assertThat(browser.findElement(By.id("inference")).isSelected()).isTrue();
     clickElement("#tabs button");
     awaitText("#editor", "?other");
+    assertThat(browser.findElement(By.id("inference")).isSelected()).isFalse();
   }
 
   @Test

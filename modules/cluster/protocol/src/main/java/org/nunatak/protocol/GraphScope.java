@@ -11,17 +11,30 @@ import org.jspecify.annotations.Nullable;
  * A set of graphs, by name. Only {@link #ALL} includes the graphs that blank nodes name.
  *
  * @param prefixes each includes the graphs whose IRI starts with it, character by character
+ * @param allowsStorageOrder whether responses may follow term IDs and plans, which depend on the
+ *     other graphs. That lets results stream and a LIMIT end early, but reveals which guessed terms
+ *     those graphs have. Set it only for users who may know that; see journal/term-order.md
  */
 public record GraphScope(
-    boolean includesAll, boolean includesDefaultGraph, List<String> iris, List<String> prefixes) {
+    boolean includesAll,
+    boolean includesDefaultGraph,
+    List<String> iris,
+    List<String> prefixes,
+    boolean allowsStorageOrder) {
   public static final GraphScope ALL = new GraphScope(true, true, List.of(), List.of());
   public static final GraphScope NONE = new GraphScope(false, false, List.of(), List.of());
 
   /** Sorts the lists and removes the prefixes that others cover, for the binary searches. */
   public GraphScope {
     includesDefaultGraph |= includesAll;
+    allowsStorageOrder |= includesAll;
     iris = includesAll ? List.of() : ImmutableSortedSet.copyOf(iris).asList();
     prefixes = includesAll ? List.of() : removeCoveredPrefixes(prefixes);
+  }
+
+  public GraphScope(
+      boolean includesAll, boolean includesDefaultGraph, List<String> iris, List<String> prefixes) {
+    this(includesAll, includesDefaultGraph, iris, prefixes, false);
   }
 
   public boolean isEmpty() {
@@ -50,7 +63,8 @@ public record GraphScope(
         includesAll || other.includesAll,
         includesDefaultGraph || other.includesDefaultGraph,
         Stream.concat(iris.stream(), other.iris.stream()).toList(),
-        Stream.concat(prefixes.stream(), other.prefixes.stream()).toList());
+        Stream.concat(prefixes.stream(), other.prefixes.stream()).toList(),
+        allowsStorageOrder || other.allowsStorageOrder);
   }
 
   private boolean includesPrefix(String text) {

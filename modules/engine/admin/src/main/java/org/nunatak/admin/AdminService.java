@@ -3,6 +3,7 @@ package org.nunatak.admin;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.access.GraphFilter;
@@ -31,13 +32,16 @@ public final class AdminService implements AutoCloseable {
   private final TermReader termReader;
   private final ConsistencyChecker checker;
   private final ChangeFeed changeFeed;
+  private final OutputOrder outputOrder;
   private final DifferenceReader differenceReader;
 
-  public AdminService(Gateway gateway, BulkWriters bulkWriters) {
-    this(gateway, bulkWriters, CHANGE_BUFFER_LIMIT);
+  public AdminService(Gateway gateway, BulkWriters bulkWriters, OutputOrder outputOrder) {
+    this(gateway, bulkWriters, outputOrder, CHANGE_BUFFER_LIMIT);
   }
 
-  AdminService(Gateway gateway, BulkWriters bulkWriters, int changeBufferLimit) {
+  AdminService(
+      Gateway gateway, BulkWriters bulkWriters, OutputOrder outputOrder, int changeBufferLimit) {
+    this.outputOrder = outputOrder;
     this.bulkWriters = bulkWriters;
     reads = new AdminReads(gateway);
     statementReader = new StatementReader(reads);
@@ -73,14 +77,20 @@ public final class AdminService implements AutoCloseable {
     GraphFilter filter = new GraphFilter(readableGraphs, createDictionary(deadline));
     QuadWriter writer =
         new QuadWriter(reads.getGateway(), output, /* bracketsBlankNodes= */ false, deadline);
-    statementReader.readSegments(
-        snapshot.getTimestamp(),
-        Span.ofAll(Keyspace.SPO),
+    outputOrder.orderQuads(
+        readableGraphs,
+        snapshot,
         deadline,
-        segment -> {
-          snapshot.renewPin();
-          writer.writeQuads(filter.selectQuads(StatementReader.decodeQuads(segment)), _ -> {});
-        });
+        consumer ->
+            statementReader.readSegments(
+                snapshot.getTimestamp(),
+                Span.ofAll(Keyspace.SPO),
+                deadline,
+                segment -> {
+                  snapshot.renewPin();
+                  consumer.accept(filter.selectQuads(StatementReader.decodeQuads(segment)));
+                }),
+        quads -> writer.writeQuads(quads, _ -> {}));
     writer.flush();
   }
 
@@ -138,21 +148,31 @@ public final class AdminService implements AutoCloseable {
     PatchWriter writer = new PatchWriter(gateway, output, deadline);
     String user = filter.user();
     GraphFilter graphFilter = new GraphFilter(readableGraphs, createDictionary(deadline));
-    changeFeed.readChanges(
-        window,
-        ChangeSelector.resolveFilter(filter, createDictionary(deadline), window.through()),
+    ChangeSelector selector =
+        ChangeSelector.resolveFilter(filter, createDictionary(deadline), window.through());
+    outputOrder.orderChanges(
+        readableGraphs,
+        through,
         deadline,
+        consumer ->
+            changeFeed.readChanges(
+                window, selector, deadline, filterChanges(graphFilter, consumer), memoryReserver),
         change -> {
-          if (!graphFilter.includesGraph(change.quad().fourth())) {
-            return;
-          }
           Attribution attribution = attributions.findAttribution(change.timestamp());
           if (user == null || (attribution != null && attribution.user().equals(user))) {
             writer.addChange(change, attribution);
           }
-        },
-        memoryReserver);
+        });
     writer.finish();
+  }
+
+  private static Consumer<ChangeFeed.Change> filterChanges(
+      GraphFilter filter, Consumer<ChangeFeed.Change> consumer) {
+    return change -> {
+      if (filter.includesGraph(change.quad().fourth())) {
+        consumer.accept(change);
+      }
+    };
   }
 
   /**
@@ -172,15 +192,18 @@ public final class AdminService implements AutoCloseable {
     ChangeSelector selector =
         ChangeSelector.resolveFilter(
             filter, createDictionary(deadline), Math.max(from.getTimestamp(), to.getTimestamp()));
-    differenceReader.readDifferences(
-        from.getTimestamp(),
-        to.getTimestamp(),
-        selector,
+    outputOrder.orderChanges(
+        readableGraphs,
+        to,
         deadline,
-        changes ->
-            changes.stream()
-                .filter(change -> graphFilter.includesGraph(change.quad().fourth()))
-                .forEach(change -> writer.addChange(change, null)));
+        consumer ->
+            differenceReader.readDifferences(
+                from.getTimestamp(),
+                to.getTimestamp(),
+                selector,
+                deadline,
+                changes -> changes.forEach(filterChanges(graphFilter, consumer))),
+        change -> writer.addChange(change, null));
     writer.finish();
   }
 

@@ -34,7 +34,10 @@ import org.nunatak.term.TermBatch;
 final class CommitUndoer {
   private static final int WIDTH = IndexOrder.COLUMN_COUNT;
 
-  /** {@code conflictPosition} is a later commit that wrote a statement of {@code changes}, or 0. */
+  /**
+   * {@code conflictPosition} is the last later commit that wrote a statement of {@code changes}, or
+   * 0.
+   */
   record CheckedChunk(StoreView.VersionChunk changes, long conflictPosition) {}
 
   /** {@code graphIds} ascend; null selects all graphs. */
@@ -116,23 +119,28 @@ final class CommitUndoer {
         .toArray();
   }
 
-  /** Throws {@code CONFLICT} if a commit in (position, snapshot] wrote a changed statement. */
+  /**
+   * Throws {@code CONFLICT} if a commit in (position, snapshot] wrote a changed statement. It names
+   * the last one, because the first in key order would reveal the order of term IDs.
+   */
   private void scanCommit(
       Request request, Snapshot snapshot, Deadline deadline, @Nullable InverseChanges inverse) {
+    long[] conflictPosition = {0};
     AdminReads.scanSpan(
         Span.ofAll(Keyspace.SPO),
         remainder -> {
           CheckedChunk chunk =
               reads.readFirstRange(
                   commitRead, snapshot.getTimestamp(), remainder, request, deadline);
-          if (chunk.conflictPosition() != 0) {
-            throw createConflict(request.position(), chunk.conflictPosition(), deadline);
-          }
-          if (inverse != null) {
+          conflictPosition[0] = Math.max(conflictPosition[0], chunk.conflictPosition());
+          if (inverse != null && conflictPosition[0] == 0) {
             ChangeChunks.decodeChunk(chunk.changes(), IndexOrder.SPO, inverse::invertChange);
           }
           return chunk.changes().end();
         });
+    if (conflictPosition[0] != 0) {
+      throw createConflict(request.position(), conflictPosition[0], deadline);
+    }
   }
 
   private StoreException createConflict(long position, long conflictPosition, Deadline deadline) {
@@ -161,13 +169,16 @@ final class CommitUndoer {
             new ChangeSelector(PatternSet.WILDCARD, PatternSet.WILDCARD, request.graphIds(), true));
     Predicate<long[]> hasLaterVersion =
         view.createChangeTest(position, read.getTimestamp(), List.of());
+    long conflictPosition = 0;
     for (SegmentReader reader = new SegmentReader(changes.data()); reader.next(); ) {
       if (hasLaterVersion.test(reader.getKey().toArray())) {
-        return new CheckedChunk(
-            changes, view.getLastChange(IndexOrder.SPO, reader.getKey(), read.getTimestamp()));
+        conflictPosition =
+            Math.max(
+                conflictPosition,
+                view.getLastChange(IndexOrder.SPO, reader.getKey(), read.getTimestamp()));
       }
     }
-    return new CheckedChunk(changes, 0);
+    return new CheckedChunk(changes, conflictPosition);
   }
 
   /** Buffers one {@link Transaction}, and moves larger changes to a {@link BulkWriter}. */

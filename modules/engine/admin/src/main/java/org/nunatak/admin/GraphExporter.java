@@ -12,7 +12,7 @@ import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.term.TermIds;
 
 /** Exports selected graphs as N-Quads. Blocks. Thread-safe. */
-public record GraphExporter(Gateway gateway, GraphScanner scanner) {
+public record GraphExporter(Gateway gateway, GraphScanner scanner, OutputOrder outputOrder) {
   /**
    * Fails if a named graph has no statements, so that a mistyped IRI is no empty export. A graph
    * outside {@code readableGraphs} has none.
@@ -38,29 +38,39 @@ public record GraphExporter(Gateway gateway, GraphScanner scanner) {
     for (int index = 0; index < graphs.graphIris().size(); index++) {
       // An earlier failure for an IRI without an ID would tell that no hidden graph mentions it.
       if (graphIds[index] == TermIds.UNBOUND
-          || !writeGraph(snapshot, graphIds[index], writer, deadline)) {
+          || !writeGraph(snapshot, graphIds[index], readableGraphs, writer, deadline)) {
         throw errorFactory.apply(graphs.describeEmptyGraph(index));
       }
     }
     if (graphs.includesDefaultGraph() && readableGraphs.includesDefaultGraph()) {
-      writeGraph(snapshot, IndexOrder.DEFAULT_GRAPH, writer, deadline);
+      writeGraph(snapshot, IndexOrder.DEFAULT_GRAPH, readableGraphs, writer, deadline);
     }
     writer.flush();
   }
 
   /** Returns whether the graph has statements. */
   private boolean writeGraph(
-      Snapshot snapshot, long graphId, QuadWriter writer, Deadline deadline) {
+      Snapshot snapshot,
+      long graphId,
+      GraphScope readableGraphs,
+      QuadWriter writer,
+      Deadline deadline) {
     boolean[] hasStatements = {false};
-    scanner.scanGraphs(
-        new long[] {graphId},
-        snapshot.getTimestamp(),
+    outputOrder.orderQuads(
+        readableGraphs,
+        snapshot,
         deadline,
-        quads -> {
-          snapshot.renewPin();
-          hasStatements[0] |= quads.length > 0;
-          writer.writeQuads(quads, _ -> {});
-        });
+        consumer ->
+            scanner.scanGraphs(
+                new long[] {graphId},
+                snapshot.getTimestamp(),
+                deadline,
+                quads -> {
+                  snapshot.renewPin();
+                  hasStatements[0] |= quads.length > 0;
+                  consumer.accept(quads);
+                }),
+        quads -> writer.writeQuads(quads, _ -> {}));
     return hasStatements[0];
   }
 }

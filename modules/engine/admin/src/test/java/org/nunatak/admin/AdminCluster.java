@@ -38,6 +38,9 @@ import org.nunatak.protocol.Attribution;
 import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.GraphScope;
+import org.nunatak.query.table.ArrayPool;
+import org.nunatak.query.table.MemoryLimits;
+import org.nunatak.query.table.QueryMemory;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.FileDisk;
@@ -97,7 +100,11 @@ final class AdminCluster implements AutoCloseable {
     Gateway gateway = nodes.getGateway(index);
     Disk scratch = new FileDisk(directory.resolve("scratch-" + index));
     bulkWriters.add(new BulkWriters(observeLoads(gateway), scratch, 64 << 20));
-    services.add(new AdminService(gateway, bulkWriters.getLast(), CHANGE_BUFFER_LIMIT));
+    MemoryLimits limits = MemoryLimits.forNode(gateway.getMemory(), directory);
+    ArrayPool arrayPool = new ArrayPool(gateway.getMemory());
+    OutputOrder order =
+        new OutputOrder(gateway, deadline -> new QueryMemory(limits, arrayPool, deadline));
+    services.add(new AdminService(gateway, bulkWriters.getLast(), order, CHANGE_BUFFER_LIMIT));
     backupServices.add(
         new BackupService(
             services.getLast(),

@@ -35,5 +35,8 @@ public interface Accumulator {
    */
   default void setRowCount(int group, long rowCount) {}
 
+  /** Declares that all added values come from {@link #getPartialResults}. */
+  default void expectPartialResults() {}
+
   long getSizeInBytes();
 }

@@ -20,8 +20,9 @@ import org.nunatak.runtime.StoreException;
  * An aggregate function other than COUNT. The caller evaluates the argument and DISTINCT.
  *
  * @param separator that of GROUP_CONCAT; null for its default and for other kinds
+ * @param ignoresRowOrder whether the result must depend only on the multiset of the values
  */
-public record Aggregate(Kind kind, @Nullable String separator) {
+public record Aggregate(Kind kind, @Nullable String separator, boolean ignoresRowOrder) {
   public static final Aggregate SUM = new Aggregate(Kind.SUM, null);
 
   /** The functions. */
@@ -32,6 +33,10 @@ public record Aggregate(Kind kind, @Nullable String separator) {
     MAX,
     SAMPLE,
     GROUP_CONCAT
+  }
+
+  private Aggregate(Kind kind, @Nullable String separator) {
+    this(kind, separator, false);
   }
 
   /** Compiles {@code aggregator}, which must not be COUNT. */
@@ -50,12 +55,27 @@ public record Aggregate(Kind kind, @Nullable String separator) {
     };
   }
 
+  /** Returns whether the rows may be divided; see {@link Accumulator#getPartialResults}. */
+  public boolean hasPartialResults() {
+    return !ignoresRowOrder || kind != Kind.GROUP_CONCAT;
+  }
+
+  /** Returns whether the final results of parts of the rows may be aggregated in their place. */
+  public boolean acceptsOwnResults() {
+    return switch (kind) {
+      case MIN, MAX, SAMPLE -> true;
+      case SUM, AVG -> !ignoresRowOrder;
+      case GROUP_CONCAT -> false;
+    };
+  }
+
   public Accumulator newAccumulator(QueryTerms terms) {
     return switch (kind) {
-      case SUM, AVG -> new SumAccumulator(terms, kind == Kind.AVG);
-      case MIN, MAX -> new ExtremumAccumulator(terms, kind == Kind.MIN ? -1 : 1);
-      case SAMPLE -> new SampleAccumulator(terms);
-      case GROUP_CONCAT -> new ConcatAccumulator(terms, separator);
+      case SUM, AVG -> new SumAccumulator(terms, kind == Kind.AVG, ignoresRowOrder);
+      case MIN, MAX -> new ExtremumAccumulator(terms, kind);
+      case SAMPLE ->
+          ignoresRowOrder ? new ExtremumAccumulator(terms, kind) : new SampleAccumulator(terms);
+      case GROUP_CONCAT -> new ConcatAccumulator(terms, separator, ignoresRowOrder);
     };
   }
 }

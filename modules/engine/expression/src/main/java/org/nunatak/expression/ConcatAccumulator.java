@@ -2,6 +2,7 @@ package org.nunatak.expression;
 
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.memory.HeapReservation;
@@ -16,11 +17,13 @@ final class ConcatAccumulator implements Accumulator {
   private final QueryTerms terms;
   private final byte[] separator;
   private final TextLog log;
+  private final boolean sortsStrings;
 
   /** For each group, the addresses of its first and last string. The first may be FAILED. */
   private long[] lists = new long[0];
 
-  ConcatAccumulator(QueryTerms terms, @Nullable String separator) {
+  ConcatAccumulator(QueryTerms terms, @Nullable String separator, boolean sortsStrings) {
+    this.sortsStrings = sortsStrings;
     this.terms = terms;
     this.separator = Objects.requireNonNullElse(separator, " ").getBytes(StandardCharsets.UTF_8);
     this.log = new TextLog(terms::allocateBlock);
@@ -80,7 +83,11 @@ final class ConcatAccumulator implements Accumulator {
       Text part = new Text();
       for (int group = 0; group < groupCount; group++) {
         int offset = reserveGroup(group);
-        addResult(lists[offset], part, results, reservation);
+        addResult(
+            sortsStrings ? sortList(lists[offset], reservation) : lists[offset],
+            part,
+            results,
+            reservation);
         if (group + 1 == groupCount || results.isFull()) {
           long[] batchIds = results.drainIds(terms, needsStoreIds);
           System.arraycopy(batchIds, 0, ids, group + 1 - batchIds.length, batchIds.length);
@@ -95,6 +102,40 @@ final class ConcatAccumulator implements Accumulator {
   @Override
   public long getSizeInBytes() {
     return (long) Long.BYTES * lists.length;
+  }
+
+  /** Links the strings of a list in code point order, and returns its new first address. */
+  private long sortList(long firstAddress, HeapReservation reservation) {
+    int count = 0;
+    long maxLength = 0;
+    for (long address = firstAddress; address > 0; address = log.getLink(address)) {
+      count++;
+      maxLength = Math.max(maxLength, log.getLength(address));
+    }
+    if (count < 2) {
+      return firstAddress;
+    }
+    // The merge sort copies the addresses, and each of two buffers has 1.5 times its string's
+    // length.
+    long byteCount = 2L * Long.BYTES * count + 3 * maxLength;
+    reservation.reserveBytes(byteCount);
+    long[] addresses = new long[count];
+    Arrays.setAll(
+        addresses, index -> index == 0 ? firstAddress : log.getLink(addresses[index - 1]));
+    Text left = new Text();
+    Text right = new Text();
+    LongArrays.mergeSort(
+        addresses,
+        (leftAddress, rightAddress) -> {
+          log.readRecord(leftAddress, left);
+          log.readRecord(rightAddress, right);
+          return Arrays.compareUnsigned(left.data, 0, left.end, right.data, 0, right.end);
+        });
+    for (int index = 0; index < count; index++) {
+      log.setLink(addresses[index], index + 1 < count ? addresses[index + 1] : 0);
+    }
+    reservation.releaseBytes(byteCount);
+    return addresses[0];
   }
 
   private void addResult(

@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.apache.jena.graph.Node;
@@ -162,8 +161,7 @@ final class EvaluatorCompiler {
               reserveCopies(StringReservation.CODE_POINT_COPY_COUNT, operands),
               (term, r) -> TermFunctions.createIri(call.getParserBase(), term, r));
       case E_Random _ ->
-          compileNullary(
-              r -> r.setFloatingPoint(NumberType.DOUBLE, ThreadLocalRandom.current().nextDouble()));
+          compileNullary(r -> r.setFloatingPoint(NumberType.DOUBLE, SecretHash.generateDouble()));
       case E_Now _ -> compileNullary(this::getNow);
       case ExprFunction _ when Expression.isBlankNodeCall(function) -> compileBlankNode(operands);
       default -> compileStringFunction(function, operands);

@@ -10,20 +10,21 @@ import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.nunatak.term.TermIds;
 
-/** MIN and MAX, in the order of ORDER BY. */
+/** MIN and MAX, in the order of ORDER BY, and SAMPLE as the least bound value. */
 final class ExtremumAccumulator implements Accumulator {
   private static final long FAILED = -1;
 
   private final QueryTerms terms;
   private final TermOrder order;
   private final int direction;
+  private final boolean skipsUnbound;
   private long[] extrema = new long[0];
 
-  /** {@code direction} is -1 for MIN and 1 for MAX. */
-  ExtremumAccumulator(QueryTerms terms, int direction) {
+  ExtremumAccumulator(QueryTerms terms, Aggregate.Kind kind) {
     this.terms = terms;
     this.order = new TermOrder(terms);
-    this.direction = direction;
+    this.direction = kind == Aggregate.Kind.MAX ? 1 : -1;
+    this.skipsUnbound = kind == Aggregate.Kind.SAMPLE;
   }
 
   @Override
@@ -58,6 +59,9 @@ final class ExtremumAccumulator implements Accumulator {
   private void updateExtrema(int[] groups, long[] values, int count, LongComparator comparator) {
     for (int index = 0; index < count; index++) {
       long value = values[index];
+      if (skipsUnbound && value == TermIds.UNBOUND) {
+        continue;
+      }
       long extremum = extrema[groups[index]];
       if (value <= TermIds.UNBOUND || extremum == FAILED) {
         extrema[groups[index]] = FAILED;

@@ -34,6 +34,9 @@ public final class QueryTerms implements TermSource {
 
   private static final int MAX_COMPUTED_CONSTANT_BYTES = SizeLimit.COMPUTED_CONSTANTS.getValue();
 
+  private static final int MAX_PREFETCHED_ID_COUNT = 2048;
+  private static final int MAX_PREFETCHED_BYTES = 128 << 10;
+
   private final TermDictionary dictionary;
   private final long snapshot;
   private final Deadline deadline;
@@ -214,6 +217,16 @@ public final class QueryTerms implements TermSource {
         reservation.releaseBytes(LOOKUP_COPY_COUNT * part.getByteCount());
         start += part.getCount();
       }
+    }
+  }
+
+  /** Reads the remote terms of a few rows into the node's cache, in one round. */
+  public void prefetchTerms(long[][] columns, int rowCount) {
+    if (remoteTester != null && (long) rowCount * columns.length <= MAX_PREFETCHED_ID_COUNT) {
+      long[] ids = new long[rowCount * columns.length];
+      Arrays.setAll(ids, cell -> columns[cell / rowCount][cell % rowCount]);
+      Arrays.setAll(ids, cell -> TermIds.isMinted(ids[cell]) ? ids[cell] : TermIds.UNBOUND);
+      var _ = dictionary.getTerms(ids, ids.length, MAX_PREFETCHED_BYTES);
     }
   }
 

@@ -5,12 +5,16 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.math.BigDecimal;
 import java.util.Arrays;
+import org.apache.jena.datatypes.BaseDatatype;
+import org.apache.jena.graph.Node;
+import org.apache.jena.graph.NodeFactory;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.term.InlineDecimals;
 import org.nunatak.term.InlineIntegers;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBatchBuilder;
 import org.nunatak.term.TermIds;
+import org.nunatak.term.TermKind;
 
 /** SUM and AVG. Each numeric type has its own subtotal, so integers and decimals stay exact. */
 final class SumAccumulator implements Accumulator {
@@ -33,14 +37,21 @@ final class SumAccumulator implements Accumulator {
   /** A product is rounded differently from repeated additions, which small sums would show. */
   private static final int MAX_REPEATED_ADDITION_COUNT = 256;
 
+  /** The datatype of a partial result that consists of the flags and the unrounded sum. */
+  private static final String PARTIAL_DATATYPE = "urn:nunatak:partialSum";
+
   private final QueryTerms terms;
   private final boolean averages;
+  private final boolean isExact;
+  private boolean addsPartialResults;
   private final EvaluationFrame frame = new EvaluationFrame();
   private final Evaluator argument = new ColumnEvaluator(frame, 0);
   private final Int2ObjectOpenHashMap<BigDecimal> bigSums = new Int2ObjectOpenHashMap<>();
   private long[] states = new long[0];
 
-  SumAccumulator(QueryTerms terms, boolean averages) {
+  /** With {@code isExact}, a floating-point sum is rounded once, at the end. */
+  SumAccumulator(QueryTerms terms, boolean averages, boolean isExact) {
+    this.isExact = isExact;
     this.terms = terms;
     this.averages = averages;
   }
@@ -103,7 +114,9 @@ final class SumAccumulator implements Accumulator {
         states[offset + FLAGS] |= source.states[from + FLAGS];
         addExact(group, INTEGER_SUM, source.states[from + INTEGER_SUM]);
         addExact(group, DECIMAL_SUM, source.states[from + DECIMAL_SUM]);
-        addDouble(group, Double.longBitsToDouble(source.states[from + DOUBLE_SUM]), 1);
+        if (source.states[from + DOUBLE_SUM] != 0) {
+          addDouble(group, Double.longBitsToDouble(source.states[from + DOUBLE_SUM]), 1);
+        }
       }
     }
     source
@@ -119,7 +132,44 @@ final class SumAccumulator implements Accumulator {
 
   @Override
   public long[] getPartialResults(int groupCount) {
-    return computeResults(groupCount, false, false);
+    long[] ids = computeResults(groupCount, false, false);
+    int[] exactGroups = bigSums.keySet().intStream().filter(this::hasUnroundedSum).toArray();
+    long[] exactIds =
+        terms.registerTerms(
+            TermBatch.fromNodes(
+                Arrays.stream(exactGroups).mapToObj(this::formatPartialSum).toList()));
+    for (int index = 0; index < exactGroups.length; index++) {
+      ids[exactGroups[index]] = exactIds[index];
+    }
+    return ids;
+  }
+
+  private boolean hasUnroundedSum(int group) {
+    long flags = states[group * FIELD_COUNT + FLAGS];
+    return isExact
+        && (flags & (HAS_FLOAT | HAS_DOUBLE)) != 0
+        && (flags & FAILED) == 0
+        && states[group * FIELD_COUNT + DOUBLE_SUM] == 0;
+  }
+
+  private Node formatPartialSum(int group) {
+    return NodeFactory.createLiteralDT(
+        states[group * FIELD_COUNT + FLAGS] + " " + getExactSum(group),
+        new BaseDatatype(PARTIAL_DATATYPE));
+  }
+
+  /** Adds a result of {@link #formatPartialSum} to {@code group}, and returns its flags. */
+  private long addPartialSum(int group, String text, long weight) {
+    int separatorIndex = text.indexOf(' ');
+    addBig(
+        group,
+        new BigDecimal(text.substring(separatorIndex + 1)).multiply(BigDecimal.valueOf(weight)));
+    return Long.parseLong(text.substring(0, separatorIndex));
+  }
+
+  @Override
+  public void expectPartialResults() {
+    addsPartialResults = true;
   }
 
   @Override
@@ -182,6 +232,9 @@ final class SumAccumulator implements Accumulator {
 
   /** Adds {@code value} to {@code group} and returns the flags that it sets. */
   private long addValue(int group, Value value, long weight) {
+    if (addsPartialResults && value.getKind() == TermKind.OTHER) {
+      return addPartialSum(group, value.getText().toString(), weight);
+    }
     NumberType type = value.isOversized() ? NumberType.NONE : value.getNumberType();
     switch (type) {
       case INTEGER -> addProduct(group, INTEGER_SUM, value.getExactValue(), weight);
@@ -204,11 +257,7 @@ final class SumAccumulator implements Accumulator {
   private Value computeMixedResult(int group, long divisor, Value result) {
     int offset = group * FIELD_COUNT;
     long flags = states[offset + FLAGS];
-    BigDecimal exactSum =
-        bigSums
-            .getOrDefault(group, BigDecimal.ZERO)
-            .add(BigDecimal.valueOf(states[offset + INTEGER_SUM]))
-            .add(BigDecimal.valueOf(states[offset + DECIMAL_SUM], InlineDecimals.SCALE));
+    BigDecimal exactSum = getExactSum(group);
     if ((flags & (HAS_FLOAT | HAS_DOUBLE)) == 0) {
       if (divisor != 0) {
         return result.setDecimal(Arithmetic.divideDecimals(exactSum, BigDecimal.valueOf(divisor)));
@@ -220,6 +269,14 @@ final class SumAccumulator implements Accumulator {
         Double.longBitsToDouble(states[offset + DOUBLE_SUM]) + exactSum.doubleValue(),
         divisor,
         result);
+  }
+
+  private BigDecimal getExactSum(int group) {
+    int offset = group * FIELD_COUNT;
+    return bigSums
+        .getOrDefault(group, BigDecimal.ZERO)
+        .add(BigDecimal.valueOf(states[offset + INTEGER_SUM]))
+        .add(BigDecimal.valueOf(states[offset + DECIMAL_SUM], InlineDecimals.SCALE));
   }
 
   private static Value divideFloatingPointSum(long flags, double sum, long divisor, Value result) {
@@ -251,6 +308,10 @@ final class SumAccumulator implements Accumulator {
   }
 
   private void addDouble(int group, double value, long weight) {
+    if (isExact && Double.isFinite(value)) {
+      addBig(group, new BigDecimal(value).multiply(BigDecimal.valueOf(weight)));
+      return;
+    }
     int index = group * FIELD_COUNT + DOUBLE_SUM;
     double sum = Double.longBitsToDouble(states[index]);
     if (weight > MAX_REPEATED_ADDITION_COUNT) {

@@ -167,7 +167,7 @@ public final class TermOrder {
     IntArrayList undecidedIndexes = new IntArrayList();
     for (int index = 0; index < ids.length; index++) {
       orders[index] = compareIds(ids[index], otherId, criterion);
-      if (orders[index] == UNDECIDED) {
+      if (orders[index] == UNDECIDED && (index == 0 || ids[index] != ids[index - 1])) {
         undecidedIds.add(ids[index]);
         undecidedIndexes.add(index);
       }
@@ -190,6 +190,10 @@ public final class TermOrder {
               }
             });
       }
+    }
+    for (int index = 1; index < ids.length; index++) {
+      // The rest of a run of equal IDs.
+      orders[index] = orders[index] == UNDECIDED ? orders[index - 1] : orders[index];
     }
     return orders;
   }

@@ -4,16 +4,18 @@ import com.google.common.primitives.Longs;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
-import java.util.function.LongUnaryOperator;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.QueryTerms;
+import org.nunatak.query.algebra.Determinism;
 import org.nunatak.query.algebra.LogicalQuery;
 import org.nunatak.query.algebra.Operands;
 import org.nunatak.query.algebra.Pattern;
 import org.nunatak.query.algebra.QueryAlgebra;
 import org.nunatak.query.column.ColumnUsage;
 import org.nunatak.query.planner.PlanCache;
-import org.nunatak.query.planner.Statistics;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermIds;
 
@@ -34,30 +36,49 @@ public final class PreparedQuery {
   private final TermBatch fixedTerms;
   private final ColumnUsage columnUsage;
 
+  /** It has the same constants, and keeps what the runs of all its variants have learned. */
+  private final @Nullable PreparedQuery original;
+
+  private final Function<LogicalQuery, PlanCache> planCacheFactory;
+  private final Map<Determinism, PreparedQuery> variants = new ConcurrentHashMap<>();
+
   /** The IDs of the constants, once all are in the store. An ID never changes; absence can. */
   private volatile long @Nullable [] fixedIds;
 
   private volatile long @Nullable [] predicates;
   private volatile boolean hasLookedUpFixedTerms;
 
+  /** {@code original} is the query of which this is a variant, if any. */
   PreparedQuery(
       QueryAlgebra algebra,
-      Statistics statistics,
-      LongUnaryOperator rowCountAdjuster,
-      long heapByteLimit) {
+      Function<LogicalQuery, PlanCache> planCacheFactory,
+      @Nullable PreparedQuery original) {
+    this.original = original;
+    this.planCacheFactory = planCacheFactory;
     this.algebra = algebra;
     this.query = algebra.translateQuery();
-    this.plans = new PlanCache(query, statistics, rowCountAdjuster, heapByteLimit);
+    this.plans = planCacheFactory.apply(query);
     this.fixedTerms = TermBatch.fromNodes(query.symbols().getFixedConstants());
-    this.columnUsage = new ColumnUsage(query, fixedTerms);
+    this.columnUsage = original != null ? original.columnUsage : new ColumnUsage(query, fixedTerms);
+  }
+
+  /** Returns the variant of this query that has {@code determinism}. */
+  public PreparedQuery getVariant(Determinism determinism) {
+    return variants.computeIfAbsent(
+        determinism,
+        _ -> new PreparedQuery(algebra.withDeterminism(determinism), planCacheFactory, this));
   }
 
   public boolean hasService() {
     return query.symbols().hasService();
   }
 
-  /** Estimates the heap of the translated patterns. Plans have their own account. */
+  /** Estimates the heap of the patterns, with one variant. Plans have their own account. */
   public long estimateSizeBytes() {
+    return 2 * estimateVariantBytes();
+  }
+
+  private long estimateVariantBytes() {
     return (1 + query.symbols().getTriplePatternCount())
             * (PATTERN_BYTES + query.symbols().getSlotCount())
         + fixedTerms.getByteCount()
@@ -89,6 +110,9 @@ public final class PreparedQuery {
 
   /** Returns the IDs of the parameters and then of the other constants. */
   long[] resolveConstants(long[] parameterIds, QueryTerms terms) {
+    if (original != null) {
+      return original.resolveConstants(parameterIds, terms);
+    }
     long[] ids = fixedIds;
     if (ids == null) {
       ids = terms.resolveTerms(fixedTerms);

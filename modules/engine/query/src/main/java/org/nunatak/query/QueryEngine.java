@@ -29,6 +29,7 @@ import org.nunatak.query.access.RecordingSource;
 import org.nunatak.query.access.RestrictedSource;
 import org.nunatak.query.access.SpanOperations;
 import org.nunatak.query.access.StatementSource;
+import org.nunatak.query.algebra.Determinism;
 import org.nunatak.query.algebra.QueryAlgebra;
 import org.nunatak.query.algebra.SchemaSource;
 import org.nunatak.query.column.ColumnSource;
@@ -37,6 +38,7 @@ import org.nunatak.query.distributed.PlannedQuery;
 import org.nunatak.query.distributed.StageCoordinator;
 import org.nunatak.query.distributed.StageServer;
 import org.nunatak.query.execution.Bindings;
+import org.nunatak.query.planner.PlanCache;
 import org.nunatak.query.planner.Statistics;
 import org.nunatak.query.planner.TextPlanner;
 import org.nunatak.query.schedule.QueryScheduler;
@@ -168,7 +170,8 @@ public final class QueryEngine implements AutoCloseable {
    * it occurs, except inside a property path or SERVICE.
    */
   public PreparedQuery prepareQuery(Op op, List<Var> resultVariables, List<Var> parameters) {
-    return prepareAlgebra(new QueryAlgebra(op, resultVariables, parameters, null));
+    return prepareAlgebra(
+        new QueryAlgebra(op, resultVariables, parameters, null, Determinism.NONE));
   }
 
   /**
@@ -179,7 +182,10 @@ public final class QueryEngine implements AutoCloseable {
   }
 
   private PreparedQuery prepareAlgebra(QueryAlgebra algebra) {
-    return new PreparedQuery(algebra, statistics, rowCountAdjuster, memoryLimits.heapByteLimit());
+    return new PreparedQuery(
+        algebra,
+        query -> new PlanCache(query, statistics, rowCountAdjuster, memoryLimits.heapByteLimit()),
+        null);
   }
 
   /** Finds {@link PreparedQuery#getPredicates} without a run, unless that was tried before. */

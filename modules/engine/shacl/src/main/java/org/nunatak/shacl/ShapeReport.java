@@ -1,6 +1,7 @@
 package org.nunatak.shacl;
 
-import java.util.ArrayList;
+import com.google.common.collect.SortedMultiset;
+import com.google.common.collect.TreeMultiset;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -36,7 +37,7 @@ public final class ShapeReport {
   private final boolean includesWarnings;
   private final GraphScope readableGraphs;
   private final Set<FocusValidator.Focus> reportedFoci = new HashSet<>();
-  private final List<String> results = new ArrayList<>();
+  private final SortedMultiset<String> results = TreeMultiset.create();
   private boolean hasHiddenResults;
 
   private ShapeReport(int resultLimit, boolean includesWarnings, GraphScope readableGraphs) {
@@ -74,6 +75,8 @@ public final class ShapeReport {
       if (!readableGraphs.includesGraph(shapesIri)) {
         // Every part of a result, even its focus node, may be a term of the shapes graph.
         hasHiddenResults = true;
+      } else if (!readableGraphs.allowsStorageOrder()) {
+        included.forEach(entry -> keepLeastResults(formatResult(entry, graphName)));
       } else if (reportedFoci.add(focus)) {
         included.stream()
             .limit(resultLimit - results.size())
@@ -83,9 +86,18 @@ public final class ShapeReport {
     return !isFull();
   }
 
+  /** The first results would reveal the order of term IDs; see journal/term-order.md. */
+  private void keepLeastResults(String result) {
+    results.setCount(result, 1);
+    if (results.size() > resultLimit) {
+      results.remove(results.elementSet().getLast());
+    }
+  }
+
   /** Returns whether the validation stopped, so that there may be further results. */
   synchronized boolean isFull() {
-    return hasHiddenResults || results.size() >= resultLimit;
+    return readableGraphs.allowsStorageOrder()
+        && (hasHiddenResults || results.size() >= resultLimit);
   }
 
   public synchronized int getResultCount() {
@@ -112,13 +124,14 @@ public final class ShapeReport {
     return HEADER
         + isConforming()
         + results.stream()
-            .sorted()
             .map(result -> " ;\n  sh:result [\n" + result + "\n  ]")
             .collect(Collectors.joining())
         + " .\n"
         + (hasHiddenResults
             ? "# the results of a shapes graph that this user may not read are omitted\n"
-            : isFull() ? "# the validation stopped after " + resultLimit + " results\n" : "");
+            : results.size() >= resultLimit
+                ? "# the validation stopped after " + resultLimit + " results\n"
+                : "");
   }
 
   private static String formatResult(ReportEntry entry, @Nullable Node graphName) {

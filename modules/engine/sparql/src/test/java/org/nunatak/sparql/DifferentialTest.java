@@ -413,7 +413,7 @@ class DifferentialTest {
   }
 
   /** Returns row counts whose logarithms are uniform, whatever the real ones are. */
-  private static LongUnaryOperator createDistortion(long seed) {
+  static LongUnaryOperator createDistortion(long seed) {
     SplittableRandom random = new SplittableRandom(seed);
     return _ -> (long) Math.pow(MAX_FORCED_ROW_COUNT, random.nextDouble());
   }

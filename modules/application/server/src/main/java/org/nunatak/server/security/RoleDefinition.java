@@ -24,7 +24,8 @@ public record RoleDefinition(
     @JsonSetter(nulls = Nulls.AS_EMPTY, contentNulls = Nulls.FAIL) List<String> groups,
     @JsonSetter(nulls = Nulls.AS_EMPTY, contentNulls = Nulls.FAIL) List<String> read,
     @JsonSetter(nulls = Nulls.AS_EMPTY, contentNulls = Nulls.FAIL) List<String> write,
-    boolean admin) {
+    boolean admin,
+    boolean storageOrder) {
   /** The JSON of {@code GET /roles}. */
   public record Listing(Map<String, RoleDefinition> roles) {}
 
@@ -40,7 +41,7 @@ public record RoleDefinition(
 
   public static RoleDefinition parseJson(String text) {
     String expectation =
-        "expected a JSON object with the lists users, groups, read and write, and the boolean admin";
+        "expected a JSON object with the lists users, groups, read and write, and the booleans admin and storageOrder";
     try {
       RoleDefinition definition = STRICT_READER.readValue(text);
       if (definition == null) {
@@ -59,7 +60,8 @@ public record RoleDefinition(
         role.groups(),
         formatScope(permissions.readable()),
         formatScope(permissions.writable()),
-        permissions.isAdministrator());
+        permissions.isAdministrator(),
+        permissions.readable().allowsStorageOrder());
   }
 
   public static List<String> formatScope(GraphScope scope) {
@@ -76,11 +78,11 @@ public record RoleDefinition(
   }
 
   public GraphRole createRole(String name) {
+    GraphScope readable =
+        parseScope("read", read)
+            .addScope(new GraphScope(false, false, List.of(), List.of(), storageOrder));
     return new GraphRole(
-        name,
-        users,
-        groups,
-        new GraphPermissions(parseScope("read", read), parseScope("write", write), admin));
+        name, users, groups, new GraphPermissions(readable, parseScope("write", write), admin));
   }
 
   public static GraphScope parseScope(String propertyName, List<String> entries) {

@@ -32,6 +32,7 @@ const UPDATE_START =
   /^(\s|#[^\r\n]*[\r\n]|<[^>]*>|BASE|PREFIX(\s|#[^\r\n]*[\r\n])+[^\s:#]*:)*(INSERT|DELETE|WITH|LOAD|CLEAR|CREATE|DROP|COPY|MOVE|ADD)/i;
 
 const unionCheckbox = document.querySelector("#union-graph");
+const inferenceCheckbox = document.querySelector("#inference");
 const snapshotField = document.querySelector("#query-snapshot");
 let yasqe;
 let tabs;
@@ -47,7 +48,7 @@ let runningUpdateCount = 0;
 
 function createParameters(values) {
   const { snapshot } = tabs.getActiveTab();
-  const inference = document.querySelector("#inference").checked && { inference: true };
+  const inference = inferenceCheckbox.checked && { inference: true };
   return new URLSearchParams({ ...values, "union-graph": unionCheckbox.checked, ...inference, ...(snapshot && { snapshot }) });
 }
 
@@ -270,7 +271,8 @@ function hideLink() {
 
 function showLink() {
   const field = document.querySelector("#link");
-  field.value = new URL(createQueryAddress(yasqe.getValue(), unionCheckbox.checked, tabs.getActiveTab().snapshot), location.href).href;
+  const address = createQueryAddress(yasqe.getValue(), unionCheckbox.checked, tabs.getActiveTab().snapshot, inferenceCheckbox.checked);
+  field.value = new URL(address, location.href).href;
   field.hidden = false;
   field.select();
 }
@@ -279,6 +281,7 @@ function showTab(tab) {
   hideLink();
   closePlan();
   unionCheckbox.checked = tab.unionGraph ?? getSession().unionGraph;
+  inferenceCheckbox.checked = Boolean(tab.inference);
   snapshotField.value = tab.snapshot ?? "";
   if (tab !== shownTab) {
     if (shownTab) undoHistories.set(shownTab, yasqe.getHistory());
@@ -340,6 +343,10 @@ function startEditor() {
     tabs.updateActiveTab({ unionGraph: unionCheckbox.checked });
     refreshStoreHint();
   });
+  inferenceCheckbox.addEventListener("change", () => {
+    hideLink();
+    tabs.updateActiveTab({ inference: inferenceCheckbox.checked });
+  });
   snapshotField.addEventListener("input", () => {
     hideLink();
     tabs.updateActiveTab({ snapshot: snapshotField.value.trim() });
@@ -364,7 +371,8 @@ export function showEditor() {
   const link = new URLSearchParams(location.hash.slice(1));
   if (link.get("query")) {
     const unionGraph = link.has("union-graph") ? link.get("union-graph") === "true" : undefined;
-    tabs.addTab({ name: "Shared query", text: link.get("query"), unionGraph, snapshot: link.get("snapshot") });
+    const inference = link.get("inference") === "true";
+    tabs.addTab({ name: "Shared query", text: link.get("query"), unionGraph, inference, snapshot: link.get("snapshot") });
     history.replaceState(null, "", "#query");
   }
   yasqe.refresh();

@@ -45,8 +45,8 @@ export function createResourceAddress(resource, snapshot) {
 }
 
 /** Returns the address of a page that opens `query` in a new tab. It never runs the query. */
-export function createQueryAddress(query, unionGraph, snapshot) {
-  return `#${new URLSearchParams({ query, "union-graph": unionGraph, ...(snapshot && { snapshot }) })}`;
+export function createQueryAddress(query, unionGraph, snapshot, inference = false) {
+  return `#${new URLSearchParams({ query, "union-graph": unionGraph, ...(inference && { inference }), ...(snapshot && { snapshot }) })}`;
 }
 
 /** Returns an element that shows `term`, with a link to its resource view at `snapshot` unless it is a literal. */

@@ -2,6 +2,7 @@ package org.nunatak.gateway.access;
 
 import com.google.common.base.Ascii;
 import java.util.Arrays;
+import java.util.function.LongFunction;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import org.apache.jena.graph.Node;
@@ -25,6 +26,7 @@ public record GraphAccess(GraphScope readable, GraphScope writable, Runnable rev
 
   private static final int WIDTH = IndexOrder.COLUMN_COUNT;
   private static final int REPORTED_IRI_LENGTH_LIMIT = 500;
+  private static final String UNNAMED_GRAPH = "one of the graphs that this request changes";
 
   public static GraphAccess createReadOnly(GraphScope readable) {
     return new GraphAccess(readable, GraphScope.NONE, () -> {});
@@ -51,9 +53,15 @@ public record GraphAccess(GraphScope readable, GraphScope writable, Runnable rev
 
   /**
    * Returns a check of the graphs of an array's first quads, which takes their count. It skips
-   * placeholders and local IDs, whose terms the caller must check.
+   * placeholders and local IDs, whose terms the caller must pass to {@link #checkNewGraph}. Neither
+   * names the graph, because which one fails first depends on term IDs.
    */
   public ObjIntConsumer<long[]> createWriteCheck(TermDictionary dictionary) {
+    return createWriteCheck(dictionary, _ -> UNNAMED_GRAPH);
+  }
+
+  private ObjIntConsumer<long[]> createWriteCheck(
+      TermDictionary dictionary, LongFunction<String> describeGraphId) {
     if (writable.includesAll()) {
       return (_, _) -> {};
     }
@@ -70,14 +78,36 @@ public record GraphAccess(GraphScope readable, GraphScope writable, Runnable rev
                 .filter(id -> !filter.includesGraph(id))
                 .findFirst()
                 .orElseThrow();
-        throw createRefusal(describeGraph(dictionary.getTerms(new long[] {graphId}, 1), 0));
+        throw createRefusal(describeGraphId.apply(graphId));
       }
     };
   }
 
+  /**
+   * Like {@link #createWriteCheck}, but names the graph. The quads must have a document's order.
+   */
+  public ObjIntConsumer<long[]> createDocumentCheck(TermDictionary dictionary) {
+    return createWriteCheck(
+        dictionary, graphId -> describeGraph(dictionary.getTerms(new long[] {graphId}, 1), 0));
+  }
+
+  /** Checks the graph that the term at {@code index} names, like {@link #createWriteCheck}. */
+  public void checkNewGraph(TermBatch names, int index) {
+    if (!GraphFilter.includesName(writable, names, index)) {
+      throw createRefusal(UNNAMED_GRAPH);
+    }
+  }
+
   /** Checks IDs that a client has sent. Naming their terms would let it read the lexicon. */
   public void checkWritableIds(long[] graphIds, TermDictionary dictionary) {
-    if (!new GraphFilter(writable, dictionary).includesGraphs(graphIds)) {
+    boolean hasInvalidId =
+        !writable.includesAll()
+            && Arrays.stream(graphIds)
+                .anyMatch(id ->
+                    id != IndexOrder.DEFAULT_GRAPH
+                        && !TermIds.isMinted(id)
+                        && !TermIds.isTemplated(id));
+    if (hasInvalidId || !new GraphFilter(writable, dictionary).includesGraphs(graphIds)) {
       throw createRefusal("a graph that this load replaces");
     }
   }

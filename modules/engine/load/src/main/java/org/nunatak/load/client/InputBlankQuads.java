@@ -3,7 +3,7 @@ package org.nunatak.load.client;
 import java.util.ArrayList;
 import java.util.List;
 import org.nunatak.load.protocol.LoadMethods.BlankQuads;
-import org.nunatak.load.protocol.LoadMethods.SignedQuads;
+import org.nunatak.load.protocol.LoadMethods.SealedQuads;
 import org.nunatak.runtime.memory.NodeMemory;
 
 /**
@@ -11,7 +11,7 @@ import org.nunatak.runtime.memory.NodeMemory;
  * which passes them on to the one that reads the replaced graphs. Thread-safe.
  */
 final class InputBlankQuads {
-  private final List<SignedQuads> batches = new ArrayList<>();
+  private final List<SealedQuads> batches = new ArrayList<>();
   private long remainingBytes = NodeMemory.getProcessHeapBytes() / 4;
   private boolean isComplete;
 
@@ -25,9 +25,9 @@ final class InputBlankQuads {
   }
 
   synchronized void addQuads(BlankQuads part) {
-    for (SignedQuads batch : part.batches()) {
+    for (SealedQuads batch : part.batches()) {
       batches.add(batch);
-      remainingBytes -= (long) batch.quads().length * Long.BYTES;
+      remainingBytes -= batch.content().length;
     }
     isComplete &= remainingBytes > 0;
   }
@@ -37,7 +37,7 @@ final class InputBlankQuads {
     isComplete &= part.isComplete();
   }
 
-  synchronized List<SignedQuads> listBatches() {
+  synchronized List<SealedQuads> listBatches() {
     return List.copyOf(batches);
   }
 }

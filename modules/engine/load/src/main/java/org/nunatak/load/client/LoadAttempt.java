@@ -34,12 +34,10 @@ import org.nunatak.load.protocol.LoadMethods.Membership;
 import org.nunatak.load.protocol.LoadMethods.NodeList;
 import org.nunatak.load.protocol.LoadMethods.QuadAddition;
 import org.nunatak.load.protocol.LoadMethods.Samples;
+import org.nunatak.load.protocol.LoadMethods.SealedQuads;
 import org.nunatak.load.protocol.LoadMethods.SessionProgress;
-import org.nunatak.load.protocol.LoadMethods.SignedQuads;
 import org.nunatak.load.protocol.LoadMethods.StagedData;
 import org.nunatak.load.service.ReplacementGuard;
-import org.nunatak.load.write.BulkWriter;
-import org.nunatak.load.write.KeySampler;
 import org.nunatak.protocol.Futures;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.runtime.Empty;
@@ -209,18 +207,15 @@ final class LoadAttempt implements AutoCloseable {
   /** Begins the load if {@code knownLoad} is null and it {@code isReady}. Returns it, or null. */
   private @Nullable GroupLoad stageSessions(
       @Nullable GroupLoad knownLoad, BooleanSupplier isReady) {
-    KeySampler sampler = new KeySampler();
+    InputSamples inputSamples = new InputSamples();
     if (knownLoad == null) {
-      runOnSessions(session -> addSamples(session, sampler));
+      runOnSessions(session -> addSamples(session, inputSamples));
       if (!isReady.getAsBoolean()) {
         return null;
       }
       phase = Phase.PREPARING;
     }
-    GroupLoad load =
-        knownLoad != null
-            ? knownLoad
-            : group.awaitLoad(new Samples(sampler.getSamples(BulkWriter.SAMPLE_COUNT)));
+    GroupLoad load = knownLoad != null ? knownLoad : group.awaitLoad(inputSamples.getSamples());
     phase = Phase.STAGING;
     runOnSessions(session -> session.stage(load));
     return load;
@@ -230,9 +225,9 @@ final class LoadAttempt implements AutoCloseable {
   private void stageEarly(RemoteSession session) {
     GroupLoad load = earlyLoad;
     if (load == null) {
-      KeySampler sampler = new KeySampler();
-      addSamples(session, sampler);
-      load = group.awaitLoad(new Samples(sampler.getSamples(BulkWriter.SAMPLE_COUNT)));
+      InputSamples inputSamples = new InputSamples();
+      addSamples(session, inputSamples);
+      load = group.awaitLoad(inputSamples.getSamples());
       earlyLoad = load;
     }
     session.stage(load);
@@ -285,7 +280,7 @@ final class LoadAttempt implements AutoCloseable {
     if (membership != null && membership.count() > 1) {
       // The retractions of all loaders are validated against one snapshot.
       // Sorting need not wait for them.
-      runOnSessions(session -> addSamples(session, new KeySampler()));
+      runOnSessions(session -> addSamples(session, new InputSamples()));
       phase = Phase.PREPARING;
       GroupState state = group.awaitParsedState();
       snapshot = state.baseSnapshot();
@@ -313,7 +308,7 @@ final class LoadAttempt implements AutoCloseable {
   private void sendBlankQuads(RemoteSession session, boolean matchesBlankNodes) {
     hasSentAllBlankQuads = matchesBlankNodes && blankQuads.isComplete();
     boolean isMatched = hasSentAllBlankQuads;
-    for (SignedQuads batch : blankQuads.listBatches()) {
+    for (SealedQuads batch : blankQuads.listBatches()) {
       QuadAddition request = new QuadAddition(session.getSessionId(), batch, hasSentAllBlankQuads);
       isMatched &= !Objects.equals(callSession(session, LoadMethods.ADD_QUADS, request), false);
     }
@@ -330,10 +325,10 @@ final class LoadAttempt implements AutoCloseable {
     return response.get();
   }
 
-  private static void addSamples(RemoteSession session, KeySampler sampler) {
+  private static void addSamples(RemoteSession session, InputSamples inputSamples) {
     Samples samples = session.call(LoadMethods.SORT_SESSION, session.getSessionId(), _ -> {});
     if (samples != null) {
-      sampler.addSamples(samples.samples());
+      inputSamples.addSamples(samples);
     }
   }
 

@@ -2,8 +2,6 @@ package org.nunatak.load.protocol;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.nunatak.gateway.bulk.BulkCommits.Receipt;
-import org.nunatak.gateway.bulk.BulkCommits.RetractionCheck;
 import org.nunatak.load.parse.RdfSource;
 import org.nunatak.protocol.KeySample;
 import org.nunatak.rpc.RpcMethod;
@@ -36,7 +34,7 @@ public final class LoadMethods {
   public static final RpcMethod<Part, PartResult> SEND_PART =
       RpcMethod.of("part", Part.class, PartResult.class);
 
-  /** Returns the ID of a graph name. */
+  /** Returns the ID of a graph name. All graph IDs of a restricted user are encrypted. */
   public static final RpcMethod<GraphName, Long> INTERN_GRAPH =
       RpcMethod.of("intern", GraphName.class, Long.class);
 
@@ -105,14 +103,14 @@ public final class LoadMethods {
   public record Part(
       long sessionId, RdfSource source, boolean skipsInvalidLines, boolean returnsBlankQuads) {}
 
-  /** Quads that a node has parsed for the same user. */
-  public record SignedQuads(long[] quads, String signature) {}
+  /** Quads that a node has parsed for the same user. Only nodes can decode them. */
+  public record SealedQuads(byte[] content) {}
 
   /** {@code isComplete} is false if the session may have added quads with blank nodes itself. */
-  public record BlankQuads(List<SignedQuads> batches, boolean isComplete) {}
+  public record BlankQuads(List<SealedQuads> batches, boolean isComplete) {}
 
   /** {@code isComplete} is that of all {@link BlankQuads} of the loader. */
-  public record QuadAddition(long sessionId, SignedQuads batch, boolean isComplete) {}
+  public record QuadAddition(long sessionId, SealedQuads batch, boolean isComplete) {}
 
   public record GraphReservation(GroupLoad load, long[] graphIds) {}
 
@@ -159,13 +157,13 @@ public final class LoadMethods {
       boolean replacesNamedGraphs,
       long snapshot) {}
 
-  public record Samples(List<KeySample> samples) {}
+  /** A restricted user gets {@code sealedSamples} instead of {@code samples}. */
+  public record Samples(List<KeySample> samples, List<byte[]> sealedSamples) {}
 
   public record Staging(long sessionId, GroupLoad load) {}
 
-  /** What one session has staged. {@code signature} is empty unless its user is restricted. */
-  public record StagedData(
-      List<Receipt> receipts, @Nullable RetractionCheck check, String signature) {}
+  /** What one session has staged. Only nodes can decode it. */
+  public record StagedData(byte[] content) {}
 
   /** One of the {@code count} loaders of the load {@code groupName}; {@code index} starts at 0. */
   public record Membership(String groupName, int index, int count) {

@@ -27,6 +27,7 @@ import org.nunatak.load.protocol.LoadMethods.InputSummary;
 import org.nunatak.load.protocol.LoadMethods.MemberState;
 import org.nunatak.load.protocol.LoadMethods.Membership;
 import org.nunatak.load.protocol.LoadMethods.StagedData;
+import org.nunatak.load.service.LoadEnvelopes.StagedSegments;
 import org.nunatak.load.write.BulkWriter;
 import org.nunatak.load.write.BulkWriters;
 import org.nunatak.load.write.KeySampler;
@@ -143,8 +144,9 @@ final class LoadGroup {
 
   /** A loader that has staged its input no longer replaces the session that holds the snapshot. */
   private void pinBaseSnapshot(StagedData stagedData) {
-    if (stagedData.check() != null) {
-      baseSnapshots.pinSnapshot(stagedData.check().baseSnapshot());
+    RetractionCheck check = StagedSegments.decodeData(stagedData).check();
+    if (check != null) {
+      baseSnapshots.pinSnapshot(check.baseSnapshot());
     }
   }
 
@@ -288,7 +290,9 @@ final class LoadGroup {
       }
     } else if (getStagedData().size() == memberCount) {
       isEnding = true;
-      publishLoad(commit, getStagedData().stream().flatMap(List::stream).toList());
+      publishLoad(
+          commit,
+          getStagedData().stream().flatMap(List::stream).map(StagedSegments::decodeData).toList());
     }
   }
 
@@ -411,10 +415,10 @@ final class LoadGroup {
         .toList();
   }
 
-  private void publishLoad(BulkCommit commit, List<StagedData> stagedData) {
+  private void publishLoad(BulkCommit commit, List<StagedSegments> stagedData) {
     List<Receipt> receipts = stagedData.stream().flatMap(data -> data.receipts().stream()).toList();
     List<RetractionCheck> checks =
-        stagedData.stream().map(StagedData::check).filter(Objects::nonNull).toList();
+        stagedData.stream().map(StagedSegments::check).filter(Objects::nonNull).toList();
     RetractionCheck check = checks.stream().reduce(RetractionCheck::combineWith).orElse(null);
     publication =
         shapes.publishLoad(

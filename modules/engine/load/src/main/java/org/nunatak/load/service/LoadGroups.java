@@ -78,11 +78,13 @@ final class LoadGroups implements AutoCloseable {
     if (state.load() != null) {
       signer.checkLoad(state.load(), user);
     }
-    if (state.stagedData() != null) {
-      state.stagedData().forEach(data -> signer.checkStagedData(data, state.load(), user));
-    }
+
     Report report =
-        new Report(state, user.name(), user.access().writable(), user.access().readable());
+        new Report(
+            signer.createEnvelopes(user).unsealState(state),
+            user.name(),
+            user.access().writable(),
+            user.access().readable());
     if (state.membership().count() == 1) {
       return handleReport(report);
     }

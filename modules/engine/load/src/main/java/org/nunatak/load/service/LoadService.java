@@ -108,25 +108,35 @@ public final class LoadService implements AutoCloseable {
     bind(LoadMethods.POLL_SESSION, (poll, _, user) -> pollSession(poll, user));
     bind(
         LoadMethods.SEND_PART,
-        (part, body, user) -> getSession(part.sessionId(), user).addPart(part, body, user, signer));
+        (part, body, user) ->
+            getSession(part.sessionId(), user).addPart(part, body, signer.createEnvelopes(user)));
     bind(
         LoadMethods.ADD_QUADS,
         (request, _, user) -> {
-          signer.checkQuads(request.batch(), user);
+          long[] quads = signer.createEnvelopes(user).unsealQuads(request.batch());
           return getSession(request.sessionId(), user)
-              .addBlankQuads(request.batch().quads(), request.isComplete(), user.access());
+              .addBlankQuads(quads, request.isComplete(), user.access());
         });
     bind(LoadMethods.RESERVE_GRAPHS, (request, _, user) -> reserveGraphs(request, user));
-    bind(LoadMethods.INTERN_GRAPH, (graph, _, user) -> internGraphName(graph.iri(), user));
+    bind(
+        LoadMethods.INTERN_GRAPH,
+        (graph, _, user) ->
+            signer.createEnvelopes(user).sealGraphIds(internGraphName(graph.iri(), user))[0]);
     bind(
         LoadMethods.RETRACT_GRAPHS,
         (request, _, user) ->
             getSession(request.sessionId(), user)
                 .retractGraphs(
-                    request.graphIds(), request.snapshot(), graphScanner, user.access()));
+                    signer.createEnvelopes(user).unsealGraphIds(request.graphIds()),
+                    request.snapshot(),
+                    graphScanner,
+                    user.access()));
     bind(LoadMethods.GET_SNAPSHOT, (_, _, _) -> requestTimestamp());
     bind(LoadMethods.COUNT_RETRACTIONS, (timestamp, _, user) -> countRetractions(timestamp, user));
-    bind(LoadMethods.SORT_SESSION, (sessionId, _, user) -> getSession(sessionId, user).sort());
+    bind(
+        LoadMethods.SORT_SESSION,
+        (sessionId, _, user) ->
+            signer.createEnvelopes(user).sealSamples(getSession(sessionId, user).sort()));
     bind(LoadMethods.STAGE_SESSION, (request, _, user) -> stageSession(request, user));
     bind(
         LoadMethods.CLOSE_SESSION,
@@ -136,24 +146,23 @@ public final class LoadService implements AutoCloseable {
 
   private LoadMethods.StagedData stageSession(LoadMethods.Staging request, LoadUser user) {
     signer.checkLoad(request.load(), user);
-    return signer.signStagedData(
-        getSession(request.sessionId(), user).stage(request.load().loadId(), user.access()),
-        request.load(),
-        user);
+    return signer
+        .createEnvelopes(user)
+        .sealSegments(
+            getSession(request.sessionId(), user).stage(request.load().loadId(), user.access()),
+            request.load());
   }
 
   private Empty reserveGraphs(LoadMethods.GraphReservation request, LoadUser user) {
     signer.checkLoad(request.load(), user);
-    user.access().checkWritableIds(request.graphIds(), gateway.getDictionary());
+    long[] graphIds = signer.createEnvelopes(user).unsealGraphIds(request.graphIds());
+    user.access().checkWritableIds(graphIds, gateway.getDictionary());
     Futures.await(
         gateway
             .getRetrier()
             .retryAsync(
                 RetryPolicy.BULK,
-                () ->
-                    gateway
-                        .getBulkCommits()
-                        .reserveGraphs(request.load().loadId(), request.graphIds())));
+                () -> gateway.getBulkCommits().reserveGraphs(request.load().loadId(), graphIds)));
     return Empty.INSTANCE;
   }
 

@@ -9,7 +9,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.Gateway;
@@ -21,11 +20,9 @@ import org.nunatak.load.protocol.LoadMethods;
 import org.nunatak.load.protocol.LoadMethods.BlankQuads;
 import org.nunatak.load.protocol.LoadMethods.Part;
 import org.nunatak.load.protocol.LoadMethods.PartResult;
-import org.nunatak.load.protocol.LoadMethods.Samples;
 import org.nunatak.load.protocol.LoadMethods.SessionProgress;
-import org.nunatak.load.protocol.LoadMethods.SignedQuads;
-import org.nunatak.load.protocol.LoadMethods.StagedData;
 import org.nunatak.load.protocol.TextDigest;
+import org.nunatak.load.service.LoadEnvelopes.StagedSegments;
 import org.nunatak.load.write.BulkWriter;
 import org.nunatak.load.write.BulkWriters;
 import org.nunatak.load.write.DocumentEncoder;
@@ -33,6 +30,7 @@ import org.nunatak.load.write.GraphScanner;
 import org.nunatak.load.write.ReplicaDiskSpace;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.GraphScope;
+import org.nunatak.protocol.KeySample;
 import org.nunatak.protocol.RetryPolicy;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.memory.RequestAccount;
@@ -80,21 +78,18 @@ final class LoadSession implements AutoCloseable {
     blankQuads = new BlankQuadBuffer(memory);
   }
 
-  PartResult addPart(Part part, InputStream input, LoadUser user, LoadSigner signer) {
-    try (RequestAccount partMemory = gateway.getMemory().openRequest(user.name());
+  PartResult addPart(Part part, InputStream input, LoadEnvelopes envelopes) {
+    try (RequestAccount partMemory = gateway.getMemory().openRequest(userName);
         BlankQuadBuffer buffer = new BlankQuadBuffer(partMemory)) {
-      return parsePart(part, input, user.access(), buffer, quads -> signer.signQuads(quads, user));
+      return parsePart(part, input, buffer, envelopes);
     }
   }
 
   private PartResult parsePart(
-      Part part,
-      InputStream input,
-      GraphAccess access,
-      BlankQuadBuffer buffer,
-      Function<long[], List<SignedQuads>> signQuads) {
+      Part part, InputStream input, BlankQuadBuffer buffer, LoadEnvelopes envelopes) {
+    GraphAccess access = envelopes.user().access();
     recordGrants(access);
-    ObjIntConsumer<long[]> writeCheck = access.createWriteCheck(gateway.getDictionary());
+    ObjIntConsumer<long[]> writeCheck = access.createDocumentCheck(gateway.getDictionary());
     // The part's terms reach the replicas before its quads reach the writer.
     ReplicaDiskSpace.checkReserve(gateway);
     LongAdder partQuadCount = new LongAdder();
@@ -132,8 +127,8 @@ final class LoadSession implements AutoCloseable {
     return new PartResult(
         digest.build(),
         partQuadCount.sum(),
-        graphIds.toLongArray(),
-        new BlankQuads(signQuads.apply(buffer.removeNewQuads()), buffer.isComplete()),
+        envelopes.sealGraphIds(graphIds.toLongArray()),
+        new BlankQuads(envelopes.sealQuads(buffer.removeNewQuads()), buffer.isComplete()),
         invalidLineCount.sum(),
         invalidLines.toByteArray(),
         warning);
@@ -218,25 +213,25 @@ final class LoadSession implements AutoCloseable {
     }
   }
 
-  Samples sort() {
+  List<KeySample> sort() {
     checkNotCancelled();
     writeBlankQuads();
-    Samples samples = new Samples(writer.finishSorting());
+    List<KeySample> samples = writer.finishSorting();
     phase = "sorted";
     return samples;
   }
 
-  StagedData stage(long stagedLoadId, GraphAccess access) {
+  StagedSegments stage(long stagedLoadId, GraphAccess access) {
     recordGrants(access);
     beginStaging(stagedLoadId);
     writeBlankQuads();
     Futures.await(gateway.getBulkCommits().awaitRanges(stagedLoadId));
-    StagedData stagedData =
-        new StagedData(
-            writer.stage(stagedLoadId), writer.getRetractionCheck(getBaseSnapshot()), "");
+    StagedSegments segments =
+        new StagedSegments(
+            writer.stage(stagedLoadId), writer.getRetractionCheck(getBaseSnapshot()));
     phase = "staged";
     writer.close();
-    return stagedData;
+    return segments;
   }
 
   private synchronized void beginStaging(long stagedLoadId) {

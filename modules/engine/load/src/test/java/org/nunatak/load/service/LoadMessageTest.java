@@ -8,6 +8,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -15,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.nunatak.gateway.access.GraphAccess;
-import org.nunatak.gateway.bulk.BulkCommits.RetractionCheck;
 import org.nunatak.load.TestCluster;
 import org.nunatak.load.parse.RdfFormat;
 import org.nunatak.load.parse.RdfSource;
@@ -28,7 +28,6 @@ import org.nunatak.load.protocol.LoadMethods.Samples;
 import org.nunatak.load.protocol.LoadMethods.StagedData;
 import org.nunatak.load.protocol.RequestFrames;
 import org.nunatak.protocol.GraphScope;
-import org.nunatak.protocol.PatternSet;
 import org.nunatak.rpc.RpcMethod;
 
 /** Messages that the load command never sends, from a user who may write only one graph. */
@@ -37,7 +36,7 @@ class LoadMessageTest {
   private static final String GRAPH = "urn:own";
   private static final String DOCUMENT = "_:a <urn:p> <urn:o> .\n";
   private static final GraphScope GRANTS = new GraphScope(false, false, List.of(GRAPH), List.of());
-  private static final Samples NO_SAMPLES = new Samples(List.of());
+  private static final Samples NO_SAMPLES = new Samples(List.of(), List.of());
 
   private static TestCluster cluster;
 
@@ -79,13 +78,14 @@ class LoadMessageTest {
   void publishesOnlyUnchangedReceiptsOfTheSameLoad() throws IOException {
     GroupLoad load = beginLoad("ada", "first");
     StagedData data = stageSession(sendDocument("ada", "0b"), load);
-    RetractionCheck check =
-        new RetractionCheck(1, PatternSet.createUniversalPattern(), false, new long[0]);
+    byte[] changedContent = data.content().clone();
+    changedContent[20] ^= 1;
 
     for (StagedData invalidData :
         List.of(
-            new StagedData(data.receipts().subList(0, 1), null, data.signature()),
-            new StagedData(data.receipts(), check, data.signature()),
+            new StagedData(new byte[0]),
+            new StagedData(Arrays.copyOf(data.content(), 100)),
+            new StagedData(changedContent),
             stageSession(sendDocument("ada", "0c"), beginLoad("ada", "second")))) {
       assertThatThrownBy(() -> publishLoad("ada", "first", load, invalidData))
           .hasMessageContaining("were not staged in this load");
@@ -93,6 +93,19 @@ class LoadMessageTest {
 
     assertThat(publishLoad("ada", "first", load, data).failure()).isNull();
     assertThat(cluster.readGraph(0, GRAPH)).hasSize(1);
+  }
+
+  @Test
+  void revealsNoTermId() throws IOException {
+    long graphId = call("ada", LoadMethods.INTERN_GRAPH, new LoadMethods.GraphName(GRAPH));
+    long sessionId = sendDocument("ada", "0d");
+    Samples samples = call("ada", LoadMethods.SORT_SESSION, sessionId);
+
+    assertThat(call("bob", LoadMethods.INTERN_GRAPH, new LoadMethods.GraphName(GRAPH)))
+        .isNotEqualTo(graphId);
+    assertThat(samples.samples()).isEmpty();
+    assertThat(call("ada", LoadMethods.SORT_SESSION, sessionId).sealedSamples().getFirst())
+        .isNotEqualTo(samples.sealedSamples().getFirst());
   }
 
   @Test

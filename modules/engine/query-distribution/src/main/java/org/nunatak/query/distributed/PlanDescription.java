@@ -8,6 +8,7 @@ import java.util.function.LongUnaryOperator;
 import org.apache.jena.sparql.algebra.Op;
 import org.apache.jena.sparql.core.Var;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.query.algebra.Determinism;
 import org.nunatak.query.algebra.LogicalQuery;
 import org.nunatak.query.algebra.QueryAlgebra;
 import org.nunatak.query.algebra.SchemaExtract;
@@ -38,6 +39,7 @@ record PlanDescription(
     List<String> resultVariables,
     List<String> parameters,
     @Nullable SchemaExtract schema,
+    Determinism determinism,
     PlanInputs inputs,
     ClusterShape shape,
     long fingerprint) {
@@ -60,6 +62,7 @@ record PlanDescription(
               Var.varNames(source.resultVariables()),
               Var.varNames(source.parameters()),
               source.schema(),
+              source.determinism(),
               plan.inputs(),
               shape,
               computeFingerprint(query));
@@ -110,7 +113,8 @@ record PlanDescription(
         op,
         Lists.transform(resultVariables, Var::alloc),
         Lists.transform(parameters, Var::alloc),
-        schema);
+        schema,
+        determinism);
   }
 
   private static long computeFingerprint(LogicalQuery query) {

@@ -122,7 +122,7 @@ final class ModifierPlacer {
     if (allowsPartialGroups(group)) {
       return group;
     }
-    if (!hasAtLeast(builder.getRowCount(), MIN_HASHED_ROW_COUNT)) {
+    if (!hasPartialResults(group) || !hasAtLeast(builder.getRowCount(), MIN_HASHED_ROW_COUNT)) {
       return null;
     }
     int slot =
@@ -170,11 +170,17 @@ final class ModifierPlacer {
     return group.restrictCounts(slots[0]);
   }
 
-  private boolean allowsPartialGroups(GroupStep group) {
+  private static boolean hasPartialResults(GroupStep group) {
     return group.getCalls().stream()
-        .allMatch(call ->
-            !call.isDistinct()
-                || (call.function() == null && builder.isPartitionedBy(call.argumentSlots())));
+        .allMatch(call -> call.function() == null || call.function().hasPartialResults());
+  }
+
+  private boolean allowsPartialGroups(GroupStep group) {
+    return hasPartialResults(group)
+        && group.getCalls().stream()
+            .allMatch(call ->
+                !call.isDistinct()
+                    || (call.function() == null && builder.isPartitionedBy(call.argumentSlots())));
   }
 
   private boolean startDistinct(DistinctStep distinct) {

@@ -113,7 +113,8 @@ public final class EagerAggregation {
         || join.items().size() < 2
         || !join.conditions().stream().allMatch(Condition::isDeterministic)
         || group.calls().stream().allMatch(AggregateCall::isDistinct)
-        || group.calls().stream().anyMatch(call -> hasKind(call, Aggregate.Kind.GROUP_CONCAT))) {
+        || group.calls().stream()
+            .anyMatch(call -> call.function() != null && !call.function().acceptsOwnResults())) {
       return null;
     }
     boolean[] hasService = {false};

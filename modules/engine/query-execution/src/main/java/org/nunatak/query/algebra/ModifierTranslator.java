@@ -27,6 +27,7 @@ import org.apache.jena.sparql.expr.aggregate.AggCountVarDistinct;
 import org.apache.jena.sparql.expr.aggregate.AggGroupConcatDistinct;
 import org.apache.jena.sparql.expr.aggregate.AggSumDistinct;
 import org.apache.jena.sparql.expr.aggregate.Aggregator;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.Aggregate;
 import org.nunatak.query.algebra.Pattern.AggregateCall;
 import org.nunatak.query.algebra.Pattern.SortKey;
@@ -37,8 +38,20 @@ final class ModifierTranslator {
   private Namespace names;
   private Pattern pattern = Patterns.UNIT;
 
+  /** The variables that the enclosing query or the client reads; null for all. */
+  private @Nullable List<Var> outputVariables;
+
+  private boolean needsTotalOrder;
+
   ModifierTranslator(Namespace names) {
     this.names = names;
+  }
+
+  /** Translates a whole query that has a {@link Determinism} other than NONE. */
+  Pattern translateResult(QueryAlgebra algebra) {
+    outputVariables = algebra.resultVariables();
+    needsTotalOrder = algebra.determinism() == Determinism.SEQUENCE;
+    return translateSelect(algebra.op());
   }
 
   /** Translates a nest of slice, distinct, project and order operators, each of them optional. */
@@ -58,25 +71,28 @@ final class ModifierTranslator {
     if (op instanceof OpProject project) {
       projectedSlots = SlotSet.of(project.getVars().stream().mapToInt(names::getSlot).toArray());
       names = names.enterSubquery(project.getVars());
+      outputVariables = project.getVars();
       op = project.getSubOp();
     }
     List<SortCondition> order = op instanceof OpOrder sort ? sort.getConditions() : List.of();
     pattern =
         new PatternTranslator(names)
             .translateInGraph(op instanceof OpOrder sort ? sort.getSubOp() : op);
+    boolean isSliced = offset > 0 || limit < Long.MAX_VALUE;
+    needsTotalOrder |= names.symbols().isDeterministic() && (isSliced || !order.isEmpty());
     if (isDistinct) {
       SlotSet slots = projectedSlots == null ? names.getVisibleSlots(pattern) : projectedSlots;
       Arrays.stream(slots.toArray()).forEach(names.symbols()::recordUse);
       if (!readsOnly(order, slots)) {
         addSlice(order, 0, Long.MAX_VALUE);
         order = List.of();
+        needsTotalOrder = false;
       }
       SlotSet keySlots = slots.union(names.graphSlots());
       pattern =
           Patterns.createDistinct(DistinctPushdown.reducePattern(pattern, keySlots), keySlots);
     }
-    boolean isSliced = offset > 0 || limit < Long.MAX_VALUE;
-    if (isSliced || !order.isEmpty()) {
+    if (isSliced || !order.isEmpty() || needsTotalOrder) {
       addSlice(order, offset, limit);
     }
     return isSliced ? repeatPerGraph(pattern) : pattern;
@@ -101,11 +117,39 @@ final class ModifierTranslator {
     if (!keySlots.isEmpty()) {
       Arrays.stream(names.graphSlots().toArray()).forEach(keySlots::add);
     }
+    boolean hasSortedInput = names.symbols().isDeterministic() && sortConcatenatedRows(calls);
+    if (names.symbols().isDeterministic()) {
+      calls.replaceAll(
+          call -> hasSortedInput && call.isConcatenation() ? call : call.ignoreRowOrder());
+    }
     Pattern.Group result = Patterns.createGroup(pattern, keySlots.toIntArray(), calls);
     if (EagerAggregation.findJoin(result) != null) {
       names.symbols().addSpareSlots(2 * EagerAggregation.countNewSlots(result));
     }
-    return keySlots.isEmpty() ? repeatPerGraph(result) : result;
+    // No join or filter moves below a slice, where it could reorder the input.
+    Pattern output =
+        hasSortedInput ? Patterns.createSlice(result, List.of(), 0, Long.MAX_VALUE) : result;
+    return keySlots.isEmpty() ? repeatPerGraph(output) : output;
+  }
+
+  /** Gives a GROUP_CONCAT over a sorted subquery that order, and returns whether there is one. */
+  private boolean sortConcatenatedRows(List<AggregateCall> calls) {
+    List<SortKey> keys = TotalOrder.findInheritedKeys(pattern);
+    int[] argumentSlots =
+        calls.stream()
+            .filter(AggregateCall::isConcatenation)
+            .mapToInt(call -> call.argumentSlots()[0])
+            .toArray();
+    if (keys.isEmpty() || argumentSlots.length == 0) {
+      return false;
+    }
+    pattern =
+        Patterns.createSlice(
+            pattern,
+            TotalOrder.appendKeys(keys, Arrays.stream(argumentSlots), pattern),
+            0,
+            Long.MAX_VALUE);
+    return true;
   }
 
   private AggregateCall translateAggregate(
@@ -144,11 +188,32 @@ final class ModifierTranslator {
       boolean isDescending = condition.getDirection() == Query.ORDER_DESCENDING;
       keys.add(new SortKey(evaluateInSlot(condition.getExpression()), isDescending));
     }
+    if (needsTotalOrder && keys.isEmpty()) {
+      keys.addAll(TotalOrder.findInheritedKeys(pattern));
+    }
     Pattern input =
         keys.isEmpty() || limit == Long.MAX_VALUE || !names.graphSlots().isEmpty()
             ? pattern
-            : LimitPushdown.limitPattern(pattern, keys, LongMath.saturatedAdd(offset, limit));
-    pattern = Patterns.createSlice(input, keys, offset, limit);
+            : LimitPushdown.limitPattern(
+                pattern,
+                keys,
+                left ->
+                    Patterns.createSlice(
+                        left,
+                        breakTies(keys, null, left),
+                        0,
+                        LongMath.saturatedAdd(offset, limit)));
+    pattern = Patterns.createSlice(input, breakTies(keys, outputVariables, input), offset, limit);
+  }
+
+  /** Appends {@code variables}, or all variables if it is null, if a total order is needed. */
+  private List<SortKey> breakTies(
+      List<SortKey> keys, @Nullable List<Var> variables, Pattern input) {
+    if (!needsTotalOrder) {
+      return keys;
+    }
+    List<Var> keyVariables = variables == null ? List.copyOf(names.slots().keySet()) : variables;
+    return TotalOrder.appendKeys(keys, keyVariables.stream().mapToInt(names::getSlot), input);
   }
 
   /** Returns a slot that holds the value of {@code expression}, extending the pattern if needed. */

@@ -156,6 +156,22 @@ public sealed interface Pattern {
           && (function.kind() == Aggregate.Kind.SUM || function.kind() == Aggregate.Kind.AVG);
     }
 
+    boolean isConcatenation() {
+      return function != null && function.kind() == Aggregate.Kind.GROUP_CONCAT;
+    }
+
+    /** Returns this call with a result that does not depend on the order of the rows. */
+    AggregateCall ignoreRowOrder() {
+      return function == null
+          ? this
+          : new AggregateCall(
+              resultSlot,
+              new Aggregate(function.kind(), function.separator(), true),
+              argumentSlots,
+              isDistinct,
+              countsRows);
+    }
+
     /** Returns whether the number of copies of a row has no effect on the result. */
     public boolean ignoresDuplicates() {
       return isDistinct || selectsArgument();

@@ -10,10 +10,17 @@ import org.jspecify.annotations.Nullable;
  * schema} enables inference.
  */
 public record QueryAlgebra(
-    Op op, List<Var> resultVariables, List<Var> parameters, @Nullable SchemaExtract schema) {
+    Op op,
+    List<Var> resultVariables,
+    List<Var> parameters,
+    @Nullable SchemaExtract schema,
+    Determinism determinism) {
   public LogicalQuery translateQuery() {
-    return LogicalQuery.translateQuery(
-        op, resultVariables, parameters, schema == null ? null : schema.createSource());
+    return LogicalQuery.translateQuery(this, schema == null ? null : schema.createSource());
+  }
+
+  public QueryAlgebra withDeterminism(Determinism newDeterminism) {
+    return new QueryAlgebra(op, resultVariables, parameters, schema, newDeterminism);
   }
 
   /** Returns this query with inference. The result does not retain {@code source}. */
@@ -23,7 +30,7 @@ public record QueryAlgebra(
         resultVariables,
         parameters,
         SchemaExtract.recordLookups(
-            source,
-            recorder -> LogicalQuery.translateQuery(op, resultVariables, parameters, recorder)));
+            source, recorder -> LogicalQuery.translateQuery(this, recorder)),
+        determinism);
   }
 }

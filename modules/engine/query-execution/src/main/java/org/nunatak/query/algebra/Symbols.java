@@ -31,11 +31,13 @@ public final class Symbols {
   private final BitSet comparedConstants = new BitSet();
   private final int parameterCount;
   private final @Nullable SchemaSource schema;
+  private final Determinism determinism;
   private int triplePatternCount;
   private int textRestrictionCount;
   private boolean hasService;
 
-  Symbols(List<Var> parameters, @Nullable SchemaSource schema) {
+  Symbols(List<Var> parameters, @Nullable SchemaSource schema, Determinism determinism) {
+    this.determinism = determinism;
     this.schema = schema;
     parameters.forEach(this::getTextOperand);
     parameterCount = parameters.size();
@@ -62,6 +64,11 @@ public final class Symbols {
   /** Returns null for a query without inference. */
   @Nullable SchemaSource getSchema() {
     return schema;
+  }
+
+  /** Returns whether the solutions must not depend on the order in which rows are produced. */
+  boolean isDeterministic() {
+    return determinism != Determinism.NONE;
   }
 
   public int getTriplePatternCount() {

@@ -4,7 +4,10 @@ import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.nunatak.query.access.GraphSet;
 import org.nunatak.query.access.Prefixes;
 import org.nunatak.query.access.RowReader;
@@ -27,6 +30,7 @@ record BoundedScanner(StatementSource source, Deadline deadline) {
   private static final int GROUP_INTERVAL_COUNT = 32;
 
   private static final int CONCURRENT_GROUP_COUNT = 16;
+  private static final int PAGE_KEY_COUNT = 4096;
 
   /** Returns the first key of each run, for at most {@code keyLimit} runs. */
   List<Key> readRunHeads(
@@ -39,6 +43,43 @@ record BoundedScanner(StatementSource source, Deadline deadline) {
                 group -> readRuns(order, group, columnCount, 1, keyLimit / groups.size())))
         .flatMap(List::stream)
         .toList();
+  }
+
+  private Stream<List<Key>> streamPages(
+      List<KeyInterval> intervals,
+      Function<List<KeyInterval>, List<Key>> readPage,
+      UnaryOperator<Key> getNextKey) {
+    return Stream.iterate(
+        readPage.apply(intervals),
+        page -> !page.isEmpty(),
+        page ->
+            page.size() < PAGE_KEY_COUNT
+                ? List.of()
+                : readPage.apply(skipKeys(intervals, getNextKey.apply(page.getLast()))));
+  }
+
+  /** Lazily reads all keys, in pages. */
+  Stream<List<Key>> streamKeys(IndexOrder order, List<KeyInterval> intervals) {
+    return streamPages(
+        intervals, remainder -> readKeys(order, remainder, PAGE_KEY_COUNT), Key::getSuccessor);
+  }
+
+  /** Lazily reads the first key of every run, in pages. */
+  Stream<List<Key>> streamRunHeads(IndexOrder order, List<KeyInterval> intervals, int columnCount) {
+    return streamPages(
+        intervals,
+        remainder -> readRuns(order, remainder, columnCount, 1, PAGE_KEY_COUNT),
+        key -> getRunEnd(key, columnCount));
+  }
+
+  private static Key getRunEnd(Key key, int columnCount) {
+    return Prefixes.createInterval(Arrays.copyOf(key.toArray(), columnCount)).end();
+  }
+
+  /** Returns the parts of {@code intervals} from {@code start} on. */
+  private static List<KeyInterval> skipKeys(List<KeyInterval> intervals, Key start) {
+    KeyInterval remainder = new KeyInterval(start, Key.MAX);
+    return intervals.stream().filter(remainder::overlaps).map(remainder::intersect).toList();
   }
 
   /** Returns the first {@code keyLimit} keys. */
@@ -69,7 +110,7 @@ record BoundedScanner(StatementSource source, Deadline deadline) {
       for (int row = 0; row < rowCount && keys.size() < keyLimit; row++) {
         Key key = new Key(columns[0][row], columns[1][row], columns[2][row], columns[3][row]);
         if (key.compareTo(runEnd) >= 0) {
-          runEnd = Prefixes.createInterval(Arrays.copyOf(key.toArray(), columnCount)).end();
+          runEnd = getRunEnd(key, columnCount);
           runLength = 0;
         }
         if (++runLength <= runKeyLimit) {
@@ -80,9 +121,7 @@ record BoundedScanner(StatementSource source, Deadline deadline) {
         return keys;
       }
       if (runLength >= Math.max(runKeyLimit, CHUNK_ROW_COUNT)) {
-        KeyInterval remainder = new KeyInterval(runEnd, Key.MAX);
-        reader.seekIntervals(
-            intervals.stream().filter(remainder::overlaps).map(remainder::intersect).toList());
+        reader.seekIntervals(skipKeys(intervals, runEnd));
       }
     }
   }

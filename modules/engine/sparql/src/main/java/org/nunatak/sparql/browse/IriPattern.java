@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.TextPredicate.Fragment;
 import org.nunatak.query.text.TextSearch;
 import org.nunatak.term.IriTemplates;
@@ -49,11 +50,7 @@ public record IriPattern(String namespace, String text) {
 
   /** Returns the IDs that may match, or none if the text index finds over {@code matchLimit}. */
   RangeSet<Long> findCandidateIds(TextSearch search, SnapshotTerms terms, int matchLimit) {
-    List<Fragment> fragments =
-        List.of(new Fragment(namespace, true, false), new Fragment(text, false, false));
-    long[] bounds =
-        search.findTerms(
-            List.of(fragments), true, matchLimit, terms.timestamp(), terms.dictionary().deadline());
+    long[] bounds = findBounds(search, terms, matchLimit);
     RangeSet<Long> ids = TreeRangeSet.create();
     List<Long> templateStartIds = new ArrayList<>();
     for (int index = 0; bounds != null && index < bounds.length; index += 2) {
@@ -71,6 +68,29 @@ public record IriPattern(String namespace, String text) {
                 templateStartIds.get(index), getTrailingDigits(firstIri.getURI()).length(), ids));
     ids.removeAll(ALL_IRI_IDS.complement());
     return ids;
+  }
+
+  /**
+   * Returns IDs that include every match: all IRIs if the text index finds over {@code matchLimit}.
+   */
+  RangeSet<Long> findAllCandidateIds(TextSearch search, SnapshotTerms terms, int matchLimit) {
+    long[] bounds = findBounds(search, terms, matchLimit);
+    if (bounds == null) {
+      return ALL_IRI_IDS;
+    }
+    RangeSet<Long> ids = TreeRangeSet.create();
+    for (int index = 0; index < bounds.length; index += 2) {
+      ids.add(Range.closedOpen(bounds[index], bounds[index + 1]));
+    }
+    ids.removeAll(ALL_IRI_IDS.complement());
+    return ids;
+  }
+
+  private long @Nullable [] findBounds(TextSearch search, SnapshotTerms terms, int matchLimit) {
+    List<Fragment> fragments =
+        List.of(new Fragment(namespace, true, false), new Fragment(text, false, false));
+    return search.findTerms(
+        List.of(fragments), true, matchLimit, terms.timestamp(), terms.dictionary().deadline());
   }
 
   /**

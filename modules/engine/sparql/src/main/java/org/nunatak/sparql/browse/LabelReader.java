@@ -17,8 +17,12 @@ import org.nunatak.query.access.StatementSource;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.term.TermIds;
 
-/** Chooses one label for each resource: by {@code language} first, and then by predicate. */
-record LabelReader(StatementSource source, SnapshotTerms terms, String language) {
+/**
+ * Chooses one label for each resource: by {@code language} first, and then by predicate. Without
+ * {@code readsAllLabels}, it reads a bounded number in the order of their IDs.
+ */
+record LabelReader(
+    StatementSource source, SnapshotTerms terms, String language, boolean readsAllLabels) {
   private static final int ROW_LIMIT = 65_536;
   private static final int LABEL_LENGTH_LIMIT = 200;
   private static final List<Node> PREDICATES =
@@ -52,22 +56,25 @@ record LabelReader(StatementSource source, SnapshotTerms terms, String language)
     reader.seekPrefixes(prefixes, 0);
     long[] objectIds = new long[ROW_LIMIT];
     int[] prefixIndexes = new int[ROW_LIMIT];
-    int rowCount =
-        reader.readRows(new long[][] {null, null, objectIds, null}, prefixIndexes, ROW_LIMIT);
     Map<Long, Label> labels = new HashMap<>();
-    terms.visitTerms(
-        Arrays.copyOf(objectIds, rowCount),
-        (node, row) -> {
-          if (node.isLiteral() && !node.getLiteralLexicalForm().isBlank()) {
-            var prefix = prefixes.getStart(prefixIndexes[row]);
-            Label label =
-                new Label(
-                    rankLanguage(node.getLiteralLanguage()),
-                    Longs.indexOf(predicateIds, prefix.second()),
-                    abbreviateLiteral(node, LABEL_LENGTH_LIMIT));
-            labels.merge(prefix.first(), label, BinaryOperator.minBy(PREFERENCE));
-          }
-        });
+    int rowCount;
+    do {
+      rowCount =
+          reader.readRows(new long[][] {null, null, objectIds, null}, prefixIndexes, ROW_LIMIT);
+      terms.visitTerms(
+          Arrays.copyOf(objectIds, rowCount),
+          (node, row) -> {
+            if (node.isLiteral() && !node.getLiteralLexicalForm().isBlank()) {
+              var prefix = prefixes.getStart(prefixIndexes[row]);
+              Label label =
+                  new Label(
+                      rankLanguage(node.getLiteralLanguage()),
+                      Longs.indexOf(predicateIds, prefix.second()),
+                      abbreviateLiteral(node, LABEL_LENGTH_LIMIT));
+              labels.merge(prefix.first(), label, BinaryOperator.minBy(PREFERENCE));
+            }
+          });
+    } while (readsAllLabels && rowCount == ROW_LIMIT);
     return Maps.transformValues(labels, Label::text);
   }
 

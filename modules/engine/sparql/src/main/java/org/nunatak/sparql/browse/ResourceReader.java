@@ -15,6 +15,7 @@ import org.apache.jena.sparql.algebra.op.OpUnion;
 import org.apache.jena.sparql.core.Var;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.query.QueryEngine;
+import org.nunatak.query.algebra.Determinism;
 import org.nunatak.sparql.browse.ResourceStatements.Position;
 import org.nunatak.sparql.browse.ResourceStatements.Statement;
 import org.nunatak.sparql.browse.ResourceStatements.Term;
@@ -104,6 +105,7 @@ record ResourceReader(
         .setParameterIds(new long[] {resourceId})
         .runPlan(
             engine.prepareQuery(new OpSlice(pattern, 0, limit), variables, List.of(parameter)),
+            Determinism.SEQUENCE,
             (columns, rowCount) -> {
               for (int row = 0; row < rowCount; row++) {
                 long[] ids = new long[VARIABLES.size()];

@@ -1,6 +1,8 @@
 package org.nunatak.sparql.browse;
 
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.apache.jena.graph.Node;
 import org.nunatak.gateway.dictionary.RequestDictionary;
@@ -51,6 +53,7 @@ public final class SnapshotBrowser implements AutoCloseable {
     VocabularySearch search =
         new VocabularySearch(
             new BoundedScanner(openSource(), options.deadline()),
+            new BoundedScanner(openReadableSource(), options.deadline()),
             terms,
             runner.getEngine().getTextSearch(),
             options.access().readable(),
@@ -63,22 +66,35 @@ public final class SnapshotBrowser implements AutoCloseable {
               Stream.concat(search.findPredicates(), search.findClasses())
                   .map(IriPattern::getNamespace);
         };
-    return iris.distinct().sorted(pattern.createComparator()).limit(limit).toList();
+    NavigableSet<String> bestIris = new TreeSet<>(pattern.createComparator());
+    iris.forEach(iri -> {
+      if (bestIris.add(iri) && bestIris.size() > limit) {
+        bestIris.pollLast();
+      }
+    });
+    return List.copyOf(bestIris);
   }
 
   /** Returns at most {@code limit} statements, with labels that prefer {@code language}. */
   public ResourceStatements readResource(
       Node resource, ResourceStatements.Position position, int limit, String language) {
     options.deadline().getMemory().reserveBytes(LABEL_BYTES);
-    StatementSource readableSource =
-        RestrictedSource.restrictSource(
-            openSource(), options.access().readable(), runner.getGateway(), options.deadline());
+
     return new ResourceReader(
             runner.getEngine(),
             runner.createEvaluation(snapshot, options),
             terms,
-            new LabelReader(readableSource, terms, language))
+            new LabelReader(
+                openReadableSource(),
+                terms,
+                language,
+                !options.access().readable().allowsStorageOrder()))
         .readStatements(resource, position, limit);
+  }
+
+  private StatementSource openReadableSource() {
+    return RestrictedSource.restrictSource(
+        openSource(), options.access().readable(), runner.getGateway(), options.deadline());
   }
 
   private StatementSource openSource() {

@@ -1,10 +1,14 @@
 package org.nunatak.sparql.browse;
 
 import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.nunatak.query.access.Keys;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
 import org.nunatak.storage.key.KeyInterval;
+import org.nunatak.term.TermIds;
 
 /** The column of the POS order that follows a key prefix, such as the objects of rdf:type. */
 final class VocabularyColumn {
@@ -19,8 +23,24 @@ final class VocabularyColumn {
     return prefix.length + 1;
   }
 
-  boolean containsKey(Key key) {
+  /** Returns the POS key of a GSPO key. */
+  static Key convertGraphKey(Key key) {
+    return new Key(key.third(), key.fourth(), key.second(), key.first());
+  }
+
+  private boolean containsKey(Key key) {
     return Arrays.equals(prefix, 0, prefix.length, key.toArray(), 0, prefix.length);
+  }
+
+  /** Returns one of {@code keys} for each IRI that they have in this column, in key order. */
+  List<Key> selectIriKeys(List<Key> keys) {
+    NavigableMap<Long, Key> keysByValue = new TreeMap<>();
+    for (Key key : keys) {
+      if (containsKey(key) && TermIds.isIri(getValue(key))) {
+        keysByValue.putIfAbsent(getValue(key), key);
+      }
+    }
+    return List.copyOf(keysByValue.values());
   }
 
   long getValue(Key key) {

@@ -6,15 +6,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
-import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.apache.jena.graph.NodeFactory;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.access.GraphFilter;
 import org.nunatak.protocol.GraphScope;
 import org.nunatak.query.access.Prefixes;
@@ -78,13 +77,7 @@ final class VocabularyFilter {
    * snapshot may lack some of them.
    */
   Stream<Key> streamSampledKeys(VocabularyColumn column) {
-    NavigableMap<Long, Key> keysByValue = new TreeMap<>();
-    for (Key key : scope.includesAll() ? List.<Key>of() : graphSample.get()) {
-      if (column.containsKey(key) && TermIds.isIri(column.getValue(key))) {
-        keysByValue.putIfAbsent(column.getValue(key), key);
-      }
-    }
-    return keysByValue.values().stream();
+    return scope.includesAll() ? Stream.empty() : column.selectIriKeys(graphSample.get()).stream();
   }
 
   private List<Key> readSampledKeys(VocabularyColumn column, Set<Long> values) {
@@ -96,35 +89,43 @@ final class VocabularyFilter {
     return scanner.readRunHeads(IndexOrder.POS, intervals, column.getRunColumnCount(), KEY_LIMIT);
   }
 
-  /** Returns the first keys of the readable graphs, and evenly spaced ones, as POS keys. */
+  /** Returns the first keys of the readable named graphs, and evenly spaced ones, as POS keys. */
   private List<Key> sampleReadableGraphs() {
     List<KeyInterval> intervals =
-        listReadableGraphs().stream()
-            .limit(READ_GRAPH_LIMIT)
-            .map(graphId -> Prefixes.createInterval(new long[] {graphId}))
-            .toList();
+        streamReadableGraphs(readGraphHeads()).limit(READ_GRAPH_LIMIT).toList();
     List<Key> keys = new ArrayList<>(scanner.readKeys(IndexOrder.GSPO, intervals, KEY_LIMIT));
     if (keys.size() == KEY_LIMIT) {
       keys.addAll(scanner.source().sampleKeys(IndexOrder.GSPO, intervals, SAMPLE_KEY_COUNT));
     }
-    keys.replaceAll(key -> new Key(key.third(), key.fourth(), key.second(), key.first()));
+    keys.replaceAll(VocabularyColumn::convertGraphKey);
     return keys;
   }
 
-  private NavigableSet<Long> listReadableGraphs() {
+  /**
+   * Returns the GSPO keys of all readable statements, or null. That order lacks the default graph.
+   */
+  @Nullable List<KeyInterval> findGraphIntervals() {
+    if (scope.includesDefaultGraph()) {
+      return null;
+    }
+    List<Key> heads = readGraphHeads();
+    return heads.size() < GRAPH_LIMIT ? streamReadableGraphs(heads).toList() : null;
+  }
+
+  private List<Key> readGraphHeads() {
+    return scope.prefixes().isEmpty()
+        ? List.of()
+        : scanner.readRunHeads(IndexOrder.GSPO, List.of(KeyInterval.ALL), 1, GRAPH_LIMIT);
+  }
+
+  private Stream<KeyInterval> streamReadableGraphs(List<Key> graphHeads) {
     NavigableSet<Long> graphIds = new TreeSet<>();
     Arrays.stream(terms.findIds(Lists.transform(scope.iris(), NodeFactory::createURI)))
         .filter(id -> id != TermIds.UNBOUND)
         .forEach(graphIds::add);
-    if (scope.includesDefaultGraph()) {
-      graphIds.add(IndexOrder.DEFAULT_GRAPH);
-    }
-    if (!scope.prefixes().isEmpty()) {
-      List<Key> heads =
-          scanner.readRunHeads(IndexOrder.GSPO, List.of(KeyInterval.ALL), 1, GRAPH_LIMIT);
-      selectReadableKeys(heads, Key::first).forEach(key -> graphIds.add(key.first()));
-    }
-    return graphIds;
+
+    selectReadableKeys(graphHeads, Key::first).forEach(key -> graphIds.add(key.first()));
+    return graphIds.stream().map(graphId -> Prefixes.createInterval(new long[] {graphId}));
   }
 
   private List<Key> selectReadableKeys(List<Key> keys, ToLongFunction<Key> getGraphId) {

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.apache.jena.vocabulary.OWL2;
 import org.apache.jena.vocabulary.RDF;
 import org.apache.jena.vocabulary.RDFS;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.GraphScope;
 import org.nunatak.query.text.TextSearch;
 import org.nunatak.storage.key.IndexOrder;
@@ -21,7 +22,8 @@ import org.nunatak.storage.key.KeyInterval;
 /**
  * One search for the predicates or classes that match a pattern. It seeks from each distinct value
  * of the POS order to the next. If there are over {@link #VALUE_LIMIT}, the text index selects the
- * values to seek, so the work does not grow with the statements or the vocabulary.
+ * values to seek, so the work does not grow with the statements or the vocabulary. The exception is
+ * {@link ReadableVocabulary}.
  */
 final class VocabularySearch {
   private static final int VALUE_LIMIT = 4096;
@@ -33,8 +35,12 @@ final class VocabularySearch {
   private final VocabularyFilter filter;
   private final Supplier<RangeSet<Long>> candidateIds;
 
+  /** Present if the result must be complete. */
+  private final @Nullable ReadableVocabulary readableVocabulary;
+
   VocabularySearch(
       BoundedScanner scanner,
+      BoundedScanner readableScanner,
       SnapshotTerms terms,
       TextSearch textSearch,
       GraphScope readableGraphs,
@@ -44,7 +50,14 @@ final class VocabularySearch {
     this.pattern = pattern;
     filter = new VocabularyFilter(scanner, terms, readableGraphs);
     candidateIds =
-        Suppliers.memoize(() -> pattern.findCandidateIds(textSearch, terms, VALUE_LIMIT));
+        Suppliers.memoize(() ->
+            readableGraphs.allowsStorageOrder()
+                ? pattern.findCandidateIds(textSearch, terms, VALUE_LIMIT)
+                : pattern.findAllCandidateIds(textSearch, terms, VALUE_LIMIT));
+    readableVocabulary =
+        readableGraphs.allowsStorageOrder()
+            ? null
+            : new ReadableVocabulary(readableScanner, filter.findGraphIntervals());
   }
 
   Stream<String> findPredicates() {
@@ -62,6 +75,11 @@ final class VocabularySearch {
   }
 
   private Stream<String> findIris(VocabularyColumn column) {
+    if (readableVocabulary != null) {
+      return readableVocabulary
+          .streamKeys(column, () -> streamIntervals(column, candidateIds.get()).toList())
+          .flatMap(page -> selectMatches(column, page).values().stream());
+    }
     List<Key> firstHeads = readHeads(column, IriPattern.ALL_IRI_IDS);
     Map<Key, String> matches = selectMatches(column, firstHeads);
     if (firstHeads.size() == VALUE_LIMIT) {
@@ -85,12 +103,13 @@ final class VocabularySearch {
   }
 
   private List<Key> readHeads(VocabularyColumn column, RangeSet<Long> ids) {
-    List<KeyInterval> intervals =
-        ids.asRanges().stream()
-            .limit(VALUE_LIMIT)
-            .map(range -> column.createInterval(range.lowerEndpoint(), range.upperEndpoint()))
-            .toList();
+    List<KeyInterval> intervals = streamIntervals(column, ids).limit(VALUE_LIMIT).toList();
     return scanner.readRunHeads(IndexOrder.POS, intervals, column.getRunColumnCount(), VALUE_LIMIT);
+  }
+
+  private static Stream<KeyInterval> streamIntervals(VocabularyColumn column, RangeSet<Long> ids) {
+    return ids.asRanges().stream()
+        .map(range -> column.createInterval(range.lowerEndpoint(), range.upperEndpoint()));
   }
 
   private Map<Key, String> selectMatches(VocabularyColumn column, List<Key> heads) {

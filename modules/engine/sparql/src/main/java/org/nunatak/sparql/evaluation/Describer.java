@@ -14,6 +14,7 @@ import org.apache.jena.sparql.core.Var;
 import org.apache.jena.sparql.engine.binding.BindingFactory;
 import org.nunatak.query.PreparedQuery;
 import org.nunatak.query.QueryEngine;
+import org.nunatak.query.algebra.Determinism;
 import org.nunatak.query.table.QueryMemory;
 import org.nunatak.query.table.RowTable;
 import org.nunatak.runtime.StoreException;
@@ -67,8 +68,8 @@ final class Describer {
       return;
     }
     if (TermIds.isLocal(id)) {
+      // It stays in the queue, because the batches must not reveal which terms have an ID.
       absentResourceListener.accept(id);
-      return;
     }
     newResource[0][0] = id;
     resources.reserveRows(1);
@@ -89,7 +90,12 @@ final class Describer {
       resources.getRows().readRows(start, count, subjects);
       start += count;
       long[] subjectIds = new long[BATCH_SIZE];
-      Arrays.setAll(subjectIds, index -> index < count ? subjects[0][index] : PADDING_ID);
+      Arrays.setAll(
+          subjectIds,
+          index ->
+              index < count && !TermIds.isLocal(subjects[0][index])
+                  ? subjects[0][index]
+                  : PADDING_ID);
       // A triple repeats only in several graphs, and so within the batch of its subject.
       try (QueryMemory memory = evaluation.createMemory()) {
         GraphOutput output = new GraphOutput(writer, terms, memory);
@@ -97,6 +103,7 @@ final class Describer {
             .setParameterIds(subjectIds)
             .runPlan(
                 lookup,
+                Determinism.SEQUENCE,
                 (columns, rowCount) -> {
                   long[] ids = new long[3 * rowCount];
                   Arrays.setAll(ids, cell -> columns[cell % 3][cell / 3]);

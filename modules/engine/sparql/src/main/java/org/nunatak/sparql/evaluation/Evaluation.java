@@ -20,6 +20,7 @@ import org.nunatak.query.ReadRecorder;
 import org.nunatak.query.ResultSink;
 import org.nunatak.query.ServiceHandler;
 import org.nunatak.query.access.ChangeLog;
+import org.nunatak.query.algebra.Determinism;
 import org.nunatak.query.table.QueryMemory;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.sparql.results.RowWriter;
@@ -136,8 +137,17 @@ public final class Evaluation {
     return found.get();
   }
 
+  /** Runs {@code plan} for a {@code sink} whose effect does not depend on the order of the rows. */
   public void runPlan(PreparedQuery plan, ResultSink sink) {
-    engine.executeQuery(plan, createRequest(), sink);
+    runPlan(plan, Determinism.SOLUTIONS, sink);
+  }
+
+  /** {@code determinism} is the part of the result that the user can observe. */
+  public void runPlan(PreparedQuery plan, Determinism determinism, ResultSink sink) {
+    engine.executeQuery(
+        readableGraphs.allowsStorageOrder() ? plan : plan.getVariant(determinism),
+        createRequest(),
+        sink);
   }
 
   /**
@@ -145,7 +155,7 @@ public final class Evaluation {
    */
   void writeResult(PreparedQuery plan, RowWriter writer, ResultSink sink) {
     try (PrefetchingSink prefetcher = prefetcherFactory.apply(writer.parallelizeSink(sink))) {
-      runPlan(plan, prefetcher);
+      runPlan(plan, Determinism.SEQUENCE, prefetcher);
     }
   }
 

@@ -83,6 +83,11 @@ public final class QuadTemplate {
         .toList();
   }
 
+  /** Returns whether the template has a blank node, whose labels number the solutions. */
+  public boolean hasBlankNodes() {
+    return blankNodeCount > 0;
+  }
+
   /** Returns a sink for solutions that passes the template's statements on to {@code sink}. */
   public ResultSink createInstantiator(
       Evaluation evaluation, TemplateTerms terms, StatementSink sink) {

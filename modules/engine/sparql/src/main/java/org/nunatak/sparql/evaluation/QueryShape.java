@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.query.PreparedQuery;
 import org.nunatak.query.QueryEngine;
 import org.nunatak.query.ResultSink;
+import org.nunatak.query.algebra.Determinism;
 import org.nunatak.query.algebra.SchemaSource;
 import org.nunatak.query.column.ColumnUsage;
 import org.nunatak.query.table.QueryMemory;
@@ -219,6 +220,7 @@ public final class QueryShape {
         if (columnCount > 0) {
           evaluation.runPlan(
               plan,
+              Determinism.SEQUENCE,
               (columns, rowCount) -> {
                 for (int column = 0; column < columnCount; column++) {
                   Arrays.stream(

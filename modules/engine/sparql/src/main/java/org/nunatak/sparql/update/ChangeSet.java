@@ -156,7 +156,7 @@ final class ChangeSet implements AutoCloseable {
   void checkNewGraphs(long[] quads, TermBatch terms) {
     for (int cell = WIDTH - 1; cell < quads.length; cell += WIDTH) {
       if (quads[cell] < 0) {
-        access.checkWritable(terms, Placeholders.getTermIndex(quads[cell]));
+        access.checkNewGraph(terms, Placeholders.getTermIndex(quads[cell]));
       }
     }
   }

@@ -35,6 +35,7 @@ import org.nunatak.query.PreparedQuery;
 import org.nunatak.query.ReadRecorder;
 import org.nunatak.query.ResultSink;
 import org.nunatak.query.access.ChangeLog;
+import org.nunatak.query.algebra.Determinism;
 import org.nunatak.query.table.QueryMemory;
 import org.nunatak.runtime.AuditLog;
 import org.nunatak.shacl.ShapeService;
@@ -275,6 +276,7 @@ final class UpdateTransaction implements AutoCloseable {
                 evaluation, terms, (ids, count) -> templateWriter.addQuads(terms, ids, count));
     evaluation.runPlan(
         modification.plan(),
+        modification.inserted().hasBlankNodes() ? Determinism.SEQUENCE : Determinism.SOLUTIONS,
         (columns, rowCount) ->
             deleter.acceptRows(columns, rowCount) && inserter.acceptRows(columns, rowCount));
   }

@@ -155,7 +155,7 @@ final class Aggregation implements AutoCloseable {
     RowTable[] tables = new RowTable[HashPartitioner.PARTITION_COUNT];
     GroupStates[] states = new GroupStates[tables.length];
     Arrays.setAll(tables, _ -> new RowTable(execution.getMemory(), keySlots.length));
-    Arrays.setAll(states, _ -> new GroupStates(execution, calls, true));
+    Arrays.setAll(states, _ -> new GroupStates(execution, calls, phase, true));
     return new Partitions(
         tables, states, new PartitionBuffers(execution.getMemory(), getInputWidth()));
   }

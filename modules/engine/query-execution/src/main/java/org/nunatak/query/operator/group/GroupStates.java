@@ -35,7 +35,8 @@ final class GroupStates implements AutoCloseable {
   private long shortArrayByteCount;
   private boolean isDeferring;
 
-  GroupStates(Execution execution, List<Pattern.AggregateCall> calls, boolean canDefer) {
+  GroupStates(
+      Execution execution, List<Pattern.AggregateCall> calls, GroupPhase phase, boolean canDefer) {
     this.execution = execution;
     this.canDefer = canDefer;
     this.counts = new LongStore[calls.size()];
@@ -46,7 +47,11 @@ final class GroupStates implements AutoCloseable {
       if (function == null) {
         counts[call] = new LongStore(execution.getMemory(), 0);
       } else {
-        accumulators[call] = function.newAccumulator(execution.getTerms());
+        Accumulator accumulator = function.newAccumulator(execution.getTerms());
+        if (phase == GroupPhase.MERGE) {
+          accumulator.expectPartialResults();
+        }
+        accumulators[call] = accumulator;
       }
     }
   }

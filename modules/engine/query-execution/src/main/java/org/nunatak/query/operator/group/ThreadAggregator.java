@@ -66,7 +66,7 @@ final class ThreadAggregator implements Operator {
   ThreadAggregator(Aggregation shared, Worker worker) {
     this.shared = shared;
     this.worker = worker;
-    this.states = new GroupStates(shared.execution, shared.calls, false);
+    this.states = new GroupStates(shared.execution, shared.calls, shared.phase, false);
     this.keyCount = shared.keySlots.length;
     this.callCount = shared.calls.size();
     this.input = new long[shared.getInputWidth()][];
@@ -197,7 +197,8 @@ final class ThreadAggregator implements Operator {
     if (finishedGroups == null) {
       finishedGroups = new RowStore(shared.execution.getMemory(), 1 + callCount);
     }
-    try (GroupStates innerStates = new GroupStates(shared.execution, shared.calls, false)) {
+    try (GroupStates innerStates =
+        new GroupStates(shared.execution, shared.calls, shared.phase, false)) {
       addRows(
           innerStates,
           groupCount,

@@ -138,7 +138,8 @@ public final class SliceStep extends Step {
                 rowSlots,
                 (int) getEndIndex(),
                 cutoff == null ? _ -> {} : cutoff.createReporter(execution))
-            : new SampleSorter(execution, slice.keys(), rowSlots)) {
+            : new SampleSorter(
+                execution.getTerms(), execution.getMemory(), slice.keys(), rowSlots)) {
       PipelineRun.runPipeline(
           pipeline, seed, driver.getWorker(), Long.MAX_VALUE, sorter::createBuffer);
       sorter.emitRows(driver.getWorker(), window);

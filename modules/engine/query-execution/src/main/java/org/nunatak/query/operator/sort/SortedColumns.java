@@ -25,6 +25,10 @@ final class SortedColumns {
     if (rowCount <= 1) {
       return keptCount;
     }
+    if (keptCount == rowCount && keys.size() > 1 && keys.size() == columns.length) {
+      // A total order usually precedes the result, which needs all these terms.
+      terms.prefetchTerms(columns, rowCount);
+    }
     int[] order = new int[rowCount];
     Arrays.setAll(order, row -> row);
     IntArrayList ties = IntArrayList.of(0, rowCount);

@@ -1,4 +1,4 @@
-"""The order of unsorted rows tells a restricted reader which terms a hidden graph has."""
+"""The order of unsorted rows must not tell a restricted reader which terms a hidden graph has."""
 
 import os
 

@@ -1,0 +1,136 @@
+package org.nunatak.load.service;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.gateway.bulk.BulkCommits.Receipt;
+import org.nunatak.gateway.bulk.BulkCommits.RetractionCheck;
+import org.nunatak.load.protocol.LoadMethods.GroupLoad;
+import org.nunatak.load.protocol.LoadMethods.MemberState;
+import org.nunatak.load.protocol.LoadMethods.Samples;
+import org.nunatak.load.protocol.LoadMethods.SealedQuads;
+import org.nunatak.load.protocol.LoadMethods.StagedData;
+import org.nunatak.load.write.KeySampler;
+import org.nunatak.protocol.KeySample;
+import org.nunatak.runtime.Codec;
+import org.nunatak.runtime.Codecs;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.storage.key.IndexOrder;
+
+/** Converts the parts of load messages that hold term IDs, for the loader of one user. */
+record LoadEnvelopes(LoadUser user, LoadCipher cipher) {
+  /** The content of {@link StagedData}. */
+  record StagedSegments(List<Receipt> receipts, @Nullable RetractionCheck check) {
+    private static final Codec<StagedSegments> CODEC = Codecs.of(StagedSegments.class);
+
+    /** {@code data} must come from {@link LoadEnvelopes#unsealState}. */
+    static StagedSegments decodeData(StagedData data) {
+      try {
+        return CODEC.decode(data.content());
+      } catch (RuntimeException failure) {
+        throw new StoreException(
+            StoreException.Code.INVALID_INPUT, "invalid staged data: " + failure.getMessage());
+      }
+    }
+  }
+
+  private static final Codec<Samples> SAMPLE_CODEC = Codecs.of(Samples.class);
+  private static final int BATCH_LENGTH = IndexOrder.COLUMN_COUNT << 14;
+
+  /** A loader cannot merge sealed samples, so those of all its sessions must fit in one request. */
+  private static final int SEALED_SAMPLE_COUNT = 256;
+
+  /** Returns the encrypted IDs in ascending order, which hides the order of the IDs themselves. */
+  long[] sealGraphIds(long... graphIds) {
+    return Arrays.stream(cipher.encryptGraphIds(graphIds)).sorted().toArray();
+  }
+
+  /** Returns the IDs in ascending order. */
+  long[] unsealGraphIds(long[] graphIds) {
+    return Arrays.stream(cipher.decryptGraphIds(graphIds)).sorted().toArray();
+  }
+
+  /** Returns {@code quads} in batches that fit a request. */
+  List<SealedQuads> sealQuads(long[] quads) {
+    List<SealedQuads> batches = new ArrayList<>();
+    for (int start = 0; start < quads.length; start += BATCH_LENGTH) {
+      int length = Math.min(BATCH_LENGTH, quads.length - start);
+      ByteBuffer content = ByteBuffer.allocate(length * Long.BYTES);
+      content.asLongBuffer().put(quads, start, length);
+      batches.add(new SealedQuads(cipher.sealBytes("quads", content.array())));
+    }
+    return batches;
+  }
+
+  /** With quads of its own choice, a user could store any term ID, and then read that term. */
+  long[] unsealQuads(SealedQuads batch) {
+    byte[] content =
+        cipher.unsealBytes("quads", batch.content(), "these statements were not parsed");
+    long[] quads = new long[content.length / Long.BYTES];
+    ByteBuffer.wrap(content).asLongBuffer().get(quads);
+    return quads;
+  }
+
+  Samples sealSamples(List<KeySample> samples) {
+    if (!user.isRestricted()) {
+      return new Samples(samples, List.of());
+    }
+    KeySampler sampler = new KeySampler();
+    sampler.addSamples(samples);
+    byte[] content =
+        SAMPLE_CODEC.encode(new Samples(sampler.getSamples(SEALED_SAMPLE_COUNT), List.of()));
+    return new Samples(List.of(), List.of(cipher.sealBytes("samples", content)));
+  }
+
+  StagedData sealSegments(StagedSegments segments, GroupLoad load) {
+    return new StagedData(
+        cipher.sealBytes(getStagingPurpose(load), StagedSegments.CODEC.encode(segments)));
+  }
+
+  /** Returns {@code state} in plaintext, apart from its graph IDs, which a group only compares. */
+  MemberState unsealState(MemberState state) {
+    return new MemberState(
+        state.membership(),
+        state.processId(),
+        state.sequenceNumber(),
+        state.hasSeenAllMembers(),
+        state.input(),
+        state.samples() == null ? null : unsealSamples(state.samples()),
+        state.load(),
+        state.stagedData() == null
+            ? null
+            : state.stagedData().stream()
+                .map(data -> unsealStagedData(data, state.load()))
+                .toList(),
+        state.failure());
+  }
+
+  private Samples unsealSamples(Samples samples) {
+    List<KeySample> allSamples = new ArrayList<>(samples.samples());
+    for (byte[] sealed : samples.sealedSamples()) {
+      allSamples.addAll(
+          SAMPLE_CODEC
+              .decode(cipher.unsealBytes("samples", sealed, "these keys were not sampled"))
+              .samples());
+    }
+    return new Samples(allSamples, List.of());
+  }
+
+  /**
+   * With receipts of its own choice, a user could publish only some index orders. Without the
+   * check, its retractions would never conflict.
+   */
+  private StagedData unsealStagedData(StagedData data, @Nullable GroupLoad load) {
+    return new StagedData(
+        cipher.unsealBytes(
+            getStagingPurpose(load),
+            data.content(),
+            "these segments were not staged in this load"));
+  }
+
+  private static String getStagingPurpose(@Nullable GroupLoad load) {
+    return load == null ? "no load" : "staged in " + load.loadId() + " by " + load.processIds();
+  }
+}
