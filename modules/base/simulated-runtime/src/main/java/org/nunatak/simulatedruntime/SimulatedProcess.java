@@ -146,6 +146,12 @@ final class SimulatedProcess implements Environment {
     deferredTasks.clear();
   }
 
+  /** A slowed machine reports the time that it loses, as a virtual machine does. */
+  @Override
+  public double readStolenCpuFraction() {
+    return 1 - 1.0 / node.getSlowdownFactor();
+  }
+
   void pause(Duration duration) {
     resumeTimeNanos = Math.max(resumeTimeNanos, simulation.getNanoTime() + duration.toNanos());
     simulation.scheduleAt(resumeTimeNanos, this::runDeferredTasks);

@@ -212,6 +212,12 @@ public final class LeaderTracker {
     return heartbeat == null ? 0 : heartbeat.relayCount();
   }
 
+  public RelayFanOut getRelayFanOut(ClusterState state) {
+    Heartbeat heartbeat = lastHeartbeat;
+    return RelayFanOut.of(
+        state, getRelayCount(), heartbeat == null ? 0 : heartbeat.suspects().size());
+  }
+
   /** Returns the time since the last heartbeat, or since this node started. */
   public long getSilenceNanos() {
     return loop.getNanoTime() - lastHeartbeatNanos;

@@ -2,6 +2,8 @@ package org.nunatak.protocol;
 
 import com.google.common.collect.Comparators;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 
 /**
  * The minimum intervals between the rounds of the log, and between the requests of one node. They
@@ -21,6 +23,9 @@ public final class Pacing {
 
   /** Bounds the batches and reports of all relays to about 5,000 per second at the leader. */
   private static final Duration MIN_ROUND_INTERVAL_PER_RELAY = Duration.ofNanos(500_000);
+
+  /** Bounds the batches and reports at a relay to under 7,000 per second. */
+  private static final Duration MIN_ROUND_INTERVAL_PER_MEMBER = Duration.ofNanos(300_000);
 
   /** Bounds the requests at the voters to 17,000 per second even if all relays are bypassed. */
   private static final Duration BYPASS_INTERVAL_PER_NODE = Duration.ofNanos(60_000);
@@ -52,25 +57,24 @@ public final class Pacing {
   /**
    * Returns the interval between the leader's rounds, each of which sends a batch to every node.
    */
-  public static Duration getRoundInterval(int relayCount) {
-    return Comparators.max(
-        getInterval(relayCount).multipliedBy(2),
-        MIN_ROUND_INTERVAL_PER_RELAY.multipliedBy(relayCount));
+  public static Duration getRoundInterval(RelayFanOut fanOut) {
+    return Collections.max(
+        List.of(
+            getInterval(fanOut.relayCount()).multipliedBy(2),
+            MIN_ROUND_INTERVAL_PER_RELAY.multipliedBy(fanOut.relayCount()),
+            MIN_ROUND_INTERVAL_PER_MEMBER.multipliedBy(fanOut.memberCount())));
   }
 
   /** Returns the entries of a paced round, at the rate that puts {@code entryCount} in another. */
-  public static double scaleRoundSize(int entryCount, int relayCount) {
-    double ratio =
-        (double) getRoundInterval(relayCount).toNanos() / UNPACED_ROUND_DURATION.toNanos();
+  public static double scaleRoundSize(int entryCount, RelayFanOut fanOut) {
+    double ratio = (double) getRoundInterval(fanOut).toNanos() / UNPACED_ROUND_DURATION.toNanos();
     return entryCount * Math.max(1, ratio);
   }
 
   /** Returns the interval for the snapshot requests of a node that uses its relay. */
-  public static Duration getMemberInterval(int relayCount, ClusterState state) {
-    int memberCount =
-        (state.getNodes().size() - state.getLogVoters().size() - relayCount)
-            / Math.max(1, relayCount);
-    return Comparators.max(getInterval(relayCount), INTERVAL_PER_MEMBER.multipliedBy(memberCount));
+  public static Duration getMemberInterval(RelayFanOut fanOut) {
+    return Comparators.max(
+        getInterval(fanOut.relayCount()), INTERVAL_PER_MEMBER.multipliedBy(fanOut.memberCount()));
   }
 
   /** Returns the interval for the snapshot requests of a busy relay or log voter. */

@@ -26,9 +26,11 @@ import org.nunatak.simulatedruntime.Simulation;
  * second. {@code slow-members} slows a tenth of the nodes down, {@code slow-in-zone} does so within
  * one zone, so that every range keeps a fast majority, and {@code slow-voter} slows a follower.
  * {@code busy-storage} halves the speed of all nodes that store ranges, as a working day does.
- * {@code stragglers} delays 15% of all packets by up to 12 ms. {@code stalls:N} pauses the nodes
- * that store ranges for N% of the time, dedicated ones for a third of that, and a tenth of either
- * kind for twice as long, as their hosts and their other work do.
+ * {@code stragglers} delays 15% of all packets by up to 12 ms. {@code slow-relays} slows three
+ * relays down, {@code crash-zone} stops a zone other than the leader's, and {@code costly-packets}
+ * charges 55 us per packet and 8 ns per byte. {@code stalls:N} pauses the nodes that store ranges
+ * for N% of the time, dedicated ones for a third of that, and a tenth of either kind for twice as
+ * long, as their hosts and their other work do.
  */
 final class CommitPathBenchmark {
   private static final int SLOWDOWN_FACTOR = 3;
@@ -43,7 +45,7 @@ final class CommitPathBenchmark {
 
   private CommitPathBenchmark(int nodeCount) {
     traffic = new CommitTraffic(Long.getLong("seed", 1), nodeCount, /* termCacheBytes= */ 1 << 13);
-    members = traffic.getContext().cluster().listMembers();
+    members = new ArrayList<>(traffic.getContext().cluster().listMembers());
     leader = traffic.findLeader();
     clientMembers.addAll(selectMembers(member -> !isVoter(member)));
     traffic.setClientMembers(clientMembers);
@@ -65,6 +67,14 @@ final class CommitPathBenchmark {
           slowMembersDown(
               member -> hasNoRole(member) && member.getZone().equals(leader.getZone()),
               members.size() / 10);
+      case "slow-relays" -> slowMembersDown(CommitPathBenchmark::isRelay, 3);
+      case "costly-packets" ->
+          traffic
+              .getContext()
+              .simulation()
+              .getNetwork()
+              .setPacketCost(Duration.ofNanos(55_000), Duration.ofNanos(8));
+      case "crash-zone" -> crashZone();
       case "slow-voter" -> slowMembersDown(this::isFollower, 1);
       case "busy-storage" -> slowStorageNodesDown();
       case "stragglers" ->
@@ -85,8 +95,22 @@ final class CommitPathBenchmark {
       member.getMachine().setSlowdownFactor(SLOWDOWN_FACTOR);
       clientMembers.remove(member);
     }
-    traffic.runCommits(1000, Duration.ofSeconds(3));
-    System.out.printf("%d more nodes are %d times slower%n", count, SLOWDOWN_FACTOR);
+    CommitTraffic.Result commits = traffic.runCommits(1000, Duration.ofSeconds(3));
+    System.out.printf(
+        "%d more nodes are %d times slower; the longest commit took %.0f ms%n",
+        count, SLOWDOWN_FACTOR, commits.getLatencyMillis(1));
+  }
+
+  private void crashZone() {
+    String zone =
+        selectMembers(member -> !member.getZone().equals(leader.getZone())).getFirst().getZone();
+    List<Member> victims = selectMembers(member -> member.getZone().equals(zone));
+    victims.forEach(member -> member.getMachine().crash());
+    members.removeAll(victims);
+    clientMembers.removeAll(victims);
+    CommitTraffic.Result commits = traffic.runCommits(1000, Duration.ofSeconds(3));
+    System.out.printf(
+        "%s has crashed; the longest commit took %.0f ms%n", zone, commits.getLatencyMillis(1));
   }
 
   private void slowStorageNodesDown() {

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.protocol.LogStream;
 import org.nunatak.protocol.Pacing;
+import org.nunatak.protocol.RelayFanOut;
 
 /** The rounds and messages of a commit in a cluster with relays. */
 final class CommitPathTest {
@@ -22,7 +23,8 @@ final class CommitPathTest {
 
     CommitTraffic.Result result = traffic.runCommits(2000, Duration.ofSeconds(1));
 
-    long roundCount = Duration.ofSeconds(1).dividedBy(Pacing.getRoundInterval(3));
+    long roundCount =
+        Duration.ofSeconds(1).dividedBy(Pacing.getRoundInterval(new RelayFanOut(3, 4)));
     long logMessageCount =
         result.messageCounts().entrySet().stream()
             .filter(entry ->

@@ -161,7 +161,7 @@ final class SnapshotTimestamps {
     }
     return findRemoteRelay() == null
         ? Pacing.getInterval(relayCount)
-        : Pacing.getMemberInterval(relayCount, context.getState());
+        : Pacing.getMemberInterval(context.leaderTracker().getRelayFanOut(context.getState()));
   }
 
   private @Nullable Peer findRemoteRelay() {

@@ -12,6 +12,7 @@ import org.nunatak.protocol.LeaderTracker;
 import org.nunatak.protocol.NodeInfo;
 import org.nunatak.protocol.Pacing;
 import org.nunatak.protocol.ProgressReport;
+import org.nunatak.protocol.RelayFanOut;
 import org.nunatak.protocol.RelayMethods;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.Transport;
@@ -94,11 +95,11 @@ public final class HeartbeatSender {
         .values()
         .removeIf(nanos -> nowNanos - nanos > RELAY_SILENCE_TIMEOUT.toNanos());
     long position = context.committedLog().getHead().position();
+    RelayFanOut fanOut = RelayFanOut.of(context.getState(), groups.size(), suspectedIds.size());
     // Rounds grow when commits are frequent, and when the leader is slow.
     boolean relaysCommits =
         position - lastPosition
-            > roundCount
-                * Pacing.scaleRoundSize(context.settings().directRoundSize(), groups.size());
+            > roundCount * Pacing.scaleRoundSize(context.settings().directRoundSize(), fanOut);
     lastPosition = position;
     roundCount = 0;
     if (relaysCommits) {
@@ -112,9 +113,7 @@ public final class HeartbeatSender {
     context
         .log()
         .setRoundInterval(
-            relaysLog
-                ? Pacing.getRoundInterval(groups.size())
-                : Pacing.getDirectRoundInterval(nodeCount));
+            relaysLog ? Pacing.getRoundInterval(fanOut) : Pacing.getDirectRoundInterval(nodeCount));
     Heartbeat heartbeat =
         new Heartbeat(
             self,
@@ -180,7 +179,7 @@ public final class HeartbeatSender {
             context.settings().relayThreshold(),
             excludedIds,
             relays,
-            slowNodes::isContended);
+            slowNodes::getContention);
     long nowNanos = context.loop().getNanoTime();
     if (newRelays.equals(relays)
         && state.getNodes().equals(groupedState.getNodes())

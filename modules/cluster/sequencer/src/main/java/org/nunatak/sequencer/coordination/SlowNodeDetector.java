@@ -17,7 +17,7 @@ import org.nunatak.protocol.PeerHealth;
  * Majorities and hedged reads already mask any other (journal/peer-health.md).
  *
  * <p>A node is slow if its round trips are, and contended if its host withholds much more CPU time
- * than most. Contention shows before a node has a role, so it only ranks the candidates for one.
+ * than most. Contention shows before a node has a role, so it ranks the candidates for one.
  */
 public final class SlowNodeDetector {
   /** A node is contended from this excess over the median until the excess is below half of it. */
@@ -62,6 +62,11 @@ public final class SlowNodeDetector {
 
   private double getStolenFraction(long nodeId) {
     return stolenFractionsByNode.getOrDefault(nodeId, 0.0);
+  }
+
+  /** Returns the fraction of CPU time that a contended node's host withholds, or else 0. */
+  double getContention(long nodeId) {
+    return isContended(nodeId) ? getStolenFraction(nodeId) : 0;
   }
 
   boolean isContended(long nodeId) {

@@ -16,8 +16,8 @@ import org.nunatak.storage.key.IndexOrder;
 
 /** Reduces log records to the part that concerns one node. Thread-safe. */
 final class RecordFilter {
-  /** The ranges of a map that overlap the node's spans. */
-  private record Overlap(RangeMap rangeMap, BitSet rangeIndexes) {}
+  /** The ranges of a map that overlap the node's spans, and those that lie within them. */
+  private record Overlap(RangeMap rangeMap, BitSet rangeIndexes, BitSet containedIndexes) {}
 
   private static final IndexOrder[] ORDERS = IndexOrder.values();
 
@@ -41,11 +41,12 @@ final class RecordFilter {
       case LogRecord.Abort _, LogRecord.VoterRecord _ -> null;
       // A node that follows the log already has the metadata that a later checkpoint repeats.
       case LogRecord.Checkpoint checkpoint -> spans.getSpans().isEmpty() ? checkpoint : null;
+      case LogRecord.Commit _, LogRecord.Intern _ when spans.getSpans().isEmpty() -> null;
       case LogRecord.Commit commit when !spans.isComplete() -> {
-        BitSet candidates = findOverlap(indexed.getRangeMap());
-        long[] adds = filterQuads(commit.adds(), indexed.getAddRanges(), candidates);
+        Overlap overlap = findOverlap(indexed.getRangeMap());
+        long[] adds = filterQuads(commit.adds(), indexed.getAddRanges(), overlap);
         long[] retractions =
-            filterQuads(commit.retractions(), indexed.getRetractionRanges(), candidates);
+            filterQuads(commit.retractions(), indexed.getRetractionRanges(), overlap);
         yield adds.length + retractions.length == 0
             ? null
             : new LogRecord.Commit(commit.id(), adds, retractions);
@@ -83,29 +84,34 @@ final class RecordFilter {
     };
   }
 
-  private BitSet findOverlap(RangeMap rangeMap) {
+  private Overlap findOverlap(RangeMap rangeMap) {
     Overlap overlap = lastOverlap;
     if (overlap == null || !overlap.rangeMap().equals(rangeMap)) {
       BitSet indexes = new BitSet();
+      BitSet containedIndexes = new BitSet();
       for (Span span : spans.getSpans()) {
         int first = rangeMap.findIndex(span.keyspace(), span.getStart());
         indexes.set(first, first + rangeMap.findRanges(span).size());
       }
-      overlap = new Overlap(rangeMap, indexes);
+      indexes.stream()
+          .filter(index -> spans.contains(rangeMap.getRanges().get(index).span()))
+          .forEach(containedIndexes::set);
+      overlap = new Overlap(rangeMap, indexes, containedIndexes);
       lastOverlap = overlap;
     }
-    return overlap.rangeIndexes();
+    return overlap;
   }
 
-  private long[] filterQuads(long[] quads, int[] rangeIndexes, BitSet candidates) {
+  private long[] filterQuads(long[] quads, int[] rangeIndexes, Overlap overlap) {
     LongArrayList stored = new LongArrayList();
     for (int quadIndex = 0; quadIndex < quads.length / IndexOrder.COLUMN_COUNT; quadIndex++) {
       int offset = quadIndex * IndexOrder.COLUMN_COUNT;
       for (int orderIndex = 0; orderIndex < ORDERS.length; orderIndex++) {
         int rangeIndex = rangeIndexes[quadIndex * ORDERS.length + orderIndex];
         if (rangeIndex != IndexedRecord.NO_RANGE
-            && candidates.get(rangeIndex)
-            && spans.containsQuad(ORDERS[orderIndex], quads, offset)) {
+            && overlap.rangeIndexes().get(rangeIndex)
+            && (overlap.containedIndexes().get(rangeIndex)
+                || spans.containsQuad(ORDERS[orderIndex], quads, offset))) {
           stored.addElements(stored.size(), quads, offset, IndexOrder.COLUMN_COUNT);
           break;
         }

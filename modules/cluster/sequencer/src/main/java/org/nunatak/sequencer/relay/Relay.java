@@ -37,6 +37,7 @@ public final class Relay {
   private final EventLoop loop;
   private final Transport transport;
   private final LeaderTracker leaderTracker;
+  private final Supplier<ClusterState> state;
   private final long bootId;
   private final ProgressBuffer reports;
   private final Queue<HeldSubmission> submissions = new ArrayDeque<>();
@@ -44,7 +45,13 @@ public final class Relay {
   private long flushNanos;
 
   private Relay(
-      EventLoop loop, Transport transport, LeaderTracker leaderTracker, Peer self, long bootId) {
+      EventLoop loop,
+      Transport transport,
+      LeaderTracker leaderTracker,
+      Peer self,
+      Supplier<ClusterState> state,
+      long bootId) {
+    this.state = state;
     this.bootId = bootId;
     this.loop = loop;
     this.transport = transport;
@@ -63,7 +70,7 @@ public final class Relay {
     LogRelay logRelay = new LogRelay(environment, loop, transport, leaderTracker, self, state);
     leaderTracker.addListener(_ -> logRelay.updateRole());
     long bootId = environment.getRandom().nextLong(Heartbeat.NOT_RELAYED + 1, Long.MAX_VALUE);
-    Relay relay = new Relay(loop, transport, leaderTracker, self, bootId);
+    Relay relay = new Relay(loop, transport, leaderTracker, self, state, bootId);
     transport.register(RelayMethods.FORWARD_HEARTBEAT, loop, relay::forwardHeartbeat);
     transport.register(RelayMethods.FORWARD_PROGRESS, loop, relay::addReport);
     transport.register(RelayMethods.FORWARD_SUBMISSION, loop, relay::addSubmission);
@@ -95,7 +102,7 @@ public final class Relay {
   }
 
   private Duration getRoundInterval() {
-    return Pacing.getRoundInterval(leaderTracker.getRelayCount());
+    return Pacing.getRoundInterval(leaderTracker.getRelayFanOut(state.get()));
   }
 
   private void flushWithin(Duration delay) {

@@ -8,7 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.LongPredicate;
+import java.util.function.LongToDoubleFunction;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -24,50 +24,82 @@ import org.nunatak.rpc.Peer;
  * voters and each relay serve equally many nodes.
  */
 public final class RelayPlanner {
+  /** A member costs its relay less than a relay costs the leader (journal/commit-stalls.md). */
+  private static final int GROUP_SIZE = 22;
+
+  /** A contended relay stays unless a spare one's host withholds this much less of its CPU time. */
+  private static final double CONTENTION_MARGIN = 0.1;
+
   private RelayPlanner() {}
 
   /**
    * Returns the relays, spread over the zones; none for at most {@code nodeLimit} nodes. Within a
-   * zone, {@code currentRelays} follow the dedicated ones, even if they are contended: contention
-   * moves between hosts, and each change makes a whole group reconnect.
+   * zone, {@code currentRelays} follow the dedicated ones. Contention replaces a relay only by a
+   * spare dedicated one, because a node with ranges has stalls of its own.
+   *
+   * @param contention see {@code SlowNodeDetector#getContention}
    */
   public static List<NodeInfo> chooseRelays(
       ClusterState state,
       int nodeLimit,
       Set<Long> excludedIds,
       List<NodeInfo> currentRelays,
-      LongPredicate isContended) {
+      LongToDoubleFunction contention) {
     if (state.getNodes().size() <= nodeLimit) {
       return List.of();
     }
-    List<NodeInfo> members = listMembers(state);
+    List<NodeInfo> members =
+        listMembers(state).stream()
+            .filter(node -> !excludedIds.contains(node.getNodeId()))
+            .toList();
+    int relayCount = countRelays(state, members.size());
     Set<Long> currentIds =
         currentRelays.stream().map(NodeInfo::getNodeId).collect(Collectors.toSet());
+    List<NodeInfo> candidates = new ArrayList<>(members);
+    candidates.removeIf(node -> node.state() != NodeInfo.State.ACTIVE);
+    List<NodeInfo> dedicatedNodes =
+        candidates.stream().filter(node -> state.isDedicatedNode(node.getNodeId())).toList();
+    if (dedicatedNodes.size() >= relayCount) {
+      candidates = removeContendedNodes(dedicatedNodes, relayCount, currentIds, contention);
+    }
     Comparator<NodeInfo> dedicatedFirst =
         Comparator.comparing(node -> !state.isDedicatedNode(node.getNodeId()));
-    Comparator<NodeInfo> preference =
+    candidates.sort(
         dedicatedFirst
             .thenComparing(node -> !currentIds.contains(node.getNodeId()))
-            .thenComparing(node -> isContended.test(node.getNodeId()));
-    List<NodeInfo> candidates =
-        members.stream()
-            .filter(node ->
-                node.state() == NodeInfo.State.ACTIVE && !excludedIds.contains(node.getNodeId()))
-            .sorted(preference)
-            .toList();
+            .thenComparing(node -> contention.applyAsDouble(node.getNodeId()) > 0));
     Map<String, Integer> countsByZone = new HashMap<>();
     Map<Long, Integer> zoneRanksByNode = new HashMap<>();
     for (NodeInfo node : candidates) {
       zoneRanksByNode.put(node.getNodeId(), countsByZone.merge(node.zone(), 1, Integer::sum));
     }
-    List<NodeInfo> relays =
+    Set<Long> relayIds =
         candidates.stream()
             .sorted(
                 dedicatedFirst.thenComparingInt(
                     node -> zoneRanksByNode.getOrDefault(node.getNodeId(), 0)))
-            .limit(countRelays(state, members.size()))
-            .toList();
-    return members.stream().filter(relays::contains).toList();
+            .limit(relayCount)
+            .map(NodeInfo::getNodeId)
+            .collect(Collectors.toSet());
+    return members.stream().filter(node -> relayIds.contains(node.getNodeId())).toList();
+  }
+
+  /** Returns at least {@code relayCount} of {@code nodes}, without the most contended ones. */
+  private static List<NodeInfo> removeContendedNodes(
+      List<NodeInfo> nodes, int relayCount, Set<Long> currentIds, LongToDoubleFunction contention) {
+    Set<Long> removedIds =
+        nodes.stream()
+            .map(NodeInfo::getNodeId)
+            .filter(nodeId -> contention.applyAsDouble(nodeId) > 0)
+            .sorted(
+                Comparator.comparingDouble(nodeId ->
+                    (currentIds.contains(nodeId) ? CONTENTION_MARGIN : 0)
+                        - contention.applyAsDouble(nodeId)))
+            .limit(nodes.size() - relayCount)
+            .collect(Collectors.toSet());
+    return nodes.stream()
+        .filter(node -> !removedIds.contains(node.getNodeId()))
+        .collect(Collectors.toCollection(ArrayList::new));
   }
 
   /**
@@ -123,12 +155,14 @@ public final class RelayPlanner {
     return List.copyOf(groups);
   }
 
-  private static long countRelays(ClusterState state, int memberCount) {
+  /** In a very large cluster, this leaves some of the {@link RelayCandidates} spare. */
+  private static int countRelays(ClusterState state, int reachableMemberCount) {
     int factor = state.getReplicationFactor();
     int candidateCount = RelayCandidates.selectNodes(state).size();
     return candidateCount > 0
-        ? candidateCount
-        : factor * Math.max(1, Math.round(Math.sqrt(memberCount) / factor));
+        ? Math.min(
+            candidateCount, Math.max(2 * factor, Math.ceilDiv(reachableMemberCount, GROUP_SIZE)))
+        : factor * (int) Math.max(1, Math.round(Math.sqrt(listMembers(state).size()) / factor));
   }
 
   /** A log voter reads its own log and reports directly. */

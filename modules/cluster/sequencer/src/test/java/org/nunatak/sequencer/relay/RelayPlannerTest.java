@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongToDoubleFunction;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,6 +20,7 @@ import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.NodeInfo;
 import org.nunatak.protocol.Range;
+import org.nunatak.protocol.RelayCandidates;
 import org.nunatak.protocol.Span;
 import org.nunatak.rpc.Peer;
 import org.nunatak.storage.key.Key;
@@ -30,7 +33,7 @@ final class RelayPlannerTest {
   void choosesNoRelayInASmallCluster() {
     assertThat(
             RelayPlanner.chooseRelays(
-                createState(NODE_LIMIT, 3), NODE_LIMIT, Set.of(), List.of(), _ -> false))
+                createState(NODE_LIMIT, 3), NODE_LIMIT, Set.of(), List.of(), _ -> 0))
         .isEmpty();
   }
 
@@ -38,13 +41,12 @@ final class RelayPlannerTest {
   void regroupsOnlyTheMembersOfASuspectedRelay() {
     ClusterState state = createState(201, 3);
     List<NodeInfo> relays =
-        RelayPlanner.chooseRelays(state, NODE_LIMIT, Set.of(), List.of(), _ -> false);
+        RelayPlanner.chooseRelays(state, NODE_LIMIT, Set.of(), List.of(), _ -> 0);
     Map<Long, Peer> before = mapRelays(RelayPlanner.assignGroups(state, relays, Map.of()));
     NodeInfo failed = relays.getLast();
 
     List<NodeInfo> newRelays =
-        RelayPlanner.chooseRelays(
-            state, NODE_LIMIT, Set.of(failed.getNodeId()), relays, _ -> false);
+        RelayPlanner.chooseRelays(state, NODE_LIMIT, Set.of(failed.getNodeId()), relays, _ -> 0);
     Map<Long, Peer> after = mapRelays(RelayPlanner.assignGroups(state, newRelays, before));
 
     assertThat(newRelays).hasSameSizeAs(relays).doesNotContain(failed);
@@ -55,7 +57,7 @@ final class RelayPlannerTest {
                         && !Objects.equals(before.get(nodeId), after.get(nodeId))))
         .as("nodes that changed relay, of which one may have become the new relay")
         .hasSizeLessThanOrEqualTo(1);
-    assertThat(RelayPlanner.chooseRelays(state, NODE_LIMIT, Set.of(), newRelays, _ -> false))
+    assertThat(RelayPlanner.chooseRelays(state, NODE_LIMIT, Set.of(), newRelays, _ -> 0))
         .isEqualTo(newRelays);
   }
 
@@ -65,13 +67,17 @@ final class RelayPlannerTest {
     ClusterState state = createState(201, zoneCount);
     List<NodeInfo> relays =
         RelayPlanner.chooseRelays(
-            state, NODE_LIMIT, Set.of(), List.of(), nodeId -> nodeId % 10 == 0);
-    assertThat(relays).hasSize(13).noneMatch(relay -> relay.getNodeId() % 10 == 0);
+            state, NODE_LIMIT, Set.of(), List.of(), nodeId -> nodeId % 10 == 0 ? 0.5 : 0);
+    assertThat(relays).hasSize(9).noneMatch(relay -> relay.getNodeId() % 10 == 0);
 
     for (long remainder : LongStream.range(1, 10).toArray()) {
       assertThat(
               RelayPlanner.chooseRelays(
-                  state, NODE_LIMIT, Set.of(), relays, nodeId -> nodeId % 10 == remainder))
+                  state,
+                  NODE_LIMIT,
+                  Set.of(),
+                  relays,
+                  nodeId -> nodeId % 10 == remainder ? 0.5 : 0))
           .isEqualTo(relays);
     }
   }
@@ -82,8 +88,8 @@ final class RelayPlannerTest {
     "39, 3, 6",
     "48, 3, 3",
     "48, 1, 3",
-    "201, 3, 13",
-    "201, 1, 13",
+    "201, 3, 9",
+    "201, 1, 9",
     "501, 3, 22"
   })
   void separatesTheVotersOfEachRangeIntoEvenGroups(int nodeCount, int zoneCount, int relayCount) {
@@ -92,7 +98,7 @@ final class RelayPlannerTest {
     List<List<NodeInfo>> groups =
         RelayPlanner.assignGroups(
             state,
-            RelayPlanner.chooseRelays(state, NODE_LIMIT, Set.of(), List.of(), _ -> false),
+            RelayPlanner.chooseRelays(state, NODE_LIMIT, Set.of(), List.of(), _ -> 0),
             Map.of());
 
     assertThat(groups).hasSize(relayCount);
@@ -108,6 +114,66 @@ final class RelayPlannerTest {
     }
   }
 
+  @Test
+  void spareDedicatedRelaysReplaceTheMostContendedOnes() {
+    ClusterState state = createDedicatedState();
+    List<NodeInfo> relays =
+        RelayPlanner.chooseRelays(state, NODE_LIMIT, Set.of(), List.of(), _ -> 0);
+    List<Long> relayIds = relays.stream().map(NodeInfo::getNodeId).toList();
+    LongToDoubleFunction contention = nodeId -> 0.11 * (relayIds.indexOf(nodeId) + 1);
+
+    List<NodeInfo> newRelays =
+        RelayPlanner.chooseRelays(state, NODE_LIMIT, Set.of(), relays, contention);
+
+    assertThat(newRelays)
+        .hasSize(9)
+        .allMatch(relay -> state.isDedicatedNode(relay.getNodeId()))
+        .doesNotContainAnyElementsOf(relays.subList(5, 9));
+    assertThat(RelayPlanner.chooseRelays(state, NODE_LIMIT, Set.of(), newRelays, contention))
+        .isEqualTo(newRelays);
+  }
+
+  @Test
+  void aSlightlyLessContendedSpareReplacesNoRelay() {
+    ClusterState state = createDedicatedState();
+    List<NodeInfo> relays =
+        RelayPlanner.chooseRelays(state, NODE_LIMIT, Set.of(), List.of(), _ -> 0);
+    LongToDoubleFunction contention =
+        nodeId -> relays.contains(state.findNode(nodeId)) ? 0.3 : 0.25;
+
+    assertThat(RelayPlanner.chooseRelays(state, NODE_LIMIT, Set.of(), relays, contention))
+        .isEqualTo(relays);
+  }
+
+  @Test
+  void onlyDedicatedNodesRelayWhileAZoneIsSuspected() {
+    ClusterState state = createDedicatedState();
+    Set<Long> suspectedIds =
+        state.getNodes().stream()
+            .filter(node -> node.zone().equals("zone0"))
+            .map(NodeInfo::getNodeId)
+            .collect(Collectors.toSet());
+    List<NodeInfo> relays =
+        RelayPlanner.chooseRelays(state, NODE_LIMIT, Set.of(), List.of(), _ -> 0);
+    Map<Long, Peer> before = mapRelays(RelayPlanner.assignGroups(state, relays, Map.of()));
+
+    List<NodeInfo> newRelays =
+        RelayPlanner.chooseRelays(state, NODE_LIMIT, suspectedIds, relays, _ -> 0);
+
+    assertThat(newRelays).hasSize(6).allMatch(relay -> state.isDedicatedNode(relay.getNodeId()));
+    assertThat(RelayPlanner.assignGroups(state, newRelays, before))
+        .allSatisfy(group ->
+            assertThat(group)
+                .filteredOn(node -> !suspectedIds.contains(node.getNodeId()))
+                .hasSizeLessThanOrEqualTo(24));
+  }
+
+  private static ClusterState createDedicatedState() {
+    List<NodeInfo> candidates = RelayCandidates.selectNodes(createState(201, 3));
+    return createState(
+        201, 3, candidates.stream().mapToLong(NodeInfo::getNodeId).max().orElseThrow());
+  }
+
   private static Map<Long, Peer> mapRelays(List<List<NodeInfo>> groups) {
     Map<Long, Peer> relaysByNode = new HashMap<>();
     for (List<NodeInfo> group : groups) {
@@ -118,12 +184,16 @@ final class RelayPlannerTest {
 
   /** Returns a cluster in which every three consecutive nodes store one range. */
   private static ClusterState createState(int nodeCount, int zoneCount) {
+    return createState(nodeCount, zoneCount, 0);
+  }
+
+  private static ClusterState createState(int nodeCount, int zoneCount, long lastEmptyNodeId) {
     List<NodeInfo> nodes = new ArrayList<>();
     List<Range> ranges = new ArrayList<>();
     for (long nodeId = 1; nodeId <= nodeCount; nodeId++) {
       Peer peer = new Peer(nodeId, "host" + nodeId, 1);
       nodes.add(new NodeInfo(peer, "zone" + nodeId % zoneCount, "", NodeInfo.State.ACTIVE));
-      if (nodeId % 3 == 0) {
+      if (nodeId % 3 == 0 && nodeId - 2 > lastEmptyNodeId) {
         Span span = Span.of(Keyspace.SPO, new Key(nodeId, 0, 0, 0), new Key(nodeId + 3, 0, 0, 0));
         ranges.add(Range.of(span, 0, List.of(nodeId - 2, nodeId - 1, nodeId)));
       }
