@@ -318,8 +318,14 @@ public final class LogSubscription {
     // A range has one replica per zone, so this also makes its replicas depend on different voters.
     voters.sort(Comparator.comparing(voter -> !isInOwnZone(voter, cluster)));
     if (leader != null) {
-      // The leader has each entry earlier, but cannot serve all nodes of a large cluster.
-      voters.add(!isReplica || !leaderTracker.relaysLog() ? 0 : voters.size(), leader);
+      // The leader has each entry earlier, but cannot serve all nodes of a large cluster, nor many
+      // relays while commits are frequent.
+      boolean sparesLeader =
+          isReplica
+              ? leaderTracker.relaysLog()
+              : leaderTracker.relaysCommits()
+                  && leaderTracker.getRelayCount() > cluster.getLogVoters().size();
+      voters.add(sparesLeader ? voters.size() : 0, leader);
     }
     if (cluster.getLogVoters().contains(self.nodeId())) {
       voters.addFirst(self);

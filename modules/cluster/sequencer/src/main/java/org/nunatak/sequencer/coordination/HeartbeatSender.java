@@ -196,7 +196,7 @@ public final class HeartbeatSender {
     groupedState = state;
     groupingNanos = nowNanos;
     groups =
-        RelayPlanner.assignGroups(state, relays, relaysByNode).stream()
+        RelayPlanner.assignGroups(state, relays, relaysByNode, suspectedIds).stream()
             .map(group -> group.stream().map(NodeInfo::peer).toList())
             .toList();
     relaysByNode.clear();

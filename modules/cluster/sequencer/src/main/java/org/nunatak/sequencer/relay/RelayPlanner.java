@@ -106,10 +106,13 @@ public final class RelayPlanner {
    * Returns the group of each of {@code relays}, which starts with that relay. Voters of one range
    * get different relays where possible, so that a failed relay delays only a minority of them.
    * Otherwise a node keeps its relay in {@code currentRelaysByNode}, because a change costs two TLS
-   * handshakes.
+   * handshakes. The {@code suspectedIds} cost a relay nothing, so the others are divided first.
    */
   public static List<List<NodeInfo>> assignGroups(
-      ClusterState state, List<NodeInfo> relays, Map<Long, Peer> currentRelaysByNode) {
+      ClusterState state,
+      List<NodeInfo> relays,
+      Map<Long, Peer> currentRelaysByNode,
+      Set<Long> suspectedIds) {
     if (relays.isEmpty()) {
       return List.of();
     }
@@ -121,6 +124,8 @@ public final class RelayPlanner {
     }
     List<NodeInfo> members = listMembers(state);
     int capacity = Math.ceilDiv(members.size(), relays.size());
+    int reachableCapacity = Math.ceilDiv(members.size() - suspectedIds.size(), relays.size());
+    int[] reachableCounts = new int[groups.size()];
     Map<Long, Set<Long>> coVotersByNode = findCoVoters(state.getRangeMap());
     List<Peer> relayPeers =
         relays.stream().map(NodeInfo::peer).collect(Collectors.toCollection(ArrayList::new));
@@ -128,7 +133,9 @@ public final class RelayPlanner {
         node -> relayPeers.indexOf(currentRelaysByNode.get(node.getNodeId()));
     for (NodeInfo node :
         members.stream()
-            .sorted(Comparator.comparing(member -> findCurrentIndex.applyAsInt(member) < 0))
+            .sorted(
+                Comparator.comparing((NodeInfo member) -> suspectedIds.contains(member.getNodeId()))
+                    .thenComparing(member -> findCurrentIndex.applyAsInt(member) < 0))
             .toList()) {
       if (groupIndexesByNode.containsKey(node.getNodeId())) {
         continue;
@@ -140,16 +147,23 @@ public final class RelayPlanner {
           conflictCounts[groupIndex]++;
         }
       }
+      boolean isReachable = !suspectedIds.contains(node.getNodeId());
       int currentIndex = findCurrentIndex.applyAsInt(node);
       int bestIndex =
           Collections.min(
               IntStream.range(0, groups.size()).boxed().toList(),
               Comparator.<Integer>comparingInt(index -> conflictCounts[index])
-                  .thenComparing(index -> groups.get(index).size() > capacity)
+                  .thenComparing(index ->
+                      isReachable
+                          ? reachableCounts[index] >= reachableCapacity
+                          : groups.get(index).size() > capacity)
                   .thenComparing(index -> !relays.get(index).zone().equals(node.zone()))
                   .thenComparing(index -> index != currentIndex)
                   .thenComparingInt(index -> groups.get(index).size()));
       groups.get(bestIndex).add(node);
+      if (isReachable) {
+        reachableCounts[bestIndex]++;
+      }
       groupIndexesByNode.put(node.getNodeId(), bestIndex);
     }
     return List.copyOf(groups);

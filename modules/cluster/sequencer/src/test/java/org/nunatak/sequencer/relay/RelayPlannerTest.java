@@ -42,12 +42,14 @@ final class RelayPlannerTest {
     ClusterState state = createState(201, 3);
     List<NodeInfo> relays =
         RelayPlanner.chooseRelays(state, NODE_LIMIT, Set.of(), List.of(), _ -> 0);
-    Map<Long, Peer> before = mapRelays(RelayPlanner.assignGroups(state, relays, Map.of()));
+    Map<Long, Peer> before =
+        mapRelays(RelayPlanner.assignGroups(state, relays, Map.of(), Set.of()));
     NodeInfo failed = relays.getLast();
 
     List<NodeInfo> newRelays =
         RelayPlanner.chooseRelays(state, NODE_LIMIT, Set.of(failed.getNodeId()), relays, _ -> 0);
-    Map<Long, Peer> after = mapRelays(RelayPlanner.assignGroups(state, newRelays, before));
+    Map<Long, Peer> after =
+        mapRelays(RelayPlanner.assignGroups(state, newRelays, before, Set.of()));
 
     assertThat(newRelays).hasSameSizeAs(relays).doesNotContain(failed);
     assertThat(
@@ -99,7 +101,8 @@ final class RelayPlannerTest {
         RelayPlanner.assignGroups(
             state,
             RelayPlanner.chooseRelays(state, NODE_LIMIT, Set.of(), List.of(), _ -> 0),
-            Map.of());
+            Map.of(),
+            Set.of());
 
     assertThat(groups).hasSize(relayCount);
     assertThat(groups.stream().flatMap(List::stream))
@@ -155,13 +158,15 @@ final class RelayPlannerTest {
             .collect(Collectors.toSet());
     List<NodeInfo> relays =
         RelayPlanner.chooseRelays(state, NODE_LIMIT, Set.of(), List.of(), _ -> 0);
-    Map<Long, Peer> before = mapRelays(RelayPlanner.assignGroups(state, relays, Map.of()));
+    Map<Long, Peer> before =
+        mapRelays(RelayPlanner.assignGroups(state, relays, Map.of(), Set.of()));
 
     List<NodeInfo> newRelays =
-        RelayPlanner.chooseRelays(state, NODE_LIMIT, suspectedIds, relays, _ -> 0);
+        RelayPlanner.chooseRelays(
+            state, NODE_LIMIT, suspectedIds, relays, nodeId -> nodeId % 3 == 1 ? 0.5 : 0);
 
     assertThat(newRelays).hasSize(6).allMatch(relay -> state.isDedicatedNode(relay.getNodeId()));
-    assertThat(RelayPlanner.assignGroups(state, newRelays, before))
+    assertThat(RelayPlanner.assignGroups(state, newRelays, before, suspectedIds))
         .allSatisfy(group ->
             assertThat(group)
                 .filteredOn(node -> !suspectedIds.contains(node.getNodeId()))
