@@ -29,8 +29,11 @@ final class SnapshotTimestamps {
 
   private static final int IN_FLIGHT_LIMIT = 4;
 
-  /** A slower request suggests overloaded voters, whose load its repeated probes would multiply. */
+  /** Slower requests suggest overloaded voters, whose load their repeated probes would multiply. */
   private static final Duration CONGESTION_LATENCY = Duration.ofMillis(20);
+
+  /** Fewer successive slow requests may have met one stall, which a relay would not avoid. */
+  private static final int CONGESTION_REQUEST_COUNT = 3;
 
   private static final Duration MIN_RELAY_TIMEOUT = Duration.ofMillis(40);
   private static final Duration MAX_RELAY_TIMEOUT = Duration.ofMillis(160);
@@ -57,6 +60,7 @@ final class SnapshotTimestamps {
   private @Nullable CompletableFuture<Long> nextTimestamp;
   private boolean isNextForwarded;
   private int inFlightCount;
+  private long slowRequestCount;
   private boolean isPacing;
   private boolean isBusy;
   private long lastStartNanos;
@@ -176,9 +180,7 @@ final class SnapshotTimestamps {
           if (failure == null) {
             recordAnswer(requestNumber, timestamp);
           }
-          if (context.loop().getNanoTime() - startNanos > CONGESTION_LATENCY.toNanos()) {
-            exhaustShare();
-          }
+          recordVoterLatency(context.loop().getNanoTime() - startNanos);
           endRequest();
         });
   }
@@ -187,8 +189,12 @@ final class SnapshotTimestamps {
     return COST_NANOS_PER_NODE * context.getState().getNodes().size();
   }
 
-  private synchronized void exhaustShare() {
-    nextPermitNanos = context.loop().getNanoTime() + 2 * BURST_READER_COUNT * getReaderCostNanos();
+  private synchronized void recordVoterLatency(long latencyNanos) {
+    slowRequestCount = latencyNanos > CONGESTION_LATENCY.toNanos() ? slowRequestCount + 1 : 0;
+    if (slowRequestCount >= CONGESTION_REQUEST_COUNT) {
+      nextPermitNanos =
+          context.loop().getNanoTime() + 2 * BURST_READER_COUNT * getReaderCostNanos();
+    }
   }
 
   private CompletableFuture<Long> askRelay(Peer relay, long requestNumber) {
