@@ -37,6 +37,7 @@ An entry describes the code as it was at the time; [docs/](../README.md#document
 - [Dedicated voters](dedicated-voters.md)
 - [Dedicated relays](dedicated-relays.md)
 - [The hops of a commit](commit-hops.md)
+- [Commits on machines that stall](commit-stalls.md)
 - [Hot subjects on 12 nodes](hot-subjects.md)
 - [Admission of commits](commit-admission.md)
 - [Snapshots in a large cluster](snapshots.md)

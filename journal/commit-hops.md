@@ -35,7 +35,7 @@ heartbeats, and take the log over while commits are relayed. Dedicated voters al
 
 A relay at first stopped as soon as the leader took the log back, and its members waited 64 ms on their open streams. It now serves for 400 ms more, and the longest commit takes 30.
 
-Larger clusters get [dedicated relays](dedicated-relays.md) instead. Those of 33 to 149 nodes have neither.
+Larger clusters get [dedicated relays](dedicated-relays.md) instead. Those of 33 to 149 nodes had neither, until [that limit fell to 42](commit-stalls.md).
 
 ## Early delivery cannot keep the witness poll
 
