@@ -121,7 +121,6 @@ A third run did not end within 170 s. Its last joined load began while a node wa
 
 Only read, or not tried:
 
-- A restore to a time ends before the next commit, and so includes an unbind that precedes that commit.
 - A backup or an archive round of a position that the log has released gets later bindings, which its data may violate.
 - Reports for restricted users were only read: every write path passes the user's readable graphs. `rdfs:member` in a compound path stays refused, since Jena's path evaluator would have to be replaced.
 
@@ -225,7 +224,8 @@ A tester (a model) who wrote none of these ran each scenario once, on real proce
 | Promise | Fault | Result |
 |---|---|---|
 | A restore to a time has exactly its commits | The log releases times during an outage of the location, and a backup follows | **It had later commits**; [fixed](bugs/new-restore-to-time-used-later-backup.md) |
-| Jobs survive their storage | Three runs with SeaweedFS killed for 45 s along with the leader, then during backups, exports and one restore, and paused | Held. Restores to a point had the exact counts and bindings. A released point got later bindings, as documented |
+| A restore to a time has the rules of that time | A role or a binding changes after it, and before the next commit | **It had the later ones**; [fixed](bugs/new-restore-to-time-had-later-rules.md) |
+| Jobs survive their storage | Four runs with SeaweedFS killed for 45 s along with the leader, then during backups, exports and one restore, and paused | Held. Restores to a point had the exact counts, and those to a timestamp the exact bindings. A released point got later bindings, as documented |
 | A term has one ID | The source of a move has the only copy, terms of lost commits, and no write-ahead log (simulation) | **A replica mints other IDs, and halts.** Open (`UnreplicatedLexiconTest`). Truncation would destroy committed terms beside an old manifest, so the move would have to restart |
 | A node trusts only its own files | The only running holder of 20 commits gets a lagging peer's log state, segments, both, or write-ahead log | Each was replaced, and no answer lacked a commit. A peer's later lexicon was truncated in 209 shards |
 | Patches and undos are atomic, and an undo overwrites nothing | 4,002 keyed patches of up to 150,000 rows, and 1,887 undos that each raced a duplicate, under 11 kills and pauses | Held: each commit of the feed equalled a replay of the requests |
@@ -235,7 +235,7 @@ A tester (a model) who wrote none of these ran each scenario once, on real proce
 | `DurableAcknowledgements` is as strict as before it followed the committed evaluation | A leader that does not wait for the replicas | Both versions fail the same 11 of 12 seeds |
 | A backup extends no damaged chain | Each of the eight largest files is halved | Refused |
 
-Only read: restores after a corrected clock, and the roles of a restored point. Not tried: the contents of exports to S3, dedicated relays on real processes, and undo by a restricted user under faults.
+Only read: restores after a corrected clock. Not tried: the contents of exports to S3, dedicated relays on real processes, and undo by a restricted user under faults.
 The `statementCount` of a restore to a point is that of its backup.
 
 ## Not tried

@@ -258,3 +258,4 @@ One file per bug. Those that are still open, wholly or in part, are in the [know
 - [A joined replacement merged blank nodes and lost statements](new-joined-replacement-merges-blank-nodes.md)
 - [A starting node dropped a connection, and `cluster init` gave up](new-connections-dropped-at-start.md)
 - [A restore to a time had later commits](new-restore-to-time-used-later-backup.md)
+- [A restore to a time had later roles and bindings](new-restore-to-time-had-later-rules.md)

@@ -6,6 +6,7 @@ import com.google.common.io.MoreFiles;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -98,6 +99,7 @@ class ArchiveTest {
     String archive = "?location=" + root + "/archived";
     String backup = "?location=" + root + "/earlier";
     String timestamp;
+    Instant time;
     try (JobCluster source = new JobCluster(directory, 1, settings)) {
       source.commitUpdate(
           "PREFIX sh: <http://www.w3.org/ns/shacl#> INSERT DATA { "
@@ -108,15 +110,21 @@ class ArchiveTest {
       setRoleUser(source, "granted");
       source.sendRequest("PUT", "/shapes?shapes=urn:shapes&graph=default");
       timestamp = source.putGraph("urn:secret", 0, 1);
+      // The cluster's clock is sampled, and may differ by a few milliseconds.
+      Thread.sleep(100);
+      time = Instant.ofEpochMilli(System.currentTimeMillis());
+      Thread.sleep(100);
       source.sendRequest("DELETE", "/shapes?shapes=urn:shapes");
       setRoleUser(source, "later");
       source.awaitArchived(jobId, source.commitUpdate("DROP ALL"));
       source.runJob("backup" + backup + "&snapshot=" + timestamp);
     }
-    try (JobCluster target = new JobCluster(directory, 1, settings)) {
-      target.runJob("restore" + archive + "&until=" + timestamp);
-      assertThat(listRoleUsers(target)).containsExactly("granted");
-      assertThat(target.sendRequest("GET", "/shapes")).contains("urn:shapes");
+    for (String point : List.of(timestamp, time.toString())) {
+      try (JobCluster target = new JobCluster(directory, 1, settings)) {
+        target.runJob("restore" + archive + "&until=" + point);
+        assertThat(listRoleUsers(target)).containsExactly("granted");
+        assertThat(target.sendRequest("GET", "/shapes")).contains("urn:shapes");
+      }
     }
     try (JobCluster target = new JobCluster(directory, 1, settings)) {
       target.runJob("restore" + backup);

@@ -69,7 +69,10 @@ public final class LogAppender {
       appendClockState();
     } else if (record instanceof LogRecord.Checkpoint) {
       clock.assignTime();
-    } else if (record instanceof LogRecord.Commit || record instanceof LogRecord.Publish) {
+    } else if (record instanceof LogRecord.Commit
+        || record instanceof LogRecord.Publish
+        || record instanceof LogRecord.SetAccessRules
+        || record instanceof LogRecord.SetShapeBindings) {
       clock.assignTime();
       if (clock.getState().isUnknown() != appendedClockState.isUnknown()) {
         appendClockState();
@@ -79,6 +82,8 @@ public final class LogAppender {
         switch (record) {
           case LogRecord.Commit _,
               LogRecord.Publish _,
+              LogRecord.SetAccessRules _,
+              LogRecord.SetShapeBindings _,
               LogRecord.Checkpoint _,
               LogRecord.SetClock _ ->
               new LogPayload.AttributedRecord(
