@@ -89,7 +89,7 @@ public final class PipelineRun {
             task.runTask(index, driver.getWorker());
             return true;
           };
-      if (count > 2 && run.getParallelism() > 1) {
+      if (count > 1 && run.getParallelism() > 1) {
         run.submitTask(action);
       } else {
         run.runTask(action, callerDriver);

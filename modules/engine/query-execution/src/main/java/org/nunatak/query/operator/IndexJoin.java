@@ -30,7 +30,7 @@ final class IndexJoin {
   private static final int SORTED_ROWS_PER_SEEK = 8;
 
   /** The statements that a reader omits from a run in the time that it takes to scan one. */
-  private static final int OMITTED_ROWS_PER_WORK = 16;
+  private static final int OMITTED_ROWS_PER_WORK = 64;
 
   /** A run that has this many statements at the end of a read probably has many more. */
   private static final int MIN_SKIPPED_RUN_LENGTH = 4096;

@@ -31,6 +31,7 @@ final class JoinProbe implements Operator, BoundMasks.MaskConsumer {
   private @Nullable KeyCounts counts;
   private @Nullable JoinIndex index;
   private int indexBoundMask;
+  private boolean skipsFurtherMatches;
   private long[] positions = Buffers.NO_LONGS;
   private long[] weights = Buffers.NO_LONGS;
   private long[] tableValues = Buffers.NO_LONGS;
@@ -151,6 +152,8 @@ final class JoinProbe implements Operator, BoundMasks.MaskConsumer {
       candidateCount += ends[i] - starts[i];
     }
     int capacity = Math.clamp(candidateCount, 1, Batch.getRowLimit(slots.length));
+    // A few further matches are harmless, and cost less than comparing one pair at a time.
+    skipsFurtherMatches = stopsAtFirstMatch && candidateCount > 2L * foundCount;
     LongPredicate isDecided = driver.findDecidedRows();
     boolean hasManyMatches =
         candidateCount > (long) foundCount * ROUND_MATCH_FACTOR * ROUND_MATCH_FACTOR;
@@ -200,7 +203,7 @@ final class JoinProbe implements Operator, BoundMasks.MaskConsumer {
     int[] starts = ranks;
     inputRows = Buffers.ensureLength(inputRows, capacity);
     tableRows = Buffers.ensureLength(tableRows, capacity);
-    boolean checksEachPair = !isExact && (stopsAtFirstMatch || overlapSlots != null);
+    boolean checksEachPair = !isExact && (skipsFurtherMatches || overlapSlots != null);
     boolean checksLater = !isExact && !checksEachPair;
     int pairCount = 0;
     for (int i = 0; i < foundCount; i++) {
@@ -219,7 +222,7 @@ final class JoinProbe implements Operator, BoundMasks.MaskConsumer {
           }
           pairCount = 0;
         }
-        if (stopsAtFirstMatch) {
+        if (skipsFurtherMatches) {
           break;
         }
       }

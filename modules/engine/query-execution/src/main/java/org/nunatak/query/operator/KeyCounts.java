@@ -1,8 +1,8 @@
 package org.nunatak.query.operator;
 
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.query.execution.PipelineRun;
 import org.nunatak.query.execution.Worker;
@@ -20,7 +20,10 @@ final class KeyCounts implements AutoCloseable {
   private static final int MAX_BYTES_PER_ROW = 16;
 
   /** Each thread counts in an array of its own, if that has at most this many bytes per row. */
-  private static final int MAX_CHUNK_BYTES_PER_ROW = 4;
+  private static final int MAX_CHUNK_BYTES_PER_ROW = 8;
+
+  /** Several such arrays take at most this part of the query's memory limit. */
+  private static final int MEMORY_LIMIT_DIVISOR = 16;
 
   private static final int MIN_CHUNK_ROW_COUNT = 65_536;
   private static final int CARRY = 0x80;
@@ -53,33 +56,49 @@ final class KeyCounts implements AutoCloseable {
     }
     long chunkRowCount =
         Math.max(MIN_CHUNK_ROW_COUNT, wordCount * Long.BYTES / MAX_CHUNK_BYTES_PER_ROW);
-    int chunkLimit =
-        Math.clamp(rowCount / chunkRowCount, 1, worker.getExecution().getParallelism());
-    List<KeyCounts> chunks = new ArrayList<>();
-    for (long[] words;
-        chunks.size() < chunkLimit && (words = memory.tryAllocateArray(wordCount)) != null; ) {
-      chunks.add(new KeyCounts(memory, isBitmap, words));
-    }
-    if (chunks.isEmpty()) {
+    long memoryChunkCount =
+        memory.getHeapByteLimit() / MEMORY_LIMIT_DIVISOR / Long.BYTES / wordCount;
+    int chunkCount =
+        Math.clamp(
+            Math.min(rowCount / chunkRowCount, memoryChunkCount),
+            1,
+            worker.getExecution().getParallelism());
+    Queue<KeyCounts> chunks = new ConcurrentLinkedQueue<>();
+    PipelineRun.runTasks(
+        worker,
+        chunkCount,
+        (index, helper) -> {
+          long[] words = memory.tryAllocateArray(wordCount);
+          if (words != null) {
+            KeyCounts chunk = new KeyCounts(memory, isBitmap, words);
+            positions.visitChunk(
+                rows,
+                index,
+                chunkCount,
+                helper,
+                (_, block, count) -> chunk.addPositions(block, count));
+            chunks.add(chunk);
+          }
+        });
+    if (chunks.size() < chunkCount) {
+      chunks.forEach(KeyCounts::close);
       memory.releaseBytes(carryBytes);
       return null;
     }
-    PipelineRun.runTasks(
-        worker,
-        chunks.size(),
-        (chunk, helper) ->
-            positions.visitChunk(
-                rows,
-                chunk,
-                chunks.size(),
-                helper,
-                (_, block, count) -> chunks.get(chunk).addPositions(block, count)));
-    KeyCounts total = chunks.removeLast();
+    KeyCounts total = chunks.remove();
     total.reservedByteCount = carryBytes;
+    if (chunkCount > 1) {
+      PipelineRun.runChunks(
+          worker,
+          (int) wordCount,
+          (start, end) -> chunks.forEach(chunk -> total.addWords(chunk.words, start, end)));
+    }
     for (KeyCounts chunk : chunks) {
-      total.addCounts(chunk);
+      chunk
+          .carries
+          .long2IntEntrySet()
+          .fastForEach(entry -> total.carries.addTo(entry.getLongKey(), entry.getIntValue()));
       chunk.close();
-      worker.addWork(wordCount / 4);
     }
     return total;
   }
@@ -106,27 +125,29 @@ final class KeyCounts implements AutoCloseable {
     }
   }
 
-  private void addCounts(KeyCounts other) {
+  /** Adds the counts of {@code source[start, end)}. Threads may add disjoint ranges at once. */
+  private void addWords(long[] source, int start, int end) {
     long[] target = words;
-    long[] source = other.words;
     if (isBitmap) {
-      for (int index = 0; index < target.length; index++) {
+      for (int index = start; index < end; index++) {
         target[index] |= source[index];
       }
       return;
     }
-    for (int index = 0; index < target.length; index++) {
+    for (int index = start; index < end; index++) {
       long sums = (target[index] & ~CARRY_FLAGS) + (source[index] & ~CARRY_FLAGS);
       target[index] = sums | ((target[index] | source[index]) & CARRY_FLAGS);
-      for (long flags = sums & CARRY_FLAGS; flags != 0; flags &= flags - 1) {
-        carries.addTo(
-            (long) index * Long.BYTES + Long.numberOfTrailingZeros(flags) / Byte.SIZE, CARRY);
+      if ((sums & CARRY_FLAGS) != 0) {
+        addCarries(index, sums & CARRY_FLAGS);
       }
     }
-    other
-        .carries
-        .long2IntEntrySet()
-        .fastForEach(entry -> carries.addTo(entry.getLongKey(), entry.getIntValue()));
+  }
+
+  private synchronized void addCarries(int index, long carryFlags) {
+    for (long flags = carryFlags; flags != 0; flags &= flags - 1) {
+      carries.addTo(
+          (long) index * Long.BYTES + Long.numberOfTrailingZeros(flags) / Byte.SIZE, CARRY);
+    }
   }
 
   /**

@@ -1,5 +1,6 @@
 package org.nunatak.query.operator;
 
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.query.access.AccessPath;
 import org.nunatak.query.algebra.Pattern.Quad;
@@ -30,6 +31,7 @@ final class StatementFilter {
   private final long @Nullable [] previousRow;
 
   private int[] selectedRows = Buffers.NO_INTS;
+  private long lastContainedGraph = -1;
 
   StatementFilter(BoundQuad quad, AccessPath path) {
     this.quad = quad;
@@ -82,7 +84,9 @@ final class StatementFilter {
    */
   int removeMismatches(
       long[][] columns, int[] prefixIndexes, long @Nullable [] omittedCounts, int count) {
-    if (graphColumn == NO_COLUMN && repeatedColumns == 0 && hasAllConstants(columns, count)) {
+    if (repeatedColumns == 0
+        && hasAllConstants(columns, count)
+        && (graphColumn == NO_COLUMN || tryAcceptGraphs(columns, prefixIndexes, count))) {
       return count;
     }
     selectedRows = Buffers.ensureLength(selectedRows, count);
@@ -116,7 +120,7 @@ final class StatementFilter {
       }
     }
     return !quad.isBoundVariable(Quad.GRAPH)
-        || quad.graphs.containsGraph(input.getColumn(quad.operands[Quad.GRAPH])[inputRow]);
+        || containsGraph(input.getColumn(quad.operands[Quad.GRAPH])[inputRow]);
   }
 
   /** Stores the rows that have all constants in {@link #selectedRows}, and returns their number. */
@@ -162,7 +166,36 @@ final class StatementFilter {
         return false;
       }
     }
-    return graphColumn == NO_COLUMN || quad.graphs.containsGraph(columns[graphColumn][row]);
+    return graphColumn == NO_COLUMN || containsGraph(columns[graphColumn][row]);
+  }
+
+  private boolean containsGraph(long graphId) {
+    if (graphId != lastContainedGraph && !quad.graphs.containsGraph(graphId)) {
+      return false;
+    }
+    lastContainedGraph = graphId;
+    return true;
+  }
+
+  /** Returns true only if no row is excluded by its graph or repeats a triple. */
+  private boolean tryAcceptGraphs(long[][] columns, int[] prefixIndexes, int count) {
+    long[] graphIds = columns[graphColumn];
+    if (previousRow != null && count > 0) {
+      // Within one graph, only the first row can repeat a triple.
+      if (!Arrays.equals(graphIds, 0, count - 1, graphIds, 1, count)
+          || !containsGraph(graphIds[0])
+          || equalsTriple(previousRow, columns, prefixIndexes[0], 0)) {
+        return false;
+      }
+      copyTriple(previousRow, columns, prefixIndexes[count - 1], count - 1);
+      return true;
+    }
+    for (int row = 0; row < count; row++) {
+      if (!containsGraph(graphIds[row])) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** The graph is the last key column, so the copies of a triple are adjacent. */
@@ -171,13 +204,24 @@ final class StatementFilter {
     if (previous == null) {
       return false;
     }
-    boolean isRepeated = previous[Quad.GRAPH] == prefixIndex;
-    previous[Quad.GRAPH] = prefixIndex;
-    for (int column = path.prefixLength(); column < Quad.GRAPH; column++) {
-      isRepeated &= previous[column] == columns[column][row];
-      previous[column] = columns[column][row];
-    }
+    boolean isRepeated = equalsTriple(previous, columns, prefixIndex, row);
+    copyTriple(previous, columns, prefixIndex, row);
     return isRepeated;
+  }
+
+  private boolean equalsTriple(long[] triple, long[][] columns, int prefixIndex, int row) {
+    boolean isEqual = triple[Quad.GRAPH] == prefixIndex;
+    for (int column = path.prefixLength(); column < Quad.GRAPH; column++) {
+      isEqual &= triple[column] == columns[column][row];
+    }
+    return isEqual;
+  }
+
+  private void copyTriple(long[] triple, long[][] columns, int prefixIndex, int row) {
+    triple[Quad.GRAPH] = prefixIndex;
+    for (int column = path.prefixLength(); column < Quad.GRAPH; column++) {
+      triple[column] = columns[column][row];
+    }
   }
 
   private int findFirstOccurrence(int column) {

@@ -42,7 +42,7 @@ final class CostModel {
   /**
    * The least share of its cost that a scan of runs has, since recent commits can interrupt them.
    */
-  private static final double MIN_RUN_COST_SHARE = 1.0 / 64;
+  private static final double MIN_RUN_COST_SHARE = 1.0 / 256;
 
   /** A pattern that closes a cycle keeps at least this share, as its variables are correlated. */
   private static final double MIN_CYCLE_SELECTIVITY = 0.05;
@@ -140,22 +140,17 @@ final class CostModel {
             : Double.POSITIVE_INFINITY;
     boolean expectsSwitch = input.rowCount() > breakEvenRowCount * 1.2 && !stopsEarly;
     double switchRowCount = breakEvenRowCount * (expectsSwitch ? EXPECTED_SWITCH_SHARE : 1);
-    double countingCost =
-        switchRowCount * seekCost * Costs.KEY_COUNT_SHARE
-            + buildCost * Costs.KEY_COUNT_SHARE
-            + input.rowCount() * Costs.HASH_PROBE
-            + Math.min(rowCount, input.rowCount()) * Costs.OUTPUT_ROW;
     double cost =
         rowCount * Costs.OUTPUT_ROW
             + (expectsSwitch
                 ? switchRowCount * seekCost + buildCost + input.rowCount() * Costs.HASH_PROBE
                 : rowCount * matchCost + (hasKeys ? input.rowCount() * seekCost : 0));
-    if (countingCost < cost
-        && !stopsEarly
-        && boundSlots.union(unreadSlots).containsAll(quad.scope().certain())
-        && unreadSlots.intersects(quad.scope().certain())) {
+    double countingCost =
+        (switchRowCount * seekCost + buildCost + input.rowCount() * Costs.HASH_PROBE)
+            * Costs.KEY_COUNT_SHARE;
+    if (countingCost < cost && !stopsEarly && readsOnlyCounts(quad, boundSlots)) {
       cost = countingCost;
-      rowCount = Math.min(rowCount, input.rowCount());
+      rowCount = Math.min(input.rowCount(), rowCount / estimateRowsPerKey(quad, boundSlots));
     }
     @Nullable Origin[] origins = new Origin[input.origins().length];
     for (int position = 0; position < IndexOrder.COLUMN_COUNT; position++) {
@@ -205,6 +200,21 @@ final class CostModel {
             (candidate, current) ->
                 VALUE_COUNT_ERROR_FACTOR * estimateValueCount(candidate)
                     < estimateValueCount(current));
+  }
+
+  private boolean readsOnlyCounts(Pattern.Quad quad, SlotSet boundSlots) {
+    SlotSet newSlots = quad.scope().certain().subtract(boundSlots);
+    return !newSlots.isEmpty() && unreadSlots.containsAll(newSlots);
+  }
+
+  /** Estimates the matches of {@code quad} for a subject or object that has any. */
+  private double estimateRowsPerKey(Pattern.Quad quad, SlotSet boundSlots) {
+    QuadEstimate estimate = getEstimate(quad);
+    int position =
+        boundSlots.contains(quad.operands()[Pattern.Quad.SUBJECT])
+            ? Pattern.Quad.SUBJECT
+            : Pattern.Quad.OBJECT;
+    return Math.max(1, (double) estimate.rowCount() * getSelectivity(null, estimate, position));
   }
 
   private double estimateValueCount(Origin origin) {
