@@ -7,7 +7,7 @@ import java.util.random.RandomGenerator;
 
 /** Random small queries and updates on a {@link SyntheticGraph}, with all common operators. */
 final class SyntheticRequests {
-  static final int SHAPE_COUNT = 200;
+  static final int SHAPE_COUNT = 211;
 
   private static final int MAX_FRAGMENT_COUNT = 4;
   private static final String PREFIXES =
@@ -64,12 +64,30 @@ final class SyntheticRequests {
           "ASK {$pattern}",
           "CONSTRUCT { ?a :value ?v0 } WHERE {$pattern}");
 
+  /** These read whole predicates, which takes other code than a lookup of a few keys. */
+  private static final List<String> LARGE_QUERIES =
+      List.of(
+          "SELECT (COUNT(*) AS ?n) { ?a a ?c ; :link2 ?b OPTIONAL { ?b :link3 ?d } }",
+          "SELECT (COUNT(*) AS ?n) { ?a :link0 ?b OPTIONAL { ?b :link2 ?c . ?c :link3 ?d } }",
+          "SELECT (COUNT(*) AS ?n) { ?a :link1 ?b FILTER NOT EXISTS { ?b :link3 ?c . ?c :text ?d } }",
+          "SELECT (COUNT(?a) AS ?n) { { ?a :link2 ?b } UNION { ?a a ?b } FILTER(?a != ?b) }",
+          "SELECT ?b (COUNT(*) AS ?n) { ?a :link2 ?b } GROUP BY ?b ORDER BY DESC(?n) LIMIT 10",
+          "SELECT ?a (AVG(?v) AS ?n) { ?a :link3/:decimal ?v } GROUP BY ?a ORDER BY ?n LIMIT 10",
+          "SELECT ?c (COUNT(DISTINCT ?b) AS ?n) { ?a :category ?c ; :link2 ?b } GROUP BY ?c",
+          "SELECT ?c (SUM(YEAR(?d)) AS ?n) (MAX(?v) AS ?m) { ?a a ?c ; :date ?d ; :integer ?v } GROUP BY ?c",
+          "SELECT (COUNT(DISTINCT ?o) AS ?n) { ?s ?p ?o FILTER(isLiteral(?o)) }",
+          "SELECT ?p (COUNT(*) AS ?n) { ?s ?p ?o } GROUP BY ?p",
+          "SELECT (SUM(STRLEN(?l)) AS ?n) { ?a :label ?l FILTER(REGEX(?l, \"e.a\")) }");
+
   private SyntheticRequests() {}
 
   /**
    * Returns a query whose shape depends on {@code shapeIndex}, with constants from {@code random}.
    */
   static String generateQuery(int shapeIndex, RandomGenerator random) {
+    if (shapeIndex < LARGE_QUERIES.size()) {
+      return PREFIXES + LARGE_QUERIES.get(shapeIndex);
+    }
     int entity = random.nextInt(1 + random.nextInt(SyntheticGraph.ENTITY_COUNT));
     return generateShape(new SplittableRandom(shapeIndex))
         .replace("$entity", SyntheticGraph.formatIri(entity))
