@@ -172,6 +172,16 @@ class LargeQueryTest {
     assertThat(cluster.analyzeQuery(text)).doesNotContainPattern(", rows ([3-9]|\\d\\d)\\d{5}");
   }
 
+  /** 174 persons live in the city, and most have an age. */
+  @Test
+  void existenceTestStopsLookingUpDecidedRows() {
+    String text =
+        "SELECT ?c { VALUES ?c { :city5 :nowhere } FILTER EXISTS { ?a :livesIn ?c ; :age ?x } }";
+    assertThat(CLUSTERS.getFirst().analyzeQuery(text))
+        .containsPattern("Lookup .*livesIn> .*, rows 1?\\d,")
+        .contains("Result rows 1,");
+  }
+
   @Test
   void mergedGraphsHoldEachTripleOnce() {
     long expectedCount =

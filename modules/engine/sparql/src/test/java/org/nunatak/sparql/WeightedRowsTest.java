@@ -42,6 +42,7 @@ class WeightedRowsTest {
           "SELECT ?c (SUM(?v) AS ?n) { ?b a ?c ; :value ?v . ?a :link ?b } GROUP BY ?c",
           "SELECT ?b (SUM(?v) AS ?n) { ?b :value ?v OPTIONAL { ?a :link ?b } } GROUP BY ?b",
           "SELECT (COUNT(*) AS ?n) (COUNT(?c) AS ?m) { ?a :link ?b OPTIONAL { ?b :link ?c . ?c :link ?d } }",
+          "SELECT ?v { VALUES ?v { 1 2 3 5 8 9 11 14 20 } FILTER EXISTS { ?s :value ?v ; :link ?o . ?o :value ?w FILTER(?w = 3 * ?v) } }",
           "SELECT (COUNT(*) AS ?n) { ?s a ?c FILTER NOT EXISTS { ?a :link ?s } }");
 
   @ParameterizedTest

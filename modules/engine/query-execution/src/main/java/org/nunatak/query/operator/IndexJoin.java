@@ -2,6 +2,8 @@ package org.nunatak.query.operator;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.query.access.AccessPath;
 import org.nunatak.query.access.Prefixes;
@@ -38,12 +40,19 @@ final class IndexJoin {
   /** For a merge that also reads the statements between those of its pattern. */
   private static final int MERGED_KEYS_PER_SEEK = 3;
 
+  /** The matches of a key in the first round of an existence test, and their growth per round. */
+  private static final int ROUND_MATCH_FACTOR = 3;
+
+  /** Fewer matches do not repay the further batches of rounds. */
+  private static final int MIN_ROUND_MATCH_COUNT = 32;
+
   private final PipelineDriver driver;
   private final BoundQuad quad;
   private final AccessPath path;
   private final BatchWriter writer;
   private final PrefixBuilder prefixBuilder;
   private final StatementFilter filter;
+  private final boolean checksInput;
   private final RowReader reader;
 
   /** The statements read, by key column and, in {@link #matches}, by slot. */
@@ -60,6 +69,12 @@ final class IndexJoin {
   private final @Nullable RunCollapser collapser;
 
   private final boolean ignoresDuplicates;
+
+  /**
+   * Null unless later joins on local data serve an existence test, and can be spared its decided
+   * rows.
+   */
+  private final @Nullable LongPredicate isDecided;
 
   /** Whether replicas return one row per run, so that one message reads a large pattern. */
   private final boolean skipsRunsRemotely;
@@ -88,6 +103,7 @@ final class IndexJoin {
     this.writer = writer;
     this.prefixBuilder = new PrefixBuilder(quad, path);
     this.filter = new StatementFilter(quad, path);
+    this.checksInput = filter.dependsOnInput();
     this.reader = reader;
     if (path.order() == IndexOrder.SPO
         && path.prefixLength() == 0
@@ -108,13 +124,15 @@ final class IndexJoin {
             ? quad.operands[path.getNextPosition()]
             : Demand.NO_SLOT;
     this.readColumnMask = mask | filter.getCheckedColumns();
-    this.testsExistence = mask == 0 && demand.ignoresDuplicates() && !filter.dependsOnInput();
+    this.testsExistence = mask == 0 && demand.ignoresDuplicates() && !checksInput;
     this.ignoresDuplicates = demand.ignoresDuplicates();
+    this.isDecided =
+        demand.isJoinedLater() && driver.getBindings().source().isLocal()
+            ? driver.findDecidedRows()
+            : null;
     int runLength = path.prefixLength() + Integer.bitCount(mask);
     boolean hasRuns =
-        runLength < IndexOrder.COLUMN_COUNT - 1
-            && mask >> runLength == 0
-            && !filter.dependsOnInput();
+        runLength < IndexOrder.COLUMN_COUNT - 1 && mask >> runLength == 0 && !checksInput;
     boolean acceptsRuns = ignoresDuplicates || demand.slots().contains(Batch.WEIGHT_SLOT);
     this.collapser = hasRuns && acceptsRuns ? new RunCollapser(mask, runLength) : null;
     if (collapser != null && !testsExistence) {
@@ -309,7 +327,12 @@ final class IndexJoin {
 
   private boolean writeMatches(Batch input, int count, boolean isLast) {
     KeyGroups groups = prefixBuilder.getGroups();
-    if (!groups.isDistinct() || filter.dependsOnInput()) {
+    if (isDecided != null
+        && count >= MIN_ROUND_MATCH_COUNT
+        && count > 2 * ROUND_MATCH_FACTOR * (prefixIndexes[count - 1] - prefixIndexes[0] + 1)) {
+      return writePairsInRounds(input, count, isDecided);
+    }
+    if (!groups.isDistinct() || checksInput) {
       return writePairs(input, count);
     }
     int[] inputRows = prefixIndexes;
@@ -329,25 +352,69 @@ final class IndexJoin {
   }
 
   private boolean writePairs(Batch input, int count) {
+    for (int row = 0; row < count; row++) {
+      if (!addPairs(input, row, null)) {
+        return false;
+      }
+    }
+    return getPairWriter().appendPairs(input, matches);
+  }
+
+  /** Writes a few matches of every key at a time, and no further ones once a row is decided. */
+  private boolean writePairsInRounds(Batch input, int count, LongPredicate isSkipped) {
+    int[] starts =
+        IntStream.rangeClosed(0, count)
+            .filter(row -> row == 0 || row == count || prefixIndexes[row] != prefixIndexes[row - 1])
+            .toArray();
+    boolean hasMoreMatches = true;
+    for (int offset = 0, limit = ROUND_MATCH_FACTOR;
+        hasMoreMatches;
+        offset = limit, limit *= ROUND_MATCH_FACTOR) {
+      hasMoreMatches = false;
+      for (int key = 0; key + 1 < starts.length; key++) {
+        int end = Math.min(starts[key] + limit, starts[key + 1]);
+        hasMoreMatches |= end < starts[key + 1];
+        for (int row = starts[key] + offset; row < end; row++) {
+          if (!addPairs(input, row, isSkipped)) {
+            return false;
+          }
+        }
+      }
+      if (!getPairWriter().appendPairs(input, matches) || !writer.flushRows()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Pairs the statement {@code row} with its input rows, unless {@code isSkipped} accepts their row
+   * numbers.
+   */
+  private boolean addPairs(Batch input, int row, @Nullable LongPredicate isSkipped) {
+    KeyGroups groups = prefixBuilder.getGroups();
+    int[] sortedRows = groups.getSortedRows();
+    int start = groups.getGroupStart(prefixIndexes[row]);
+    int end = groups.getGroupEnd(prefixIndexes[row]);
+    if (checksInput || isSkipped != null) {
+      driver.getWorker().addWork(end - start);
+    }
+    PairWriter target = getPairWriter();
+    for (int i = start; i < end; i++) {
+      int inputRow = sortedRows[i];
+      if ((isSkipped == null || !isSkipped.test(input.getColumn(Batch.ROW_NUMBER_SLOT)[inputRow]))
+          && (!checksInput || filter.matchesInput(columns, row, input, inputRow))
+          && !target.addPair(input, inputRow, matches, row)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private PairWriter getPairWriter() {
     if (pairs == null) {
       pairs = new PairWriter(writer);
     }
-    KeyGroups groups = prefixBuilder.getGroups();
-    int[] sortedRows = groups.getSortedRows();
-    boolean checksInput = filter.dependsOnInput();
-    for (int row = 0; row < count; row++) {
-      int start = groups.getGroupStart(prefixIndexes[row]);
-      int end = groups.getGroupEnd(prefixIndexes[row]);
-      if (checksInput) {
-        driver.getWorker().addWork(end - start);
-      }
-      for (int i = start; i < end; i++) {
-        if ((!checksInput || filter.matchesInput(columns, row, input, sortedRows[i]))
-            && !pairs.addPair(input, sortedRows[i], matches, row)) {
-          return false;
-        }
-      }
-    }
-    return pairs.appendPairs(input, matches);
+    return pairs;
   }
 }
