@@ -102,8 +102,10 @@ record JoinCosts(ClusterShape shape, int hashNodeCount, long heapByteLimit) {
     if (shape.isFullyReplicated()) {
       return hashNodeCount;
     }
+    double runsPerGroup =
+        Math.max(1, shape.subjectRunCount() * MIN_REPLICA_COUNT / shape.nodeCount());
     return Math.min(
-        countReplicas(rowCount * STATEMENTS_PER_SUBJECT),
+        countReplicas(rowCount * STATEMENTS_PER_SUBJECT * runsPerGroup),
         Math.max(countReplicas(0), shape.nodeCount() * MAX_OWNER_SHARE));
   }
 
