@@ -369,8 +369,7 @@ class BalancerTest {
     addData(cluster);
     cluster.applyRecord(new LogRecord.AbortLoad(loadId));
     assertQuiescent(cluster);
-    Span quarter =
-        Span.of(Keyspace.SPO, createKey(KEY_COUNT / 2), createKey(KEY_COUNT * 3 / 4));
+    Span quarter = Span.of(Keyspace.SPO, createKey(KEY_COUNT / 2), createKey(KEY_COUNT * 3 / 4));
     assertThat(
             cluster.getState().getRangeMap().findRanges(quarter).stream()
                 .flatMap(range -> range.voters().stream())

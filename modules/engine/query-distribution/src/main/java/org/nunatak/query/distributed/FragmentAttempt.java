@@ -19,7 +19,6 @@ import org.nunatak.query.distributed.StageMessages.TaskResult;
 import org.nunatak.query.distributed.StageTasks.Task;
 import org.nunatak.query.exchange.BlockBuffer;
 import org.nunatak.query.exchange.Exchange;
-import org.nunatak.query.exchange.Routing;
 import org.nunatak.query.stage.StageKey;
 import org.nunatak.rpc.Peer;
 import org.nunatak.runtime.StoreException;
@@ -161,8 +160,8 @@ final class FragmentAttempt {
     }
     if (!run.isFinished()) {
       boolean hasInputs = true;
-      for (StageRun input : run.inputs) {
-        hasInputs &= advanceStage(input);
+      for (StageRun supplier : run.listSuppliers()) {
+        hasInputs &= advanceStage(supplier) && advanceNewRelay(run, supplier);
       }
       if (hasInputs) {
         startTasks(run);
@@ -173,18 +172,27 @@ final class FragmentAttempt {
     return run.isFinished();
   }
 
+  /** Returns false if the rows of the finished {@code supplier} must first pass a new relay. */
+  private boolean advanceNewRelay(StageRun consumer, StageRun supplier) {
+    StageRun relay = supplier.isRelay() ? null : consumer.chooseSupplier(supplier, allRuns.size());
+    if (relay == null) {
+      return true;
+    }
+    allRuns.add(relay);
+    return advanceStage(relay);
+  }
+
   /**
    * Other nodes may have consumed some rows of a lost task, so its repetition must return the same.
    * Only the last stage has a single consumer.
    */
   private boolean canRecompute(StageRun run, BitSet nodes) {
     boolean hasLostRows = findHolders(run).intersects(nodes);
-    if (run.isReleased()
-        || (hasLostRows && !run.placement.isRepeatable() && !run.equals(stages.getLast()))) {
+    if (run.isReleased() || (hasLostRows && !run.isRepeatable() && !run.equals(stages.getLast()))) {
       return false;
     }
     return (run.isFinished() && !hasLostRows)
-        || run.inputs.stream().allMatch(input -> canRecompute(input, nodes));
+        || run.listSuppliers().stream().allMatch(input -> canRecompute(input, nodes));
   }
 
   private static BitSet findHolders(StageRun run) {
@@ -197,7 +205,7 @@ final class FragmentAttempt {
             Stream.of(run),
             run.isFinished()
                 ? Stream.empty()
-                : run.inputs.stream().flatMap(FragmentAttempt::streamNeededStages))
+                : run.listSuppliers().stream().flatMap(FragmentAttempt::streamNeededStages))
         .filter(StageRun::isStarted);
   }
 
@@ -223,7 +231,9 @@ final class FragmentAttempt {
 
   /** Returns the rows of the last stage of a finished attempt. */
   TaskInput getResult() {
-    return stages.getLast().describeOutput(context.sessionId(), participants::getPeer, 0, null);
+    return stages
+        .getLast()
+        .describeOutput(context.sessionId(), participants::getPeer, new TaskPart(0, 0, null));
   }
 
   /** Records that rows could not be pulled from {@code source}. */
@@ -304,7 +314,6 @@ final class FragmentAttempt {
   }
 
   private void startTask(StageRun run, Task task) {
-    StagePlacement stage = run.placement;
     TaskRequest request =
         new TaskRequest(
             context,
@@ -313,11 +322,9 @@ final class FragmentAttempt {
             new TaskId(run.id, task.index()),
             task.keys().scans(),
             run.createInputs(task, context.sessionId(), participants::getPeer),
-            stage.hasSource()
-                ? run.inputs.getFirst().placement.outputRouting().withoutDestinations()
-                : Routing.fromNodes(0),
+            run.getInputRouting(task),
             run.getOutputRouting(task),
-            getInlineWordLimit(stage.output(), run.getTasks().getPartitionCount()),
+            getInlineWordLimit(run.placement.output(), run.getTasks().getPartitionCount()),
             allRuns.stream().filter(StageRun::isReleased).map(released -> released.id).toList(),
             allRuns.size() == 1,
             participants.getRemainingTime());
@@ -348,7 +355,7 @@ final class FragmentAttempt {
     inlineBytes += result.isInline() ? result.countBytes() : 0;
     boolean wasFinished = tasks.isFinished();
     tasks.recordResult(task, result, nanoClock.getAsLong());
-    if (!wasFinished && tasks.isFinished() && !run.isReleased()) {
+    if (!wasFinished && tasks.isFinished() && !run.isReleased() && !run.isRelay()) {
       run.inputs.stream()
           .filter(input ->
               input

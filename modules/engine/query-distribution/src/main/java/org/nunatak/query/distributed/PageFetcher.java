@@ -43,6 +43,7 @@ final class PageFetcher implements Supplier<long[]> {
   private final Transport transport;
   private final long sessionId;
   private final int destination;
+  private final int destinationLimit;
   private final Runnable activityCheck;
   private final int pageWordCount;
   private final long windowWordCount;
@@ -66,6 +67,7 @@ final class PageFetcher implements Supplier<long[]> {
     this.transport = transport;
     this.sessionId = input.sessionId();
     this.destination = input.destination();
+    this.destinationLimit = input.destinationLimit();
     this.inlineBlocks = input.inlineBlocks();
     this.activityCheck = activityCheck;
     long totalBytes = Long.BYTES * input.sources().stream().mapToLong(Source::wordCount).sum();
@@ -139,7 +141,12 @@ final class PageFetcher implements Supplier<long[]> {
               cursor.source().peer(),
               StageMessages.READ_PAGE,
               new PageRequest(
-                  sessionId, cursor.source().taskId(), destination, cursor.offset(), pageWordCount),
+                  sessionId,
+                  cursor.source().taskId(),
+                  destination,
+                  destinationLimit,
+                  cursor.offset(),
+                  pageWordCount),
               PAGE_TIMEOUT);
       page.whenComplete((_, _) -> replies.add(new Reply(cursor, page)));
     }

@@ -7,7 +7,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Moves rows of oversized partitions, such as that of a frequent join key, to other nodes. A part
@@ -17,14 +16,6 @@ import org.jspecify.annotations.Nullable;
 final class PartitionSplitter {
   /** A partition is oversized above this multiple of a node's fair share. */
   private static final double MAX_SHARE_FACTOR = 1.3;
-
-  /**
-   * The rows for one task.
-   *
-   * @param destination the node to which the routing sends them
-   * @param senders the partitions of the sending stage whose rows the task takes, or null for all
-   */
-  record Part(int node, int destination, @Nullable BitSet senders) {}
 
   private final List<BitSet> replicasByNode;
   private final long minRowCount;
@@ -46,7 +37,7 @@ final class PartitionSplitter {
   }
 
   /** Returns parts that hold each row once. {@code tableRowCounts} is called with a destination. */
-  List<Part> splitPartitions(IntToLongFunction tableRowCounts) {
+  List<TaskPart> splitPartitions(IntToLongFunction tableRowCounts) {
 
     int[] destinations = IntStream.range(0, loads.length).filter(node -> loads[node] > 0).toArray();
     IntArrays.stableSort(destinations, (a, b) -> Long.compare(loads[b], loads[a]));
@@ -55,19 +46,19 @@ final class PartitionSplitter {
     double rowCount = (double) Arrays.stream(loads).sum();
     double rowsPerTask =
         Math.min(rowCount / destinations.length, Math.sqrt(rowCount * minRowCount));
-    List<Part> parts = new ArrayList<>();
+    List<TaskPart> parts = new ArrayList<>();
     for (int destination : destinations) {
       if (loads[destination] > MAX_SHARE_FACTOR * rowsPerTask) {
         splitPartition(destination, rowsPerTask, tableRowCounts.applyAsLong(destination), parts);
       } else {
-        parts.add(new Part(destination, destination, null));
+        parts.add(new TaskPart(destination, destination, null));
       }
     }
     return parts;
   }
 
   private void splitPartition(
-      int destination, double rowsPerTask, long tableRowCount, List<Part> parts) {
+      int destination, double rowsPerTask, long tableRowCount, List<TaskPart> parts) {
     int[] helpers =
         replicasByNode.get(destination).stream().filter(node -> node != destination).toArray();
     IntArrays.stableSort(helpers, (a, b) -> Long.compare(loads[a], loads[b]));
@@ -96,11 +87,11 @@ final class PartitionSplitter {
       if (rowCount < Math.max(minRowCount, tableRowCount)) {
         break;
       }
-      parts.add(new Part(helper, destination, senders));
+      parts.add(new TaskPart(helper, destination, senders));
       remainingSenders.andNot(senders);
       loads[helper] += rowCount;
       loads[destination] -= rowCount;
     }
-    parts.add(new Part(destination, destination, remainingSenders));
+    parts.add(new TaskPart(destination, destination, remainingSenders));
   }
 }

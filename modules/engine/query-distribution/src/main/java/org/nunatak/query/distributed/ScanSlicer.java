@@ -26,8 +26,10 @@ final class ScanSlicer {
   private static final ScanKeys NO_KEYS = new ScanKeys(SUBJECT_PATH, List.of());
 
   private final Execution execution;
+  private final boolean isFullyReplicated;
 
-  ScanSlicer(Execution execution) {
+  ScanSlicer(Execution execution, boolean isFullyReplicated) {
+    this.isFullyReplicated = isFullyReplicated;
     this.execution = execution;
   }
 
@@ -106,14 +108,13 @@ final class ScanSlicer {
       return partsByNode;
     }
     UnaryOperator<Key> converter =
-        scan.isByValue() ? bound -> appendValue(keys, bound.first()) : bound -> bound;
+        scan.isByValue() ? bound -> keys.createKey(bound.first()) : bound -> bound;
     NavigableMap<Key, Integer> nodesByStart = divider.apply(scan);
     nodesByStart.forEach((start, node) -> {
       KeyInterval part =
           new KeyInterval(
               converter.apply(start), converter.apply(KeyDivider.findEnd(nodesByStart, start)));
-      List<KeyInterval> intervals =
-          keys.intervals().stream().filter(part::overlaps).map(part::intersect).toList();
+      List<KeyInterval> intervals = keys.selectIntervals(part);
       if (!intervals.isEmpty()) {
         partsByNode.put(node, new ScanKeys(keys.path(), intervals));
       }
@@ -124,18 +125,10 @@ final class ScanSlicer {
   private ScanKeys getKeysByValue(Stage.Scan scan) {
     ScanKeys keys = getKeys(scan);
     ScanKeys sorted = getSortedKeys(scan);
-    if (sorted.path().getNextPosition() != scan.position()) {
+    // The owners of a class's subjects would all read its POS keys from the same few nodes.
+    if (!isFullyReplicated || sorted.path().getNextPosition() != scan.position()) {
       sorted = new ScanKeys(SUBJECT_PATH, List.of(KeyInterval.ALL));
     }
     return keys.intervals().isEmpty() || keys.path().equals(sorted.path()) ? keys : sorted;
-  }
-
-  /** Returns the first key that has the prefix of {@code keys} and then {@code value}. */
-  private static Key appendValue(ScanKeys keys, long value) {
-    int length = keys.path().prefixLength();
-    long[] key = keys.intervals().getFirst().start().toArray();
-    Arrays.fill(key, length, key.length, 0);
-    key[length] = value;
-    return new Key(key[0], key[1], key[2], key[3]);
   }
 }

@@ -1,7 +1,5 @@
 package org.nunatak.query.distributed;
 
-import org.nunatak.protocol.Range;
-import org.nunatak.protocol.Keyspace;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.MapMaker;
 import java.util.ArrayList;
@@ -14,7 +12,9 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.QueryTerms;
 import org.nunatak.gateway.Gateway;
+import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.NodeInfo;
+import org.nunatak.protocol.Range;
 import org.nunatak.query.access.GraphSet;
 import org.nunatak.query.access.OverlaySource;
 import org.nunatak.query.algebra.LogicalQuery;

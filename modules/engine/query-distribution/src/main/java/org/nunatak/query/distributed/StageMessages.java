@@ -89,13 +89,19 @@ final class StageMessages {
   record Source(Peer peer, TaskId taskId, long wordCount) {}
 
   /**
-   * The rows of one exchange for one node.
+   * The rows of one exchange for the nodes from {@code destination} to {@code destinationLimit},
+   * exclusive.
    *
    * @param inlineBlocks the rows that their sources have sent to the coordinator
    * @param sources the nodes from which the other rows are pulled
    */
   record TaskInput(
-      long sessionId, int destination, long rowCount, long[] inlineBlocks, List<Source> sources) {
+      long sessionId,
+      int destination,
+      int destinationLimit,
+      long rowCount,
+      long[] inlineBlocks,
+      List<Source> sources) {
     /** Returns the calls that pull the rows in full pages. */
     long countPages() {
       return sources.stream()
@@ -126,7 +132,10 @@ final class StageMessages {
       int inlineWordLimit,
       List<Integer> releasedStages,
       boolean isOnlyStage,
-      Duration timeout) {}
+      Duration timeout) {
+    /** The stage index of a relay task, whose output is the blocks of its only input. */
+    static final int RELAY_STAGE_INDEX = -1;
+  }
 
   /**
    * The size of a task's output, by destination.
@@ -179,7 +188,13 @@ final class StageMessages {
 
   /**
    * Asks for the blocks from the word {@code offset} on, until they reach {@code pageWordCount}.
+   * The blocks of several destinations follow each other.
    */
   record PageRequest(
-      long sessionId, TaskId taskId, int destination, long offset, int pageWordCount) {}
+      long sessionId,
+      TaskId taskId,
+      int destination,
+      int destinationLimit,
+      long offset,
+      int pageWordCount) {}
 }

@@ -16,6 +16,7 @@ import org.nunatak.query.stage.StageKey;
  * @param replicasByNode the nodes that can run each node's task without more remote reads
  * @param isRepeatable whether a task that runs again returns the same rows
  * @param minSplitRowCount the fewest rows of the source that may move to a task of their own
+ * @param forcesRelay whether the output passes through relay tasks however small the cluster is
  */
 record StagePlacement(
     StageKey key,
@@ -27,7 +28,8 @@ record StagePlacement(
     Exchange output,
     Routing outputRouting,
     boolean isRepeatable,
-    long minSplitRowCount) {
+    long minSplitRowCount,
+    boolean forcesRelay) {
 
   static final int DIVIDED = -1;
 
@@ -43,6 +45,11 @@ record StagePlacement(
         new Exchange.Gather(),
         Routing.fromNodes(0),
         false,
-        Long.MAX_VALUE);
+        Long.MAX_VALUE,
+        false);
+  }
+
+  boolean hasScanKeys(int node) {
+    return slicesByNode.get(node).stream().anyMatch(ScanSlice::hasKeys);
   }
 }

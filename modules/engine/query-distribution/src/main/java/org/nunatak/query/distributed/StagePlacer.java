@@ -88,7 +88,7 @@ final class StagePlacer {
     this.holders = holders;
     this.selector = selector;
     this.bindings = execution.getBindings();
-    this.slicer = new ScanSlicer(execution);
+    this.slicer = new ScanSlicer(execution, shape.isFullyReplicated());
     this.samples = samples;
   }
 
@@ -122,7 +122,8 @@ final class StagePlacer {
               stage.isRepeatable(),
               !stage.isSplittable()
                   ? Long.MAX_VALUE
-                  : shape.isForced() ? 1 : NodeSelector.ROWS_PER_NODE));
+                  : shape.isForced() ? 1 : NodeSelector.ROWS_PER_NODE,
+              shape.isForced() && (long) stage.output().getEstimatedRowCount() % 3 == 1));
     }
     return placements;
   }

@@ -107,12 +107,15 @@ final class StageSession implements SessionTable.Session {
 
   private TaskResult runTask(TaskRequest request) {
     SessionContext context = request.context();
-    StagedPlan plan = planFactory.apply(context.plan(), deadline);
     addUser();
     try (RunningQuery query = services.scheduler().admitQuery(deadline);
         QueryMemory memory = services.memoryFactory().apply(deadline)) {
       query.markLong();
       releaseOutputs(taskId -> request.releasedStages().contains(taskId.stageId()));
+      if (request.stageIndex() == TaskRequest.RELAY_STAGE_INDEX) {
+        return relayBlocks(request, memory, query);
+      }
+      StagedPlan plan = planFactory.apply(context.plan(), deadline);
       Execution execution =
           new Execution(
               openBindings(context, plan.shape().isFullyReplicated() && !context.isDelegated()),
@@ -131,6 +134,33 @@ final class StageSession implements SessionTable.Session {
     } finally {
       removeUser();
     }
+  }
+
+  private TaskResult relayBlocks(TaskRequest request, QueryMemory memory, RunningQuery query) {
+    TaskInput input = request.inputs().getFirst();
+    List<BlockBuffer> buffers =
+        Stream.generate(() -> new BlockBuffer(outputMemory))
+            .limit(input.destinationLimit())
+            .toList();
+    PageFetcher pages = createFetcher(input, memory);
+    try {
+      for (long[] page = pages.get(); page.length > 0; page = pages.get()) {
+        BlockBuffer.distributeBlocks(page, buffers);
+      }
+    } catch (StoreException failure) {
+      buffers.forEach(BlockBuffer::close);
+      return reportLostSource(List.of(pages), failure);
+    }
+    return publishOutput(request, buffers, Buffers.NO_LONGS, query, 0, null);
+  }
+
+  /** Throws {@code failure} unless one of {@code inputs} could not pull its rows. */
+  private static TaskResult reportLostSource(List<PageFetcher> inputs, StoreException failure) {
+    return inputs.stream()
+        .flatMap(input -> Stream.ofNullable(input.findLostSource()))
+        .findFirst()
+        .map(TaskResult::fromLostSource)
+        .orElseThrow(() -> failure);
   }
 
   private TaskResult coordinateFragment(
@@ -176,11 +206,7 @@ final class StageSession implements SessionTable.Session {
           output::createWriter);
     } catch (StoreException failure) {
       output.close();
-      return inputs.stream()
-          .flatMap(input -> Stream.ofNullable(input.findLostSource()))
-          .findFirst()
-          .map(TaskResult::fromLostSource)
-          .orElseThrow(() -> failure);
+      return reportLostSource(inputs, failure);
     }
     output.flushWriters();
     return publishOutput(
@@ -193,14 +219,14 @@ final class StageSession implements SessionTable.Session {
   }
 
   @Override
-  public long[] readPage(PageRequest request, int pageWordCount) {
-    List<BlockBuffer> buffers;
-    synchronized (this) {
-      buffers = outputsByTask.get(request.taskId());
-    }
+  public synchronized long[] readPage(PageRequest request, int pageWordCount) {
+    List<BlockBuffer> buffers = outputsByTask.get(request.taskId());
     return buffers == null
         ? Buffers.NO_LONGS
-        : buffers.get(request.destination()).readPage(request.offset(), pageWordCount);
+        : BlockBuffer.readConcatenatedPage(
+            buffers.subList(request.destination(), request.destinationLimit()),
+            request.offset(),
+            pageWordCount);
   }
 
   @Override
@@ -261,13 +287,7 @@ final class StageSession implements SessionTable.Session {
     List<PageFetcher> fetchers = new ArrayList<>();
     for (int i = 0; i < exchanges.size(); i++) {
       TaskInput input = request.inputs().get(i);
-      PageFetcher pages =
-          new PageFetcher(
-              services.gateway().getTransport(),
-              execution.getMemory().getResidentAccount(),
-              input,
-              PageFetcher.choosePageWordCount(services.gateway()),
-              deadline::checkActive);
+      PageFetcher pages = createFetcher(input, execution.getMemory());
       fetchers.add(pages);
       // A scan may have no row on this node, and then never reads a broadcast table.
       if (stage.source() != null
@@ -286,6 +306,15 @@ final class StageSession implements SessionTable.Session {
                       : Routing.fromNodes(0)));
     }
     return fetchers;
+  }
+
+  private PageFetcher createFetcher(TaskInput input, QueryMemory memory) {
+    return new PageFetcher(
+        services.gateway().getTransport(),
+        memory.getResidentAccount(),
+        input,
+        PageFetcher.choosePageWordCount(services.gateway()),
+        deadline::checkActive);
   }
 
   private synchronized void releaseOutputs(Predicate<TaskId> isReleased) {

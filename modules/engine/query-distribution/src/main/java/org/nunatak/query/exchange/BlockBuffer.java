@@ -1,5 +1,8 @@
 package org.nunatak.query.exchange;
 
+import com.google.common.primitives.Longs;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Supplier;
 import org.nunatak.query.table.LongStore;
 import org.nunatak.query.table.QueryMemory;
@@ -25,16 +28,40 @@ public final class BlockBuffer implements AutoCloseable {
     return rowCount;
   }
 
-  /** Appends the blocks in {@code page[0..length)}. */
-  public synchronized void appendBlocks(long[] page, int length) {
-    words.ensureCapacity(wordCount + length);
-    for (int i = 0; i < length; i++) {
-      words.setValue(wordCount + i, page[i]);
+  /** Appends the blocks in {@code page[start..end)}. */
+  public synchronized void appendBlocks(long[] page, int start, int end) {
+    words.ensureCapacity(wordCount + end - start);
+    for (int i = 0; i < end - start; i++) {
+      words.setValue(wordCount + i, page[start + i]);
     }
-    wordCount += length;
-    for (int start = 0; start < length; start += BlockCodec.getWordCount(page[start])) {
-      rowCount += BlockCodec.getRowCount(page[start]);
+    wordCount += end - start;
+    for (int block = start; block < end; block += BlockCodec.getWordCount(page[block])) {
+      rowCount += BlockCodec.getRowCount(page[block]);
     }
+  }
+
+  /** Appends each block of {@code page} to the buffer of its destination. */
+  public static void distributeBlocks(long[] page, List<BlockBuffer> buffersByDestination) {
+    for (int start = 0, end; start < page.length; start = end) {
+      end = start + BlockCodec.getWordCount(page[start]);
+      buffersByDestination
+          .get(BlockCodec.getDestination(page[start]))
+          .appendBlocks(page, start, end);
+    }
+  }
+
+  /** Reads a page of the concatenation of {@code buffers}, which must not change meanwhile. */
+  public static long[] readConcatenatedPage(
+      List<BlockBuffer> buffers, long offset, int pageWordCount) {
+    List<long[]> parts = new ArrayList<>();
+    long bufferOffset = offset;
+    int length = 0;
+    for (BlockBuffer buffer : buffers) {
+      parts.add(buffer.readPage(bufferOffset, pageWordCount - length));
+      length += parts.getLast().length;
+      bufferOffset = Math.max(0, bufferOffset - buffer.getWordCount());
+    }
+    return parts.size() == 1 ? parts.getFirst() : Longs.concat(parts.toArray(long[][]::new));
   }
 
   /**

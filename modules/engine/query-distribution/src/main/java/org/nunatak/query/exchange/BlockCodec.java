@@ -24,7 +24,7 @@ import org.nunatak.term.TermPartReader;
  * Packs up to {@link Batch#MAX_ROW_COUNT} rows into a block of words.
  *
  * <pre>
- * block   word count (32 bits), row count (32 bits); then each column
+ * block   word count (32 bits), destination (16 bits), row count (16 bits); then each column
  * column  base; gathered bits; term bytes (32 bits), bits per value (32 bits); values; terms
  * </pre>
  *
@@ -61,14 +61,18 @@ final class BlockCodec {
   }
 
   static int getRowCount(long header) {
-    return (int) header;
+    return (char) header;
+  }
+
+  static int getDestination(long header) {
+    return (char) (header >>> Character.SIZE);
   }
 
   /**
    * Returns a buffer that starts with the block, and overwrites IDs in {@code columns}. If the
    * terms are too large for one block, it throws {@code LIMIT_EXCEEDED} and overwrites none.
    */
-  long[] encodeBlock(long[][] columns, int rowCount) {
+  long[] encodeBlock(long[][] columns, int rowCount, int destination) {
     long[][] values = columns.clone();
     byte[][] termBytes = new byte[columns.length][];
     for (int column = 0; column < columns.length; column++) {
@@ -83,7 +87,7 @@ final class BlockCodec {
     for (int column = 0; column < columns.length; column++) {
       end = encodeColumn(values[column], rowCount, termBytes[column], end);
     }
-    words[0] = (long) end << 32 | rowCount;
+    words[0] = (long) end << 32 | (long) destination << Character.SIZE | rowCount;
     return words;
   }
 

@@ -1,5 +1,7 @@
 package org.nunatak.query.exchange;
 
+import com.google.common.primitives.Ints;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import org.nunatak.query.table.Buffers;
 
@@ -19,14 +21,29 @@ public record Routing(long[] starts, int[][] destinations, int chunkBits) {
     return new Routing(new long[1], new int[][] {nodeIndexes}, 0);
   }
 
+  /** Returns the distinct node indexes in ascending order. */
+  public int[] listDestinations() {
+    return Arrays.stream(destinations).flatMapToInt(Arrays::stream).sorted().distinct().toArray();
+  }
+
   /** Returns a number above every node index. */
   public int getDestinationLimit() {
     return Arrays.stream(destinations).flatMapToInt(Arrays::stream).max().orElse(0) + 1;
   }
 
-  /** Returns as much of the routing as a receiver needs to sort its rows. */
-  public Routing withoutDestinations() {
-    return chunkBits == 0 ? fromNodes(0) : new Routing(starts, new int[0][], chunkBits);
+  /** Returns the bounds of the intervals of {@code node}, which it needs to sort its rows. */
+  public Routing restrictTo(int node) {
+    if (chunkBits == 0) {
+      return fromNodes(0);
+    }
+    LongArrayList bounds = LongArrayList.of(0);
+    for (int index = 1; index < starts.length; index++) {
+      if (Ints.contains(destinations[index], node)
+          || Ints.contains(destinations[index - 1], node)) {
+        bounds.add(starts[index]);
+      }
+    }
+    return new Routing(bounds.toLongArray(), new int[0][], chunkBits);
   }
 
   void findDestinations(long[] ids, int count, int[] target) {

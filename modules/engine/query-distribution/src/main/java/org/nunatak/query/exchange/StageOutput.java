@@ -170,17 +170,16 @@ public final class StageOutput implements AutoCloseable {
 
     void flushRows(int destination) {
       if (pendingCounts[destination] > 0) {
-        writeRows(
-            buffers.get(destination), pendingColumns[destination], pendingCounts[destination]);
+        writeRows(destination, pendingColumns[destination], pendingCounts[destination]);
         pendingCounts[destination] = 0;
       }
     }
 
     /** Rows that exceed one block are written in halves. A single such row fails the stage. */
-    private void writeRows(BlockBuffer target, long[][] columns, int rowCount) {
+    private void writeRows(int destination, long[][] columns, int rowCount) {
       long[] block;
       try {
-        block = codec.encodeBlock(columns, rowCount);
+        block = codec.encodeBlock(columns, rowCount, destination);
       } catch (StoreException failure) {
         if (failure.getCode() != StoreException.Code.LIMIT_EXCEEDED || rowCount == 1) {
           throw failure;
@@ -188,12 +187,12 @@ public final class StageOutput implements AutoCloseable {
         int half = rowCount / 2;
         long[][] laterRows = new long[columns.length][];
         Arrays.setAll(laterRows, column -> Arrays.copyOfRange(columns[column], half, rowCount));
-        writeRows(target, columns, half);
-        writeRows(target, laterRows, rowCount - half);
+        writeRows(destination, columns, half);
+        writeRows(destination, laterRows, rowCount - half);
         return;
       }
       reserveBuffers();
-      target.appendBlocks(block, BlockCodec.getWordCount(block[0]));
+      buffers.get(destination).appendBlocks(block, 0, BlockCodec.getWordCount(block[0]));
     }
   }
 }

@@ -8,7 +8,11 @@ package org.nunatak.query.stage;
  *     read copies
  */
 public record ClusterShape(
-    int nodeCount, long statementCount, int subjectRunCount, boolean isFullyReplicated, Basis basis) {
+    int nodeCount,
+    long statementCount,
+    int subjectRunCount,
+    boolean isFullyReplicated,
+    Basis basis) {
   /** What the methods of the joins are chosen by. */
   public enum Basis {
     ESTIMATES,

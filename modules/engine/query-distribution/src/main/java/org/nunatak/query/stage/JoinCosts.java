@@ -1,5 +1,6 @@
 package org.nunatak.query.stage;
 
+import java.util.Arrays;
 import java.util.List;
 import org.nunatak.query.algebra.Costs;
 import org.nunatak.query.algebra.Operands;
@@ -9,8 +10,9 @@ import org.nunatak.query.execution.Step;
 import org.nunatak.query.operator.LookupStep;
 
 /**
- * Estimates times in nanoseconds on one core per node. See journal/distributed-joins.md for the
- * measurements.
+ * Estimates times in nanoseconds on one core per node. The cost of a stage is its time, plus its
+ * work divided by all nodes, which is the time that it takes from other queries. See
+ * journal/distributed-joins.md for the measurements.
  *
  * @param hashNodeCount the nodes over which a hash exchange spreads rows
  * @param heapByteLimit the memory of one task
@@ -20,10 +22,15 @@ record JoinCosts(ClusterShape shape, int hashNodeCount, long heapByteLimit) {
   static final double STAGE_COST = 15e6;
 
   /** What one call costs each end, doubled because a round waits for the slowest of its calls. */
-  private static final double CALL_COST = 650e3;
+  static final double CALL_COST = 650e3;
 
   /** Unlike operators, the transfers of a node do not use all its cores, and are paced. */
   private static final double TRANSFER_COST = 2 * Costs.TRANSFER_VALUE;
+
+  private static final double BYTES_PER_VALUE = 3;
+
+  /** What one transferred byte costs each end. */
+  static final double BYTE_COST = TRANSFER_COST / BYTES_PER_VALUE;
 
   /** The cost of a processed row, on average. */
   static final double ROW_COST = 16;
@@ -67,6 +74,9 @@ record JoinCosts(ClusterShape shape, int hashNodeCount, long heapByteLimit) {
   /** The rows on the two sides of a join, and its matches. */
   record Sizes(double inputRowCount, double tableRowCount, double outputRowCount) {}
 
+  /** An exchange whose rows the tasks of a stage pull. */
+  record PulledInput(double senderCount, double valueCount, boolean isBroadcast) {}
+
   /** Returns the nodes over which the rows of {@code builder} are spread. */
   double countNodes(StageBuilder builder) {
     Exchange partitioning = builder.findPartitioning();
@@ -109,17 +119,17 @@ record JoinCosts(ClusterShape shape, int hashNodeCount, long heapByteLimit) {
         Math.max(countReplicas(0), shape.nodeCount() * MAX_OWNER_SHARE));
   }
 
-  static double estimateExchange(
+  double estimateExchange(
       StageBuilder builder, double rowCount, double senderCount, double receiverCount) {
     double valueCount = rowCount * builder.getOutputSlots().length;
     return valueCount * TRANSFER_COST * (1 / senderCount + 1 / receiverCount)
-        + estimateCalls(valueCount, senderCount, receiverCount);
+        + estimateCalls(new PulledInput(senderCount, valueCount, false), receiverCount);
   }
 
-  static double estimateBroadcast(StageBuilder table, double senderCount, double receiverCount) {
+  double estimateBroadcast(StageBuilder table, double senderCount, double receiverCount) {
     double valueCount = table.getRowCount() * table.getOutputSlots().length;
     return valueCount * TRANSFER_COST * (receiverCount / senderCount + 1)
-        + estimateCalls(valueCount * receiverCount, senderCount, receiverCount);
+        + estimateCalls(new PulledInput(senderCount, valueCount, true), receiverCount);
   }
 
   /** Returns the work of sending {@code valueCount} values to each of {@code copyCount} nodes. */
@@ -143,21 +153,23 @@ record JoinCosts(ClusterShape shape, int hashNodeCount, long heapByteLimit) {
     return valueCount <= MAX_INLINE_VALUE_COUNT;
   }
 
-  /**
-   * Returns the time of the calls of a stage: the coordinator's end of one per task, and for each
-   * pulled input one per task on a sender and one per sender on a task.
-   */
-  static double estimateStageCalls(double taskCount, List<Double> senderCounts) {
-    return CALL_COST
-        * (taskCount / 2 + senderCounts.stream().mapToDouble(count -> count + taskCount).sum());
+  /** Returns the cost of a stage whose {@code work} is on {@code nodeCount} of its tasks. */
+  double estimateStage(Work work, double nodeCount, double taskCount, List<PulledInput> inputs) {
+    return STAGE_COST
+        + work.estimateTime(nodeCount) * (1 + nodeCount / shape.nodeCount())
+        + CALL_COST * taskCount / 2
+        + inputs.stream().mapToDouble(input -> estimateCalls(input, nodeCount)).sum();
   }
 
-  /** Returns the number of nodes at which one more costs as much in calls as it saves in work. */
-  double chooseNodeCount(Work work, int pulledInputCount) {
+  /**
+   * Returns the number of nodes at which one more costs as much in calls as it saves in work.
+   * {@code senderCounts} has one element for each pulled input.
+   */
+  double chooseNodeCount(Work work, double... senderCounts) {
+    double callCount =
+        0.5 + senderCounts.length + 2 * Arrays.stream(senderCounts).sum() / shape.nodeCount();
     return Math.clamp(
-        Math.ceil(Math.sqrt(work.dividedNanos() / (CALL_COST * (0.5 + pulledInputCount)))),
-        1,
-        shape.nodeCount());
+        Math.ceil(Math.sqrt(work.dividedNanos() / (CALL_COST * callCount))), 1, shape.nodeCount());
   }
 
   /** Any range may have a subject of a pattern, so a scan by subject asks every replica group. */
@@ -167,12 +179,18 @@ record JoinCosts(ClusterShape shape, int hashNodeCount, long heapByteLimit) {
         : ownerCount + (shape.nodeCount() - ownerCount) / MIN_REPLICA_COUNT;
   }
 
-  /**
-   * Each sender calls each receiver, unless so few values are received that the coordinator passes
-   * them on.
-   */
-  private static double estimateCalls(double valueCount, double senderCount, double receiverCount) {
-    return isInline(valueCount) ? 0 : CALL_COST * (senderCount + receiverCount);
+  /** Few values need no call, because the coordinator passes them on. */
+  private double estimateCalls(PulledInput input, double receiverCount) {
+    return isInline(input.valueCount * (input.isBroadcast ? receiverCount : 1))
+        ? 0
+        : new Transfer(
+                input.senderCount,
+                receiverCount,
+                input.senderCount * receiverCount,
+                input.valueCount * BYTES_PER_VALUE,
+                input.isBroadcast,
+                shape.nodeCount())
+            .estimateCost();
   }
 
   /**

@@ -29,6 +29,7 @@ final class JoinPlacer {
 
   private static final double MAX_FILTERED_ROW_FACTOR = 2;
   private static final double SKEW_FACTOR = 2;
+  private static final double MAX_MERGED_ROW_FACTOR = 2;
 
   /** Each branch takes at least one task on each of its nodes at once. */
   private static final int MAX_DIVIDED_BRANCH_COUNT = 8;
@@ -187,8 +188,8 @@ final class JoinPlacer {
       return;
     }
     Work work = JoinCosts.estimatePaths(builder, step);
-    double nodeCount = costs.chooseNodeCount(work, 1);
     double senderCount = costs.countNodes(builder);
+    double nodeCount = costs.chooseNodeCount(work, senderCount);
     if (choices.chooseByCost(
         shape.isForced()
             ? (long) builder.getRowCount() % 4 != 0
@@ -294,11 +295,27 @@ final class JoinPlacer {
       if (site.visibleSlots() == null) {
         builder.applyCorrection(table);
       }
-      builder.addHashJoin(site.step(), source -> join.copyStep(source, outputSlots), table);
+      if (choosesMerge(builder, site, join, table, method.tableExchange().slot())) {
+        builder.addMergeJoin(site.step(), source -> join.copyStep(source, outputSlots), table);
+      } else {
+        builder.addHashJoin(site.step(), source -> join.copyStep(source, outputSlots), table);
+      }
     } else if (method.keepsLookups()) {
       builder.addOwnerLookup((LookupStep) site.step());
     }
     return method.tableExchange() != null;
+  }
+
+  /** Only a hash join counts many matches of a key without listing them. */
+  private boolean choosesMerge(
+      StageBuilder builder, Site site, HashJoinStep join, StageBuilder table, int slot) {
+    return join.hasOnlyKey(slot)
+        && builder.isSortedBy(slot)
+        && table.isSortedBy(slot)
+        && table.isRestartable()
+        && choices.chooseByRule(
+            builder.estimateRowCount(site.step())
+                <= MAX_MERGED_ROW_FACTOR * (site.inputRowCount() + table.getRowCount()));
   }
 
   /**
@@ -374,7 +391,7 @@ final class JoinPlacer {
                 + JoinCosts.STAGE_COST / 2
                 + Math.min(
                     estimateSending(table, priceBroadcast(table, nodeCount)),
-                    estimateRelayedBroadcast(table, nodeCount))
+                    estimateSpreadBroadcast(table, nodeCount))
                 + wholeTable.estimateTime(nodeCount),
             wholeTable,
             null,
@@ -502,15 +519,15 @@ final class JoinPlacer {
    * Returns the cost of an exchange by its number of senders. The scans of a query run at the same
    * time, so they share their round trips.
    */
-  private static DoubleUnaryOperator priceExchange(StageBuilder side, double receiverCount) {
+  private DoubleUnaryOperator priceExchange(StageBuilder side, double receiverCount) {
     double stageCost = JoinCosts.STAGE_COST / (side.findPartitioning() == null ? 3 : 1);
     return senderCount ->
         stageCost
-            + JoinCosts.estimateExchange(side, side.getSentRowCount(), senderCount, receiverCount);
+            + costs.estimateExchange(side, side.getSentRowCount(), senderCount, receiverCount);
   }
 
-  private static DoubleUnaryOperator priceBroadcast(StageBuilder table, double receiverCount) {
-    return senderCount -> JoinCosts.estimateBroadcast(table, senderCount, receiverCount);
+  private DoubleUnaryOperator priceBroadcast(StageBuilder table, double receiverCount) {
+    return senderCount -> costs.estimateBroadcast(table, senderCount, receiverCount);
   }
 
   /**
@@ -547,18 +564,18 @@ final class JoinPlacer {
   }
 
   /** A table on few nodes is first spread over more, which then share the sending of its copies. */
-  private double estimateRelayedBroadcast(StageBuilder table, double receiverCount) {
+  private double estimateSpreadBroadcast(StageBuilder table, double receiverCount) {
     if (table.findRoutingSlot(table.getOutputSlots()) < 0) {
       return Double.POSITIVE_INFINITY;
     }
-    double relayCount =
+    double senderCount =
         costs.chooseNodeCount(
             JoinCosts.estimateSending(
                 table.getRowCount() * table.getOutputSlots().length, receiverCount),
-            1);
-    return priceExchange(table, relayCount).applyAsDouble(costs.countNodes(table))
+            costs.countNodes(table));
+    return priceExchange(table, senderCount).applyAsDouble(costs.countNodes(table))
         + JoinCosts.STAGE_COST
-        + JoinCosts.estimateBroadcast(table, relayCount, receiverCount);
+        + costs.estimateBroadcast(table, senderCount, receiverCount);
   }
 
   private void broadcastRows(StageBuilder table, double receiverCount) {
@@ -568,7 +585,7 @@ final class JoinPlacer {
         && choices.chooseByCost(
             shape.isForced()
                 ? (long) table.getRowCount() % 5 == 1
-                : estimateRelayedBroadcast(table, receiverCount)
+                : estimateSpreadBroadcast(table, receiverCount)
                     < estimateSending(table, directCost))) {
       int slot = Arrays.stream(slots).filter(table::startsWithSubject).findFirst().orElse(slots[0]);
       table.addExchange(new Exchange.ByHash(slot), Long.MAX_VALUE);

@@ -25,7 +25,9 @@ import org.nunatak.query.execution.Step;
 import org.nunatak.query.operator.ClosureStep;
 import org.nunatak.query.operator.EqualityStep;
 import org.nunatak.query.operator.FilterStep;
+import org.nunatak.query.operator.HashJoinStep;
 import org.nunatak.query.operator.LookupStep;
+import org.nunatak.query.operator.SpanScanStep;
 import org.nunatak.query.operator.UnionStep;
 import org.nunatak.query.operator.group.GroupPhase;
 import org.nunatak.query.operator.group.GroupStep;
@@ -50,8 +52,7 @@ final class StageBuilder {
   private final Set<LookupStep> ownerLookups = new HashSet<>();
   private final List<Object> operations = new ArrayList<>();
 
-  /** The senders of each input of the current stage that its tasks pull. */
-  private final List<Double> senderCounts = new ArrayList<>();
+  private final List<JoinCosts.PulledInput> pulledInputs = new ArrayList<>();
 
   private Work work = Work.NONE;
   private @Nullable Step outputStep;
@@ -410,12 +411,38 @@ final class StageBuilder {
     tableInputs.addAll(table.tableInputs);
     replacements.putAll(table.replacements);
     ownerLookups.addAll(table.ownerLookups);
-    senderCounts.addAll(table.senderCounts);
+    pulledInputs.addAll(table.pulledInputs);
     addWork(table.work);
     operations.add(List.of(planned, List.copyOf(table.operations)));
     Step replacement = joinFactory.apply(table.createSegment());
     replacement.setEstimatedRowCount(planned.getEstimatedRowCount());
     replacements.put(planned, replacement);
+  }
+
+  /** Returns whether the rows are those of a scan that is divided and sorted by {@code slot}. */
+  boolean isSortedBy(int slot) {
+    return source == null
+        && partitioning != null
+        && partitioning.slot() == slot
+        && startsWithSubject(slot);
+  }
+
+  /** Returns whether each batch of the rows costs little and is the same on every evaluation. */
+  boolean isRestartable() {
+    return steps.stream()
+        .allMatch(step ->
+            Steps.isRepeatable(step)
+                && !Steps.needsSingleNode(step)
+                && Steps.findStateKeys(step) == null
+                && Steps.streamPaths(step).findAny().isEmpty());
+  }
+
+  /** Replaces {@code planned} by a merge join with {@code table}, which is sorted alike. */
+  void addMergeJoin(
+      Step planned, Function<Pipeline, HashJoinStep> joinFactory, StageBuilder table) {
+    LookupStep scan = table.getFirstScan();
+    table.replacements.put(scan, new SpanScanStep(scan, requireNonNull(partitioning).slot()));
+    addHashJoin(planned, source -> joinFactory.apply(source).createMergeJoin(), table);
   }
 
   /** Ends the current stage, and starts the next with its rows. */
@@ -461,9 +488,10 @@ final class StageBuilder {
     operations.clear();
     operations.add(key);
     work = JoinCosts.estimateReceiving(exchange, valueCount);
-    senderCounts.clear();
+    pulledInputs.clear();
     if (!JoinCosts.isInline(valueCount * copyCount)) {
-      senderCounts.add(nodeCount);
+      pulledInputs.add(
+          new JoinCosts.PulledInput(nodeCount, valueCount, exchange instanceof Exchange.Broadcast));
     }
     needsWholeKeys = false;
     source = output;
@@ -491,7 +519,9 @@ final class StageBuilder {
     if (costs.shape().isForced() || hasUnexplainedOverrun()) {
       return costs.shape().nodeCount();
     }
-    double nodeCount = costs.chooseNodeCount(work, senderCounts.size());
+    double nodeCount =
+        costs.chooseNodeCount(
+            work, pulledInputs.stream().mapToDouble(JoinCosts.PulledInput::senderCount).toArray());
     return costs.shape().isFullyReplicated() && correction <= 1 ? costs.hashNodeCount() : nodeCount;
   }
 
@@ -503,9 +533,7 @@ final class StageBuilder {
             ? Double.MAX_VALUE
             : work.dividedNanos() / JoinCosts.ROW_COST,
         (int) countHashNodes(),
-        JoinCosts.STAGE_COST
-            + work.estimateTime(nodeCount)
-            + JoinCosts.estimateStageCalls(taskCount, senderCounts),
+        costs.estimateStage(work, nodeCount, taskCount, pulledInputs),
         outputStep);
   }
 

@@ -8,7 +8,7 @@ import org.nunatak.query.execution.Step;
  *
  * @param rowCount the work of all its nodes, in processed rows
  * @param hashNodeCount its nodes, if any node may run it
- * @param timeNanos its duration with one core per node
+ * @param timeNanos its cost, as {@link JoinCosts} defines it
  * @param outputStep the step of the plan whose rows the stage returns, if there is one
  */
 public record StageEstimate(

@@ -18,6 +18,7 @@ import org.nunatak.query.distributed.StageMessages.TaskId;
 import org.nunatak.query.distributed.StageMessages.TaskInput;
 import org.nunatak.query.distributed.StageMessages.TaskRequest;
 import org.nunatak.query.distributed.StageMessages.TaskResult;
+import org.nunatak.query.exchange.Routing;
 import org.nunatak.query.execution.ScanKeys;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.Transport;
@@ -69,7 +70,13 @@ final class ModelSession implements SessionTable.Session {
     List<CompletableFuture<long[]>> pages = new ArrayList<>();
     for (Source source : input.sources()) {
       PageRequest request =
-          new PageRequest(input.sessionId(), source.taskId(), input.destination(), 0, 1);
+          new PageRequest(
+              input.sessionId(),
+              source.taskId(),
+              input.destination(),
+              input.destinationLimit(),
+              0,
+              1);
       pages.add(
           transport
               .call(source.peer(), StageMessages.READ_PAGE, request, PAGE_TIMEOUT)
@@ -97,7 +104,7 @@ final class ModelSession implements SessionTable.Session {
             request.inputs().stream().map(input -> pullRows(transport, input)).toList())
         .thenApply(inputs -> Longs.concat(scanned, Longs.concat(inputs.toArray(long[][]::new))))
         .thenCompose(rows ->
-            Futures.delay(loop, timePerRow.multipliedBy(rows.length))
+            Futures.delay(loop, timePerRow.multipliedBy(isRelay(request) ? 1 : rows.length))
                 .thenApply(_ -> publishRows(request, rows)))
         .exceptionallyCompose(failure ->
             Throwables.getRootCause(failure) instanceof LostSourceException lost
@@ -105,13 +112,18 @@ final class ModelSession implements SessionTable.Session {
                 : CompletableFuture.failedFuture(failure));
   }
 
+  private static boolean isRelay(TaskRequest request) {
+    return request.stageIndex() == TaskRequest.RELAY_STAGE_INDEX;
+  }
+
   private TaskResult publishRows(TaskRequest request, long[] rows) {
     if (isClosed) {
       throw new StoreException(StoreException.Code.CANCELLED, "the session is closed");
     }
-    int[] nodes = request.outputRouting().destinations()[0];
+    Routing routing = isRelay(request) ? StageSimulationTest.SPREAD : request.outputRouting();
+    int[] nodes = routing.destinations()[0];
     List<long[]> parts =
-        IntStream.range(0, request.outputRouting().getDestinationLimit())
+        IntStream.range(0, routing.getDestinationLimit())
             .mapToObj(node ->
                 Arrays.stream(rows)
                     .filter(row -> nodes[(int) (row % nodes.length)] == node)
@@ -130,7 +142,12 @@ final class ModelSession implements SessionTable.Session {
   @Override
   public long[] readPage(PageRequest request, int pageWordCount) {
     List<long[]> parts = outputsByTask.get(request.taskId());
-    return parts == null ? new long[0] : parts.get(request.destination());
+    return parts == null
+        ? new long[0]
+        : Longs.concat(
+            parts
+                .subList(request.destination(), request.destinationLimit())
+                .toArray(long[][]::new));
   }
 
   @Override

@@ -19,7 +19,7 @@ class PartitionSplitterTest {
     long[][] rowCounts = createRowCounts(200_000);
     long[] loads = new long[NODE_COUNT];
 
-    for (PartitionSplitter.Part part : splitPartitions(rowCounts, (1L << NODE_COUNT) - 1, 0)) {
+    for (TaskPart part : splitPartitions(rowCounts, (1L << NODE_COUNT) - 1, 0)) {
       for (int sender = 0; sender < SENDER_COUNT; sender++) {
         if (part.senders() == null || part.senders().get(sender)) {
           assertThat(rowCounts[part.destination()][sender]).isPositive();
@@ -37,7 +37,7 @@ class PartitionSplitterTest {
   void rowsForOwnersStayOnTheirReplicas() {
     assertThat(splitPartitions(createRowCounts(200_000), 0b111_000, 0))
         .filteredOn(part -> part.destination() == 3)
-        .extracting(PartitionSplitter.Part::node)
+        .extracting(TaskPart::node)
         .containsExactlyInAnyOrder(3, 4, 5);
   }
 
@@ -58,7 +58,7 @@ class PartitionSplitterTest {
     return rowCounts;
   }
 
-  private static List<PartitionSplitter.Part> splitPartitions(
+  private static List<TaskPart> splitPartitions(
       long[][] rowCounts, long replicaMask, long tableRowCount) {
     return new PartitionSplitter(
             Collections.nCopies(NODE_COUNT, KeyDividerTest.createNodes(replicaMask)),

@@ -50,7 +50,8 @@ class StageSimulationTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(8);
   private static final Duration TICK = Duration.ofMillis(4);
 
-  private static final FragmentId FRAGMENT = new FragmentId(new FragmentSpec(0, List.of()), 0);
+  static final FragmentId FRAGMENT = new FragmentId(new FragmentSpec(0, List.of()), 0);
+  static final Routing SPREAD = Routing.fromNodes(IntStream.range(0, NODE_COUNT).toArray());
 
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private final List<Peer> peers = new ArrayList<>();
@@ -59,6 +60,7 @@ class StageSimulationTest {
   private final int[] slowdowns = new int[NODE_COUNT];
   private Simulation simulation;
   private double inlineProbability = 1;
+  private boolean forcesRelay;
 
   @Test
   void oneStageTakesOneCallPerNode() {
@@ -130,8 +132,21 @@ class StageSimulationTest {
         .containsOnly(NODE_COUNT + 1);
   }
 
-  @Test
-  void newStagesReuseAStartedOneWithTheSameKey() {
+  /** Node 1 has a relay task from 100 to 125 ms, and its receivers end after 325 ms. */
+  @ParameterizedTest
+  @ValueSource(ints = {90, 110, 124, 127, 130, 200})
+  void attemptSurvivesTheLossOfARelayNode(int lossMillis) {
+    startCluster(10);
+    inlineProbability = 0;
+    forcesRelay = true;
+    simulation.schedule(Duration.ofMillis(lossMillis), nodes.get(1)::crash);
+    checkRows(simulation.await(startAttempt(placeStages(2, false))), 2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 50", "true, 110", "true, 120"})
+  void newStagesReuseAStartedOneWithTheSameKey(boolean isRelayed, int replanMillis) {
+    forcesRelay = isRelayed;
     startCluster(8);
     inlineProbability = 0;
     StagePlacement otherScan = placeStage(List.of(), 1000, new Exchange.ByHash(0), true);
@@ -140,7 +155,7 @@ class StageSimulationTest {
     StageRun firstScan = coordinator.attempt.getStages().getFirst();
     coordinator.loop.execute(coordinator::runTick);
     coordinator.loop.schedule(
-        Duration.ofMillis(50), () -> coordinator.attempt.setStages(FRAGMENT, stages));
+        Duration.ofMillis(replanMillis), () -> coordinator.attempt.setStages(FRAGMENT, stages));
 
     checkRows(simulation.await(coordinator.rows), 2);
     assertThat(coordinator.attempt.getStages().getFirst()).isSameAs(firstScan);
@@ -163,8 +178,10 @@ class StageSimulationTest {
   }
 
   /** {@code -DseedCount} selects a longer run. */
-  @Test
-  void attemptUnderFaultsReturnsEachRowOnceOrFailsAndLeavesNoSession() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void attemptUnderFaultsReturnsEachRowOnceOrFailsAndLeavesNoSession(boolean isRelayed) {
+    forcesRelay = isRelayed;
     int seedCount = Integer.getInteger("seedCount", 500);
     int successCount = 0;
     for (int seed = 0; seed < seedCount; seed++) {
@@ -280,7 +297,7 @@ class StageSimulationTest {
   }
 
   /** Returns one scan that gathers, or two scans that a third stage combines. */
-  private static List<StagePlacement> placeStages(int scanCount, boolean allowsBackups) {
+  private List<StagePlacement> placeStages(int scanCount, boolean allowsBackups) {
     return scanCount == 1
         ? List.of(placeStage(List.of(), 0, new Exchange.Gather(), allowsBackups))
         : List.of(
@@ -289,14 +306,13 @@ class StageSimulationTest {
             placeStage(List.of(0, 1), 0, new Exchange.Gather(), allowsBackups));
   }
 
-  private static StagePlacement placeStage(
+  private StagePlacement placeStage(
       List<Integer> inputStages, int firstRow, Exchange output, boolean allowsBackups) {
     List<ScanSlice> slices =
         IntStream.range(firstRow, firstRow + SCANNED_ROW_COUNT)
             .mapToObj(
                 row -> inputStages.isEmpty() ? ModelSession.createSlice(row) : ScanSlice.NO_SCANS)
             .toList();
-    Routing spread = Routing.fromNodes(IntStream.range(0, NODE_COUNT).toArray());
     return new StagePlacement(
         new StageKey(List.of(inputStages, firstRow, output)),
         inputStages,
@@ -306,9 +322,10 @@ class StageSimulationTest {
         Collections.nCopies(
             NODE_COUNT, KeyDividerTest.createNodes(allowsBackups ? (1L << NODE_COUNT) - 1 : 0)),
         output,
-        output instanceof Exchange.Gather ? Routing.fromNodes(0) : spread,
+        output instanceof Exchange.Gather ? Routing.fromNodes(0) : SPREAD,
         true,
-        1);
+        1,
+        forcesRelay);
   }
 
   private CompletableFuture<long[]> startAttempt(List<StagePlacement> stages) {

@@ -25,7 +25,9 @@ class BlockCodecTest {
           random.longs(rowCount).map(id -> (id & 0x0C00_0100_0000_00FFL) | 0x1000).toArray()
         };
         long[] buffer =
-            codec.encodeBlock(new long[][] {expected[0].clone(), expected[1].clone()}, rowCount);
+            codec.encodeBlock(
+                new long[][] {expected[0].clone(), expected[1].clone()}, rowCount, 499);
+        assertThat(BlockCodec.getDestination(buffer[0])).isEqualTo(499);
         long[][] actual = new long[2][rowCount];
         codec.decodeBlock(Arrays.copyOf(buffer, BlockCodec.getWordCount(buffer[0])), 0, actual, 0);
         assertThat(actual).as("%d bits, %d rows", bits, rowCount).isDeepEqualTo(expected);

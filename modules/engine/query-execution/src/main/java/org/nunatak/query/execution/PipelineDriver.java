@@ -91,6 +91,11 @@ public final class PipelineDriver {
     return createNestedChain(pipeline, terminal, isRowDecided);
   }
 
+  /** The same for a pipeline whose rows do not have the row numbers of this driver's input. */
+  public Operator createIndependentChain(Pipeline pipeline, Operator terminal) {
+    return createNestedChain(pipeline, terminal, null);
+  }
+
   private Operator createNestedChain(
       Pipeline pipeline, Operator terminal, @Nullable LongPredicate isDecided) {
     PipelineDriver driver = new PipelineDriver(worker, firstBatchRowCount, batchAccount, null);

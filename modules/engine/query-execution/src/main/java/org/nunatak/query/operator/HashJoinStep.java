@@ -85,6 +85,18 @@ public final class HashJoinStep extends Step {
     return copy;
   }
 
+  /** Returns whether rows match exactly if they agree in {@code slot}. */
+  public boolean hasOnlyKey(int slot) {
+    return getKeySlots().equals(SlotSet.of(slot));
+  }
+
+  /** Returns a finished merge join for this finished step, which {@link #hasOnlyKey}. */
+  public MergeJoinStep createMergeJoin() {
+    MergeJoinStep join = new MergeJoinStep(pipeline, tableSlots, ignoresDuplicates);
+    new Pipeline(List.of(join)).applyDemand(Demand.of(SlotSet.of(getLiveSlots()), false));
+    return join;
+  }
+
   @Override
   protected Demand propagateDemand(Demand demand) {
     SlotSet liveOutput = demand.slots().intersect(outputSlots);
