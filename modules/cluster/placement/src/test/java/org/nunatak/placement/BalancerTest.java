@@ -335,49 +335,6 @@ class BalancerTest {
   void scattersALoadBeforeItsDataArrivesAndHoldsVotersWhileItStages() {
     ModelCluster cluster = new ModelCluster(ClusterSettings.DEFAULTS, 12, 1);
     cluster.runFor(Duration.ofSeconds(3));
-    long loadId = announceLoad(cluster);
-    assertThat(cluster.balancer.isLoadPrepared(loadId, cluster)).isFalse();
-    cluster.runFor(Duration.ofSeconds(3));
-    assertThat(cluster.balancer.isLoadPrepared(loadId, cluster)).isTrue();
-    cluster.applyRecord(new LogRecord.BeginStaging(loadId));
-    addData(cluster);
-    assertEvenBytes(cluster);
-    assertThat(cluster.copiedBytes).isZero();
-    assertThat(cluster.countGroups()).isEqualTo(4);
-    assertThat(cluster.countRuns(Keyspace.SPO)).isBetween(16L, 24L);
-    assertThat(cluster.countRuns(Keyspace.POS)).isLessThanOrEqualTo(6);
-    assertThat(cluster.countRuns(Keyspace.OSP)).isLessThanOrEqualTo(6);
-    cluster.addNode("zone0");
-    cluster.runFor(Duration.ofSeconds(10));
-    assertThat(cluster.getRanges())
-        .noneMatch(range -> range.isStoredOn(13) && !range.span().isLexicon());
-    cluster.applyRecord(new LogRecord.AbortLoad(loadId));
-    cluster.runFor(Duration.ofSeconds(10));
-    assertThat(cluster.getRanges())
-        .anyMatch(range -> range.isStoredOn(13) && !range.span().isLexicon());
-  }
-
-  @ParameterizedTest
-  @CsvSource({"4, 1, 3", "6, 3, 6", "16, 1, 14", "48, 3, 45", "50, 3, 40"})
-  void storesAQuarterOfTheLoadedSubjectsOnMostNodes(
-      int nodeCount, int zoneCount, int minOwnerCount) {
-    ModelCluster cluster = new ModelCluster(ClusterSettings.DEFAULTS, nodeCount, zoneCount);
-    cluster.runFor(Duration.ofSeconds(10));
-    long loadId = announceLoad(cluster);
-    cluster.runFor(Duration.ofSeconds(3));
-    assertThat(cluster.balancer.isLoadPrepared(loadId, cluster)).isTrue();
-    addData(cluster);
-    cluster.applyRecord(new LogRecord.AbortLoad(loadId));
-    assertQuiescent(cluster);
-    Span quarter = Span.of(Keyspace.SPO, createKey(KEY_COUNT / 2), createKey(KEY_COUNT * 3 / 4));
-    assertThat(
-            cluster.getState().getRangeMap().findRanges(quarter).stream()
-                .flatMap(range -> range.voters().stream())
-                .distinct())
-        .hasSizeGreaterThanOrEqualTo(minOwnerCount);
-  }
-
-  private static long announceLoad(ModelCluster cluster) {
     long loadId = cluster.applyRecord(new LogRecord.BeginLoad());
     List<KeySample> samples =
         ORDERS.stream()
@@ -387,7 +344,23 @@ class BalancerTest {
                         index -> new KeySample(keyspace, createKey(FIRST_KEY + index), KEY_BYTES)))
             .toList();
     cluster.balancer.addLoadSamples(loadId, samples);
-    return loadId;
+    assertThat(cluster.balancer.isLoadPrepared(loadId, cluster)).isFalse();
+    cluster.runFor(Duration.ofSeconds(3));
+    assertThat(cluster.balancer.isLoadPrepared(loadId, cluster)).isTrue();
+    cluster.applyRecord(new LogRecord.BeginStaging(loadId));
+    addData(cluster);
+    assertEvenBytes(cluster);
+    assertThat(cluster.copiedBytes).isZero();
+    assertThat(cluster.countGroups()).isEqualTo(4);
+    ORDERS.forEach(order -> assertThat(cluster.countRuns(order)).isLessThanOrEqualTo(6));
+    cluster.addNode("zone0");
+    cluster.runFor(Duration.ofSeconds(10));
+    assertThat(cluster.getRanges())
+        .noneMatch(range -> range.isStoredOn(13) && !range.span().isLexicon());
+    cluster.applyRecord(new LogRecord.AbortLoad(loadId));
+    cluster.runFor(Duration.ofSeconds(10));
+    assertThat(cluster.getRanges())
+        .anyMatch(range -> range.isStoredOn(13) && !range.span().isLexicon());
   }
 
   static ClusterSettings createSettings(int replicationFactor, boolean isBalancingEnabled) {

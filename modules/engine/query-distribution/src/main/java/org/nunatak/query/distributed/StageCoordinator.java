@@ -212,7 +212,6 @@ public final class StageCoordinator {
                 ? Math.min(nodeCount, FragmentRunner.MAX_SLICE_NODE_COUNT)
                 : nodeCount,
             samples.getStatementCount(planned.bindings().source()),
-            countSubjectRuns(),
             isFullyReplicated,
             basis);
     AccountedCache<Plan, StagedPlan> stagedPlans = isFullyReplicated ? slicedPlans : ownerPlans;
@@ -236,16 +235,6 @@ public final class StageCoordinator {
       stagedPlans.putValue(plan, staged);
     }
     return staged;
-  }
-
-  /** Keeps the first three bits, so that plans do not change with each move of a range. */
-  private int countSubjectRuns() {
-    List<Range> ranges = gateway.getClusterState().getRangeMap().getRanges(Keyspace.SPO);
-    int runCount = 1;
-    for (int index = 1; index < ranges.size(); index++) {
-      runCount += ranges.get(index).voters().equals(ranges.get(index - 1).voters()) ? 0 : 1;
-    }
-    return runCount & -Integer.highestOneBit(runCount / 4 + 1);
   }
 
   /**

@@ -32,7 +32,7 @@ public record StagedPlan(
           List.of(),
           0,
           0,
-          new ClusterShape(0, 0, 0, false, ClusterShape.Basis.ESTIMATES),
+          new ClusterShape(0, 0, false, ClusterShape.Basis.ESTIMATES),
           new byte[0],
           0);
 

@@ -3,16 +3,11 @@ package org.nunatak.query.stage;
 /**
  * What the division of a plan into stages knows about the cluster and the estimates.
  *
- * @param subjectRunCount the runs of adjacent SPO ranges with equal voters
  * @param isFullyReplicated whether every node that gets tasks has all statements, in replicas or
  *     read copies
  */
 public record ClusterShape(
-    int nodeCount,
-    long statementCount,
-    int subjectRunCount,
-    boolean isFullyReplicated,
-    Basis basis) {
+    int nodeCount, long statementCount, boolean isFullyReplicated, Basis basis) {
   /** What the methods of the joins are chosen by. */
   public enum Basis {
     ESTIMATES,

@@ -112,10 +112,8 @@ record JoinCosts(ClusterShape shape, int hashNodeCount, long heapByteLimit) {
     if (shape.isFullyReplicated()) {
       return hashNodeCount;
     }
-    double runsPerGroup =
-        Math.max(1, shape.subjectRunCount() * MIN_REPLICA_COUNT / shape.nodeCount());
     return Math.min(
-        countReplicas(rowCount * STATEMENTS_PER_SUBJECT * runsPerGroup),
+        countReplicas(rowCount * STATEMENTS_PER_SUBJECT),
         Math.max(countReplicas(0), shape.nodeCount() * MAX_OWNER_SHARE));
   }
 

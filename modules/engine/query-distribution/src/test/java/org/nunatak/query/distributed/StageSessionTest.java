@@ -40,7 +40,7 @@ class StageSessionTest {
           List.of(),
           2,
           1,
-          new ClusterShape(1, 0, 1, true, ClusterShape.Basis.FORCED),
+          new ClusterShape(1, 0, true, ClusterShape.Basis.FORCED),
           new byte[0],
           0);
 
