@@ -25,18 +25,14 @@ import org.nunatak.term.TermPartReader;
  *
  * <pre>
  * block   word count (32 bits), destination (16 bits), row count (16 bits); then each column
- * column  base; gathered bits; term bytes (32 bits), bits per value (32 bits); values; terms
+ * column  values, as {@link ColumnCodec} packs them; for a computed slot, term bytes and terms
  * </pre>
  *
- * A value is its offset from the base or, if that is much shorter, its bits that differ within the
- * column, which suits IDs of several kinds. An ID that means nothing to another node travels as a
- * local ID that indexes the column's terms.
+ * An ID that means nothing to another node travels as a local ID that indexes the column's terms.
  */
 final class BlockCodec {
   private static final Codec<TermBatch> TERM_CODEC = Codecs.of(TermBatch.class);
   private static final byte[] NO_BYTES = {};
-  private static final int COLUMN_HEADER_WORD_COUNT = 3;
-  private static final int MIN_SAVED_BITS = 4;
 
   /** A block is held whole on the heap of its sender and of its receiver. */
   private static final int MAX_COLUMN_TERM_BYTES = 1 << 20;
@@ -76,8 +72,7 @@ final class BlockCodec {
     long[][] values = columns.clone();
     byte[][] termBytes = new byte[columns.length][];
     for (int column = 0; column < columns.length; column++) {
-      termBytes[column] = NO_BYTES;
-      if (format.computedSlots().contains(format.slots()[column])) {
+      if (hasTerms(column)) {
         values[column] = Arrays.copyOf(columns[column], rowCount);
         termBytes[column] = extractTerms(column, values[column], rowCount);
       }
@@ -85,7 +80,12 @@ final class BlockCodec {
     words = Buffers.ensureLength(words, 1);
     int end = 1;
     for (int column = 0; column < columns.length; column++) {
-      end = encodeColumn(values[column], rowCount, termBytes[column], end);
+      words = Buffers.ensureLength(words, end + ColumnCodec.countMaxWords(rowCount));
+      checkState(
+          hasTerms(column) || !TermIds.isLocal(findMaximum(values[column], rowCount)),
+          "a column of stored terms has a local ID");
+      end = ColumnCodec.encodeColumn(values[column], rowCount, words, end);
+      end = hasTerms(column) ? appendTerms(termBytes[column], end) : end;
     }
     words[0] = (long) end << 32 | (long) destination << Character.SIZE | rowCount;
     return words;
@@ -99,16 +99,8 @@ final class BlockCodec {
     int rowCount = getRowCount(page[start]);
     int position = start + 1;
     for (int column = 0; column < columns.length; column++) {
-      long base = page[position++];
-      long gatheredBits = page[position++];
-      int termByteCount = (int) (page[position] >>> 32);
-      int bits = (int) page[position++];
-      long[] values = columns[column];
-      unpackValues(page, position, bits, gatheredBits == 0 ? base : 0, values, firstRow, rowCount);
-      for (int row = firstRow; gatheredBits != 0 && row < firstRow + rowCount; row++) {
-        values[row] = base | Long.expand(values[row], gatheredBits);
-      }
-      position += countValueWords(bits, rowCount);
+      position = ColumnCodec.decodeColumn(page, position, columns[column], firstRow, rowCount);
+      int termByteCount = hasTerms(column) ? (int) page[position++] : 0;
       if (termByteCount > 0) {
         int wordCount = Math.ceilDiv(termByteCount, Long.BYTES);
         ByteBuffer bytes = ByteBuffer.allocate(wordCount * Long.BYTES);
@@ -124,83 +116,26 @@ final class BlockCodec {
     }
   }
 
-  private int encodeColumn(long[] values, int rowCount, byte[] termBytes, int start) {
-    long min = Long.MAX_VALUE;
-    long max = 0;
-    long varyingBits = 0;
+  private boolean hasTerms(int column) {
+    return format.computedSlots().contains(format.slots()[column]);
+  }
+
+  private static long findMaximum(long[] values, int rowCount) {
+    long maximum = 0;
     for (int row = 0; row < rowCount; row++) {
-      min = Math.min(min, values[row]);
-      max = Math.max(max, values[row]);
-      varyingBits |= values[row] ^ values[0];
+      maximum = Math.max(maximum, values[row]);
     }
-    checkState(
-        termBytes.length > 0 || !TermIds.isLocal(max), "a column of stored terms has a local ID");
-    int bits = Long.SIZE - Long.numberOfLeadingZeros(max - min);
-    boolean isGathered = Long.bitCount(varyingBits) + MIN_SAVED_BITS <= bits;
-    if (isGathered) {
-      bits = Long.bitCount(varyingBits);
-      for (int row = 0; row < rowCount; row++) {
-        values[row] = Long.compress(values[row], varyingBits);
-      }
-    }
-    int termStart = start + COLUMN_HEADER_WORD_COUNT + countValueWords(bits, rowCount);
-    int termWordCount = Math.ceilDiv(termBytes.length, Long.BYTES);
-    words = Buffers.ensureLength(words, termStart + termWordCount);
-    words[start] = isGathered ? min & ~varyingBits : min;
-    words[start + 1] = isGathered ? varyingBits : 0;
-    words[start + 2] = (long) termBytes.length << 32 | bits;
-    if (bits > 0) {
-      packValues(
-          values,
-          rowCount,
-          isGathered ? 0 : min,
-          bits,
-          start + COLUMN_HEADER_WORD_COUNT,
-          termStart);
-    }
-    if (termWordCount > 0) {
-      ByteBuffer.wrap(Arrays.copyOf(termBytes, termWordCount * Long.BYTES))
-          .asLongBuffer()
-          .get(words, termStart, termWordCount);
-    }
-    return termStart + termWordCount;
+    return maximum;
   }
 
-  /** Includes a word of padding, so that every value can be read from two words. */
-  private static int countValueWords(int bits, int rowCount) {
-    return bits == 0 ? 0 : Math.ceilDiv(bits * rowCount, Long.SIZE) + 1;
-  }
-
-  private void packValues(long[] values, int rowCount, long base, int bits, int start, int end) {
-    long[] target = words;
-    int position = start;
-    long word = 0;
-    int usedBits = 0;
-    for (int row = 0; row < rowCount; row++) {
-      long value = values[row] - base;
-      word |= value << usedBits;
-      usedBits += bits;
-      if (usedBits >= Long.SIZE) {
-        target[position++] = word;
-        usedBits -= Long.SIZE;
-        word = value >>> (bits - usedBits);
-      }
-    }
-    target[position++] = word;
-    Arrays.fill(target, position, end, 0);
-  }
-
-  private static void unpackValues(
-      long[] page, int start, int bits, long base, long[] target, int firstRow, int rowCount) {
-    if (bits == 0) {
-      Arrays.fill(target, firstRow, firstRow + rowCount, base);
-      return;
-    }
-    long mask = -1L >>> -bits;
-    for (int row = 0, bit = 0; row < rowCount; row++, bit += bits) {
-      int index = start + (bit >>> 6);
-      target[firstRow + row] = base + ((page[index] >>> bit | page[index + 1] << 1 << ~bit) & mask);
-    }
+  private int appendTerms(byte[] termBytes, int start) {
+    int wordCount = Math.ceilDiv(termBytes.length, Long.BYTES);
+    words = Buffers.ensureLength(words, start + 1 + wordCount);
+    words[start] = termBytes.length;
+    ByteBuffer.wrap(Arrays.copyOf(termBytes, wordCount * Long.BYTES))
+        .asLongBuffer()
+        .get(words, start + 1, wordCount);
+    return start + 1 + wordCount;
   }
 
   /** Replaces the IDs that must travel as terms by indexes, and returns those terms. */

@@ -1,5 +1,6 @@
 package org.nunatak.query.exchange;
 
+import com.google.common.primitives.Ints;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
@@ -80,6 +81,7 @@ public final class StageOutput implements AutoCloseable {
   private final class Writer implements SerialOperator {
     private final Worker worker;
     private final BlockCodec codec;
+    private final BlockSorter sorter = new BlockSorter();
     private final long[][][] pendingColumns = new long[buffers.size()][format.slots().length][];
     private final int[] pendingCounts = new int[buffers.size()];
     private final int[] batchCounts = new int[buffers.size()];
@@ -157,7 +159,7 @@ public final class StageOutput implements AutoCloseable {
     }
 
     private void reserveBuffers() {
-      long byteCount = columnBytes + codec.getBufferBytes();
+      long byteCount = columnBytes + codec.getBufferBytes() + sorter.getBufferBytes();
       if (byteCount > reservedBytes) {
         worker
             .getExecution()
@@ -170,6 +172,10 @@ public final class StageOutput implements AutoCloseable {
 
     void flushRows(int destination) {
       if (pendingCounts[destination] > 0) {
+        int keyColumn = Ints.indexOf(format.slots(), exchange.slot());
+        if (keyColumn >= 0) {
+          sorter.sortRows(pendingColumns[destination], keyColumn, pendingCounts[destination]);
+        }
         writeRows(destination, pendingColumns[destination], pendingCounts[destination]);
         pendingCounts[destination] = 0;
       }

@@ -32,6 +32,12 @@ record JoinCosts(ClusterShape shape, int hashNodeCount, long heapByteLimit) {
   /** What one transferred byte costs each end. */
   static final double BYTE_COST = TRANSFER_COST / BYTES_PER_VALUE;
 
+  /**
+   * What one transferred byte costs all other requests together. It exceeds the CPU time, because
+   * bursts also fill the queues in which short messages wait. See journal/exchange-traffic.md.
+   */
+  static final double TRAFFIC_COST = 8 * BYTE_COST;
+
   /** The cost of a processed row, on average. */
   static final double ROW_COST = 16;
 
@@ -121,13 +127,20 @@ record JoinCosts(ClusterShape shape, int hashNodeCount, long heapByteLimit) {
       StageBuilder builder, double rowCount, double senderCount, double receiverCount) {
     double valueCount = rowCount * builder.getOutputSlots().length;
     return valueCount * TRANSFER_COST * (1 / senderCount + 1 / receiverCount)
+        + estimateTraffic(valueCount)
         + estimateCalls(new PulledInput(senderCount, valueCount, false), receiverCount);
   }
 
   double estimateBroadcast(StageBuilder table, double senderCount, double receiverCount) {
     double valueCount = table.getRowCount() * table.getOutputSlots().length;
     return valueCount * TRANSFER_COST * (receiverCount / senderCount + 1)
+        + estimateTraffic(valueCount * receiverCount)
         + estimateCalls(new PulledInput(senderCount, valueCount, true), receiverCount);
+  }
+
+  /** Returns what other requests lose on each node by a transfer of {@code valueCount} values. */
+  double estimateTraffic(double valueCount) {
+    return valueCount * BYTES_PER_VALUE * TRAFFIC_COST / shape.nodeCount();
   }
 
   /** Returns the work of sending {@code valueCount} values to each of {@code copyCount} nodes. */
@@ -275,7 +288,7 @@ record JoinCosts(ClusterShape shape, int hashNodeCount, long heapByteLimit) {
   }
 
   /** Each batch calls every replica group of the {@code ownerCount} nodes that store the keys. */
-  static Work estimateRemoteLookup(Sizes sizes, double nodeCount, double ownerCount) {
+  Work estimateRemoteLookup(Sizes sizes, double nodeCount, double ownerCount) {
     double batchCount = Math.max(nodeCount, sizes.inputRowCount / REMOTE_BATCH_ROW_COUNT);
     double callCount = Math.min(sizes.inputRowCount, batchCount * ownerCount / MIN_REPLICA_COUNT);
     double nanosPerEnd =
@@ -285,7 +298,9 @@ record JoinCosts(ClusterShape shape, int hashNodeCount, long heapByteLimit) {
             / 2;
     return new Work(
         nanosPerEnd + sizes.outputRowCount * OUTPUT_COST,
-        STAGE_COST / 2 + nanosPerEnd / ownerCount);
+        STAGE_COST / 2
+            + nanosPerEnd / ownerCount
+            + estimateTraffic(sizes.inputRowCount + sizes.outputRowCount));
   }
 
   /**

@@ -401,7 +401,7 @@ final class JoinPlacer {
     } else if (site.step() instanceof LookupStep lookup) {
       Exchange.ByOwner owner = Steps.findOwnerExchange(lookup);
       double ownerCount = owner == null ? 1 : costs.countNodes(owner, sizes.tableRowCount());
-      Work remote = JoinCosts.estimateRemoteLookup(sizes, nodeCount, ownerCount);
+      Work remote = costs.estimateRemoteLookup(sizes, nodeCount, ownerCount);
       methods.add(new Method(remote.estimateTime(nodeCount), remote, null, null));
       if (owner != null && site.isSlotVisible(owner.slot()) && builder.canProbeBy(owner.slot())) {
         Work local = JoinCosts.estimateLocalLookup(sizes, false);

@@ -484,7 +484,8 @@ final class StageBuilder {
             partitioning,
             needsWholeKeys,
             key,
-            estimateStage(nodeCount)));
+            estimateStage(
+                nodeCount, exchange instanceof Exchange.Local ? 0 : valueCount * copyCount)));
     operations.clear();
     operations.add(key);
     work = JoinCosts.estimateReceiving(exchange, valueCount);
@@ -525,7 +526,7 @@ final class StageBuilder {
     return costs.shape().isFullyReplicated() && correction <= 1 ? costs.hashNodeCount() : nodeCount;
   }
 
-  private StageEstimate estimateStage(double nodeCount) {
+  private StageEstimate estimateStage(double nodeCount, double sentValueCount) {
     boolean startsBySubject = source == null && partitioning != null;
     double taskCount = startsBySubject ? costs.countSubjectScanTasks(nodeCount) : nodeCount;
     return new StageEstimate(
@@ -533,7 +534,8 @@ final class StageBuilder {
             ? Double.MAX_VALUE
             : work.dividedNanos() / JoinCosts.ROW_COST,
         (int) countHashNodes(),
-        costs.estimateStage(work, nodeCount, taskCount, pulledInputs),
+        costs.estimateStage(work, nodeCount, taskCount, pulledInputs)
+            + costs.estimateTraffic(sentValueCount),
         outputStep);
   }
 

@@ -3,7 +3,7 @@ package org.nunatak.query.stage;
 /**
  * The pulled rows of one exchange. If each receiver calls each sender, the calls grow with the
  * square of the nodes. Relay tasks save most of them, but transfer the rows twice. See
- * journal/relayed-exchanges.md.
+ * journal/exchange-traffic.md.
  *
  * <p>A relay width of k divides the senders and the receivers into k groups each, with one relay
  * task for each pair of groups. A broadcast has one for each group of receivers.
@@ -52,6 +52,8 @@ public record Transfer(
     double addedCopyCount = isBroadcast ? width : 1;
     return JoinCosts.STAGE_COST
         + JoinCosts.CALL_COST * (serialCallCount + 2 * taskCount * (1 + callsPerTask) / nodeCount)
-        + JoinCosts.BYTE_COST * byteCount * (serialCopyCount + 2 * addedCopyCount / nodeCount);
+        + byteCount
+            * (JoinCosts.BYTE_COST * serialCopyCount
+                + JoinCosts.TRAFFIC_COST * addedCopyCount / nodeCount);
   }
 }

@@ -19,7 +19,7 @@ class RelayGridTest {
   @ParameterizedTest
   @CsvSource({
     "183, 100, false, true",
-    "183, 2000, false, true",
+    "183, 500, false, true",
     "183, 100000, false, false",
     "183, 100, true, true",
     "9, 100, false, false",
