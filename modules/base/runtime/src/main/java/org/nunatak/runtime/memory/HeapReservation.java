@@ -22,6 +22,7 @@ public final class HeapReservation implements AutoCloseable {
   private final Thread owner = Thread.currentThread();
   private final Deadline deadline;
 
+  private final boolean isForced;
   private @Nullable MemoryAccount account;
   private long usedBytes;
   private long grantedBytes;
@@ -29,7 +30,21 @@ public final class HeapReservation implements AutoCloseable {
 
   /** Creates an empty reservation for the request that has {@code deadline}. */
   public HeapReservation(Deadline deadline) {
+    this(deadline, /* isForced= */ false);
+  }
+
+  private HeapReservation(Deadline deadline, boolean isForced) {
     this.deadline = deadline;
+    this.isForced = isForced;
+  }
+
+  /**
+   * Creates a reservation for a step that grows by an unknown amount, and could therefore starve
+   * among others like it. All such steps of a node take turns like the threads of one request,
+   * until their {@code deadline}. Their memory is then always granted.
+   */
+  public static HeapReservation createForced(Deadline deadline) {
+    return new HeapReservation(deadline, /* isForced= */ true);
   }
 
   /** Returns how many more bytes this reservation may have. */
@@ -52,7 +67,7 @@ public final class HeapReservation implements AutoCloseable {
    * Both together may exceed the limit of a step, but not that of a request.
    */
   public <T> T copyBytes(long byteCount, Supplier<T> copier) {
-    if (byteCount <= getRemainingBytes() || byteCount > deadline.getMemory().getLimitBytes() / 2) {
+    if (byteCount <= getRemainingBytes() || byteCount > getRequest().getLimitBytes() / 2) {
       reserveBytes(byteCount);
       try {
         return copier.get();
@@ -60,7 +75,7 @@ public final class HeapReservation implements AutoCloseable {
         releaseBytes(byteCount);
       }
     }
-    RequestAccount request = deadline.getMemory();
+    RequestAccount request = getRequest();
     try (RequestAccount copy = request.getNode().openRequest(request.getUser())) {
       copy.setDeadline(deadline);
       copy.reserveBytes(byteCount);
@@ -84,11 +99,15 @@ public final class HeapReservation implements AutoCloseable {
   }
 
   private void growGrant(long byteCount) {
-    if (deadline.getMemory().getStepMemory().acquireBytes(owner, byteCount, deadline)) {
+    if (getRequest().getStepMemory().acquireBytes(owner, byteCount, deadline)) {
       exclusiveBytes += byteCount;
     }
     try {
-      getAccount().reserveBytes(byteCount);
+      if (isForced) {
+        getAccount().forceReserveBytes(byteCount);
+      } else {
+        getAccount().reserveBytes(byteCount);
+      }
     } catch (RuntimeException failure) {
       releaseStepBytes(byteCount);
       throw failure;
@@ -97,21 +116,24 @@ public final class HeapReservation implements AutoCloseable {
   }
 
   private void releaseStepBytes(long byteCount) {
-    exclusiveBytes = deadline.getMemory().getStepMemory().releaseBytes(byteCount, exclusiveBytes);
+    exclusiveBytes = getRequest().getStepMemory().releaseBytes(byteCount, exclusiveBytes);
+  }
+
+  private RequestAccount getRequest() {
+    return isForced ? deadline.getMemory().getNode().getForcedStepAccount() : deadline.getMemory();
   }
 
   private MemoryAccount getAccount() {
     if (account == null) {
       account =
-          deadline
-              .getMemory()
+          getRequest()
               .openChild("the strings that it needs at once", getLimitBytes() - UNACCOUNTED_BYTES);
     }
     return account;
   }
 
   private long getLimitBytes() {
-    return deadline.getMemory().getNode().getHeapBytes() / HEAP_DIVISOR;
+    return getRequest().getNode().getHeapBytes() / HEAP_DIVISOR;
   }
 
   private static long getRequiredGrant(long byteCount) {

@@ -1,7 +1,9 @@
 package org.nunatak.runtime.memory;
 
+import com.google.common.base.Suppliers;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.nunatak.runtime.admission.UserUsage;
 import org.nunatak.runtime.admission.Users;
 import org.slf4j.Logger;
@@ -42,6 +44,8 @@ public final class NodeMemory {
   private final StackMemory stacks;
   private final DerivedValues derivedValues;
   private final Users users = new Users();
+  private final Supplier<RequestAccount> forcedStepAccount =
+      Suppliers.memoize(() -> openRequest(INTERNAL_USER));
   private final LongAdder leakedBytes = new LongAdder();
 
   private volatile long sharedBytes;
@@ -171,6 +175,10 @@ public final class NodeMemory {
    */
   public long getLeakedBytes() {
     return leakedBytes.sum();
+  }
+
+  RequestAccount getForcedStepAccount() {
+    return forcedStepAccount.get();
   }
 
   MemoryArbiter getArbiter() {

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -74,6 +75,23 @@ class NodeMemoryTest {
 
     assertThat(memory.openRequest("alice").chargeWait(startNanos)).isFalse();
     assertThat(export.chargeWait(startNanos)).isTrue();
+  }
+
+  @Test
+  void forcedStepsTakeTurnsAndGetTheirMemoryFromAFullNode() {
+    long filledBytes = fillMemory("alice", 2 * MEBIBYTE, Priority.REQUIRED);
+    Deadline expired = Deadline.startRequest(Duration.ZERO, memory.openRequest("bob"));
+    try (HeapReservation first = HeapReservation.createForced(startRequest("alice", 0));
+        HeapReservation second =
+            CompletableFuture.supplyAsync(
+                    () -> HeapReservation.createForced(expired), Thread::startVirtualThread)
+                .join()) {
+      first.reserveBytes(30 * MEBIBYTE);
+
+      assertThat(memory.getRequestBytes()).isGreaterThan(filledBytes + 29 * MEBIBYTE);
+      assertFailure(() -> second.reserveBytes(30 * MEBIBYTE), Code.TIMEOUT, "timeout");
+    }
+    assertThat(memory.getRequestBytes()).isEqualTo(filledBytes);
   }
 
   @Test

@@ -21,7 +21,7 @@ final class BufferReservation implements AutoCloseable {
     ParserMemory parserMemory = ParserMemory.forFormat(format);
     copyCount = Math.max(STATEMENT_COPY_COUNT, parserMemory.bytesPerInputByte());
     coveredBytes = parserMemory.maxHeldBytes();
-    reservation = new HeapReservation(budget.deadline());
+    reservation = HeapReservation.createForced(budget.deadline());
   }
 
   /** Reserves the copies of {@code byteCount} buffered bytes, until {@link #releaseBuffers}. */

@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.function.LongConsumer;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.memory.NodeMemory;
-import org.nunatak.runtime.memory.RequestAccount;
 
 /**
  * The time and the memory account of the request that parses a document.
@@ -18,24 +17,16 @@ public record ParseBudget(Deadline deadline, LongConsumer memoryReserver, boolea
   /** The user to whom the memory for loads is charged. */
   public static final String LOAD_USER = "(loads)";
 
-  /** A load is costly to repeat. */
-  private static final Duration LOAD_WAIT_TIMEOUT = Duration.ofMinutes(5);
-
-  /** The most that a parser reserves, so that two documents at {@link ParseLimits} never fit. */
+  /** The most that a parser reserves, for a document at {@link ParseLimits}. */
   private static final int PARSER_HEAP_PERCENT = 25;
 
   /** The part of that which the memory for loads includes. */
   private static final int LOAD_PARSER_HEAP_PERCENT = 5;
 
-  /**
-   * Returns the budget that the parser threads of a node share. They take turns at long statements,
-   * like the threads of one request.
-   */
+  /** Returns the budget that the parser threads of a node share. */
   public static ParseBudget createForLoads(NodeMemory memory) {
-    RequestAccount account = memory.openRequest(LOAD_USER);
-    account.setWaitTimeout(LOAD_WAIT_TIMEOUT);
-    Deadline deadline = Deadline.startRequest(Duration.ofNanos(Long.MAX_VALUE), account);
-    deadline.preventShedding();
+    Deadline deadline =
+        Deadline.startRequest(Duration.ofNanos(Long.MAX_VALUE), memory.openRequest(LOAD_USER));
     return new ParseBudget(deadline, _ -> {}, /* isLoad= */ true);
   }
 

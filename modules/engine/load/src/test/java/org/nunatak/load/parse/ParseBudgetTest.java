@@ -134,7 +134,7 @@ class ParseBudgetTest {
 
   @ParameterizedTest
   @EnumSource(names = {"NTRIPLES", "TURTLE"})
-  void aLongStatementIsChargedToItsRequestWhileItIsParsed(RdfFormat format) throws IOException {
+  void aLongStatementIsChargedToItsNodeWhileItIsParsed(RdfFormat format) throws IOException {
     NodeMemory memory = new NodeMemory(1 << 30);
     byte[] text = "<u:s> <u:p> \"%s\" .".formatted("x".repeat(3 << 20)).getBytes(UTF_8);
     try (RequestAccount account = memory.openRequest("alice")) {
@@ -143,10 +143,10 @@ class ParseBudgetTest {
           RdfSource.of("input", format, null, null),
           new ParseBudget(
               Deadline.startRequest(Duration.ofHours(1), account), _ -> {}, /* isLoad= */ false),
-          _ -> reservedBytes.set(account.getUsedBytes()));
+          _ -> reservedBytes.set(memory.getRequestBytes()));
 
       assertThat(reservedBytes).hasValueBetween(15L << 20, 32L << 20);
-      assertThat(account.getUsedBytes()).isZero();
+      assertThat(memory.getRequestBytes()).isZero();
     }
   }
 
