@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import org.eclipse.rdf4j.model.IRI;
 
 /**
  * The canonical binary form of a term. Two terms are equal exactly if their bytes are equal.
@@ -31,6 +32,8 @@ public final class TermBytes {
 
   /** Separates a lexical form from its language tag or datatype IRI. */
   public static final byte SEPARATOR = (byte) 0xFF;
+
+  public static final int HASHES_PER_SHARD = 256;
 
   private static final Hasher64 HASHER = Hashing.xxh3_64();
 
@@ -76,8 +79,20 @@ public final class TermBytes {
 
   /** Returns the shard from a known hash. Uses its high 32 bits, so tables can use the low bits. */
   public static int getShard(byte typeByte, long hash) {
+    return getShardedHash(typeByte, hash) / HASHES_PER_SHARD;
+  }
+
+  /** Returns a 16-bit hash of a term, whose quotient by {@link #HASHES_PER_SHARD} is its shard. */
+  public static int computeShardedHash(TermBatch terms, int index) {
+    int start = terms.getStart(index);
+    return getShardedHash(
+        terms.data()[start], computeHash(terms.data(), start, terms.getEnd(index)));
+  }
+
+  private static int getShardedHash(byte typeByte, long hash) {
     return typeByte == TEMPLATE
         ? 0
-        : 1 + (int) (((hash >>> 32) * (TermIds.SHARD_COUNT - 1)) >>> 32);
+        : HASHES_PER_SHARD
+            + (int) (((hash >>> 32) * (TermIds.SHARD_COUNT - 1) * HASHES_PER_SHARD) >>> 32);
   }
 }

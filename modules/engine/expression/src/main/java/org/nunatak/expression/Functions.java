@@ -103,6 +103,9 @@ public final class Functions {
         && argumentCount >= WordFunction.COMMON_ARGUMENT_COUNT) {
       return WordFunction.SCORE;
     }
+    if (iri.equals(WordFunction.SEARCH.getIri())) {
+      return WordFunction.SEARCH;
+    }
     if (iri.equals(FN_NAMESPACE + "concat")) {
       return new Alias(Functions::createConcatenation);
     }
@@ -124,6 +127,7 @@ public final class Functions {
     int argumentCount = WordFunction.COMMON_ARGUMENT_COUNT;
     define(WordFunction.MATCHES.getIri(), argumentCount, WordFunction.MATCHES);
     define(WordFunction.HAS_PHRASE.getIri(), argumentCount + 1, WordFunction.HAS_PHRASE);
+    define(WordFunction.HASH.getIri(), 1, WordFunction.HASH);
     Alias contains =
         new Alias(a ->
             WordFunction.MATCHES.createCall(

@@ -39,7 +39,7 @@ public final class TextFolding {
    * Returns a space and then each folded word of {@code text} followed by a space. A word is an
    * ideograph, or a run of other letters and digits.
    */
-  static String extractWords(String text, Runnable deadlineCheck) {
+  public static String extractWords(String text, Runnable deadlineCheck) {
     String folded = foldText(text, deadlineCheck);
     StringBuilder words = new StringBuilder(folded.length() + 2).append(' ');
     for (int index = 0; index < folded.length(); ) {
@@ -47,15 +47,19 @@ public final class TextFolding {
       index += Character.charCount(codePoint);
       if (Character.isIdeographic(codePoint)) {
         finishWord(words).appendCodePoint(codePoint).append(' ');
-      } else if (Character.isAlphabetic(codePoint)
-          || Character.isDigit(codePoint)
-          || Character.getType(codePoint) == Character.NON_SPACING_MARK) {
+      } else if (isWordCharacter(codePoint)) {
         words.appendCodePoint(codePoint);
       } else {
         finishWord(words);
       }
     }
     return finishWord(words).toString();
+  }
+
+  public static boolean isWordCharacter(int codePoint) {
+    return Character.isAlphabetic(codePoint)
+        || Character.isDigit(codePoint)
+        || Character.getType(codePoint) == Character.NON_SPACING_MARK;
   }
 
   private static StringBuilder finishWord(StringBuilder words) {

@@ -1,5 +1,7 @@
 package org.nunatak.expression;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import java.util.List;
 import java.util.regex.PatternSyntaxException;
 import org.apache.jena.sparql.core.Var;
@@ -58,10 +60,7 @@ public record TextPredicate(
    * @param values the text of each of {@link #arguments}
    */
   public List<List<Fragment>> findFragments(List<String> values) {
-    if (operator == Operator.MATCHES_WORDS) {
-      return WordQuery.parseQuery(values.getFirst(), WordQuery.Dialect.fromName(values.get(1)))
-          .findFragments();
-    }
+    checkState(operator != Operator.MATCHES_WORDS, "a search for words has no fragments");
     if (operator != Operator.MATCHES) {
       return List.of(
           List.of(

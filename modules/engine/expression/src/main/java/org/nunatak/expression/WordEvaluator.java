@@ -1,15 +1,16 @@
 package org.nunatak.expression;
 
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.nunatak.expression.WordQuery.Dialect;
+import org.nunatak.term.TermBatchBuilder;
+import org.nunatak.term.TermBytes;
 
 /** Evaluates a {@link WordFunction}, and parses the search only when it changes. */
 final class WordEvaluator {
   private final EvaluationFrame frame;
   private final WordFunction function;
-  private String parsedText = "";
-  private Dialect parsedDialect = Dialect.JENA;
+  private WordQuery.@Nullable Source parsedSource;
   private @Nullable WordQuery parsedQuery;
 
   WordEvaluator(EvaluationFrame frame, WordFunction function) {
@@ -27,55 +28,52 @@ final class WordEvaluator {
         return null;
       }
     }
-    WordQuery query = getQuery(arguments.get(1), arguments.get(2));
-    List<Value> numbers = arguments.subList(WordFunction.COMMON_ARGUMENT_COUNT, arguments.size());
-    String words =
-        TextFolding.extractWords(
-            arguments.getFirst().getText().toString(), frame.getDeadline()::checkActive);
-    frame.recordWork(arguments.getFirst().getText().getLength());
-
     return switch (function) {
-      case MATCHES -> result.setBoolean(computeScore(query, words, List.of()) > 0);
+      case MATCHES -> result.setBoolean(computeScore(arguments, new int[0]) > 0);
       case HAS_PHRASE -> {
-        int phraseIndex = (int) numbers.getFirst().getDouble();
+        WordQuery query = getQuery(arguments);
+        int phraseIndex = (int) arguments.getLast().getDouble();
         yield phraseIndex < 0 || phraseIndex >= query.phrases().size()
             ? null
-            : result.setInteger(Math.min(1, query.countOccurrences(phraseIndex, words)));
+            : result.setBoolean(query.countOccurrences(phraseIndex, extractWords(arguments)) > 0);
       }
-      case SCORE ->
-          numbers.isEmpty() || numbers.size() == 1 + query.phrases().size()
-              ? result.setFloatingPoint(
-                  NumberType.FLOAT, (float) computeScore(query, words, numbers))
-              : null;
+      case SCORE -> {
+        int[] weights = new int[arguments.size() - WordFunction.COMMON_ARGUMENT_COUNT];
+        Arrays.setAll(
+            weights,
+            index -> (int) arguments.get(WordFunction.COMMON_ARGUMENT_COUNT + index).getDouble());
+        yield weights.length == 0 || weights.length == getQuery(arguments).phrases().size()
+            ? result.setFloatingPoint(NumberType.FLOAT, computeScore(arguments, weights))
+            : null;
+      }
+      case HASH -> {
+        TermBatchBuilder term =
+            new TermBatchBuilder(1, 1 + arguments.getFirst().getText().getLength());
+        arguments.getFirst().addTo(term);
+        yield result.setInteger(TermBytes.computeShardedHash(term.buildView(), 0));
+      }
+      case SEARCH -> null;
     };
   }
 
-  private double computeScore(WordQuery query, String words, List<Value> matchCounts) {
-    double[] scores = new double[query.phrases().size()];
-    double halfSaturation = WordQuery.computeHalfSaturation(words);
-    for (int index = 0; index < scores.length; index++) {
-      frame.recordWork(words.length());
-      int frequency = query.countOccurrences(index, words);
-      if (frequency > 0) {
-        double inverseShare =
-            matchCounts.isEmpty()
-                ? 1
-                : matchCounts.getFirst().getDouble()
-                    / Math.max(1, matchCounts.get(1 + index).getDouble());
-        // StrictMath gives the same bits on every node.
-        scores[index] = StrictMath.log1p(inverseShare) * frequency / (frequency + halfSaturation);
-      }
-    }
-    return query.combineScores(scores);
+  private String extractWords(List<Value> arguments) {
+    Text text = arguments.getFirst().getText();
+    frame.recordWork(text.getLength());
+    return TextFolding.extractWords(text.toString(), frame.getDeadline()::checkActive);
   }
 
-  private WordQuery getQuery(Value search, Value dialectName) {
-    String text = search.getText().toString();
-    Dialect dialect = Dialect.fromName(dialectName.getText().toString());
-    if (parsedQuery == null || dialect != parsedDialect || !text.equals(parsedText)) {
-      parsedQuery = WordQuery.parseQuery(text, dialect);
-      parsedText = text;
-      parsedDialect = dialect;
+  private float computeScore(List<Value> arguments, int[] weights) {
+    String words = extractWords(arguments);
+    return getQuery(arguments).computeScore(words, weights, () -> frame.recordWork(words.length()));
+  }
+
+  private WordQuery getQuery(List<Value> arguments) {
+    WordQuery.Source source =
+        new WordQuery.Source(
+            arguments.get(1).getText().toString(), arguments.get(2).getText().toString());
+    if (parsedQuery == null || !source.equals(parsedSource)) {
+      parsedQuery = source.parseQuery();
+      parsedSource = source;
     }
     return parsedQuery;
   }

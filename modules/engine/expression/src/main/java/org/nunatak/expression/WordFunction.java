@@ -1,5 +1,6 @@
 package org.nunatak.expression;
 
+import com.google.common.collect.Lists;
 import java.util.List;
 import org.apache.jena.sparql.expr.E_Function;
 import org.apache.jena.sparql.expr.Expr;
@@ -13,13 +14,14 @@ import org.apache.jena.sparql.expr.NodeValue;
 public enum WordFunction implements Functions.Definition {
   /** Whether the string matches. */
   MATCHES("urn:x-nunatak:words:matches"),
-  /** 1 if the string has the phrase whose index is the fourth argument, otherwise 0. */
+  /** Whether the string has the phrase whose index is the fourth argument. */
   HAS_PHRASE("urn:x-nunatak:words:has-phrase"),
-  /**
-   * The BM25 score. Further arguments are the number of all matches and then of those with each
-   * phrase. Without them, every match counts as having every phrase.
-   */
-  SCORE("urn:x-nunatak:words:score");
+  /** The score. Further arguments are the weights of {@link WordQuery#computeScore}. */
+  SCORE("urn:x-nunatak:words:score"),
+  /** The {@link TermBytes#computeShardedHash} of the string, which is the only argument. */
+  HASH("urn:x-nunatak:words:hash"),
+  /** The filter of a ranked search. The query engine replaces it, and evaluating it is an error. */
+  SEARCH("urn:x-nunatak:words:search");
 
   /** The IRIs of {@code bif:contains}, which is both a predicate and a function. */
   public static final List<String> VIRTUOSO_IRIS =
@@ -39,9 +41,16 @@ public enum WordFunction implements Functions.Definition {
 
   public Expr createCall(
       Expr string, Expr search, WordQuery.Dialect dialect, List<Expr> furtherArguments) {
-    ExprList arguments = new ExprList();
-    List.of(string, search, NodeValue.makeString(dialect.name())).forEach(arguments::add);
-    furtherArguments.forEach(arguments::add);
-    return new E_Function(iri, arguments);
+    List<Expr> arguments = Lists.newArrayList(string, search, NodeValue.makeString(dialect.name()));
+    arguments.addAll(furtherArguments);
+    return createCall(arguments);
+  }
+
+  public Expr createCall(List<Expr> arguments) {
+    return new E_Function(iri, new ExprList(arguments));
+  }
+
+  public boolean isCalledBy(E_Function call) {
+    return call.getFunctionIRI().equals(iri);
   }
 }

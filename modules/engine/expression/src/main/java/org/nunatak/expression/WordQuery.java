@@ -1,11 +1,10 @@
 package org.nunatak.expression;
 
 import com.google.common.base.CharMatcher;
-import com.google.common.base.Splitter;
-import java.util.ArrayList;
+import com.google.common.base.Enums;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
-import org.nunatak.expression.TextPredicate.Fragment;
 
 /**
  * A parsed search for words, which matches and scores one text at a time.
@@ -13,42 +12,68 @@ import org.nunatak.expression.TextPredicate.Fragment;
  * @param phrases in the form of {@link TextFolding#extractWords}; a prefix lacks the last space
  */
 public record WordQuery(Clause root, List<String> phrases) {
-  /** The BM25 parameter k1. */
-  private static final double FREQUENCY_SATURATION = 1.2;
-
-  /** The BM25 parameter b. */
-  private static final double LENGTH_WEIGHT = 0.75;
-
-  /** Replaces the average length of all texts, which would depend on hidden graphs. */
-  private static final double REFERENCE_WORD_COUNT = 10;
-
-  /** Past this count, a conjunction omits operands from its fragments, which adds candidates. */
-  private static final int MAX_ALTERNATIVE_COUNT = 64;
+  /** The text of a search and the name of its {@link Dialect}. */
+  public record Source(String text, String dialectName) {
+    public WordQuery parseQuery() {
+      return WordQuery.parseQuery(
+          text, Enums.getIfPresent(Dialect.class, dialectName).or(Dialect.JENA));
+    }
+  }
 
   /** The query languages. */
   public enum Dialect {
     /** Adjacent words are alternatives, and operators are in upper case. */
     JENA,
     /** Adjacent words are all required, operators have any case, and ' also quotes a phrase. */
-    VIRTUOSO;
-
-    static Dialect fromName(String name) {
-      return name.equals(VIRTUOSO.name()) ? VIRTUOSO : JENA;
-    }
+    VIRTUOSO,
+    /** The syntax of {@link #JENA}, but any phrase that is not excluded makes a match. */
+    ANY_PHRASE
   }
 
   /** A node of the syntax tree. */
   public sealed interface Clause {}
 
-  record Phrase(int index) implements Clause {}
+  public record Phrase(int index) implements Clause {}
 
   /** Without a {@code required} clause, one of the {@code optional} ones must match. */
-  record Group(List<Clause> required, List<Clause> optional, List<Clause> excluded)
+  public record Group(List<Clause> required, List<Clause> optional, List<Clause> excluded)
       implements Clause {}
 
   /** Throws {@code INVALID_INPUT} or {@code LIMIT_EXCEEDED} unless {@code text} is a search. */
   public static WordQuery parseQuery(String text, Dialect dialect) {
-    return new WordQueryParser(text, dialect).parseQuery();
+    WordQuery query = new WordQueryParser(text, dialect).parseQuery();
+    if (dialect != Dialect.ANY_PHRASE) {
+      return query;
+    }
+    List<Clause> options = query.listScoredPhrases().stream().<Clause>map(Phrase::new).toList();
+    return new WordQuery(new Group(List.of(), options, List.of()), query.phrases);
+  }
+
+  /** Returns the search for only the phrase with {@code index}. */
+  public WordQuery selectPhrase(int index) {
+    return new WordQuery(new Phrase(index), phrases);
+  }
+
+  public boolean isPrefix(int phraseIndex) {
+    return !phrases.get(phraseIndex).endsWith(" ");
+  }
+
+  /** Returns the indexes of the phrases that are not excluded. */
+  public List<Integer> listScoredPhrases() {
+    return streamScoredPhrases(root).toList();
+  }
+
+  private static Stream<Integer> streamScoredPhrases(Clause clause) {
+    return clause instanceof Group group
+        ? Stream.concat(group.required.stream(), group.optional.stream())
+            .flatMap(WordQuery::streamScoredPhrases)
+        : Stream.of(((Phrase) clause).index);
+  }
+
+  public int[] createUnitWeights() {
+    int[] weights = new int[phrases.size()];
+    Arrays.fill(weights, WordScores.UNIT_WEIGHT);
+    return weights;
   }
 
   /** Returns whether the matches can differ in the phrases that they have. */
@@ -73,18 +98,29 @@ public record WordQuery(Clause root, List<String> phrases) {
     return count;
   }
 
-  /** Returns the frequency at which a phrase in {@code words} gets half of its weight. */
-  static double computeHalfSaturation(String words) {
-    int wordCount = CharMatcher.is(' ').countIn(words) - 1;
-    return FREQUENCY_SATURATION
-        * (1 - LENGTH_WEIGHT + LENGTH_WEIGHT * wordCount / REFERENCE_WORD_COUNT);
+  /**
+   * Returns the score of {@code words}, or 0 if they do not match.
+   *
+   * @param weights those of {@link WordScores} for each phrase, or empty if all are 1
+   */
+  public float computeScore(String words, int[] weights, Runnable deadlineCheck) {
+    byte length = WordScores.encodeLength(CharMatcher.is(' ').countIn(words) - 1);
+    double[] scores = new double[phrases.size()];
+    for (int index = 0; index < scores.length; index++) {
+      deadlineCheck.run();
+      int frequency = countOccurrences(index, words);
+      if (frequency > 0) {
+        scores[index] =
+            (weights.length == 0 ? 1 : WordScores.decodeWeight(weights[index]))
+                * (isPrefix(index)
+                    ? WordScores.PREFIX_SATURATION
+                    : WordScores.computeSaturation(frequency, length));
+      }
+    }
+    return (float) combineScores(root, scores);
   }
 
-  /** Adds up the {@code phraseScores} of the matching clauses. A score of 0 means no match. */
-  double combineScores(double[] phraseScores) {
-    return combineScores(root, phraseScores);
-  }
-
+  /** Adds up the {@code phraseScores} of the matching clauses. */
   private static double combineScores(Clause clause, double[] phraseScores) {
     if (!(clause instanceof Group group)) {
       return phraseScores[((Phrase) clause).index];
@@ -106,35 +142,5 @@ public record WordQuery(Clause root, List<String> phrases) {
       sum += combineScores(optional, phraseScores);
     }
     return sum;
-  }
-
-  /** Returns alternatives such that a matching text has all fragments of one of them. */
-  List<List<Fragment>> findFragments() {
-    return findFragments(root);
-  }
-
-  private List<List<Fragment>> findFragments(Clause clause) {
-    if (!(clause instanceof Group group)) {
-      return List.of(
-          Splitter.on(' ')
-              .omitEmptyStrings()
-              .splitToStream(phrases.get(((Phrase) clause).index))
-              .map(word -> new Fragment(word, false, false))
-              .toList());
-    }
-    if (group.required.isEmpty()) {
-      return group.optional.stream().flatMap(option -> findFragments(option).stream()).toList();
-    }
-    List<List<Fragment>> alternatives = List.of(List.of());
-    for (Clause required : group.required) {
-      List<List<Fragment>> product = new ArrayList<>();
-      for (List<Fragment> right : findFragments(required)) {
-        for (List<Fragment> left : alternatives) {
-          product.add(Stream.concat(left.stream(), right.stream()).toList());
-        }
-      }
-      alternatives = product.size() <= MAX_ALTERNATIVE_COUNT ? product : alternatives;
-    }
-    return alternatives;
   }
 }

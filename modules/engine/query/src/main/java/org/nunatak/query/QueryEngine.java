@@ -31,6 +31,7 @@ import org.nunatak.query.access.SpanOperations;
 import org.nunatak.query.access.StatementSource;
 import org.nunatak.query.algebra.Determinism;
 import org.nunatak.query.algebra.QueryAlgebra;
+import org.nunatak.query.algebra.RankedSearch;
 import org.nunatak.query.algebra.SchemaSource;
 import org.nunatak.query.column.ColumnSource;
 import org.nunatak.query.distributed.NodeServices;
@@ -39,6 +40,7 @@ import org.nunatak.query.distributed.StageCoordinator;
 import org.nunatak.query.distributed.StageServer;
 import org.nunatak.query.execution.Bindings;
 import org.nunatak.query.planner.PlanCache;
+import org.nunatak.query.planner.RankedSearchPlanner;
 import org.nunatak.query.planner.Statistics;
 import org.nunatak.query.planner.TextPlanner;
 import org.nunatak.query.schedule.QueryScheduler;
@@ -201,7 +203,7 @@ public final class QueryEngine implements AutoCloseable {
   public void executeQuery(PreparedQuery query, QueryRequest request, ResultSink sink) {
     try (RunningQuery running = admitQuery(request);
         QueryMemory memory = createMemory(running.getDeadline())) {
-      PlannedQuery planned = planQuery(query, request);
+      PlannedQuery planned = planQuery(query, request, createRunner(running, memory));
       new PlanRun(coordinator, scheduler, planned, query.getPlans(), request, running, memory)
           .runPlan(sink);
       if (request.readRecorder() != null) {
@@ -212,7 +214,7 @@ public final class QueryEngine implements AutoCloseable {
 
   /** Returns the plan that {@link #executeQuery} would use, with estimated row counts. */
   public String explainQuery(PreparedQuery query, QueryRequest request) {
-    PlannedQuery planned = planQuery(query, request);
+    PlannedQuery planned = planQuery(query, request, (_, _, _, _) -> {});
     return new PlanFormatter(query.getQuery().symbols(), planned.bindings(), null, Map.of())
         .formatPlan(planned.plan(), coordinator.planStages(planned).fragments());
   }
@@ -221,7 +223,7 @@ public final class QueryEngine implements AutoCloseable {
   public String analyzeQuery(PreparedQuery query, QueryRequest request) {
     try (RunningQuery running = admitQuery(request);
         QueryMemory memory = createMemory(running.getDeadline())) {
-      PlannedQuery planned = planQuery(query, request);
+      PlannedQuery planned = planQuery(query, request, createRunner(running, memory));
       long planningNanos = running.getElapsedNanos();
       long[] rowCount = {0};
       String steps =
@@ -300,23 +302,80 @@ public final class QueryEngine implements AutoCloseable {
             deadline);
   }
 
-  private PlannedQuery planQuery(PreparedQuery query, QueryRequest request) {
+  /** Runs a query on whose result the plan of another one depends. */
+  @FunctionalInterface
+  private interface NestedRunner {
+    void runQuery(PreparedQuery query, QueryRequest request, Bindings bindings, ResultSink sink);
+  }
+
+  private NestedRunner createRunner(RunningQuery running, QueryMemory memory) {
+    return (query, request, bindings, sink) -> {
+      PlannedQuery planned = choosePlan(query, request, bindings);
+      new PlanRun(coordinator, scheduler, planned, query.getPlans(), request, running, memory)
+          .runPlan(sink);
+      running.releaseStartPermit();
+    };
+  }
+
+  private void planSearch(
+      RankedSearch search,
+      PreparedQuery query,
+      QueryRequest request,
+      Bindings bindings,
+      NestedRunner runner) {
+    ReadRecorder recorder = request.readRecorder();
+    if (recorder != null && search.weights().length > 0) {
+      // The weights depend on the strings of all subjects, whichever the query itself reads.
+      recorder.recordUnobservedReads();
+      runSampleQuery(
+          new SampleQuery(search, bindings, Map.of()),
+          request,
+          null,
+          (sample, _, sampleBindings, _) ->
+              recorder.finishQuery(sample.getQuery(), sampleBindings));
+    }
+    TextSearch index = request.hasUncommittedAdds() ? null : textSearch;
+    new RankedSearchPlanner(search, bindings, statistics, index, request.beginUnobservedRead())
+        .planSearch(
+            (samples, bounds) ->
+                runSampleQuery(new SampleQuery(search, bindings, samples), request, bounds, runner),
+            query.getAlgebra().schema() != null);
+  }
+
+  private void runSampleQuery(
+      SampleQuery sample, QueryRequest outer, long @Nullable [] bounds, NestedRunner runner) {
+    PreparedQuery query = prepareAlgebra(sample.getAlgebra());
+    QueryRequest request = sample.createRequest(outer);
     Bindings bindings = bindRequest(query, request);
-    PlannedQuery planned = planQuery(query, bindings, bindings.source().isLocal());
-    // The terms that a transaction has added may be newer than its snapshot.
-    if ((request.overlay() == null || !request.overlay().hasAdds())
+    if (bounds != null) {
+      bindings.textCandidates().put(SampleQuery.RESTRICTION_INDEX, bounds);
+    }
+    runner.runQuery(query, request, bindings, sample);
+  }
+
+  private PlannedQuery planQuery(PreparedQuery query, QueryRequest request, NestedRunner runner) {
+    Bindings bindings = bindRequest(query, request);
+    for (RankedSearch search : query.getQuery().symbols().getRankedSearches()) {
+      planSearch(search, query, request, bindings, runner);
+    }
+    return choosePlan(query, request, bindings);
+  }
+
+  private PlannedQuery choosePlan(PreparedQuery query, QueryRequest request, Bindings bindings) {
+    PlannedQuery planned = getPlan(query, bindings, bindings.source().isLocal());
+    if (!request.hasUncommittedAdds()
         && TextPlanner.findCandidates(
             planned.plan(), query.getPlans(), bindings, textSearch, request::beginUnobservedRead)) {
-      planned = planQuery(query, bindings, bindings.source().isLocal());
+      planned = getPlan(query, bindings, bindings.source().isLocal());
     }
     if (!coordinator.needsPartitionedPlan(planned.plan())) {
       return planned;
     }
-    PlannedQuery partitioned = planQuery(query, bindings, false);
+    PlannedQuery partitioned = getPlan(query, bindings, false);
     return coordinator.planStages(partitioned).fragments().isEmpty() ? planned : partitioned;
   }
 
-  private PlannedQuery planQuery(PreparedQuery query, Bindings bindings, boolean isLocal) {
+  private PlannedQuery getPlan(PreparedQuery query, Bindings bindings, boolean isLocal) {
     return new PlannedQuery(
         query.getAlgebra(),
         query.getQuery(),

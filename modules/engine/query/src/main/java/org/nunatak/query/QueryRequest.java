@@ -35,6 +35,11 @@ public record QueryRequest(
     this(snapshot, terms, parameterIds, dataset, readableGraphs, null, serviceHandler, null);
   }
 
+  /** Returns whether the query may see terms that are newer than its snapshot. */
+  boolean hasUncommittedAdds() {
+    return overlay != null && overlay.hasAdds();
+  }
+
   /**
    * Returns the snapshot's timestamp, for a read that bypasses the source of the execution. The
    * transaction then depends on all matches of the query's triple patterns.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.query.distributed.DistributionMode;
 import org.nunatak.runtime.StoreException;
 
@@ -43,8 +45,35 @@ class RankedSearchTest {
           :h :label 'orphan receptor' .
           GRAPH :one { :g :label 'receptor' } GRAPH :two { :h :label 'orphan receptor' } }
         """
-            .formatted(labels));
+            .formatted(labels + generateSentences()));
+    cluster.runUpdate("DELETE { ?s :short ?l } WHERE { ?s :short ?l FILTER(STRLEN(?l) < 8) }");
     cluster.getCluster().waitUntilSettled();
+  }
+
+  /** The best strings of the lexicon are often deleted, or of another property or graph. */
+  private static String generateSentences() {
+    Random random = new Random(1);
+    StringBuilder triples =
+        new StringBuilder(":t :long '%s' .\n".formatted("w0 w1 ".repeat(50_000)));
+    for (int index = 0; index < 12_000; index++) {
+      boolean isLong = index % 3 > 0;
+      String words =
+          random
+              .doubles(isLong ? random.nextInt(4, 12) : random.nextInt(1, 6))
+              .mapToObj(value -> "w" + (int) (200 * Math.pow(value, 4)))
+              .collect(Collectors.joining(" "));
+      String triple =
+          ":t%d :%s '%s'%s ."
+              .formatted(
+                  index / 2,
+                  isLong ? "long" : "short",
+                  words,
+                  List.of("", "", "@en", "@en-GB", "@eng").get(index % 5));
+      triples
+          .append(index % 7 < 2 ? "GRAPH :g%d { %s }".formatted(index % 7, triple) : triple)
+          .append('\n');
+    }
+    return triples.toString();
   }
 
   @AfterAll
@@ -100,6 +129,44 @@ class RankedSearchTest {
     } finally {
       cluster.getCoordinators().forEach(stages -> stages.setMode(DistributionMode.AUTO));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(?s ?score ?l) text:query (:short %s 20)",
+        "(?s ?score) text:query (:long %s 3)",
+        "(?s ?score) text:query (:long :short :absent %s 100)",
+        "(?s ?score) text:query (%s 1)",
+        "(?s ?score ?l ?g ?p) text:query (%s 5 'lang:EN')",
+        "(?s ?score) text:query (%s 5 'lang:none') . ?t text:query (%<s 2 'lang:*')",
+        "GRAPH :g0 { (?s ?score) text:query (%s 5) }",
+        "GRAPH ?g { (?s ?score) text:query (:short %s 2) }",
+        "(:t1 ?score) text:query (%s 1)",
+        "VALUES ?s { :t1 :t2 :t5 } FILTER EXISTS { ?s text:query (:short %s 1) }"
+      })
+  void ranksAsWithoutIndex(String pattern) {
+    for (String search : List.of("w0", "w1* -w0", "w0 w1-w0 w150", "+w2 w77 absent")) {
+      String query = PREFIXES + "SELECT * { %s }".formatted(pattern.formatted("'" + search + "'"));
+      List<String> actualRows = cluster.selectLines(query);
+      cluster.getTextSearches().forEach(index -> index.setEnabled(false));
+      try {
+        assertThat(actualRows)
+            .as(query)
+            .containsExactlyInAnyOrderElementsOf(cluster.selectLines(query));
+      } finally {
+        cluster.getTextSearches().forEach(index -> index.setEnabled(true));
+      }
+    }
+  }
+
+  @Test
+  void readsFewOfManyEqualMatchesAfterOneSearch() {
+    String query = PREFIXES + "SELECT * { ?s text:query (:label 'protein' 5) }";
+    long searchCount = cluster.countTextSearches();
+
+    assertThat(cluster.explainQuery(query)).containsPattern(TextSearchTest.SMALL_SCAN);
+    assertThat(cluster.countTextSearches()).isEqualTo(searchCount + 1);
   }
 
   @Test

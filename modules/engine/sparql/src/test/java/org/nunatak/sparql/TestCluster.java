@@ -230,6 +230,10 @@ final class TestCluster implements AutoCloseable {
     return count;
   }
 
+  long countTextSearches() {
+    return getTextSearches().stream().mapToLong(TextSearch::getSearchCount).sum();
+  }
+
   List<TextSearch> getTextSearches() {
     return engines.stream().map(QueryEngine::getTextSearch).toList();
   }

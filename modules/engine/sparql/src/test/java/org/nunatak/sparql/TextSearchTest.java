@@ -21,7 +21,7 @@ import org.nunatak.query.distributed.DistributionMode;
 /** The text index gives the answers of a scan, on five nodes of which none has all terms. */
 class TextSearchTest {
   private static final int LABEL_COUNT = 20_000;
-  private static final Pattern SMALL_SCAN =
+  static final Pattern SMALL_SCAN =
       Pattern.compile("Scan [^\\n]*\\[key range]\\D*\\d{1,3}\\b(?![,.]\\d)");
   private static final List<String> PATTERNS =
       List.of(
@@ -151,17 +151,13 @@ class TextSearchTest {
 
   @Test
   void searchesOnlyIfPlanIsExpensive() {
-    long searchCount = countSearches();
+    long searchCount = cluster.countTextSearches();
     cluster.selectLines(createQuery(":s1 :label ?l", "CONTAINS(?l, 'Kinase')"));
     cluster.selectLines(createQuery("?s :title ?t ; :label ?l", "CONTAINS(?l, 'Kinase')"));
     cluster.selectLines(createQuery("?s :title ?l", "CONTAINS(?l, 'Kinase')"));
-    assertThat(countSearches()).isEqualTo(searchCount);
+    assertThat(cluster.countTextSearches()).isEqualTo(searchCount);
     cluster.selectLines(createQuery("?s :label ?l", "CONTAINS(?l, 'Kinase')") + " LIMIT 1");
-    assertThat(countSearches()).isEqualTo(searchCount + 1);
-  }
-
-  private static long countSearches() {
-    return cluster.getTextSearches().stream().mapToLong(search -> search.getSearchCount()).sum();
+    assertThat(cluster.countTextSearches()).isEqualTo(searchCount + 1);
   }
 
   private static List<String> selectSorted(String pattern, String condition) {

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import org.nunatak.protocol.Range;
 import org.nunatak.protocol.Span;
 import org.nunatak.replica.LocalRead;
 import org.nunatak.rpc.Peer;
@@ -46,6 +47,12 @@ public interface RangeReader {
      * single nodes often stall, it asks two replicas of each range at once.
      */
     Operation<Q, R> withImmediateHedges();
+
+    /**
+     * Returns this operation with another choice of replicas: it asks the first responsive one of
+     * the nodes that {@code preferredNodeIds} lists for a range, and only then any other.
+     */
+    Operation<Q, R> withPreferredReplicas(Function<Range, List<Long>> preferredNodeIds);
 
     /** Reads {@code spans} from one given replica, with no failover. */
     CompletableFuture<R> readFrom(

@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.context.GatewayContext;
 import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.NodeInfo;
@@ -32,9 +34,16 @@ final class ReplicaChooser {
 
   private final GatewayContext context;
   private final PeerHealth health;
+  private final Function<Range, List<Long>> preferredNodeIds;
   private final AtomicLong choiceCount = new AtomicLong();
 
   ReplicaChooser(GatewayContext context) {
+    this(context, _ -> List.of());
+  }
+
+  /** The responsive replicas among {@code preferredNodeIds} precede all others, in that order. */
+  ReplicaChooser(GatewayContext context, Function<Range, List<Long>> preferredNodeIds) {
+    this.preferredNodeIds = preferredNodeIds;
     this.context = context;
     health = context.peers().getHealth();
   }
@@ -55,19 +64,36 @@ final class ReplicaChooser {
     for (Span span : spans) {
       for (Range range : state.getRangeMap().findRanges(span)) {
         Span part = span.intersect(range.span());
-        Peer target =
-            localSpans.contains(part)
-                ? context.self()
-                : chooseTarget(
-                    listCandidates(range, state),
-                    range,
-                    excludedNodeIds,
-                    spansByTarget.keySet(),
-                    seed);
+        Peer target = findPreferredTarget(range, state, excludedNodeIds);
+        if (target == null) {
+          target =
+              localSpans.contains(part)
+                  ? context.self()
+                  : chooseTarget(
+                      listCandidates(range, state),
+                      range,
+                      excludedNodeIds,
+                      spansByTarget.keySet(),
+                      seed);
+        }
         spansByTarget.computeIfAbsent(target, _ -> new ArrayList<>()).add(part);
       }
     }
     return spansByTarget;
+  }
+
+  private @Nullable Peer findPreferredTarget(
+      Range range, ClusterState state, Set<Long> excludedNodeIds) {
+    for (long nodeId : preferredNodeIds.apply(range)) {
+      NodeInfo node = state.findNode(nodeId);
+      if (node != null
+          && range.getFilledReplicas().contains(nodeId)
+          && !excludedNodeIds.contains(nodeId)
+          && !health.isUnresponsive(nodeId)) {
+        return nodeId == context.self().nodeId() ? context.self() : node.peer();
+      }
+    }
+    return null;
   }
 
   private List<Candidate> listCandidates(Range range, ClusterState state) {

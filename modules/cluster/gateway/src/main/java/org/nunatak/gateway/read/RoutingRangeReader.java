@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.nunatak.gateway.context.GatewayContext;
+import org.nunatak.protocol.Range;
 import org.nunatak.protocol.Span;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.RpcMethod;
@@ -13,11 +14,11 @@ import org.nunatak.rpc.RpcMethod;
 /** The {@link RangeReader} of a node. */
 public final class RoutingRangeReader implements RangeReader {
   private final GatewayContext context;
-  private final ReplicaChooser chooser;
+  private final ReplicaChooser defaultChooser;
 
   public RoutingRangeReader(GatewayContext context) {
     this.context = context;
-    chooser = new ReplicaChooser(context);
+    defaultChooser = new ReplicaChooser(context);
   }
 
   @Override
@@ -25,14 +26,17 @@ public final class RoutingRangeReader implements RangeReader {
       RpcMethod<Q, R> method, Executor executor, Handler<Q, R> handler) {
     ReadEndpoint<Q, R> endpoint = new ReadEndpoint<>(context, method, executor, handler);
     endpoint.registerHandler();
-    return new RoutedOperation<>(endpoint, /* hedgesImmediately= */ false);
+    return new RoutedOperation<>(endpoint, defaultChooser, /* hedgesImmediately= */ false);
   }
 
   private final class RoutedOperation<Q, R> implements Operation<Q, R> {
     private final ReadEndpoint<Q, R> endpoint;
+    private final ReplicaChooser chooser;
     private final boolean hedgesImmediately;
 
-    RoutedOperation(ReadEndpoint<Q, R> endpoint, boolean hedgesImmediately) {
+    RoutedOperation(
+        ReadEndpoint<Q, R> endpoint, ReplicaChooser chooser, boolean hedgesImmediately) {
+      this.chooser = chooser;
       this.endpoint = endpoint;
       this.hedgesImmediately = hedgesImmediately;
     }
@@ -46,7 +50,13 @@ public final class RoutingRangeReader implements RangeReader {
 
     @Override
     public Operation<Q, R> withImmediateHedges() {
-      return new RoutedOperation<>(endpoint, /* hedgesImmediately= */ true);
+      return new RoutedOperation<>(endpoint, chooser, /* hedgesImmediately= */ true);
+    }
+
+    @Override
+    public Operation<Q, R> withPreferredReplicas(Function<Range, List<Long>> preferredNodeIds) {
+      return new RoutedOperation<>(
+          endpoint, new ReplicaChooser(context, preferredNodeIds), hedgesImmediately);
     }
 
     @Override

@@ -33,6 +33,8 @@ import org.nunatak.expression.Calls;
 import org.nunatak.expression.Comparison;
 import org.nunatak.expression.Expression;
 import org.nunatak.expression.TextPredicate;
+import org.nunatak.expression.WordFunction;
+import org.nunatak.expression.WordQuery.Dialect;
 import org.nunatak.query.table.SlotSet;
 
 /** Translates expressions to formulas and conditions. */
@@ -176,6 +178,14 @@ final class ExpressionTranslator {
           conditions.add(new Condition.Existence(translateTest(test), test instanceof E_NotExists));
       case E_LogicalNot not when not.getArg() instanceof ExprFunctionOp test ->
           conditions.add(new Condition.Existence(translateTest(test), test instanceof E_Exists));
+      case E_Function call when RankedSearch.isCondition(call, names.symbols()) -> {
+        Expr matches =
+            WordFunction.MATCHES.createCall(
+                call.getArg(1), call.getArg(2), Dialect.JENA, List.of());
+        Restriction restriction = addTextRestriction(matches, null);
+        RankedSearch.registerSearch(call, restriction == null ? null : restriction.text(), names);
+        conditions.add(new Condition.Computed(translateFormula(matches), restriction, null));
+      }
       default -> {
         Formula formula = translateFormula(expression);
         Restriction kinds = KindTests.findRestriction(formula);

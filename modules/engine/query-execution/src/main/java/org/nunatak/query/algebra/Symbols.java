@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import org.apache.jena.graph.Node;
 import org.apache.jena.sparql.core.Var;
+import org.apache.jena.sparql.expr.NodeValue;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.query.table.Batch;
 import org.nunatak.runtime.StoreException;
@@ -29,6 +30,7 @@ public final class Symbols {
   private final List<String> slotNames = new ArrayList<>();
   private final IntArrayList useCounts = new IntArrayList();
   private final BitSet comparedConstants = new BitSet();
+  private final List<RankedSearch> rankedSearches = new ArrayList<>();
   private final int parameterCount;
   private final @Nullable SchemaSource schema;
   private final Determinism determinism;
@@ -116,6 +118,21 @@ public final class Symbols {
               constants.add(key);
               return constants.size() - 1;
             }));
+  }
+
+  /** Makes {@code variable} a constant whose value each execution sets before it plans. */
+  int getComputedOperand(Var variable) {
+    int operand = getTextOperand(variable);
+    constants.set(Operands.getConstantIndex(operand), NodeValue.nvZERO.asNode());
+    return operand;
+  }
+
+  public List<RankedSearch> getRankedSearches() {
+    return rankedSearches;
+  }
+
+  void addRankedSearch(RankedSearch search) {
+    rankedSearches.add(search);
   }
 
   /** Counts one triple pattern or path step, and refuses a query with too many. */

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.QueryTerms;
 import org.nunatak.expression.TextPredicate;
 import org.nunatak.expression.TextPredicate.Fragment;
+import org.nunatak.expression.WordQuery;
 import org.nunatak.term.TermBatch;
 
 /**
@@ -25,9 +26,16 @@ public record TextRestriction(int index, List<Alternative> alternatives) {
     return alternatives.stream().anyMatch(alternative -> alternative.predicate.appliesToAllTerms());
   }
 
-  /** Returns what {@link TextPredicate#findFragments} does, or null if an argument is an error. */
-  public @Nullable List<List<Fragment>> findFragments(long[] constants, QueryTerms terms) {
-    List<List<Fragment>> fragments = new ArrayList<>();
+  /**
+   * What the text index must find: the terms that pass are among those with one of either list.
+   *
+   * @param fragments results of {@link TextPredicate#findFragments}
+   */
+  public record Searches(List<List<Fragment>> fragments, List<WordQuery.Source> words) {}
+
+  /** Returns null if an argument is an error. */
+  public @Nullable Searches findSearches(long[] constants, QueryTerms terms) {
+    Searches searches = new Searches(new ArrayList<>(), new ArrayList<>());
     for (Alternative alternative : alternatives) {
       List<String> values = new ArrayList<>();
       for (Formula argument : alternative.arguments) {
@@ -40,8 +48,12 @@ public record TextRestriction(int index, List<Alternative> alternatives) {
         }
         values.add(value.getNode(0).getLiteralLexicalForm());
       }
-      fragments.addAll(alternative.predicate.findFragments(values));
+      if (alternative.predicate.operator() == TextPredicate.Operator.MATCHES_WORDS) {
+        searches.words.add(new WordQuery.Source(values.getFirst(), values.get(1)));
+      } else {
+        searches.fragments.addAll(alternative.predicate.findFragments(values));
+      }
     }
-    return fragments;
+    return searches;
   }
 }

@@ -19,11 +19,6 @@ final class FoldedText {
   static final byte START_MARKER = (byte) 0xFE;
   static final byte END_MARKER = (byte) 0xFF;
 
-  static final int GRAM_LENGTH = 3;
-
-  private static final int MULTIPLIER = 0x9E3779B1;
-  private static final long LONG_MULTIPLIER = 0x9E37_79B9_7F4A_7C15L;
-
   private FoldedText() {}
 
   static byte[] foldFragment(Fragment fragment) {
@@ -90,25 +85,16 @@ final class FoldedText {
     return TextFolding.foldText(text, () -> {});
   }
 
-  /**
-   * Writes a hash of each gram of {@code folded[start, end)} to {@code hashes}, which has room for
-   * two per byte, and returns their count. An index uses their high bits.
-   *
-   * <p>The grams are all trigrams, and each space with the trigrams on both sides. Those tell
-   * phrases of common words apart, whose trigrams occur in every long text.
-   */
-  static int hashGrams(byte[] folded, int start, int end, int[] hashes) {
-    int count = 0;
-    long window = 0;
-    for (int index = start; index < end; index++) {
-      window = window << Byte.SIZE | (folded[index] & 0xFF);
-      if (index - start >= GRAM_LENGTH - 1) {
-        hashes[count++] = ((int) window & 0xFF_FFFF) * MULTIPLIER;
-      }
-      if ((byte) (window >>> 24) == ' ' && index - start >= 2 * GRAM_LENGTH) {
-        hashes[count++] = (int) (((window << Byte.SIZE) * LONG_MULTIPLIER) >>> Integer.SIZE);
-      }
+  static boolean isMarker(byte value) {
+    return value == START_MARKER || value == END_MARKER;
+  }
+
+  /** Returns the whole characters among the first {@code maxLength} bytes of {@code folded}. */
+  static byte[] truncateText(byte[] folded, int maxLength) {
+    int length = Math.min(folded.length, maxLength);
+    while (length < folded.length && (folded[length] & 0xC0) == 0x80) {
+      length--;
     }
-    return count;
+    return Arrays.copyOf(folded, length);
   }
 }

@@ -2,7 +2,6 @@ package org.nunatak.query.text;
 
 import java.util.Arrays;
 import org.nunatak.lexicon.ShardDigest;
-import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermIds;
 
 /** For each lexicon shard, the {@link ShardDigest} of the terms that an index was built from. */
@@ -18,17 +17,13 @@ record ShardPrefixes(long[] termCounts, long[] hashSums) {
     return new ShardDigest(termCounts[shard], hashSums[shard]);
   }
 
-  /** Extends this instance, which must be unpublished, by the first {@code termCount} terms. */
-  void appendTerms(int shard, TermBatch terms, int termCount) {
-    ShardDigest digest =
-        getDigest(shard)
-            .appendTerms(
-                new TermBatch(terms.data(), Arrays.copyOf(terms.offsets(), termCount + 1)));
+  /** Changes this instance, which must be unpublished. */
+  void setDigest(int shard, ShardDigest digest) {
     termCounts[shard] = digest.termCount();
     hashSums[shard] = digest.hashSum();
   }
 
-  long computeFingerprint() {
-    return Arrays.stream(hashSums).sum();
+  long countTerms() {
+    return Arrays.stream(termCounts).sum();
   }
 }

@@ -1,214 +1,314 @@
 package org.nunatak.query.text;
 
-import com.google.common.collect.ImmutableList;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.primitives.Longs;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
-import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicLongArray;
-import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.apache.lucene.document.NumericDocValuesField;
+import org.apache.lucene.index.DirectoryReader;
+import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.lexicon.Lexicon;
 import org.nunatak.lexicon.ShardDigest;
+import org.nunatak.runtime.memory.MemoryAccount;
 import org.nunatak.term.TermBatch;
+import org.nunatak.term.TermBatchBuilder;
+import org.nunatak.term.TermBytes;
 import org.nunatak.term.TermIds;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * The trigram index of a prefix of each lexicon shard on this node. Full segments are files that
- * survive a restart. The lexicon may have been rolled back or replaced since they were written, so
- * a search first calls {@link #validateShards}.
- *
- * <p>One thread extends the index. Any thread may read its {@link State}.
+ * The index of a prefix of each lexicon shard on this node. One thread changes it, and must call
+ * {@link #closeFiles} after any failure. Any thread may read its current {@link IndexVersion}.
  */
 final class TextIndex {
-  /** Fewer new terms are left for each search to read. */
-  static final int MIN_SEGMENT_TERM_COUNT = 1024;
-
+  private static final Logger LOGGER = LoggerFactory.getLogger(TextIndex.class);
   private static final int SLICE_BYTES = 16 << 10;
 
-  /**
-   * An immutable version of the index.
-   *
-   * @param prefixes the terms that the segments cover
-   */
-  record State(List<TextSegment> segments, ShardPrefixes prefixes) {
-    static final State EMPTY = new State(List.of(), ShardPrefixes.EMPTY);
+  /** The size of Lucene's buffer for each byte of a batch of terms. */
+  private static final int BUFFER_FACTOR = 4;
 
-    long getByteCount() {
-      return segments.stream().mapToLong(segment -> segment.bytes().getMemory().byteSize()).sum();
-    }
-  }
+  private static final int TERMS_PER_STEP = 256;
 
-  /** The result of comparing the indexed terms with the lexicon. */
-  enum Validity {
-    VALID,
-    /** A shard was dropped during the comparison. */
-    UNKNOWN,
-    STALE
-  }
+  /** An index over its limit shrinks to this share of it. */
+  private static final double SHRINK_FACTOR = 0.9;
 
   private final Lexicon lexicon;
+  private final Path directory;
+  private final int batchBytes;
+  private final MemoryAccount memory;
+  private final Runnable stepListener;
+  private @Nullable IndexFiles openFiles;
+  private volatile IndexVersion current = IndexVersion.createEmpty();
+  private volatile long fileBytes;
 
   /**
-   * The full segments. The current state adds small ones on the heap, which a full one replaces.
+   * @param batchBytes the size of the terms from which one segment is built
+   * @param stepListener is called every few milliseconds of a change, and may block or throw
    */
-  private final SegmentFiles files;
-
-  /** For each shard, 1 + the lexicon's drop count when its digest last agreed; otherwise 0. */
-  private final AtomicLongArray validatedEpochs = new AtomicLongArray(TermIds.SHARD_COUNT);
-
-  private volatile State current = State.EMPTY;
-
-  TextIndex(Lexicon lexicon, Path directory) {
+  TextIndex(
+      Lexicon lexicon,
+      Path directory,
+      int batchBytes,
+      MemoryAccount memory,
+      Runnable stepListener) {
     this.lexicon = lexicon;
-    this.files = new SegmentFiles(directory);
+    this.directory = directory;
+    this.batchBytes = batchBytes;
+    this.memory = memory;
+    this.stepListener = stepListener;
   }
 
-  /** Opens the segments of an earlier process. Must precede all other changes. */
-  void openStoredSegments() throws IOException {
-    try {
-      files.openStoredFiles();
-    } finally {
-      publishFiles();
+  /** Returns the current version, which the caller closes. Thread-safe. */
+  IndexVersion acquireVersion() {
+    IndexVersion version = current;
+    while (!version.reader().tryIncRef()) {
+      version = current;
     }
+    return version;
   }
 
-  State getState() {
-    return current;
-  }
-
-  /**
-   * Returns whether {@code state} was built from the terms that {@code shards} hold. Thread-safe.
-   */
-  Validity validateShards(State state, BitSet shards) {
-    long epoch = 1 + lexicon.getDropCount();
-    for (int shard : shards.stream().toArray()) {
-      ShardDigest indexed = state.prefixes.getDigest(shard);
-      if (indexed.termCount() > 0 && validatedEpochs.get(shard) != epoch) {
-        ShardDigest stored = lexicon.computeDigest(shard, indexed.termCount());
-        if (!stored.equals(indexed)) {
-          return epoch == 1 + lexicon.getDropCount() ? Validity.STALE : Validity.UNKNOWN;
-        }
-        validatedEpochs.set(shard, epoch);
-      }
-    }
-    return Validity.VALID;
-  }
-
-  /** Deletes all segments, so that they are built again. */
-  void discardSegments() throws IOException {
-    shrinkFiles(0);
-    current = State.EMPTY;
-  }
-
-  /** Unmaps all segments and keeps their files. */
-  void closeSegments() {
-    current = State.EMPTY;
-    while (files.getFileCount() > 0) {
-      files.closeLastFile();
-    }
-  }
-
+  /** Thread-safe. */
   long getFileBytes() {
-    return files.getByteCount();
+    return fileBytes;
   }
 
-  /**
-   * Deletes the newest segments until the files have at most {@code byteLimit} bytes. A search that
-   * still reads one throws an {@link IllegalStateException}.
-   */
-  void shrinkFiles(long byteLimit) throws IOException {
-    while (files.getFileCount() > 0 && getFileBytes() > byteLimit) {
-      current =
-          new State(
-              files.listSegments().subList(0, files.getFileCount() - 1),
-              files.getPreviousPrefixes());
-      files.deleteLastFile();
-    }
-  }
-
-  private void publishFiles() {
-    current = new State(files.listSegments(), files.getPrefixes());
-  }
-
-  long countUnindexedTerms() {
-    long[] termCounts = current.prefixes.termCounts();
-    return listShards()
+  /** Thread-safe. */
+  long countUnindexedTerms(BitSet shards) {
+    long[] termCounts = current.prefixes().termCounts();
+    return shards.stream()
         .mapToLong(shard -> Math.max(0, lexicon.getTermCount(shard) - termCounts[shard]))
         .sum();
   }
 
-  /** Adds one segment if there are enough new terms, and returns whether it did. */
-  boolean addSegment() throws IOException {
-    return buildSegment(true);
+  /** Estimates the size of the files once they cover {@code shards}. */
+  double estimateFileBytes(BitSet shards) {
+    return fileBytes * (1 + countUnindexedTerms(shards) / (1.0 + current.prefixes().countTerms()));
   }
 
-  /** Like {@link #addSegment()}, but builds no small segment, whose terms are indexed twice. */
-  boolean addFullSegment() throws IOException {
-    return buildSegment(false);
+  long countUncommittedTerms() {
+    return openFiles == null
+        ? 0
+        : current.prefixes().countTerms() - openFiles.getCommittedPrefixes().countTerms();
   }
 
-  private boolean buildSegment(boolean allowsSmallSegment) throws IOException {
-    long termCount = countUnindexedTerms();
-    if (termCount < MIN_SEGMENT_TERM_COUNT) {
-      return false;
+  /** Opens the last commit, unless the files are open. Deletes them if they are unreadable. */
+  void openStoredFiles() throws IOException {
+    if (openFiles == null && Files.isDirectory(directory)) {
+      try {
+        var _ = getFiles();
+      } catch (IOException | RuntimeException failure) {
+        LOGGER.info("rebuilding the text index, which cannot be opened: {}", failure.toString());
+        deleteFiles();
+      }
     }
-    long textByteCount = 0;
-    for (TextSegment small :
-        current.segments.subList(files.getFileCount(), current.segments.size())) {
-      termCount += small.termCount();
-      textByteCount += small.textByteCount();
-    }
-    boolean replacesSmallSegments =
-        termCount >= TextSegment.MAX_TERM_COUNT
-            || textByteCount >= TextSegmentBuilder.FULL_TEXT_BYTES;
-    if (!replacesSmallSegments && !allowsSmallSegment) {
-      return false;
-    }
-    ShardPrefixes prefixes =
-        (replacesSmallSegments ? files.getPrefixes() : current.prefixes).createCopy();
-    TextSegmentBuilder builder = readTerms(prefixes);
-    if (builder.isEmpty()) {
-      return false;
-    }
+  }
 
-    TextSegment segment = builder.buildSegment();
-    if (builder.isFull()
-        && (replacesSmallSegments || current.segments.size() == files.getFileCount())) {
-      files.appendSegment(segment, prefixes);
-      publishFiles();
-    } else {
-      List<TextSegment> base = replacesSmallSegments ? files.listSegments() : current.segments;
-      current =
-          new State(
-              ImmutableList.<TextSegment>builder().addAll(base).add(segment).build(), prefixes);
+  private IndexFiles getFiles() throws IOException {
+    IndexFiles files = openFiles;
+    if (files == null) {
+      files = IndexFiles.openFiles(directory, (long) BUFFER_FACTOR * batchBytes, stepListener);
+      openFiles = files;
+      publishVersion(files, files.getCommittedPrefixes(), false);
     }
-    return true;
+    return files;
+  }
+
+  /** Indexes one batch of new terms of {@code shards}, and returns false if there are none. */
+  boolean addSegment(BitSet shards) throws IOException {
+    if (countUnindexedTerms(shards) == 0) {
+      return false;
+    }
+    IndexFiles files = getFiles();
+    ShardPrefixes prefixes = current.prefixes().createCopy();
+    LongArrayList counters = new LongArrayList();
+    TermBatch terms = readTerms(shards, prefixes, counters);
+    memory.forceSetBytes(files.getHeapBytes() + (2L + BUFFER_FACTOR) * terms.getByteCount());
+
+    // Lucene need not sort a segment whose documents arrive in order.
+    long[] indexesByHash = new long[terms.getCount()];
+    Arrays.setAll(
+        indexesByHash,
+        index -> (long) TermBytes.computeShardedHash(terms, index) << Integer.SIZE | index);
+    Arrays.sort(indexesByHash);
+    DocumentBuilder builder = new DocumentBuilder(files.getFrequentWords());
+    for (long entry : indexesByHash) {
+      int index = (int) entry;
+      if (terms.data()[terms.getStart(index)] != TermBytes.BLANK) {
+        int hash = (int) (entry >>> Integer.SIZE);
+        files
+            .getWriter()
+            .addDocument(builder.buildDocument(terms, index, counters.getLong(index), hash));
+      }
+      if (index % TERMS_PER_STEP == 0) {
+        stepListener.run();
+      }
+    }
+    publishVersion(files, prefixes, true);
+    return terms.getCount() > 0;
   }
 
   /** Advances the shortest prefix first, so that the unindexed terms have one interval of IDs. */
-  private TextSegmentBuilder readTerms(ShardPrefixes prefixes) {
+  private TermBatch readTerms(BitSet selection, ShardPrefixes prefixes, LongArrayList counters) {
     long[] termCounts = prefixes.termCounts();
-    TextSegmentBuilder builder = new TextSegmentBuilder();
+    TermBatchBuilder batch = new TermBatchBuilder();
     Queue<Integer> shards =
         new PriorityQueue<>(Comparator.comparingLong(shard -> termCounts[shard]));
-    listShards().forEach(shards::add);
-    while (!shards.isEmpty() && !builder.isFull()) {
+    selection.stream().forEach(shards::add);
+    while (!shards.isEmpty() && batch.getSizeInBytes() < batchBytes) {
       int shard = shards.remove();
       TermBatch terms = lexicon.readTerms(shard, termCounts[shard], SLICE_BYTES);
-      if (terms.getCount() > 0) {
-        prefixes.appendTerms(shard, terms, builder.addTerms(shard, termCounts[shard], terms));
-        if (terms.getStart(terms.getCount()) >= SLICE_BYTES) {
-          shards.add(shard);
-        }
+      LongStream.range(termCounts[shard], termCounts[shard] + terms.getCount())
+          .forEach(counters::add);
+      batch.addTerms(terms);
+      prefixes.setDigest(shard, prefixes.getDigest(shard).appendTerms(terms));
+      if (terms.getByteCount() >= SLICE_BYTES) {
+        shards.add(shard);
       }
     }
-    return builder;
+    return batch.buildView();
   }
 
-  private static IntStream listShards() {
-    return IntStream.range(0, TermIds.SHARD_COUNT);
+  /** Makes the current version survive a restart. */
+  void commitVersion() throws IOException {
+    if (openFiles != null && openFiles.getWriter().hasUncommittedChanges()) {
+      openFiles.commitDocuments(current.prefixes());
+      fileBytes = openFiles.measureFileBytes();
+    }
+  }
+
+  /** Removes all other shards than {@code shards}. */
+  void retainShards(BitSet shards) throws IOException {
+    BitSet otherShards = listLongerShards(0);
+    otherShards.andNot(shards);
+    removeShards(otherShards);
+  }
+
+  /** Removes those of {@code shards} that differ from the lexicon, so they are indexed again. */
+  void removeInvalidShards(BitSet shards) throws IOException {
+    removeShards(current.findInvalidShards(lexicon, shards));
+  }
+
+  private void removeShards(BitSet shards) throws IOException {
+    if (shards.isEmpty()) {
+      return;
+    }
+    IndexFiles files = getFiles();
+    ShardPrefixes prefixes = current.prefixes().createCopy();
+    for (int shard : shards.stream().toArray()) {
+      long firstHash = (long) shard * TermBytes.HASHES_PER_SHARD;
+      files
+          .getWriter()
+          .deleteDocuments(
+              NumericDocValuesField.newSlowRangeQuery(
+                  Tokens.HASH_FIELD, firstHash, firstHash + TermBytes.HASHES_PER_SHARD - 1));
+      prefixes.setDigest(shard, ShardDigest.EMPTY);
+    }
+    applyDeletions(files, prefixes);
+  }
+
+  private void applyDeletions(IndexFiles files, ShardPrefixes prefixes) throws IOException {
+    files.getWriter().forceMergeDeletes();
+    publishVersion(files, prefixes, false);
+    commitVersion();
+  }
+
+  /** Keeps only {@code shards}, and of those the oldest terms that fit {@code byteLimit}. */
+  void shrinkFiles(BitSet shards, long byteLimit) throws IOException {
+    try {
+      retainShards(shards);
+      if (fileBytes > byteLimit) {
+        commitVersion();
+      }
+      while (fileBytes > byteLimit) {
+        long termCount = Longs.max(current.prefixes().termCounts());
+        truncateShards((long) (SHRINK_FACTOR * termCount * byteLimit / fileBytes));
+      }
+    } catch (IOException failure) {
+      LOGGER.info("deleting the text index, which cannot shrink: {}", failure.toString());
+      deleteFiles();
+    }
+  }
+
+  private void truncateShards(long termCount) throws IOException {
+    long dropCount = lexicon.getDropCount();
+    BitSet shards = listLongerShards(termCount);
+    removeInvalidShards(shards);
+    ShardPrefixes prefixes = current.prefixes().createCopy();
+    shards.stream()
+        .filter(shard -> prefixes.termCounts()[shard] > 0)
+        .forEach(shard -> prefixes.setDigest(shard, lexicon.computeDigest(shard, termCount)));
+    // After a drop, the new digests may be those of other terms than the indexed ones.
+    if (termCount == 0 || dropCount != lexicon.getDropCount()) {
+      deleteFiles();
+      return;
+    }
+    IndexFiles files = getFiles();
+    files
+        .getWriter()
+        .deleteDocuments(
+            NumericDocValuesField.newSlowRangeQuery(
+                Tokens.COUNTER_FIELD, Tokens.getFirstCounterValue(termCount), Long.MAX_VALUE));
+    applyDeletions(files, prefixes);
+  }
+
+  /** Deletes the index, so that it is built again. */
+  void deleteFiles() throws IOException {
+    closeFiles();
+    if (Files.isDirectory(directory)) {
+      MoreFiles.deleteDirectoryContents(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+    fileBytes = 0;
+  }
+
+  /** Leaves an empty version, and the last commit on disk. Running searches continue. */
+  void closeFiles() {
+    IndexVersion previous = current;
+    current = IndexVersion.createEmpty();
+    IOUtils.closeWhileHandlingException(previous, openFiles);
+    openFiles = null;
+    memory.forceSetBytes(0);
+  }
+
+  private void publishVersion(IndexFiles files, ShardPrefixes prefixes, boolean extendsCurrent)
+      throws IOException {
+    AtomicLongArray validatedEpochs =
+        extendsCurrent ? current.validatedEpochs() : new AtomicLongArray(TermIds.SHARD_COUNT);
+    DirectoryReader reader;
+    // Opening a reader runs the pending merges, whose results only the next reader has.
+    do {
+      IndexVersion previous = current;
+      reader =
+          previous.reader() instanceof DirectoryReader previousReader
+              ? DirectoryReader.openIfChanged(previousReader)
+              : null;
+      reader = reader == null ? DirectoryReader.open(files.getWriter()) : reader;
+      current =
+          new IndexVersion(
+              reader, prefixes, files.getFrequentWords().getSnapshot(), validatedEpochs);
+      previous.close();
+    } while (!reader.isCurrent());
+    fileBytes = files.measureFileBytes();
+    memory.forceSetBytes(files.getHeapBytes());
+  }
+
+  /** Returns the shards with more than {@code termCount} indexed terms. */
+  private BitSet listLongerShards(long termCount) {
+    BitSet shards = new BitSet();
+    for (int shard = 0; shard < TermIds.SHARD_COUNT; shard++) {
+      shards.set(shard, current.prefixes().termCounts()[shard] > termCount);
+    }
+    return shards;
   }
 }

@@ -1,11 +1,11 @@
 package org.nunatak.query.text;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.TextPredicate.Fragment;
@@ -14,20 +14,18 @@ import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBatchBuilder;
 import org.nunatak.term.TermBytes;
 import org.nunatak.term.TermIds;
-import org.nunatak.term.TermKind;
 import org.nunatak.term.Words;
 
 /**
  * The terms whose {@link FoldedText} contains all fragments of one of the alternatives.
  *
- * @param alternatives each has a fragment of at least one trigram
+ * @param alternatives each passes {@link FragmentTranslator#isSelective}
  * @param appliesToAllTerms whether IRIs and typed literals count, besides strings
  */
 record TextQuery(List<List<byte[]>> alternatives, boolean appliesToAllTerms) {
   // Dropping a fragment, or a part of one, only adds candidates. These limits bound the work.
   private static final int MAX_FRAGMENT_COUNT = 8;
   private static final int MAX_FRAGMENT_LENGTH = 256;
-  private static final int MAX_GRAM_COUNT = 64;
 
   /** The folded characters of the inline literals with the tags from one to another. */
   private record Alphabet(String characters, int firstTag, int lastTag) {}
@@ -52,9 +50,9 @@ record TextQuery(List<List<byte[]>> alternatives, boolean appliesToAllTerms) {
               .filter(text -> text.length > 0)
               .sorted(Comparator.comparingInt((byte[] text) -> -text.length))
               .limit(MAX_FRAGMENT_COUNT)
-              .map(text -> Arrays.copyOf(text, Math.min(text.length, MAX_FRAGMENT_LENGTH)))
+              .map(text -> FoldedText.truncateText(text, MAX_FRAGMENT_LENGTH))
               .toList();
-      if (longest.isEmpty() || longest.getFirst().length < FoldedText.GRAM_LENGTH) {
+      if (!FragmentTranslator.isSelective(longest)) {
         return null;
       }
       folded.add(longest);
@@ -62,38 +60,12 @@ record TextQuery(List<List<byte[]>> alternatives, boolean appliesToAllTerms) {
     return new TextQuery(folded, appliesToAllTerms);
   }
 
-  boolean appliesToKind(TermKind kind) {
-    return kind == TermKind.STRING
-        || kind == TermKind.LANGUAGE_STRING
-        || (appliesToAllTerms && kind != TermKind.BLANK);
-  }
-
-  /** Returns, for each alternative, the hashes of grams that its terms have. */
-  int[][] hashGrams() {
-    return alternatives.stream().map(TextQuery::hashGrams).toArray(int[][]::new);
-  }
-
-  /** Like {@link #hashGrams}, for the templates of its IRIs. An alternative may have no gram. */
-  int[][] hashTemplateGrams() {
-    return alternatives.stream()
-        .map(
-            fragments -> fragments.stream().map(text -> Arrays.copyOf(text, findNumberStart(text))))
-        .map(prefixes -> hashGrams(prefixes.toList()))
-        .toArray(int[][]::new);
-  }
-
-  private static int[] hashGrams(List<byte[]> fragments) {
-    int[] buffer = new int[2 * MAX_FRAGMENT_LENGTH];
-    int[] hashes =
-        fragments.stream()
-            .map(text -> Arrays.copyOf(buffer, FoldedText.hashGrams(text, 0, text.length, buffer)))
-            .flatMapToInt(Arrays::stream)
-            .distinct()
-            .toArray();
-    int stride = Math.max(1, Math.ceilDiv(hashes.length, MAX_GRAM_COUNT));
-    return IntStream.range(0, Math.ceilDiv(hashes.length, stride))
-        .map(index -> hashes[index * stride])
-        .toArray();
+  /** Returns the parts of the alternatives that the template of a matching IRI contains. */
+  List<List<byte[]>> listTemplateAlternatives() {
+    return Lists.transform(
+        alternatives,
+        fragments ->
+            Lists.transform(fragments, text -> Arrays.copyOf(text, findNumberStart(text))));
   }
 
   /**

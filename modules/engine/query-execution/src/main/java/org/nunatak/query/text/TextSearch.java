@@ -1,103 +1,93 @@
 package org.nunatak.query.text;
 
+import com.google.common.base.Throwables;
+import com.google.common.collect.Lists;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.TextPredicate.Fragment;
+import org.nunatak.expression.WordQuery;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.read.RangeReader;
 import org.nunatak.lexicon.Lexicon;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.Span;
+import org.nunatak.replica.LocalRead;
 import org.nunatak.rpc.RpcMethod;
-import org.nunatak.runtime.CorruptDataException;
-import org.nunatak.runtime.DamagedReplicaException;
 import org.nunatak.runtime.Deadline;
-import org.nunatak.runtime.DerivedSpace;
 import org.nunatak.runtime.ThreadClass;
 import org.nunatak.runtime.ThreadPools;
-import org.nunatak.runtime.WorkAccount;
-import org.nunatak.runtime.WorkClass;
+import org.nunatak.runtime.memory.MemoryAccount;
+import org.nunatak.runtime.memory.NodeMemory;
 import org.nunatak.term.TermIds;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/**
- * Keeps this node's {@link TextIndex} up to date in the background, so that neither commits nor
- * loads wait for it, and searches the indexes of all lexicon shards. Thread-safe.
- */
+/** Searches the text indexes of all lexicon shards. A call usually takes one round. Thread-safe. */
 public final class TextSearch implements AutoCloseable {
-  private static final Logger LOGGER = LoggerFactory.getLogger(TextSearch.class);
-  private static final Duration UPDATE_INTERVAL = Duration.ofMillis(100);
-  private static final Duration RETRY_INTERVAL = Duration.ofSeconds(30);
-
   /** A node's share of the matches varies, so it may return this many more. */
   private static final int MATCH_LIMIT_MARGIN = 64;
 
-  /**
-   * During a load, the index waits this multiple of each segment's time, so it takes a quarter
-   * core.
-   */
-  private static final int PAUSE_FACTOR = 3;
+  /** Includes the hits that better ones displace. */
+  private static final int HEAP_BYTES_PER_HIT = 128;
 
-  /** Exceeds a segment, so that a new one is not deleted at once. */
-  private static final long MIN_SPARE_BYTES = 64 << 20;
+  /** A common word takes about a millisecond in this many. */
+  private static final int DOCUMENTS_PER_TASK = 2_000_000;
+
+  interface Answer {
+    /** Returns whether the node's index covers nearly all terms of the searched shards. */
+    boolean isIndexed();
+  }
 
   record Request(TextQuery query, int matchLimit) {}
 
-  /** {@code bounds} is null if there are too many matches. */
-  record Matches(long @Nullable [] bounds) {}
+  /** {@code bounds} is null if there are too many matches, or if the index is unusable. */
+  record Matches(long @Nullable [] bounds, boolean isIndexed) implements Answer {}
 
-  private final Gateway gateway;
-  private final TextIndex index;
-  private final ScheduledExecutorService updateExecutor =
-      Executors.newSingleThreadScheduledExecutor(
-          ThreadClass.BACKGROUND.createDaemonFactory("text-index-"));
+  record WordRequest(List<WordSearch> searches) {}
+
+  /** {@code hits} is null if the index is unusable. */
+  record WordResponse(@Nullable List<WordHits> hits, boolean isIndexed) implements Answer {}
+
+  private final NodeMemory memory;
+  private final IndexMaintainer maintainer;
   private final ExecutorService searchExecutor =
       ThreadPools.createElasticPool(
           Runtime.getRuntime().availableProcessors(),
           Duration.ofSeconds(10),
           ThreadClass.REQUEST.createDaemonFactory("text-search-"));
-  private final RangeReader.Operation<Request, Matches> operation;
+  private final RangeReader.Operation<Request, Matches> fragmentOperation;
+  private final RangeReader.Operation<WordRequest, WordResponse> wordOperation;
   private final LongAdder searchCount = new LongAdder();
-  private final AtomicBoolean needsRebuild = new AtomicBoolean();
-  private volatile boolean isEnabled = true;
-  private boolean hasOpenedIndex;
-  private long nextUpdateNanos = System.nanoTime();
 
-  /** Keeps the index in {@code directory}. */
+  /** Keeps this node's index in {@code directory}. */
   public TextSearch(Gateway gateway, Path directory) {
-    this.gateway = gateway;
-    index = new TextIndex(gateway.getLocalLexicon(), directory);
-    operation =
-        gateway
-            .getRangeReader()
-            .register(
-                RpcMethod.ofBulk("lexicon.searchText", Request.class, Matches.class),
-                searchExecutor,
-                (read, spans, request) -> searchShards(read.getLexicon(), spans, request));
-    var _ =
-        updateExecutor.scheduleWithFixedDelay(
-            this::updateIndex,
-            UPDATE_INTERVAL.toMillis(),
-            UPDATE_INTERVAL.toMillis(),
-            TimeUnit.MILLISECONDS);
+    memory = gateway.getMemory();
+    maintainer = new IndexMaintainer(gateway, directory);
+    RangeReader reader = gateway.getRangeReader();
+    fragmentOperation =
+        reader.register(
+            RpcMethod.ofBulk("lexicon.searchText", Request.class, Matches.class),
+            searchExecutor,
+            this::matchFragments);
+    wordOperation =
+        reader.register(
+            RpcMethod.ofBulk("lexicon.searchWords", WordRequest.class, WordResponse.class),
+            searchExecutor,
+            this::rankWords);
   }
 
   /** Sets whether this node extends its index, and whether its queries search. */
   public void setEnabled(boolean enabled) {
-    isEnabled = enabled;
+    maintainer.setEnabled(enabled);
   }
 
   /**
@@ -114,128 +104,188 @@ public final class TextSearch implements AutoCloseable {
       long snapshot,
       Deadline deadline) {
     TextQuery query = TextQuery.createQuery(alternatives, appliesToAllTerms);
-    if (query == null || !isEnabled) {
+    if (query == null || !maintainer.isEnabled()) {
       return null;
     }
-    searchCount.increment();
-    Request request = new Request(query, matchLimit);
     LongArrayList bounds = new LongArrayList(query.findInlineBounds());
-    for (RangeReader.Part<Matches> part :
-        Futures.await(
-            operation.read(
-                snapshot,
-                List.of(Span.ofAll(Keyspace.LEXICON)),
-                _ -> request,
-                deadline.getRemaining()))) {
-      long[] partBounds = part.response().bounds();
-      if (partBounds == null) {
+    for (Matches part :
+        readAllShards(fragmentOperation, new Request(query, matchLimit), snapshot, deadline)) {
+      if (part.bounds == null) {
         return null;
       }
-      bounds.addElements(bounds.size(), partBounds);
+      bounds.addElements(bounds.size(), part.bounds);
     }
     return bounds.toLongArray();
   }
 
-  /** Returns the number of searches that this node's queries have made. */
+  /** Like {@link #findTerms}, for the strings that match one of {@code sources}. */
+  public long @Nullable [] findStrings(
+      List<WordQuery.Source> sources, int matchLimit, long snapshot, Deadline deadline) {
+    List<WordSearch> searches =
+        sources.stream()
+            .map(source ->
+                new WordSearch(
+                    source,
+                    WordSearch.ALL_PHRASES,
+                    "",
+                    new int[0],
+                    Long.MAX_VALUE,
+                    matchLimit / sources.size(),
+                    MATCH_LIMIT_MARGIN))
+            .toList();
+    List<WordHits> results = findHits(searches, snapshot, deadline);
+    if (results == null || results.stream().anyMatch(hits -> hits.rankFloor() > 0)) {
+      return null;
+    }
+    LongArrayList bounds = new LongArrayList();
+    for (WordHits hits : results) {
+      Arrays.stream(hits.ids()).forEach(id -> ShardReader.addBounds(id, bounds));
+      bounds.addElements(bounds.size(), hits.unrankedBounds());
+    }
+    return bounds.toLongArray();
+  }
+
+  /**
+   * Returns the hits of each search among a superset of the terms at {@code snapshot}, or null if
+   * an index is unusable.
+   */
+  public @Nullable List<WordHits> findHits(
+      List<WordSearch> searches, long snapshot, Deadline deadline) {
+    if (!maintainer.isEnabled()) {
+      return null;
+    }
+    List<List<WordHits>> parts = new ArrayList<>();
+    for (WordResponse part :
+        readAllShards(wordOperation, new WordRequest(searches), snapshot, deadline)) {
+      if (part.hits == null) {
+        return null;
+      }
+      parts.add(part.hits);
+    }
+    return WordHits.mergeAnswers(parts);
+  }
+
+  /** Returns the number of rounds of searches that this node's queries have made. */
   public long getSearchCount() {
     return searchCount.sum();
   }
 
   /** Returns the size of this node's index. */
   public long getByteCount() {
-    return index.getState().getByteCount();
+    return maintainer.getIndex().getFileBytes();
   }
 
-  /** Returns the number of this node's terms that its index does not cover yet. */
+  /**
+   * Returns the number of terms of this node's primary shards that its index does not cover yet.
+   */
   public long countUnindexedTerms() {
-    return index.countUnindexedTerms();
+    return maintainer
+        .getIndex()
+        .countUnindexedTerms(maintainer.findOwnShards(/* includesStandby= */ false));
   }
 
-  private Matches searchShards(Lexicon lexicon, List<Span> spans, Request request) {
+  /** Asks the primaries, and in a second round the standbys of those that are still indexing. */
+  private <Q, R extends Answer> List<R> readAllShards(
+      RangeReader.Operation<Q, R> operation, Q request, long snapshot, Deadline deadline) {
+    searchCount.increment();
+    IndexAssignment assignment = maintainer.getAssignment();
+    var primaries = operation.withPreferredReplicas(assignment::listIndexers);
+    var standbys =
+        operation.withPreferredReplicas(range -> assignment.listIndexers(range).reversed());
+    List<Span> spans = List.of(Span.ofAll(Keyspace.LEXICON));
+    List<R> answers = new ArrayList<>();
+    List<CompletableFuture<List<R>>> retries = new ArrayList<>();
+    for (RangeReader.Part<R> part :
+        Futures.await(primaries.read(snapshot, spans, _ -> request, deadline.getRemaining()))) {
+      if (part.response().isIndexed() || !assignment.hasStandbys()) {
+        answers.add(part.response());
+      } else {
+        retries.add(
+            standbys
+                .read(snapshot, part.spans(), _ -> request, deadline.getRemaining())
+                .thenApply(parts -> Lists.transform(parts, RangeReader.Part::response))
+                .thenApply(others ->
+                    others.stream().allMatch(Answer::isIndexed)
+                        ? others
+                        : List.of(part.response())));
+      }
+    }
+    retries.forEach(retry -> answers.addAll(Futures.await(retry)));
+    return answers;
+  }
+
+  private boolean isIndexed(BitSet shards) {
+    return maintainer.getIndex().countUnindexedTerms(shards)
+        <= ShardReader.MAX_UNINDEXED_TERM_COUNT;
+  }
+
+  private Matches matchFragments(LocalRead read, List<Span> spans, Request request) {
+    BitSet shards = listShards(spans);
+    int matchLimit = (int) (request.matchLimit * getShare(shards)) + MATCH_LIMIT_MARGIN;
+    return new Matches(
+        searchShards(
+            read.getLexicon(),
+            shards,
+            reader -> FragmentMatcher.findMatches(reader, request.query, matchLimit)),
+        isIndexed(shards));
+  }
+
+  private WordResponse rankWords(LocalRead read, List<Span> spans, WordRequest request) {
+    BitSet shards = listShards(spans);
+    double share = getShare(shards);
+    try (MemoryAccount account = memory.openRequest(NodeMemory.INTERNAL_USER)) {
+      account.reserveBytes(
+          HEAP_BYTES_PER_HIT
+              * request.searches.stream().mapToLong(search -> search.computeHitLimit(share)).sum());
+      return new WordResponse(
+          searchShards(
+              read.getLexicon(),
+              shards,
+              reader ->
+                  WordRanker.findHits(
+                      reader.splitSegments(DOCUMENTS_PER_TASK),
+                      request.searches,
+                      share,
+                      searchExecutor)),
+          isIndexed(shards));
+    }
+  }
+
+  @FunctionalInterface
+  private interface ShardSearch<R> {
+    @Nullable R searchShards(ShardReader reader) throws IOException;
+  }
+
+  /** Returns null if the index is stale or damaged, so that the query scans. */
+  private <R> @Nullable R searchShards(Lexicon lexicon, BitSet shards, ShardSearch<R> search) {
+    try (IndexVersion version = maintainer.getIndex().acquireVersion()) {
+      BitSet invalidShards = version.findInvalidShards(lexicon, shards);
+      if (invalidShards.isEmpty()) {
+        return search.searchShards(new ShardReader(lexicon, version, shards));
+      }
+      maintainer.reportInvalidShards(invalidShards);
+    } catch (IOException | RuntimeException | InternalError failure) {
+      if (!CheckedDirectory.isDamage(failure)) {
+        Throwables.throwIfUnchecked(failure);
+      }
+      maintainer.reportDamage(failure);
+    }
+    return null;
+  }
+
+  private static BitSet listShards(List<Span> spans) {
     BitSet shards = new BitSet(TermIds.SHARD_COUNT);
     spans.forEach(span -> shards.set(span.getFirstShard(), span.getEndShard()));
-    int matchLimit =
-        request.matchLimit * shards.cardinality() / TermIds.SHARD_COUNT + MATCH_LIMIT_MARGIN;
-    TextIndex.State state = index.getState();
-    try {
-      TextIndex.Validity validity = index.validateShards(state, shards);
-      if (validity != TextIndex.Validity.VALID) {
-        if (validity == TextIndex.Validity.STALE && !needsRebuild.getAndSet(true)) {
-          LOGGER.info("rebuilding the text index, whose terms differ from those of the lexicon");
-        }
-        return new Matches(null);
-      }
-      return new Matches(
-          new ShardSearch(lexicon, state, shards, request.query, matchLimit).findMatches());
-    } catch (DamagedReplicaException failure) {
-      throw failure;
-    } catch (CorruptDataException | InternalError failure) {
-      // The JVM reports a disk error under a mapping as an InternalError.
-      LOGGER.warn("rebuilding the text index, which cannot be read: {}", failure.getMessage());
-      needsRebuild.set(true);
-      return new Matches(null);
-    } catch (IllegalStateException failure) {
-      if (index.getState().segments().containsAll(state.segments())) {
-        throw failure;
-      }
-      // A segment was unmapped during the search, so the query scans instead.
-      return new Matches(null);
-    }
+    return shards;
   }
 
-  private void updateIndex() {
-    WorkAccount account = gateway.getBackgroundScheduler().getAccount(WorkClass.TEXT_INDEX);
-    try {
-      if (!hasOpenedIndex) {
-        hasOpenedIndex = true;
-        index.openStoredSegments();
-      }
-      if (needsRebuild.get()) {
-        index.discardSegments();
-        needsRebuild.set(false);
-      }
-      boolean hasAdded = true;
-      while (hasAdded
-          && !needsRebuild.get()
-          && enforceDiskLimit()
-          && System.nanoTime() - nextUpdateNanos >= 0
-          && account.getDelayNanos() == 0
-          && isEnabled
-          && !updateExecutor.isShutdown()) {
-        long startNanos = System.nanoTime();
-        // A load needs the cores, and no query can match its new terms before it is published.
-        boolean isLoading = !gateway.getClusterState().getLoads().isEmpty();
-        hasAdded = isLoading ? index.addFullSegment() : index.addSegment();
-        long durationNanos = System.nanoTime() - startNanos;
-        if (hasAdded) {
-          account.chargeNanos(durationNanos);
-        }
-        if (isLoading) {
-          nextUpdateNanos = startNanos + (1 + PAUSE_FACTOR) * durationNanos;
-        }
-      }
-    } catch (IOException | RuntimeException failure) {
-      nextUpdateNanos = System.nanoTime() + RETRY_INTERVAL.toNanos();
-      if (!updateExecutor.isShutdown()) {
-        LOGGER.warn(
-            "cannot extend the text index, so newer terms are scanned: {}", failure.toString());
-      }
-    }
-  }
-
-  /** Shrinks the index to its limit, and returns whether there is space for another segment. */
-  private boolean enforceDiskLimit() throws IOException {
-    long byteLimit =
-        gateway.getDerivedSpace().updateLimit(DerivedSpace.Kind.TEXT_INDEX, index.getFileBytes());
-    index.shrinkFiles(byteLimit);
-    return index.getFileBytes() + MIN_SPARE_BYTES <= byteLimit;
+  private static double getShare(BitSet shards) {
+    return (double) shards.cardinality() / TermIds.SHARD_COUNT;
   }
 
   @Override
   public void close() {
-    // The update may be writing to a directory that the caller is about to delete.
-    updateExecutor.close();
+    maintainer.close();
     searchExecutor.shutdown();
-    index.closeSegments();
   }
 }

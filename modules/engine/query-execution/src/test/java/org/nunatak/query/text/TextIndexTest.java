@@ -3,15 +3,16 @@ package org.nunatak.query.text;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
+import com.google.common.io.MoreFiles;
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -19,7 +20,9 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.jena.graph.Node;
 import org.apache.jena.graph.NodeFactory;
@@ -27,21 +30,44 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.nunatak.expression.TextFolding;
 import org.nunatak.expression.TextPredicate.Fragment;
+import org.nunatak.expression.WordQuery;
 import org.nunatak.lexicon.Lexicon;
 import org.nunatak.lexicon.LexiconStore;
-import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.SystemEnvironment;
+import org.nunatak.runtime.memory.MemoryAccount;
+import org.nunatak.runtime.memory.NodeMemory;
 import org.nunatak.term.IriTemplates;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBatchBuilder;
+import org.nunatak.term.TermBytes;
 import org.nunatak.term.TermIds;
 import org.nunatak.term.TermNodes;
 
 /** Compares searches with a scan of a list, at every stage of building the index. */
 class TextIndexTest {
   private static final List<String> SYLLABLES =
-      List.of("ab", "ab", "ab", "ba", "K", "in", "ase", " ", "é", "Ж", "😀", "1", "27", "xq", "-");
+      List.of(
+          "ab", "ab", "ab", "ba", "K", "in", "ase", " ", "é", "Ж", "😀", "1", "27", "xq", "-", " ",
+          "酶");
+
+  private static final List<String> SEARCH_TEMPLATES =
+      List.of(
+          "%s",
+          "%s*",
+          "%s-%s",
+          "%s-%s-%s",
+          "%s-%s*",
+          "%s %s %s",
+          "%s %<s %s",
+          "%s AND %s",
+          "+%s %s*",
+          "%s -%s",
+          "%s -%<s-%s",
+          "%s -(%s -%s-ab)",
+          "(%s %s-ab) AND %s*",
+          "%s-%s %s");
 
   @TempDir Path directory;
 
@@ -55,175 +81,184 @@ class TextIndexTest {
   void openIndex() {
     environment = new SystemEnvironment(directory.resolve("lexicon"));
     lexicon = LexiconStore.open(environment, environment.getDisk(), 64 << 20);
-    index = new TextIndex(lexicon, directory.resolve("index"));
+    index = createIndex();
   }
 
   @AfterEach
   void closeLexicon() {
+    index.closeFiles();
     lexicon.close();
     environment.close();
   }
 
   @Test
   void findsWhatScanFinds() throws IOException {
-    for (int termCount : new int[] {10, 1500, 100, 3000, 150_000, 2000, 63, 70_000}) {
+    for (int termCount :
+        new int[] {10, 1500, 100, 3000, 45_000, 2000, 63, 5, 5, 5, 5, 5, 5, 5, 5}) {
       addTerms(termCount);
       do {
         checkSearches();
-      } while (index.addSegment());
-      assertThat(index.countUnindexedTerms()).isLessThan(TextIndex.MIN_SEGMENT_TERM_COUNT);
+      } while (index.addSegment(selectAllShards()));
+      assertThat(index.countUnindexedTerms(selectAllShards())).isZero();
     }
-    assertThat(index.getState().segments())
-        .anyMatch(segment -> segment.bytes().getMemory().isMapped());
   }
 
   @Test
-  void addsFullSegmentsOnlyAndStaysExact() throws IOException {
-    addTerms(5000);
-    assertThat(index.addFullSegment()).isFalse();
-    assertThat(index.addSegment()).isTrue();
-    addTerms(100_000);
-    do {
-      checkSearches();
-    } while (index.addFullSegment());
-    assertThat(index.getState().segments())
-        .isNotEmpty()
-        .allMatch(segment -> segment.bytes().getMemory().isMapped());
-    assertThat(index.countUnindexedTerms()).isLessThan(TextSegment.MAX_TERM_COUNT);
+  void ranksAsScanRanks() throws IOException {
+    for (int termCount : new int[] {300, 6000, 20, 3000}) {
+      addTerms(termCount);
+      do {
+        for (String template : SEARCH_TEMPLATES) {
+          checkRanking(template.formatted(generateWord(), generateWord(), generateWord()));
+        }
+      } while (index.addSegment(selectAllShards()));
+    }
+  }
+
+  @Test
+  void wordsWithEqualTokensStayDistinct() throws IOException {
+    String word = "x".repeat(Tokens.MAX_WORD_BYTES - 1);
+    List<String> words = List.of(word, word + "a", word + "ab", word + "ж", word + "з");
+    addNodes(words.stream().map(NodeFactory::createLiteralString).toList());
+    index.addSegment(selectAllShards());
+    for (String text : words) {
+      checkRanking(text);
+      checkRanking(text + "*");
+      checkRanking("x* -" + text);
+    }
   }
 
   @Test
   void staysExactWhenShardIsDroppedAndRefilled() throws IOException {
     addTerms(5000);
-    index.addSegment();
+    index.addSegment(selectAllShards());
     TermBatch shard = lexicon.readTerms(7, 0, Integer.MAX_VALUE);
     lexicon.dropShard(7);
-    assertThat(index.addSegment()).isFalse();
+    assertThat(index.addSegment(selectAllShards())).isFalse();
     lexicon.intern(shard);
     addTerms(5000);
-    index.addSegment();
+    index.addSegment(selectAllShards());
     checkSearches();
   }
 
   @Test
-  void reopensItsFilesAndExtendsThem() throws IOException {
-    buildTwoFiles();
-    long unindexedTermCount = index.countUnindexedTerms();
+  void reopensItsLastCommitAndExtendsIt() throws IOException {
+    buildCommittedIndex(5000);
+    addTerms(1000);
+    long unindexedTermCount = index.countUnindexedTerms(selectAllShards());
+    index.addSegment(selectAllShards());
 
     reopenIndex();
 
-    assertThat(index.countUnindexedTerms()).isEqualTo(unindexedTermCount);
-    assertThat(index.addSegment()).isTrue();
-    assertThat(validateAllShards()).isEqualTo(TextIndex.Validity.VALID);
+    assertThat(index.countUnindexedTerms(selectAllShards())).isEqualTo(unindexedTermCount);
+    checkSearches();
+    assertThat(index.addSegment(selectAllShards())).isTrue();
+    assertThat(findInvalidShards()).isEmpty();
     checkSearches();
   }
 
   @Test
-  void detectsRolledBackAndDivergedShard() throws IOException {
-    buildTwoFiles();
-    assertThat(validateAllShards()).isEqualTo(TextIndex.Validity.VALID);
+  void detectsAndReindexesRolledBackAndDivergedShard() throws IOException {
+    buildCommittedIndex(5000);
+    assertThat(findInvalidShards()).isEmpty();
     TermBatch shard = lexicon.readTerms(7, 0, Integer.MAX_VALUE);
 
     lexicon.dropShard(7);
+    foldedTextsById.keySet().removeIf(id -> TermIds.getShard(id) == 7);
     lexicon.intern(shard.viewTerm(0));
-    assertThat(validateAllShards()).isEqualTo(TextIndex.Validity.STALE);
+    assertThat(findInvalidShards()).containsExactly(7);
 
     lexicon.intern(shard.viewTerm(2));
-    lexicon.intern(shard);
+    addNodes(IntStream.range(0, shard.getCount()).mapToObj(shard::getNode).toList());
     reopenIndex();
-    index.addSegment();
-    assertThat(validateAllShards()).isEqualTo(TextIndex.Validity.STALE);
+    index.addSegment(selectAllShards());
+    assertThat(findInvalidShards()).containsExactly(7);
 
-    index.discardSegments();
-    assertThat(directory.resolve("index")).isEmptyDirectory();
+    index.removeInvalidShards(selectAllShards());
+    assertThat(index.countUnindexedTerms(selectAllShards())).isEqualTo(shard.getCount());
+    index.addSegment(selectAllShards());
+    assertThat(findInvalidShards()).isEmpty();
+    checkSearches();
+    checkRanking("a*");
   }
 
   @Test
-  void reopensOnlyIntactConsecutiveFiles() throws IOException {
-    buildTwoFiles();
-    Path secondFile = directory.resolve("index/segment-1");
-    byte[] damaged = Files.readAllBytes(secondFile);
-    damaged[damaged.length / 2] ^= 1;
-    byte[] misplaced = Files.readAllBytes(directory.resolve("index/segment-0"));
+  void removesShardThatHasLeft() throws IOException {
+    buildCommittedIndex(2000);
+    long expectedCount = foldedTextsById.size() - lexicon.getTermCount(7);
+    BitSet shards = selectAllShards();
+    shards.clear(7);
 
-    for (byte[] contents : List.of(damaged, misplaced, new byte[0])) {
-      index.closeSegments();
-      Files.write(secondFile, contents);
-      reopenIndex();
-      assertThat(index.getState().segments()).hasSize(1);
-      assertThat(secondFile).doesNotExist();
+    index.retainShards(shards);
+
+    try (IndexVersion version = index.acquireVersion()) {
+      assertThat(version.reader().numDocs()).isEqualTo(expectedCount);
     }
-    assertThat(index.addFullSegment()).isTrue();
-    checkSearches();
-  }
-
-  private void buildTwoFiles() throws IOException {
-    addTerms(100_000);
-    assertThat(index.addFullSegment()).isTrue();
-    assertThat(index.addFullSegment()).isTrue();
-  }
-
-  private void reopenIndex() throws IOException {
-    index.closeSegments();
-    index = new TextIndex(lexicon, directory.resolve("index"));
-    index.openStoredSegments();
-  }
-
-  private TextIndex.Validity validateAllShards() {
-    return index.validateShards(index.getState(), selectAllShards());
   }
 
   @Test
   void staysExactWhenItShrinksAndGrowsAgain() throws IOException {
-    addTerms(150_000);
-    assertThat(index.addFullSegment()).isTrue();
-    long firstFileBytes = index.getFileBytes();
-    assertThat(index.addFullSegment()).isTrue();
-    MemorySegment secondMapping = index.getState().segments().getLast().bytes().getMemory();
+    buildCommittedIndex(30_000);
+    long byteLimit = index.getFileBytes() / 2;
 
-    index.shrinkFiles(firstFileBytes);
+    index.shrinkFiles(selectAllShards(), byteLimit);
 
-    assertThat(index.getFileBytes()).isEqualTo(firstFileBytes);
-    assertThat(secondMapping.scope().isAlive()).isFalse();
+    assertThat(index.getFileBytes()).isBetween(byteLimit / 2, byteLimit);
+    assertThat(findInvalidShards()).isEmpty();
     checkSearches();
-    assertThat(index.addFullSegment()).isTrue();
+    assertThat(index.addSegment(selectAllShards())).isTrue();
+    checkSearches();
+
+    index.shrinkFiles(selectAllShards(), 0);
+    assertThat(directory.resolve("index")).isEmptyDirectory();
     checkSearches();
   }
 
   @Test
   void staysExactWhenNoFileCanBeWritten() throws IOException {
     Files.createFile(directory.resolve("index"));
-    addTerms(100_000);
-    assertThatThrownBy(index::addSegment).isInstanceOf(IOException.class);
+    addTerms(50_000);
+    assertThatThrownBy(() -> index.addSegment(selectAllShards())).isInstanceOf(IOException.class);
     checkSearches();
   }
 
   @Test
   void damageAnywhereGivesTheRightMatchesOrAnException() throws IOException {
-    addTerms(1500);
-    index.addSegment();
+    addNodes(List.of(NodeFactory.createLiteralString("kinase")));
+    buildCommittedIndex(1500);
     Fragment fragment = new Fragment("Kinase", false, false);
     long[] expectedBounds = searchShards(fragment, selectAllShards(), 1 << 20);
     assertThat(expectedBounds).isNotEmpty();
-    MemorySegment memory = index.getState().segments().getFirst().bytes().getMemory();
+    Map<Path, byte[]> contentsByFile = new TreeMap<>();
+    for (Path file : MoreFiles.listFiles(directory.resolve("index"))) {
+      contentsByFile.put(file, Files.readAllBytes(file));
+    }
     int failureCount = 0;
-    for (long offset = 0; offset < memory.byteSize(); offset += Long.BYTES) {
-      long word = memory.get(ValueLayout.JAVA_LONG_UNALIGNED, offset);
-      memory.set(ValueLayout.JAVA_LONG_UNALIGNED, offset, 0);
-      try {
-        assertThat(searchShards(fragment, selectAllShards(), 1 << 20)).isEqualTo(expectedBounds);
-      } catch (CorruptDataException _) {
-        failureCount++;
+    for (Map.Entry<Path, byte[]> file : contentsByFile.entrySet()) {
+      for (int offset = 0; offset < file.getValue().length; offset += 257) {
+        index.deleteFiles();
+        for (Map.Entry<Path, byte[]> intactFile : contentsByFile.entrySet()) {
+          Files.write(intactFile.getKey(), intactFile.getValue());
+        }
+        byte[] damaged = file.getValue().clone();
+        damaged[offset] ^= 1;
+        Files.write(file.getKey(), offset % 7 == 0 ? Arrays.copyOf(damaged, offset) : damaged);
+        reopenIndex();
+        try {
+          assertThat(searchShards(fragment, selectAllShards(), 1 << 20))
+              .containsExactlyInAnyOrder(expectedBounds);
+        } catch (IOException | RuntimeException failure) {
+          assertThat(failure).matches(CheckedDirectory::isDamage);
+          failureCount++;
+        }
       }
-      memory.set(ValueLayout.JAVA_LONG_UNALIGNED, offset, word);
     }
     assertThat(failureCount).isPositive();
 
-    memory.fill((byte) 0);
-    index.discardSegments();
+    index.deleteFiles();
     do {
       checkSearches();
-    } while (index.addSegment());
+    } while (index.addSegment(selectAllShards()));
   }
 
   @Test
@@ -234,7 +269,7 @@ class TextIndexTest {
     do {
       assertThat(searchShards(new Fragment("zzz", false, false), selectAllShards(), 10))
           .containsExactly(id, id + 1);
-    } while (index.addSegment());
+    } while (index.addSegment(selectAllShards()));
   }
 
   @Test
@@ -253,11 +288,14 @@ class TextIndexTest {
           .containsExactly(starts[1], starts[2]);
       assertThat(searchShards(new Fragment("URN:GE", true, false), selectAllShards(), 10))
           .containsExactly(starts[0], starts[1]);
+      // The index omits this trigram, so all minted IRIs are candidates as well.
       assertThat(searchShards(new Fragment("909", false, false), selectAllShards(), 10))
+          .endsWith(starts[0], starts[1], starts[1], starts[2]);
+      assertThat(searchShards(new Fragment("908", false, false), selectAllShards(), 10))
           .containsExactly(starts[0], starts[1], starts[1], starts[2]);
       assertThat(searchShards(new Fragment("gene9x", false, false), selectAllShards(), 10))
           .isEmpty();
-    } while (index.addSegment());
+    } while (index.addSegment(selectAllShards()));
   }
 
   @Test
@@ -265,7 +303,7 @@ class TextIndexTest {
     addTerms(5000);
     do {
       assertThat(searchShards(new Fragment("aba", false, false), selectAllShards(), 100)).isNull();
-    } while (index.addSegment());
+    } while (index.addSegment(selectAllShards()));
   }
 
   /** The case variants of regular expressions are the characters with an equal LCASE or UCASE. */
@@ -297,15 +335,85 @@ class TextIndexTest {
             default -> NodeFactory.createLiteralString(text);
           });
     }
+    addNodes(nodes);
+  }
+
+  private void addNodes(List<Node> nodes) {
     long[] ids = lexicon.intern(TermBatch.fromNodes(nodes));
-    for (int element = 0; element < count; element++) {
+    for (int element = 0; element < ids.length; element++) {
       Node node = nodes.get(element);
       String text = node.isURI() ? node.getURI() : node.getLiteralLexicalForm();
       foldedTextsById.put(ids[element], text.toLowerCase(Locale.ROOT).replace('é', 'e'));
     }
   }
 
-  private void checkSearches() {
+  private TextIndex createIndex() {
+    MemoryAccount memory = new NodeMemory(1 << 30).getSystemAccount();
+    return new TextIndex(lexicon, directory.resolve("index"), 1 << 18, memory, () -> {});
+  }
+
+  private void buildCommittedIndex(int termCount) throws IOException {
+    addTerms(termCount);
+    while (index.addSegment(selectAllShards())) {
+      index.commitVersion();
+    }
+  }
+
+  private void reopenIndex() throws IOException {
+    index.closeFiles();
+    index = createIndex();
+    index.openStoredFiles();
+  }
+
+  private int[] findInvalidShards() throws IOException {
+    try (IndexVersion version = index.acquireVersion()) {
+      return version.findInvalidShards(lexicon, selectAllShards()).stream().toArray();
+    }
+  }
+
+  /** Reads all pages of a search in random shards, and compares each with a scan. */
+  private void checkRanking(String text) throws IOException {
+    WordQuery.Source source = new WordQuery.Source(text, "JENA");
+    WordQuery query = source.parseQuery();
+    int[] weights =
+        random.ints(random.nextInt(4) == 0 ? 0 : query.phrases().size(), 8, 170).toArray();
+    BitSet shards = selectAllShards();
+    random.ints(random.nextInt(2) * 200L, 0, TermIds.SHARD_COUNT).forEach(shards::clear);
+    Map<Long, Long> expectedRanks = new HashMap<>();
+    foldedTextsById.forEach((id, foldedText) -> {
+      float score =
+          query.computeScore(TextFolding.extractWords(foldedText, () -> {}), weights, () -> {});
+      if (score > 0 && TermIds.isLiteral(id) && shards.get(TermIds.getShard(id))) {
+        int hash = TermBytes.computeShardedHash(lexicon.getTerms(new long[] {id}, 1), 0);
+        expectedRanks.put(id, WordSearch.computeRank(weights.length == 0 ? 1 : score, hash));
+      }
+    });
+
+    WordSearch search =
+        new WordSearch(source, WordSearch.ALL_PHRASES, "", weights, Long.MAX_VALUE, 3, 1);
+    try (IndexVersion version = index.acquireVersion()) {
+      ShardReader reader = new ShardReader(lexicon, version, shards);
+      while (search.rankCeiling() > 0) {
+        WordHits page =
+            WordRanker.findHits(reader.splitSegments(2000), List.of(search), 1, Runnable::run)
+                .getFirst();
+        Map<Long, Long> actualRanks =
+            IntStream.range(0, page.ids().length)
+                .boxed()
+                .collect(Collectors.toMap(hit -> page.ids()[hit], hit -> page.ranks()[hit]));
+        Range<Long> ranks = Range.closedOpen(page.rankFloor(), search.rankCeiling());
+        assertThat(actualRanks).as(text).isEqualTo(Maps.filterValues(expectedRanks, ranks));
+        search = search.continueAfter(page, 8 * search.hitCount());
+      }
+    }
+  }
+
+  private String generateWord() {
+    List<String> words = List.of("ab", "ab", "abab", "ba", "k", "ase", "é", "ж", "27", "酶");
+    return words.get(random.nextInt(words.size()));
+  }
+
+  private void checkSearches() throws IOException {
     for (int trial = 0; trial < 12; trial++) {
       String text = generateText(4) + generateText(1) + generateText(1) + generateText(1);
       Fragment fragment = new Fragment(text, random.nextInt(4) == 0, random.nextInt(4) == 0);
@@ -327,7 +435,7 @@ class TextIndexTest {
         actualIds.add(Range.closedOpen(bounds[pair], bounds[pair + 1]));
       }
       assertThat(expectedIds).as("%s", fragment).allMatch(actualIds::contains);
-      if (index.countUnindexedTerms() <= ShardSearch.MAX_UNINDEXED_TERM_COUNT) {
+      if (index.countUnindexedTerms(selectAllShards()) <= ShardReader.MAX_UNINDEXED_TERM_COUNT) {
         assertThat(
                 actualIds.asRanges().stream()
                     .mapToLong(ids -> ids.upperEndpoint() - ids.lowerEndpoint())
@@ -338,9 +446,12 @@ class TextIndexTest {
     }
   }
 
-  private long[] searchShards(Fragment fragment, BitSet shards, int matchLimit) {
-    TextQuery query = TextQuery.createQuery(List.of(List.of(fragment)), true);
-    return new ShardSearch(lexicon, index.getState(), shards, query, matchLimit).findMatches();
+  private long[] searchShards(Fragment fragment, BitSet shards, int matchLimit) throws IOException {
+    TextQuery query = new TextQuery(List.of(List.of(FoldedText.foldFragment(fragment))), true);
+    try (IndexVersion version = index.acquireVersion()) {
+      return FragmentMatcher.findMatches(
+          new ShardReader(lexicon, version, shards), query, matchLimit);
+    }
   }
 
   private static BitSet selectAllShards() {

@@ -1,37 +1,39 @@
 package org.nunatak.query.planner;
 
+import com.google.common.primitives.Longs;
 import java.util.List;
 import java.util.function.LongSupplier;
-import org.nunatak.expression.TextPredicate.Fragment;
 import org.nunatak.query.access.AccessPath;
 import org.nunatak.query.algebra.Pattern;
 import org.nunatak.query.algebra.Restriction;
 import org.nunatak.query.algebra.TextRestriction;
 import org.nunatak.query.execution.Bindings;
 import org.nunatak.query.text.TextSearch;
+import org.nunatak.runtime.Deadline;
 
 /** Decides which text restrictions of a query are looked up in the text index. */
 public final class TextPlanner {
   /** A search reaches every lexicon range. A cheaper plan tests at most some 5,000 strings. */
   private static final double MIN_PLAN_NANOS = 800_000;
 
-  private static final int MIN_PATTERN_ROW_COUNT = 2048;
+  static final int MIN_PATTERN_ROW_COUNT = 2048;
 
   /** A match takes a seek on one thread, where a scan tests its rows on many. */
   private static final int ROWS_PER_MATCH = 64;
 
-  private static final int MAX_MATCH_COUNT = 16_384;
+  static final int MAX_MATCH_COUNT = 16_384;
 
   private TextPlanner() {}
 
   /**
    * Adds to the text candidates of {@code bindings}, and returns whether it did.
    *
-   * @param plan the plan from {@code plans} that does not use the index
+   * @param plan the plan from {@code plans} for the present candidates
    */
   public static boolean findCandidates(
       Plan plan, PlanCache plans, Bindings bindings, TextSearch search, LongSupplier snapshot) {
     List<Pattern.Quad> quads = plans.getQuads();
+    int initialCount = bindings.textCandidates().size();
     for (int index = 0; index < quads.size() && plan.totalCost() >= MIN_PLAN_NANOS; index++) {
       Pattern.Quad quad = quads.get(index);
       long rowCount = plan.inputs().estimates().get(index).rowCount();
@@ -45,26 +47,30 @@ public final class TextPlanner {
         }
       }
     }
-    return !bindings.textCandidates().isEmpty();
+    return bindings.textCandidates().size() > initialCount;
   }
 
   private static void addCandidates(
       TextRestriction text, int matchLimit, Bindings bindings, TextSearch search, long snapshot) {
-    List<List<Fragment>> fragments =
+    TextRestriction.Searches searches =
         bindings.textCandidates().containsKey(text.index())
             ? null
-            : text.findFragments(bindings.constants(), bindings.terms());
-    long[] bounds =
-        fragments == null
-            ? null
+            : text.findSearches(bindings.constants(), bindings.terms());
+    if (searches == null) {
+      return;
+    }
+    Deadline deadline = bindings.terms().getDeadline();
+    long[] termBounds =
+        searches.fragments().isEmpty()
+            ? new long[0]
             : search.findTerms(
-                fragments,
-                text.appliesToAllTerms(),
-                matchLimit,
-                snapshot,
-                bindings.terms().getDeadline());
-    if (bounds != null) {
-      bindings.textCandidates().put(text.index(), bounds);
+                searches.fragments(), text.appliesToAllTerms(), matchLimit, snapshot, deadline);
+    long[] stringBounds =
+        searches.words().isEmpty()
+            ? new long[0]
+            : search.findStrings(searches.words(), matchLimit, snapshot, deadline);
+    if (termBounds != null && stringBounds != null) {
+      bindings.textCandidates().put(text.index(), Longs.concat(termBounds, stringBounds));
     }
   }
 

@@ -1,11 +1,13 @@
 package org.nunatak.sparql.syntax;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.jena.graph.Node;
 import org.apache.jena.graph.Triple;
 import org.apache.jena.query.Query;
@@ -18,7 +20,6 @@ import org.apache.jena.sparql.algebra.op.OpDistinct;
 import org.apache.jena.sparql.algebra.op.OpExtend;
 import org.apache.jena.sparql.algebra.op.OpFilter;
 import org.apache.jena.sparql.algebra.op.OpGraph;
-import org.apache.jena.sparql.algebra.op.OpGroup;
 import org.apache.jena.sparql.algebra.op.OpJoin;
 import org.apache.jena.sparql.algebra.op.OpLeftJoin;
 import org.apache.jena.sparql.algebra.op.OpOrder;
@@ -28,27 +29,21 @@ import org.apache.jena.sparql.algebra.op.OpTable;
 import org.apache.jena.sparql.algebra.op.OpUnion;
 import org.apache.jena.sparql.core.BasicPattern;
 import org.apache.jena.sparql.core.Var;
-import org.apache.jena.sparql.core.VarExprList;
-import org.apache.jena.sparql.expr.E_Equals;
 import org.apache.jena.sparql.expr.E_Function;
-import org.apache.jena.sparql.expr.E_Lang;
-import org.apache.jena.sparql.expr.E_LangMatches;
 import org.apache.jena.sparql.expr.E_OneOf;
 import org.apache.jena.sparql.expr.Expr;
-import org.apache.jena.sparql.expr.ExprAggregator;
 import org.apache.jena.sparql.expr.ExprFunctionN;
 import org.apache.jena.sparql.expr.ExprList;
 import org.apache.jena.sparql.expr.ExprTransformCopy;
 import org.apache.jena.sparql.expr.ExprVar;
 import org.apache.jena.sparql.expr.NodeValue;
-import org.apache.jena.sparql.expr.aggregate.AggCount;
-import org.apache.jena.sparql.expr.aggregate.AggSum;
 import org.apache.jena.vocabulary.RDF;
 import org.nunatak.expression.Calls;
 import org.nunatak.expression.WordFunction;
 import org.nunatak.expression.WordQuery;
 import org.nunatak.expression.WordQuery.Dialect;
 import org.nunatak.query.algebra.CompilationDeadline;
+import org.nunatak.query.algebra.RankedSearch;
 import org.nunatak.runtime.StoreException;
 
 /**
@@ -58,15 +53,18 @@ import org.nunatak.runtime.StoreException;
  * <pre>
  * (?s ?score) text:query (:p "words" 20)
  *
- * SELECT ?s ?score { ?s :p ?literal FILTER(matches(?literal, "words"))
+ * SELECT ?s ?score { ?s :p ?literal FILTER(search(?literal, "words", 20, :p))
  *                    BIND(score(?literal, "words") AS ?score) }
- * ORDER BY DESC(?score) ?literal ?s LIMIT 20
+ * ORDER BY DESC(?score) hash(?literal) ?literal ?s LIMIT 20
  * </pre>
+ *
+ * <p>The filter is a {@link RankedSearch}, which may omit the strings that the limit would.
  */
 final class TextSearchRewriter extends TransformCopy {
   private static final int MAX_SEARCH_COUNT = 64;
 
   private int searchCount;
+  private int rankedSearchCount;
   private int variableCount;
 
   private TextSearchRewriter() {}
@@ -178,67 +176,51 @@ final class TextSearchRewriter extends TransformCopy {
   }
 
   private Op createRankedSearch(TextQueryCall call) {
-    WordQuery query = WordQuery.parseQuery(call.search(), Dialect.JENA);
+    int number = rankedSearchCount++;
+    List<Var> weights = RankedSearch.listWeightVariables(number, call.search());
     List<Node> outputs = padOutputs(call.outputs());
-    Op matches = createMatches(call, outputs);
+    Expr literal = new ExprVar(outputs.get(TextQueryCall.LITERAL_INDEX));
+    Expr search = NodeValue.makeString(call.search());
     if (call.outputs().size() == 1 && call.limit() <= 0) {
-      return matches;
+      return createMatches(
+          call, outputs, WordFunction.MATCHES.createCall(literal, search, Dialect.JENA, List.of()));
     }
 
-    List<Var> counts = List.of();
-    if (query.hasAlternatives()) {
-      OpProject statistics = createStatistics(call, query);
-      counts = statistics.getVars();
-      matches = OpJoin.create(statistics, matches);
-    }
+    // The best strings of all subjects need not include those of a given one.
+    long limit = outputs.getFirst().isVariable() ? call.limit() : 0;
+    Expr condition =
+        RankedSearch.createCondition(
+            literal, number, call.search(), call.language(), limit, call.properties());
     Var score = Var.alloc(outputs.get(TextQueryCall.SCORE_INDEX));
-    Node literal = outputs.get(TextQueryCall.LITERAL_INDEX);
-    List<Expr> countArguments = counts.stream().<Expr>map(ExprVar::new).toList();
     Op scored =
         OpExtend.create(
-            matches, score, createCall(WordFunction.SCORE, call, literal, countArguments));
+            createMatches(call, outputs, condition),
+            score,
+            WordFunction.SCORE.createCall(
+                literal, search, Dialect.JENA, Lists.transform(weights, ExprVar::new)));
     if (call.limit() <= 0) {
       return scored;
     }
 
     // Terms break ties, so that the selection depends neither on IDs nor on the plan.
     List<Var> variables = call.outputs().stream().filter(Node::isVariable).map(Var::alloc).toList();
-    Set<Var> keys = new LinkedHashSet<>(List.of(score, Var.alloc(literal)));
-    keys.addAll(variables);
     List<SortCondition> order =
-        keys.stream()
-            .map(key ->
-                new SortCondition(
-                    key, key.equals(score) ? Query.ORDER_DESCENDING : Query.ORDER_DEFAULT))
-            .toList();
+        Lists.newArrayList(
+            new SortCondition(score, Query.ORDER_DESCENDING),
+            new SortCondition(WordFunction.HASH.createCall(List.of(literal)), Query.ORDER_DEFAULT));
+    Stream.concat(Stream.of(literal.asVar()), variables.stream())
+        .distinct()
+        .filter(key -> !key.equals(score))
+        .forEach(key -> order.add(new SortCondition(key, Query.ORDER_DEFAULT)));
     return new OpSlice(
         new OpProject(new OpOrder(scored, order), variables), Query.NOLIMIT, call.limit());
   }
 
-  /** Counts the visible matches, and those with each phrase. */
-  private OpProject createStatistics(TextQueryCall call, WordQuery query) {
-    List<Node> outputs = padOutputs(List.of());
-    List<ExprAggregator> counts = new ArrayList<>();
-    counts.add(new ExprAggregator(createVariable(), new AggCount()));
-    for (int index = 0; index < query.phrases().size(); index++) {
-      Expr hasPhrase =
-          createCall(
-              WordFunction.HAS_PHRASE,
-              call,
-              outputs.get(TextQueryCall.LITERAL_INDEX),
-              List.of(NodeValue.makeInteger(index)));
-      counts.add(new ExprAggregator(createVariable(), new AggSum(hasPhrase)));
-    }
-    return new OpProject(
-        OpGroup.create(createMatches(call, outputs), new VarExprList(), counts),
-        counts.stream().map(ExprAggregator::getVar).toList());
-  }
-
   /** Returns the pattern that binds {@code outputs}, except the score, for each match. */
-  private static Op createMatches(TextQueryCall call, List<Node> outputs) {
+  private static Op createMatches(TextQueryCall call, List<Node> outputs, Expr condition) {
     Node literal = outputs.get(TextQueryCall.LITERAL_INDEX);
     Node property = outputs.get(TextQueryCall.PROPERTY_INDEX);
-    ExprList conditions = new ExprList(createCall(WordFunction.MATCHES, call, literal, List.of()));
+    ExprList conditions = new ExprList(condition);
     if (call.properties().size() == 1 && call.outputs().size() <= TextQueryCall.PROPERTY_INDEX) {
       property = call.properties().getFirst();
     } else if (!call.properties().isEmpty()) {
@@ -246,11 +228,7 @@ final class TextSearchRewriter extends TransformCopy {
       conditions.add(new E_OneOf(new ExprVar(property), new ExprList(properties)));
     }
     if (!call.language().isEmpty()) {
-      Expr language = new E_Lang(new ExprVar(literal));
-      conditions.add(
-          call.language().equals("none")
-              ? new E_Equals(language, NodeValue.makeString(""))
-              : new E_LangMatches(language, NodeValue.makeString(call.language())));
+      conditions.add(RankedSearch.createLanguageCondition(new ExprVar(literal), call.language()));
     }
 
     Op pattern = createTriplePattern(outputs.getFirst(), property, literal);
@@ -259,12 +237,6 @@ final class TextSearchRewriter extends TransformCopy {
         ? OpLeftJoin.createLeftJoin(
             matches, new OpGraph(outputs.get(TextQueryCall.GRAPH_INDEX), pattern), new ExprList())
         : matches;
-  }
-
-  private static Expr createCall(
-      WordFunction function, TextQueryCall call, Node literal, List<Expr> furtherArguments) {
-    return function.createCall(
-        new ExprVar(literal), NodeValue.makeString(call.search()), Dialect.JENA, furtherArguments);
   }
 
   private static Op createTriplePattern(Node subject, Node predicate, Node object) {

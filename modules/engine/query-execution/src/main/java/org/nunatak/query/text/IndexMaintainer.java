@@ -1,0 +1,234 @@
+package org.nunatak.query.text;
+
+import com.google.common.collect.Iterables;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.gateway.Gateway;
+import org.nunatak.protocol.RangeMap;
+import org.nunatak.runtime.DerivedSpace;
+import org.nunatak.runtime.ThreadClass;
+import org.nunatak.runtime.WorkClass;
+import org.nunatak.runtime.memory.MemoryAccount;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps this node's {@link TextIndex} up to date on a background thread, so that neither commits
+ * nor loads wait for it. Thread-safe.
+ */
+final class IndexMaintainer implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(IndexMaintainer.class);
+  private static final Duration UPDATE_INTERVAL = Duration.ofMillis(100);
+  private static final Duration RETRY_INTERVAL = Duration.ofSeconds(30);
+
+  /** Fewer new terms are left for each search to read, until {@link #MAX_SEGMENT_INTERVAL} ends. */
+  private static final int MIN_SEGMENT_TERM_COUNT = 1024;
+
+  private static final Duration MAX_SEGMENT_INTERVAL = Duration.ofSeconds(5);
+
+  /** The fsyncs of a Lucene commit compete with those of the log, so they are rare. */
+  private static final Duration COMMIT_INTERVAL = Duration.ofMinutes(1);
+
+  private static final int MIN_COMMIT_TERM_COUNT = 32_768;
+
+  /** During a load, each step is followed by this multiple of its time, for a quarter core. */
+  private static final int PAUSE_FACTOR = 3;
+
+  private static final Duration MIN_STEP_DURATION = Duration.ofMillis(10);
+
+  /** Exceeds a new segment, so that it is not deleted at once. */
+  private static final long MIN_SPARE_BYTES = 64 << 20;
+
+  /** Standby shards are indexed only if this multiple of the resulting size fits. */
+  private static final double STANDBY_SPACE_FACTOR = 1.25;
+
+  private static final int HEAP_BYTES_PER_BATCH_BYTE = 256;
+
+  private final Gateway gateway;
+  private final MemoryAccount memory;
+  private final TextIndex index;
+  private final Thread thread;
+  private final CountDownLatch closeSignal = new CountDownLatch(1);
+  private final Set<Integer> suspectedShards = ConcurrentHashMap.newKeySet();
+  private volatile @Nullable IndexAssignment cachedAssignment;
+  private volatile boolean isDamaged;
+  private volatile boolean isEnabled = true;
+  private boolean isUpdating;
+  private long stepStartNanos;
+  private long lastSegmentNanos = System.nanoTime();
+  private long lastCommitNanos = System.nanoTime();
+
+  IndexMaintainer(Gateway gateway, Path directory) {
+    this.gateway = gateway;
+    memory = gateway.getMemory().getSystemAccount().openChild("the text index");
+    int batchBytes =
+        Math.clamp(
+            gateway.getMemory().getHeapBytes() / HEAP_BYTES_PER_BATCH_BYTE, 1 << 19, 1 << 24);
+    index =
+        new TextIndex(gateway.getLocalLexicon(), directory, batchBytes, memory, this::finishStep);
+    thread = ThreadClass.BACKGROUND.createDaemonFactory("text-index-").newThread(this::runUpdates);
+    thread.start();
+  }
+
+  TextIndex getIndex() {
+    return index;
+  }
+
+  IndexAssignment getAssignment() {
+    RangeMap rangeMap = gateway.getClusterState().getRangeMap();
+    IndexAssignment assignment = cachedAssignment;
+    if (assignment == null || !assignment.rangeMap().equals(rangeMap)) {
+      assignment = IndexAssignment.assignRanges(rangeMap);
+      cachedAssignment = assignment;
+    }
+    return assignment;
+  }
+
+  BitSet findOwnShards(boolean includesStandby) {
+    return getAssignment().findShards(gateway.getNodeId(), includesStandby);
+  }
+
+  boolean isEnabled() {
+    return isEnabled;
+  }
+
+  void setEnabled(boolean enabled) {
+    isEnabled = enabled;
+  }
+
+  /** Requests that {@code shards} are indexed again if they still differ from the lexicon. */
+  void reportInvalidShards(BitSet shards) {
+    shards.stream().forEach(suspectedShards::add);
+  }
+
+  /** Requests that the whole index is built again. */
+  void reportDamage(Throwable failure) {
+    LOGGER.warn("rebuilding the text index, which cannot be read: {}", failure.toString());
+    isDamaged = true;
+  }
+
+  private void runUpdates() {
+    Duration delay = Duration.ZERO;
+    while (!Uninterruptibles.awaitUninterruptibly(closeSignal, delay.plus(UPDATE_INTERVAL))) {
+      delay = Duration.ZERO;
+      try {
+        isUpdating = true;
+        updateIndex();
+      } catch (IOException | RuntimeException | InternalError failure) {
+        index.closeFiles();
+        if (CheckedDirectory.isDamage(failure)) {
+          reportDamage(failure);
+        } else if (closeSignal.getCount() > 0) {
+          LOGGER.warn("cannot extend the text index, so searches scan: {}", failure.toString());
+          delay = RETRY_INTERVAL;
+        }
+      } finally {
+        isUpdating = false;
+      }
+    }
+    try {
+      index.commitVersion();
+    } catch (IOException failure) {
+      LOGGER.info("cannot save the newest terms of the text index: {}", failure.toString());
+    } finally {
+      index.closeFiles();
+    }
+  }
+
+  private void updateIndex() throws IOException {
+    stepStartNanos = System.nanoTime();
+    do {
+      if (isDamaged) {
+        index.deleteFiles();
+        isDamaged = false;
+      }
+      index.openStoredFiles();
+      BitSet shards = new BitSet();
+      Iterables.consumingIterable(suspectedShards).forEach(shards::set);
+      index.removeInvalidShards(shards);
+      if (System.nanoTime() - lastCommitNanos >= COMMIT_INTERVAL.toNanos()) {
+        index.retainShards(findOwnShards(/* includesStandby= */ true));
+        if (index.countUncommittedTerms() >= MIN_COMMIT_TERM_COUNT) {
+          index.commitVersion();
+        }
+        lastCommitNanos = System.nanoTime();
+      }
+    } while (closeSignal.getCount() > 0 && resizeIndex());
+  }
+
+  /** Shrinks the index to its disk limit or adds a segment. Returns whether it added one. */
+  private boolean resizeIndex() throws IOException {
+    BitSet primaryShards = findOwnShards(/* includesStandby= */ false);
+    long byteLimit =
+        gateway.getDerivedSpace().updateLimit(DerivedSpace.Kind.TEXT_INDEX, index.getFileBytes());
+    if (index.getFileBytes() + MIN_SPARE_BYTES > byteLimit) {
+      index.shrinkFiles(primaryShards, byteLimit);
+      return false;
+    }
+    BitSet allShards = findOwnShards(/* includesStandby= */ true);
+    boolean includesStandby =
+        !isLoading()
+            && index.countUnindexedTerms(primaryShards) < MIN_SEGMENT_TERM_COUNT
+            && STANDBY_SPACE_FACTOR * index.estimateFileBytes(allShards) + MIN_SPARE_BYTES
+                <= byteLimit;
+    return isEnabled && addSegment(includesStandby ? allShards : primaryShards);
+  }
+
+  private boolean addSegment(BitSet shards) throws IOException {
+    // No query can match the new terms of a load before it is published.
+    int minTermCount =
+        System.nanoTime() - lastSegmentNanos >= MAX_SEGMENT_INTERVAL.toNanos()
+            ? MIN_SEGMENT_TERM_COUNT / 16
+            : isLoading() ? ShardReader.MAX_UNINDEXED_TERM_COUNT : MIN_SEGMENT_TERM_COUNT;
+    if (index.countUnindexedTerms(shards) < minTermCount || !index.addSegment(shards)) {
+      return false;
+    }
+    chargeStep();
+    lastSegmentNanos = System.nanoTime();
+    return true;
+  }
+
+  private void finishStep() {
+    if (isUpdating && System.nanoTime() - stepStartNanos >= MIN_STEP_DURATION.toNanos()) {
+      chargeStep();
+      if (closeSignal.getCount() == 0) {
+        throw new CancellationException("the text index is closing");
+      }
+    }
+  }
+
+  /** Charges the time since the previous step, and waits until the next one may start. */
+  private void chargeStep() {
+    long durationNanos = System.nanoTime() - stepStartNanos;
+    long delayNanos =
+        gateway
+            .getBackgroundScheduler()
+            .getAccount(WorkClass.TEXT_INDEX)
+            .chargeNanos(durationNanos);
+    var _ =
+        Uninterruptibles.awaitUninterruptibly(
+            closeSignal,
+            Duration.ofNanos(Math.max(delayNanos, isLoading() ? PAUSE_FACTOR * durationNanos : 0)));
+    stepStartNanos = System.nanoTime();
+  }
+
+  private boolean isLoading() {
+    return !gateway.getClusterState().getLoads().isEmpty();
+  }
+
+  /** Waits for the thread, which may be writing to a directory that the caller will delete. */
+  @Override
+  public void close() {
+    closeSignal.countDown();
+    Uninterruptibles.joinUninterruptibly(thread);
+    memory.close();
+  }
+}
