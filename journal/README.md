@@ -67,6 +67,7 @@ An entry describes the code as it was at the time; [docs/](../README.md#document
 - [Computed terms: numbers in IDs, other terms in a table that spills](computed-terms.md)
 - [The text index](text-index.md)
 - [Ranked search](ranked-search.md)
+- [The word index](word-index.md)
 - [Finding and removing cliffs in analytic queries](analytic-cliffs.md)
 - [Replanning a path search that exceeds its estimate](path-replanning.md)
 - [Joins over data on other nodes](remote-reads.md)
