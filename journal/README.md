@@ -69,6 +69,7 @@ An entry describes the code as it was at the time; [docs/](../README.md#document
 - [Ranked search](ranked-search.md)
 - [The word index](word-index.md)
 - [Finding and removing cliffs in analytic queries](analytic-cliffs.md)
+- [Counting runs and matches instead of producing their rows](weighted-rows.md)
 - [Replanning a path search that exceeds its estimate](path-replanning.md)
 - [Joins over data on other nodes](remote-reads.md)
 - [Terms travel with rows](row-terms.md)

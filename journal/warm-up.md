@@ -38,3 +38,4 @@ not part of the workload. Other durations, and machines with few cores, were not
 
 Making every tenth query a scan with a join and an aggregate did not help. The first pass of Sparqloscope on 20 million triples took 17.6 and 15.3 s
 of CPU time outside the compilers, against 15.5 and 18.0 s without those queries, and about 9 s warm. It was not kept.
+Eleven different large queries later saved about a sixth; see [weighted-rows.md](weighted-rows.md#first-pass).
