@@ -65,12 +65,42 @@ Only files from 32 MiB on had been deleted by another thread; now one thread del
 
 Only the second flood of each row met a warm JVM.
 
+## Leaving cores idle
+
+Handler order alone left the cores saturated. With the flooding client itself limited to 4,000 of its 19,000 queries/s, the others' query p99 fell from 76 to 11 ms. So a flood no longer gets all spare capacity:
+
+- `StartRateLimiter` holds a backlog of 64 or more to the rate at which the process uses half of its cores. Charging each handler its elapsed time was rejected without a trial, since that includes waits for other nodes.
+- Queries that wait for a start permit count toward a flood, which gets a quarter of a busy node. On a node with one core, it had got the whole core.
+- A heavy query of such a user pays one slice before it starts. These two were not measured apart.
+
+`benchmarks/fairness.py` with 5 million triples. The nodes and the measuring client had three cores of an otherwise saturated machine. Each figure is one run's p99 as a multiple of that without a flood,
+which was 4 to 8 ms for queries and 6 to 17 for commits. The other users had no errors.
+
+| Queries; commits beside | Three nodes of `1g`, before | After, alternating with those | One node of `4g`, after |
+|---|---|---|---|
+| 40 heavy queries | 3.7, 2.3; 2.8, 1.5 | 3.7, 1.9, 2.2; 2.4, 1.8, 1.6 | 1.1, 1.3; 1.2, 2.3 |
+| 100 slow readers | 3.0, 1.1; 1.3, 0.9 | 1.5, 1.4, 1.3; 1.2, 1.2, 1.0 | 1.1, 0.9; 1.3, 0.8 |
+| 500 connections | 12.6, 9.1; 1.8, 1.6 | 2.4, 2.0, 2.7; 1.8, 1.5, 1.7 | 1.3, 1.2; 1.2, 1.2 |
+
+The three nodes had run for only 40 s. After minutes, queries had 1.1 and 1.9 beside heavy queries, 1.5 and 1.6 beside 500 connections, and once 4.5 beside slow readers, from three remark pauses of about 60 ms.
+Only the gain beside 500 connections is clearly beyond the noise. **Its cost:** that user gets 1,700 to 6,300 queries/s on three nodes instead of 20,000 to 26,000, and 10,000 to 12,000 on one instead of about 28,000.
+
+## Late refusals
+
+Grouping the 503s of `overload.py mixed` by their message showed three causes. A heavy query was refused a slot only after its wait for a permit; now the queue counts toward the slots at its arrival.
+Time in the handler queue did not count toward the wait for memory. And 64 threads for large bodies had the priority of the carriers; now one per core has. The last two were not measured apart.
+
+| 2,000 connections, one node of `4g` with three cores | Median; longest time to a 503, s. The first flood met a cold JVM |
+|---|---|
+| Before | 8.7; 18.8, and 4.0; 14.3 |
+| With those changes | 4.3; 4.8, and 1.4; 6.2, and 1.8; 16.3 |
+| Also: a queued query waits for a slot that others have taken meanwhile | 3.6; 5.6, and 1.9; 2.9, and 3.0; 3.9 |
+
 ## Open
 
-- The goal was a p99 within twice that of an idle cluster; it is 3 to 40 times. Beside heavy queries, each node still spent about 5% of its time in or before safepoints, which took up to 90 ms.
-  Without class unloading in G1's remark pause, p99 was 114, 388, 42 and 68 ms: no gain. ZGC, which larger nodes use, was not measured.
-  In a later run on a busy machine, query p99 was 10 ms alone, 157 beside heavy queries and 632 beside slow readers. Safepoints took 0.1%, 6.4% and 3.6% of the time, and at most 36, 133 and 89 ms.
-  So they can explain the delay beside heavy queries, but not that beside slow readers. Under a third of their time was spent reaching them.
+- The goal of twice the idle p99 is missed in several runs above, and that of a 503 within a second in all. The latter times include the backlog of a single-threaded client on busy cores.
+- Without class unloading in G1's remark pause, p99 beside heavy queries was 114, 388, 42 and 68 ms, before floods were limited: no gain. ZGC, which larger nodes use, was not measured.
+- On one node, 100 slow readers exceed the limits, and many of them are reset after their response has begun.
 - Permits are per coordinator, so a flood that is spread over many nodes runs that many more stages.
 - A leader still hands over when it takes itself for slower than equally busy voters.
 - A slow reader keeps a blocked thread and its buffers, though no permit and no part of the cores.

@@ -54,6 +54,13 @@ after 3.2 s, but that of compressed updates after 6.5 s. The one second of waiti
 body that is being inflated makes many. It now applies to the whole request. In alternating runs the slowest refusal
 of that scenario fell from 7.4, 6.3 and 6.4 s to 1.4 s each time.
 
+## Timeouts
+
+44 requests to most routes, with `timeout=1`, went to one of three nodes while one or both others were paused. A small update took 7.4 s, because its term lookup had only its own timeout.
+`/upgrade`, `/status` and `/health?settled` took 3 to 4.5 s. `/backup`, `/check` and `/roles` had been found by reading. With one paused node, all now end within 1.5 s. A change of a job still waits up to 30 s for the leader.
+
+Saturated cores are another matter. In `benchmarks/request_mixes.py`, the worst request of most kinds exceeded its timeout by 1 to 4 s, and a patch on a cold node once by 8 s. The cause was not isolated.
+
 ## Clients
 
 A read timeout cannot tell a dead node from a query that rightly sends nothing for an hour.

@@ -246,7 +246,7 @@ Most suspected crashes and hangs of the first tests are untried. The testers of 
 - Two overlapping `PUT`s to an absent graph left both documents. Neither retracts anything, so promise 5 requires that both succeed.
 - A member that bypasses a failed relay fetches large entries on the heartbeats' connection. Three uploads at 100 Mbit/s showed gaps of 5 s and one handover, without isolating that cause.
 - `LoadRowSource` and `TermMinter` have fixed timeouts of 10 s. Minting succeeded at 1 Mbit/s. At 2 Mbit/s, one load sent 37 MB instead of 22, and another was unfinished after 130 s; the cause was not isolated.
-- `/changes`, `/export` and `/backup` pass no deadline to their scans. Once, 64 concurrent sorts with `timeout=12` took 19 s to end.
+- On saturated cores, requests [exceed their timeouts](http-admission.md#timeouts). Once, 64 concurrent sorts with `timeout=12` took 19 s to end.
 - With five replicas, after two emptied disks and a kill, one range was still moving after 60 s. An abandoned load may explain it, as it may one upgrade that had not settled after 43 s.
 - Paths in settings resolve `..` before symbolic links. Changing that would move the paths of upgraded nodes.
 - Concurrent queries that together fill the node's spill limit get 413 instead of 503. `ValuesStep` and `LookupStep.pushKeys` build batches of the largest size without a reservation.
@@ -254,7 +254,7 @@ Most suspected crashes and hangs of the first tests are untried. The testers of 
 - `--request-timeout 36500d` is refused as "not a positive duration". `cluster start` cannot clear `allowed-remote-hosts` with an empty value, and by the code `cluster stop` kills after 60 s whatever `shutdown-timeout` is.
 - A blocked read does not count as a stalled disk. Once, a node's queries hung for 14 s while its `/health` was 200. Once, a large `PUT` to a node whose fsyncs all stalled got no answer in 200 s.
 - A request loses its snapshot if its node is paused or cut off for 30 s. A reviewer (a model) noted that this is a trade-off against the growth of old versions, not a necessity.
-- A node's memory accounts add up to more than its heap. With deep regular expressions, a node of 256 MiB once had 382 MiB resident.
+- `load` fails at once if its first request gets 503 from a node that lacks memory.
 - The check that a node still owns its `lock` file has not run on NFS or FUSE.
 
 The independent tests of 0.4.0's mechanisms, and their authors, left these:

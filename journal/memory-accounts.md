@@ -62,10 +62,30 @@ C1 alone costs [a quarter of the peak rate](jvm-options.md). A smaller heap woul
   Terms recorded during a copy and the memtables of read copies are counted too. The most heap after a full collection was 113 and 108 of 139 MiB before, and 105, 112, 103, 107 and 111 after: a small gain at most.
 - Optional memory could fill the limit of a request or its user, so that a query which could have spilled got 413. It now gets at most 15% of the heap, or half of a user's limit.
 
+## Random mixes
+
+A tester (a model) who had not written the accounts wrote `benchmarks/request_mixes.py`: 26 kinds of request, with inference, SHACL, searches, diffs, undo, patches and jobs.
+The first ten minutes on four nodes of `256m` ended none, but showed two defects. Nobody else has tested the fixes.
+
+- **Two nodes refused every connection for five minutes.** Each of eight jobs could force two tasks of 5 MiB on a node that shares 58. By the code, export tasks then waited for the memory that they held.
+  Tasks now queue beyond a tenth of the heap, and small requests keep their part beside forced reservations.
+- **A node had 438 MiB resident** during a mix of this run; matcher stacks could take 64 MiB at any heap size. They are now a child of the direct account, and at most a ninth of the heap.
+
+| Afterwards, without a cap by the operating system | Ended nodes; leaked bytes | Most heap after a full collection | Peak resident, MiB |
+|---|---|---|---|
+| Four of `256m`, 66 mixes in 30 minutes | 0; 0 | 89 of 116 MiB | 299 |
+| One of `256m`, mixes and `overload.py mixed` | 0; 0 | 71 MiB | 282 |
+| One of `4g`, mixes for 3 minutes | 0; 0 | No such collection | 3,354 |
+
+**Parser buffers** had a semaphore of the process. Ordinary reservations in its place failed: of 12 concurrent uploads near the limits, each held a part of what it needed, and all 144 attempts got 503, with `256m` and with `1g`.
+Now such buffers take turns through one `StepMemory` of the node, and are then forced. Of 12 such uploads with up to 12 attempts each, 7 to 12 succeed; the others are mostly JSON-LD. The runs in the table preceded this change.
+
 ## Open
 
 - Memtables are reserved at their full size, and not by their use. Shard tails, Bloom filters, up to 20 KiB per reader of a restricted user, and a restore's frame while it is inflated
   keep to their own sizes, but come out of the headroom.
-- `LargeBufferPermit` and `MatcherStacks` are still semaphores of the process. The latter allows 64 MiB of stacks, which a node of `256m` has no room for.
-- A wait ends within a second, but a request can start to wait late. With 2,000 heavy requests of one user, 503s still come [after seconds](fair-shares.md#deleting-spill-files).
+- A node of `256m` exceeds its setting by up to 43 MiB once it has run every feature. Its 16,000 classes then take 65 MiB of metaspace.
+- `term_above_limit` remains. By arithmetic, and without a trial: a literal of a fifth of the heap, the parser's window of a sixteenth and the memory for loads fill what large requests may hold,
+  before the copies of minting. In a cluster, several nodes could also send one at once, which a restore never does.
+- A wait ends within a second, but a request can start to wait late. With 2,000 heavy requests of one user, 503s still come [after seconds](fair-shares.md#late-refusals).
 - A first try for `DuplicateFilterMemoryTest`, ending trials once the query's memory is half full, was dropped unmeasured: it has the defect of [an earlier attempt](bugs/new-partition-arrays.md).
