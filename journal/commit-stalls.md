@@ -55,6 +55,7 @@ its reads at the commit, even if the condition is false. So the first evaluation
 
 That position can lack acknowledged commits. Such an evaluation must therefore not end in 409, and must not be [reordered](serializable-updates.md#starvation). After a conflict the update starts over as before,
 without a reservation. The random simulation checks both rules, and had 21 outdated evaluations in 30 seeds. `ContendedUpdateTest` fails if either rule is removed.
+On 48 nodes in one overloaded JVM, about 6,900 conditional updates of `bench` caused 4 calls that validate reads, and the whole run 270 probes in place of three per update. Its times say nothing.
 Updates with variables in their changes still take a snapshot, because some of their errors depend on the data.
 
 ## Tried and not kept
