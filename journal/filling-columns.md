@@ -73,6 +73,9 @@ Of that work, sources spent 29% on terms and 27% on scanning SPO; holders spent 
 | Each 8 MB of SPO made two files per predicate. At 12 billion triples that could exceed the 65,530 mappings of a process | A reply joins up to eight such chunks |
 | Extraction read single values, 6% of the work | Dense blocks are decoded by column |
 
+At 12 billion triples on disks of 23 GiB, a load would take over half of the copies' budget as it runs. In the planner's model that changed 171 assignments of 42 nodes in 20 minutes, and each fill scans
+all of SPO. Profiles now grow only within the budget that a load leaves, and none changes.
+
 None of these changes has been timed. The model of the planner shows the first and the third.
 
 ## Not built

@@ -113,7 +113,6 @@ Each remote step needs a call, so the floor is 3.0 against 3.7 in 8 groups. The 
 
 | Idea | Expected gain | Obstacle |
 |---|---|---|
-| Read the first star while the snapshot is confirmed | Up to 0.7 rounds | A reply must prove that its rows are the same at a snapshot that is not known yet |
 | The lexicon's replica forwards the first read | Half of the constants' round, only during speculation | The plan is chosen after the constants are known |
 | One round for the estimates of an `Intersect` | One round of cyclic queries | None |
 | Terms with POS rows | The decoding round of `?s :p :key` | Nearly twice the space of the row terms |

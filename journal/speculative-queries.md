@@ -90,3 +90,12 @@ and the slowest replica to apply it. Yet a query's result depends only on its pr
 
 The predicates come from the triple patterns that also cover the reads of [serializable updates](serializable-updates.md). A variable predicate, `DESCRIBE`, inference or a test for a graph depends on all, and a load changes all.
 A node predicts a hit if none has changed in the last 60 to 120 ms, which replaced the counter. It reads at the position that it had by then, so no replica makes it wait.
+
+18 nodes in one process, with 3 million triples, no row terms, 20 ms of added round trip, 150 queries/s and 150 commits/s. Query p50 in ms of three alternating runs, with every answer checked:
+
+| | Without the prediction | With it |
+|---|---|---|
+| No copies | 94, 92, 91 | 79, 79, 78 |
+| Copies of columns | 24, 25, 25 | 25, 24, 25 |
+
+That saves 0.65 rounds. Six of the 25 shapes read changing predicates, and constants now take 0.14 rounds of their own. Holders did not lag here, so the gain for [those that do](forwarded-queries.md) is not measured.

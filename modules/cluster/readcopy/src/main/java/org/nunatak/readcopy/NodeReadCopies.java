@@ -53,6 +53,12 @@ public final class NodeReadCopies implements ReadCopies {
   /** Smaller copies consist of smaller files, and keep this part of their space for compactions. */
   private static final int COMPACTION_SHARE_DIVISOR = 8;
 
+  /**
+   * A load that adds a twentieth of the graph temporarily takes this part of the bytes of the
+   * replicas' statements from the {@link DerivedSpace}.
+   */
+  private static final int LOAD_MARGIN_DIVISOR = 8;
+
   /** The guaranteed rate grows by this factor while queries wait for a profile's first holder. */
   private static final int FIRST_HOLDER_RATE_FACTOR = 2;
 
@@ -245,7 +251,10 @@ public final class NodeReadCopies implements ReadCopies {
     loadAnnouncer.observeLoads();
     sources.loadRows.removeEndedLoads();
     CopySession current = session;
-    long diskBytes = computeDiskBytes(current == null ? 0 : current.budget.getUsedBytes());
+    long spaceBytes =
+        space.updateLimit(
+            DerivedSpace.Kind.READ_COPIES, current == null ? 0 : current.budget.getUsedBytes());
+    long diskBytes = computeDiskBytes(spaceBytes);
     long budgetBytes = diskBytes - Math.min(diskBytes / COMPACTION_SHARE_DIVISOR, COMPACTION_BYTES);
     List<Keyspace> keyspaces =
         wholeCopyPolicy.chooseKeyspaces(
@@ -261,6 +270,7 @@ public final class NodeReadCopies implements ReadCopies {
           new ProfileMessages.Holdings(
               context.getZone(),
               profileBytes,
+              Math.clamp(spaceBytes - computeLoadMarginBytes(), 0, profileBytes),
               profiles.getAssignment(),
               servedColumns,
               current == null ? 0 : current.getRecordsPerSecond()),
@@ -285,8 +295,14 @@ public final class NodeReadCopies implements ReadCopies {
     }
   }
 
-  private long computeDiskBytes(long usedBytes) {
-    long limitBytes = space.updateLimit(DerivedSpace.Kind.READ_COPIES, usedBytes);
+  private long computeLoadMarginBytes() {
+    return context.environment().getCopyDisk() == null
+        ? context.replica().getStoreMaintenance().getStatistics().currentBytes()
+            / LOAD_MARGIN_DIVISOR
+        : 0;
+  }
+
+  private long computeDiskBytes(long limitBytes) {
     if (context.replica().getServedSpans().isComplete()
         || context.getState().isDedicatedNode(context.self().nodeId())) {
       return 0;

@@ -22,11 +22,13 @@ final class ProfileMessages {
    * The copies of one node.
    *
    * @param budgetBytes 0 if the node takes no profile
+   * @param stableBudgetBytes the part of {@code budgetBytes} that is likely to outlast a load
    * @param recordsPerSecond the log records that its copies apply
    */
   record Holdings(
       String zone,
       long budgetBytes,
+      long stableBudgetBytes,
       Assignment assignment,
       List<Column> servedColumns,
       long recordsPerSecond) {}

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.nunatak.gateway.context.Column;
@@ -147,22 +148,28 @@ final class ProfilePlanner {
         .allMatch(profile -> sizes.keySet().containsAll(profile.columns))) {
       return false;
     }
-    long[] budgets =
-        holdingsByNode.values().stream()
-            .mapToLong(ProfileMessages.Holdings::budgetBytes)
-            .filter(bytes -> bytes > 0)
-            .sorted()
-            .toArray();
+    List<ProfileMessages.Holdings> candidates =
+        holdingsByNode.values().stream().filter(holdings -> holdings.budgetBytes() > 0).toList();
     shapesByKey.values().removeIf(shape -> shape.hasExpired(nowNanos));
     HolderAssigner assigner = new HolderAssigner(profilesById.values(), holdingsByNode, nowNanos);
     profilesById
         .values()
-        .removeIf(profile -> budgets.length == 0 || assigner.isUnprofitable(profile));
-    if (budgets.length > 0) {
+        .removeIf(profile -> candidates.isEmpty() || assigner.isUnprofitable(profile));
+    if (!candidates.isEmpty()) {
       packer.packShapes(
-          shapesByKey.values(), sizes, budgets[budgets.length / 4], budgets.length, nowNanos);
+          shapesByKey.values(),
+          sizes,
+          findLowerQuartile(candidates, ProfileMessages.Holdings::budgetBytes),
+          findLowerQuartile(candidates, ProfileMessages.Holdings::stableBudgetBytes),
+          candidates.size(),
+          nowNanos);
       assigner.assignNodes();
     }
     return true;
+  }
+
+  private static long findLowerQuartile(
+      List<ProfileMessages.Holdings> holdings, ToLongFunction<ProfileMessages.Holdings> getValue) {
+    return holdings.stream().mapToLong(getValue).sorted().toArray()[holdings.size() / 4];
   }
 }

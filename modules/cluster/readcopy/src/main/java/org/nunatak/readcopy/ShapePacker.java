@@ -64,15 +64,19 @@ final class ShapePacker {
     scanBytes = byteCount / CopyCosts.SCANNED_BYTES_PER_COPIED_BYTE;
   }
 
-  /** Changes the profiles for {@code holderCount} nodes of {@code budgetBytes} each. */
+  /**
+   * Changes the profiles for {@code holderCount} nodes of {@code budgetBytes} each. They grow only
+   * within {@code stableBudgetBytes}.
+   */
   void packShapes(
       Collection<ShapeDemand> shapes,
       Map<Column, Long> sizes,
       long budgetBytes,
+      long stableBudgetBytes,
       int holderCount,
       long timeNanos) {
     bytesByColumn = sizes;
-    byteLimit = (long) (ADMISSION_FRACTION * (double) budgetBytes);
+    byteLimit = (long) (ADMISSION_FRACTION * (double) stableBudgetBytes);
     nodeCount = holderCount;
     nowNanos = timeNanos;
     profilesById.values().forEach(profile -> shrinkProfile(profile, budgetBytes));

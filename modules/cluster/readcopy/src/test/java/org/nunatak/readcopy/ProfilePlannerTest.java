@@ -39,6 +39,7 @@ final class ProfilePlannerTest {
   private long budgetBytes = 5 * GIGABYTE;
   private long columnBytes = GIGABYTE;
   private int firstShape;
+  private long loadMarginBytes;
 
   @ParameterizedTest
   @ValueSource(ints = {200, 500})
@@ -109,6 +110,23 @@ final class ProfilePlannerTest {
     changeCount = 0;
     columnBytes += columnBytes / 10;
     runWorkload(43, 4_000, 120);
+    assertThat(changeCount).isZero();
+  }
+
+  @Test
+  void loadThatTakesItsMarginOfTheDiskChangesNoProfile() {
+    columnBytes = GIGABYTE / 5;
+    budgetBytes = 2 * GIGABYTE;
+    loadMarginBytes = 6 * GIGABYTE / 5;
+    runWorkload(42, 4_000, 300);
+    assertThat(listHolders()).noneMatch(List::isEmpty);
+    changeCount = 0;
+
+    for (int minute = 0; minute < 20; minute++) {
+      budgetBytes -= loadMarginBytes / 20;
+      runWorkload(42, 4_000, 60);
+    }
+
     assertThat(changeCount).isZero();
   }
 
@@ -238,7 +256,12 @@ final class ProfilePlannerTest {
         new ProfileMessages.Report(
             nodeId,
             new ProfileMessages.Holdings(
-                zone, budget, getAssignment(nodeId), List.copyOf(servedColumns.get(nodeId)), 0),
+                zone,
+                budget,
+                Math.max(0, budget - loadMarginBytes),
+                getAssignment(nodeId),
+                List.copyOf(servedColumns.get(nodeId)),
+                0),
             demands,
             false,
             0),
