@@ -51,6 +51,8 @@ where running a query without copies would only take more CPU.
 That is a fifth of this cluster's peak, not 70%. With 400 clients in a closed loop it answered 1,050 queries/s without a failure, and about one attempt in eight was refused, hedged or abandoned. The nodes shared their cores,
 so this does not show what refusing gains.
 
+Nine processes with a peak of 8,600 queries/s later got 6,000 while one was killed. None of 144,000 failed, and the slowest took 103 ms; one run.
+
 ## Rare shapes
 
 Routes went by a hash of the shape, so a new shape was never forwarded, and a thousand rare ones never paid for a column. Now nodes also get the columns of all holders. They predict

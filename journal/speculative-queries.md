@@ -99,3 +99,5 @@ A node predicts a hit if none has changed in the last 60 to 120 ms, which replac
 | Copies of columns | 24, 25, 25 | 25, 24, 25 |
 
 That saves 0.65 rounds. Six of the 25 shapes read changing predicates, and constants now take 0.14 rounds of their own. Holders did not lag here, so the gain for [those that do](forwarded-queries.md) is not measured.
+
+Nine processes, paused at random for up to 0.4 s, answered 29,788 queries of predicates that changed three times a second, beside continuous commits of another. Each answer was that of its timestamp, and none was stale.

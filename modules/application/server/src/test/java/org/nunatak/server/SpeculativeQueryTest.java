@@ -7,6 +7,7 @@ import java.io.InputStream;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -19,8 +20,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SpeculativeQueryTest {
   private static final int COMMIT_COUNT = 15;
 
-  /** Enough for the node to keep speculating. */
-  private static final int QUERIES_PER_COMMIT = 30;
+  /** A node speculates only if the predicates have not changed recently. */
+  private static final Duration COMMIT_INTERVAL = Duration.ofMillis(70);
 
   @RegisterExtension static final ClusterExtension CLUSTER = ClusterExtension.createOpenCluster(3);
 
@@ -40,9 +41,8 @@ class SpeculativeQueryTest {
 
     for (int version = 0; version < COMMIT_COUNT; version++) {
       TestClient reader = CLUSTER.createClient(version % 3);
-      for (int i = 0; i < QUERIES_PER_COMMIT; i++) {
-        reader.sendQuery("ASK {}");
-      }
+      Thread.sleep(COMMIT_INTERVAL);
+      reader.sendQuery("ASK {}");
       HttpResponse<String> commit =
           CLUSTER
               .createClient((version + 1) % 3)

@@ -50,6 +50,7 @@ final class TestCluster implements AutoCloseable {
   static final String PREFIXES =
       "PREFIX : <http://example.org/> PREFIX xsd: <http://www.w3.org/2001/XMLSchema#> ";
 
+  private final Path directory;
   private final LocalCluster cluster;
   private final List<SparqlService> services = new ArrayList<>();
   private final List<QueryEngine> engines = new ArrayList<>();
@@ -77,10 +78,11 @@ final class TestCluster implements AutoCloseable {
       Predicate<URI> hostPolicy,
       long queryBytes,
       Function<Path, Disk> diskFactory) {
+    this.directory = directory;
     cluster = LocalCluster.start(directory.resolve("nodes"), nodeCount, settings, diskFactory);
     for (int index = 0; index < nodeCount; index++) {
       Gateway gateway = cluster.getGateway(index);
-      Path scratch = directory.resolve("scratch-" + index);
+      Path scratch = getScratchDirectory(index);
       FileDisk disk = new FileDisk(scratch);
       engines.add(
           new QueryEngine(
@@ -88,14 +90,21 @@ final class TestCluster implements AutoCloseable {
               new MemoryLimits(queryBytes / 2, 16L << 30, scratch),
               rowCount -> rowCountDistortion.applyAsLong(rowCount)));
       writers.add(new BulkWriters(gateway, disk.openDirectory("loads"), 128 << 20));
-      services.add(
-          new SparqlService(
-              gateway,
-              engines.getLast(),
-              writers.getLast(),
-              new SparqlSettings(hostPolicy, scratch, DefaultPrefixes.NONE)));
+      services.add(createService(index, gateway, hostPolicy));
     }
     cluster.waitUntilSettled();
+  }
+
+  SparqlService createService(int index, Gateway gateway, Predicate<URI> hostPolicy) {
+    return new SparqlService(
+        gateway,
+        engines.get(index),
+        writers.get(index),
+        new SparqlSettings(hostPolicy, getScratchDirectory(index), DefaultPrefixes.NONE));
+  }
+
+  private Path getScratchDirectory(int index) {
+    return directory.resolve("scratch-" + index);
   }
 
   TestCluster(Path directory, int nodeCount) {
