@@ -37,6 +37,9 @@ would save the call, but every commit and load would have to maintain it.
 The call first preceded the query. Now a compiled query runs beside it, and its first write waits for the answer. The gain of this change alone
 was not separable from the noise: "types of an instance" was 4.7 ms behind the path in one run before, and 1.2, 2.0 and 9.3 ms in three after.
 
+**Forwarding.** A node routes a query by the columns of its expansion for the newest schema that it knows. That is only a hint, because the holder confirms the schema
+of the snapshot itself. The holder does not run ahead of the snapshot, since its recorded reads lack the schema. The gain was not measured.
+
 **Graphs.** Axioms come from all readable graphs, because ontologies usually have their own. Taking them from the query's dataset would make
 `GRAPH ?g` infer nothing, without any error.
 
@@ -73,8 +76,19 @@ With GO, ChEBI, the Relation Ontology and the NCBI taxonomy (1.2 million subclas
 | Bacteria | 296,490 | 153 | 114 |
 | Root | 1,038,021 | 1,295 | 1,301 |
 
-Here inference loses on large classes, by up to 1.7 times in the generated queries. Once the store has an `owl:equivalentClass`, a search makes
-three lookups for each class, and the path, which ignores equivalences, one. Caching the few equivalences would remove that.
+Inference lost on large classes, by up to 1.7 times in the generated queries. Once the store had an `owl:equivalentClass`, a search made
+three lookups for each class, and the path, which ignores equivalences, one. Now the compilation asks whether any such edge leads into the class's subtree. If none does, the plan
+is that of the path. One node with both data sets, 10.6 million statements, and a load of about 30:
+
+| Query | Inference | Path |
+|---|---|---|
+| Primates; mammals | 1.07; 6.47 | 1.47; 6.55 |
+| Bacteria; root of the taxonomy | 108; 671 | 101; 610 |
+| Small, medium, large and root class | 0.44; 0.50; 9.06; 733 | 0.49; 0.68; 8.84; 610 |
+| Types of an instance; types at a site; two listed classes | 0.67; 2.21; 2.10 | 0.51; 2.03; 1.26 |
+
+The roots had only 3 to 5 runs each. The generated root's two plans have the same steps, and its difference was not explained. A variable class is really slower, by 0.2 to 0.8 ms: it also joins the 1,536 domains and ranges
+that the Relation Ontology implies, whose hash tables each run builds again.
 
 ## What failed
 
@@ -86,11 +100,22 @@ The generated hierarchy showed none of these. They appeared with the real ontolo
 | `?d rdfs:subClassOf* ?c` | The step is itself transitive, so the search was quadratic | `StepContext` tells a step that its closure follows chains | Over 4 s | 28 ms |
 | `?x a ?c . ?c rdfs:subClassOf* ?d` | Testing that `?c` is a node of the graph searched its subclasses | No test beside a pattern that binds it, and otherwise stored statements first | Over 20 s | 835 ms; 244 ms with the previous change |
 
-Three remain. Their plans have estimates that are too high by orders of magnitude, notably for joins with a table of predicates:
+Four more came from estimates that were too high by orders of magnitude. The planner then hashed the whole hierarchy as the edges of a search, or listed all nodes. The three causes are not specific to inference:
 
-- `:i7 ?p ?o . ?o ?q ?r` takes 1.2 s, because it expects 45,623 rows instead of 16 and hashes all classes.
-- `?x :site :s7; a ?c OPTIONAL { ?c rdfs:subClassOf* ?d }` lists all nodes. It takes 2.5 s without inference, and over 4 s with it.
-- `?x :site :s7; a/rdfs:subClassOf* :c0` with inference takes 3 s as a count. As `SELECT *` it took 290 s, in a product of the root's subclasses and the site.
+- A join with `VALUES` assumed that a row matches an eighth of a table of 776 predicates. The table's own rows per key now bound it.
+- A step with alternatives added their fanouts, so three equivalences gave every class two more parents, and a search six times that. The fanout is now all edges over the nodes of the largest alternative.
+- A path under `OPTIONAL` tested whether its start is a node of the graph, although the pattern before it had matched that node.
+
+The changes were measured only together, as `SELECT *` with a timeout of 6 s:
+
+| Query | Before | After |
+|---|---|---|
+| `?x :site :s7; a/rdfs:subClassOf* :c0` | Timeout; 290 s earlier | 37 ms for 2,789 rows. Without inference it has 100 rows, in 10 ms |
+| `:i7 ?p ?o . ?o ?q ?r` | Timeout | 29 ms |
+| `?x :site :s7; a ?c OPTIONAL { ?c rdfs:subClassOf* ?d }` | Timeout, also without inference | 21 ms; 8 ms without |
+| `?x :site :s7; a ?c . ?c rdfs:subClassOf :c0` | 935 ms | 25 ms |
+
+A scan of a listed predicate is still estimated as that of a frequent one.
 
 ## Checks
 
@@ -99,3 +124,4 @@ Three remain. Their plans have estimates that are too high by orders of magnitud
   `rdfs:Resource` and `owl:Thing` types and 24 statements with a blank predicate.
 - `InferenceDifferentialTest` compares random queries on random schemas with Jena's rule engine. It found that an inverse of `rdf:type` gave a
   literal the range of its property.
+- A separate fixpoint reasoner agreed on 400 random patterns of a restricted user, at ten named snapshots with different schemas, beside hidden axioms.

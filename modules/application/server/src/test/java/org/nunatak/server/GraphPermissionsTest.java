@@ -368,6 +368,25 @@ class GraphPermissionsTest {
   }
 
   @Test
+  void reportsTheLeastShapeViolationsWhateverTheirIds() throws Exception {
+    commitUpdate(
+        admin,
+        "PREFIX sh: <http://www.w3.org/ns/shacl#> INSERT DATA { :item299x :a :item298x GRAPH open:shapes { :Shape sh:targetClass :Item; sh:nodeKind sh:BlankNode } }");
+    String items =
+        IntStream.range(0, 200)
+            .mapToObj(index -> ":item%dx a :Item .".formatted(299 - index))
+            .collect(Collectors.joining(" "));
+    String binding = "/shapes?shapes=urn:open:shapes";
+    assertThat(admin.sendRequest("PUT", binding + "&graph=urn:own:1").statusCode()).isEqualTo(204);
+
+    String report =
+        ada.sendUpdate(PREFIXES + "INSERT DATA { GRAPH own:1 { %s } }".formatted(items)).body();
+
+    assertThat(admin.sendRequest("DELETE", binding).statusCode()).isEqualTo(204);
+    assertThat(report).contains("item100x", "item199x").doesNotContain("item2");
+  }
+
+  @Test
   void completesEveryClassOfAReadableDefaultGraph() throws Exception {
     setRole("{\"users\": [\"ada\"], \"read\": [\"default\"]}");
     for (String target : List.of("graph=urn:hidden:1", "default")) {

@@ -23,6 +23,7 @@ import org.nunatak.query.column.ColumnUsage;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.memory.MemoryAccount;
+import org.nunatak.sparql.evaluation.QueryShape;
 
 /**
  * Sends queries to the nodes that have their columns. This node takes the snapshot, if possible
@@ -60,13 +61,18 @@ final class QueryRouter {
    * Writes the result from another node and returns its timestamp, or returns nothing if this node
    * should run the query.
    *
+   * @param expandedShape the shape that would run, or null if its inference is not compiled yet
    * @param ticket the gateway's ticket from when the whole request had arrived
    */
-  OptionalLong routeQuery(ParsedQuery query, QueryForwarder.Request request, long ticket) {
-    ColumnUsage usage = query.shape.getColumnUsage();
-    // The copies keep no older snapshots. With inference, the columns depend on the snapshot.
+  OptionalLong routeQuery(
+      ParsedQuery query,
+      @Nullable QueryShape expandedShape,
+      QueryForwarder.Request request,
+      long ticket) {
+    ColumnUsage usage = Objects.requireNonNullElse(expandedShape, query.shape).getColumnUsage();
+    // The copies keep no older snapshots.
     List<Long> holderIds =
-        request.options().snapshot().isPresent() || request.options().usesInference()
+        request.options().snapshot().isPresent() || expandedShape == null
             ? List.of()
             : findHolders(usage, request.options().deadline());
     OptionalLong timestamp =
@@ -126,7 +132,10 @@ final class QueryRouter {
     Outcome outcome = Outcome.INVALID;
     if (prediction.isPresent()) {
       outcome = run.runAt(prediction.getAsLong(), true);
-    } else if (!current.isDone() && history.speculation.tryAcquire()) {
+    } else if (!current.isDone()
+        && !request.options().usesInference()
+        && history.speculation.tryAcquire()) {
+      // The holder derives the validity from its recorded reads, which would lack the schema.
       outcome = run.runAt(ForwardMessages.HolderRequest.APPLIED_POSITION, true);
       if (outcome != Outcome.REFUSED) {
         history.speculation.recordOutcome(outcome == Outcome.WRITTEN);

@@ -93,7 +93,14 @@ public final class SparqlService {
       ResultFormat format,
       ResponseSink sink) {
     return router.routeQuery(
-        query, new QueryForwarder.Request(query.text, options, format, sink), ticket);
+        query,
+        findRoutedShape(query, options),
+        new QueryForwarder.Request(query.text, options, format, sink),
+        ticket);
+  }
+
+  @Nullable QueryShape findRoutedShape(ParsedQuery query, RequestOptions options) {
+    return options.usesInference() ? inference.findRecentShape(query.shape, options) : query.shape;
   }
 
   private void executeForwarded(
@@ -259,8 +266,9 @@ public final class SparqlService {
           }
           return System.nanoTime() - startNanos;
         });
-    if (!options.usesInference()) {
-      recordDemand(query, options.deadline(), trace, elapsedNanos);
+    QueryShape routedShape = findRoutedShape(query, options);
+    if (routedShape != null) {
+      recordDemand(routedShape.getColumnUsage(), options.deadline(), trace, elapsedNanos);
     }
   }
 
@@ -276,8 +284,7 @@ public final class SparqlService {
   }
 
   private void recordDemand(
-      ParsedQuery query, Deadline deadline, RoundTrace trace, long elapsedNanos) {
-    ColumnUsage usage = query.shape.getColumnUsage();
+      ColumnUsage usage, Deadline deadline, RoundTrace trace, long elapsedNanos) {
     if (usage.getShapeKey() != ColumnUsage.NO_SHAPE_KEY && !deadline.isLongRequest()) {
       int callCount = 0;
       for (RoundTrace.Rounds rounds : trace.getRoundsByCause().values()) {

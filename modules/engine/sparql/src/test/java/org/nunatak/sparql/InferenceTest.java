@@ -115,6 +115,11 @@ class InferenceTest {
     assertThat(selectLines("SELECT * { ?s a :c1500 }")).containsExactly(":x");
     assertThat(selectLines("SELECT ?o { ?s :p ?o; a :c1500 }")).containsExactly(":y");
     assertThat(selectLines("SELECT ?s ?g { GRAPH ?g { ?s a :c1 } }")).containsExactly(":z :g");
+
+    changeSchema("INSERT", ":Other <http://www.w3.org/2002/07/owl#equivalentClass> :Unrelated");
+    assertThat(selectLines("SELECT * { ?s a :c1500 }")).containsExactly(":x");
+    changeSchema("INSERT", ":c77 <http://www.w3.org/2002/07/owl#equivalentClass> :Unrelated");
+    assertThat(selectLines("SELECT * { ?s a :c1500 }")).containsExactlyInAnyOrder(":x", ":y");
   }
 
   @Test

@@ -103,6 +103,33 @@ final class QueryRouterTest {
     }
   }
 
+  @Test
+  void forwardsInferenceAndUsesTheCurrentSchema(@TempDir Path directory)
+      throws InterruptedException {
+    String query = "SELECT ?n { :item :link ?n . ?n a :Top }";
+    String axiom = " DATA { :Other <http://www.w3.org/2000/01/rdf-schema#subClassOf> :Top }";
+    try (TestCluster cluster = TestCluster.startWithColumnCopies(directory, NODE_COUNT)) {
+      Supplier<List<String>> selectLines =
+          () -> cluster.selectLines(query, TestCluster.createOptions().withInference());
+      cluster.runUpdate(
+          "INSERT DATA { :item :link :a, :b . :a a :Node . :b a :Other }; INSERT"
+              + axiom.replace("Other", "Node"));
+      for (int node = 0; node < NODE_COUNT; node++) {
+        assertThat(selectLines.get()).containsExactly(":a");
+      }
+      cluster.waitForColumnHolders(List.of(query), TestCluster.createOptions().withInference());
+      LongAdder forwardedCount = cluster.countForwardedQueries();
+
+      for (int node = 0; node < NODE_COUNT; node++) {
+        cluster.runUpdate("INSERT" + axiom);
+        assertThat(selectLines.get()).containsExactlyInAnyOrder(":a", ":b");
+        cluster.runUpdate("DELETE" + axiom);
+        assertThat(selectLines.get()).containsExactly(":a");
+      }
+      assertThat(forwardedCount.sum()).isPositive();
+    }
+  }
+
   /**
    * Commits a constant after a run that lacked it. Returns whether the node had found the result to
    * be valid for longer.

@@ -81,6 +81,8 @@ class RestrictedOrderTest {
             "SELECT (GROUP_CONCAT(?x) AS ?y) { { SELECT * { GUESSES } ORDER BY ?n } }",
             "CONSTRUCT { :a :b ?x } { GUESSES }",
             "SELECT * { ?s ?p ?o } LIMIT 5",
+            "SELECT * { (?s ?score ?x) <http://jena.apache.org/text#query> ('name guess' 5) }",
+            "SELECT * { (?s ?score) <http://jena.apache.org/text#query> (:name 'nam* 299' 5) }",
             "SELECT (SAMPLE(?x) AS ?a) (GROUP_CONCAT(?x) AS ?b) { ?s :name ?x }",
             "SELECT ?k (GROUP_CONCAT(DISTINCT ?x) AS ?b) { { SELECT * { ?s :name ?x } ORDER BY DESC(?s) } } GROUP BY (STRLEN(?x) AS ?k)",
             "SELECT (SUM(?n) AS ?a) (AVG(?n) AS ?b) { ?s :value ?n; :name ?x }",

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -199,6 +200,11 @@ final class TestCluster implements AutoCloseable {
    * holders.
    */
   void waitForColumnHolders(List<String> queries) throws InterruptedException {
+    waitForColumnHolders(queries, createOptions());
+  }
+
+  void waitForColumnHolders(List<String> queries, RequestOptions options)
+      throws InterruptedException {
     long deadlineNanos = System.nanoTime() + Duration.ofMinutes(1).toNanos();
     List<ReadCopies> copies =
         IntStream.range(0, services.size())
@@ -209,9 +215,9 @@ final class TestCluster implements AutoCloseable {
             .flatMap(service ->
                 queries.stream()
                     .map(query ->
-                        service
-                            .parseQuery(PREFIXES + query, createOptions())
-                            .shape
+                        Objects.requireNonNull(
+                                service.findRoutedShape(
+                                    service.parseQuery(PREFIXES + query, options), options))
                             .getColumnUsage()))
             .filter(usage ->
                 usage.getShapeKey() != ColumnUsage.NO_SHAPE_KEY && !usage.listColumns().isEmpty())

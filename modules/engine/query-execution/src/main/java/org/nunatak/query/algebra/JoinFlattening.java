@@ -60,6 +60,24 @@ final class JoinFlattening {
             item instanceof Pattern.Quad quad && quad.operands()[Pattern.Quad.GRAPH] == graph);
   }
 
+  /**
+   * Returns the OPTIONAL pattern {@code right} without the node tests that {@code left} decides.
+   */
+  static Pattern removeNodeTests(Pattern right, Pattern left) {
+    if (left instanceof LeftJoin join) {
+      return removeNodeTests(right, join.left());
+    }
+    return switch (right) {
+      case Pattern.Closure closure ->
+          removeNodeTest(closure, left instanceof Join join ? join.items() : List.of(left));
+      case Join join when join.items().stream().anyMatch(Pattern.Closure.class::isInstance) ->
+          Patterns.createJoin(
+              join.items().stream().map(item -> removeNodeTests(item, left)).toList(),
+              join.conditions());
+      default -> right;
+    };
+  }
+
   /** An end that a triple pattern of the same join matches is a node of the graph in any case. */
   private static Pattern removeNodeTest(Pattern.Closure closure, List<Pattern> items) {
     SlotSet ends = SlotSet.of(closure.start(), closure.end());

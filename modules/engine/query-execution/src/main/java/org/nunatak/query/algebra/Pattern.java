@@ -2,6 +2,7 @@ package org.nunatak.query.algebra;
 
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.apache.jena.sparql.algebra.op.OpService;
 import org.apache.jena.sparql.core.Var;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +43,20 @@ public sealed interface Pattern {
   record Extend(Pattern input, int slot, Formula formula, Scope scope) implements Pattern {}
 
   /** VALUES, with one operand per slot in each row. */
-  record Values(int[] slots, List<int[]> rows, Scope scope) implements Pattern {}
+  record Values(int[] slots, List<int[]> rows, Scope scope) implements Pattern {
+    /**
+     * Returns the mean number of rows with one operand in the most selective of {@code keySlots}.
+     */
+    public double countRowsPerKey(SlotSet keySlots) {
+      long keyCount =
+          IntStream.range(0, slots.length)
+              .filter(column ->
+                  keySlots.contains(slots[column]) && scope.certain().contains(slots[column]))
+              .mapToLong(column -> rows.stream().mapToInt(row -> row[column]).distinct().count())
+              .reduce(1, Math::max);
+      return (double) rows.size() / keyCount;
+    }
+  }
 
   /** Matches each named graph of the dataset. */
   record GraphName(int operand, Scope scope) implements Pattern {}

@@ -62,7 +62,9 @@ final class PatternTranslator {
         Pattern left = translateInGraph(join.getLeft());
         yield FilterPushdown.createLeftJoin(
             left,
-            translateAfter(left.scope().possible(), () -> translatePattern(join.getRight())),
+            JoinFlattening.removeNodeTests(
+                translateAfter(left.scope().possible(), () -> translatePattern(join.getRight())),
+                left),
             expressions.translateConditions(join.getExprs()));
       }
       case OpUnion union ->

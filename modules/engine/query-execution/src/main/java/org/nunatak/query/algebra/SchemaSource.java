@@ -14,6 +14,11 @@ public interface SchemaSource {
     INVERSE_SUBPROPERTIES,
     /** The argument and its subclasses at any depth, or nothing if they are too many to list. */
     SUBCLASSES,
+    /**
+     * One subclass of the argument that another property than rdfs:subClassOf leads from, if there
+     * is any.
+     */
+    INDIRECT_SUBCLASS,
     /** Those among the argument and its subclasses that are the domain or range of a property. */
     DOMAIN_AND_RANGE_SUBCLASSES,
     /** The properties whose stated domain is the argument. */

@@ -57,8 +57,7 @@ final class TypeEntailment {
       int directType = symbols.createHiddenSlot();
       branches.add(
           JoinFlattening.joinItems(
-              matchStatedTypes(instance, directType),
-              searchHierarchy(directType, symbols.getConstantOperand(fixedClass), true)));
+              matchStatedTypes(instance, directType), searchSubclasses(directType, fixedClass)));
     } else {
       branches.addAll(
           stated.createAlternatives(subclasses, type -> matchStatedTypes(instance, type)));
@@ -104,6 +103,19 @@ final class TypeEntailment {
       }
     }
     return domains;
+  }
+
+  /** Equivalences elsewhere in the hierarchy would triple the lookups for each subclass. */
+  private Pattern searchSubclasses(int subclass, Node fixedClass) {
+    int superclass = symbols.getConstantOperand(fixedClass);
+    return schema.findTerms(Relation.INDIRECT_SUBCLASS, fixedClass).isEmpty()
+        ? new StatedPatterns(symbols, Operands.ALL_GRAPHS)
+            .createClosure(
+                subclass,
+                List.of(new DirectedProperty(RDFS.Nodes.subClassOf, false)),
+                superclass,
+                true)
+        : searchHierarchy(subclass, superclass, true);
   }
 
   private Pattern searchHierarchy(int subclass, int superclass, boolean allowsZeroLength) {

@@ -97,7 +97,7 @@ final class ClosurePlanner {
     PartialPlan start =
         input.startNested(SlotSet.EMPTY, SlotSet.EMPTY).bindSlots(boundSlots, boundSlots);
     PartialPlan edges = planner.joinPattern(start, closure.edge());
-    double fanout = edges.rowCount() / start.rowCount();
+    double fanout = Math.min(edges.rowCount() / start.rowCount(), boundFanout(start));
     double firstFanout =
         Operands.isConstant(sourceOperand) && closure.firstEdge() instanceof Pattern.Quad quad
             ? planner.getCosts().getEstimate(quad).rowCount()
@@ -113,6 +113,27 @@ final class ClosurePlanner {
             edges.cost() / start.rowCount(),
             Costs.SEEK + (Costs.SCAN_ROW + Costs.OUTPUT_ROW) * fanout);
     return new Search(edges, reach, (1 + reach) * (nodeCost + Costs.HASH_BUILD));
+  }
+
+  /**
+   * Returns the edges per node of a step that consists of alternative predicates, and otherwise
+   * infinity. The sum of their fanouts would assume that every node has even the rarest one.
+   */
+  private double boundFanout(PartialPlan start) {
+    List<Pattern.Quad> quads = new ArrayList<>();
+    Patterns.visitQuads(closure.edge(), quads::add);
+    SlotSet ends = SlotSet.of(closure.fromSlot(), closure.toSlot());
+    if (quads.size() < 2
+        || !quads.stream().allMatch(quad -> quad.scope().certain().containsAll(ends))) {
+      return Double.POSITIVE_INFINITY;
+    }
+    CostModel costs = planner.getCosts();
+    double nodeCount =
+        quads.stream()
+            .mapToDouble(
+                quad -> costs.getEstimate(quad).rowCount() / costs.estimateFanout(quad, start))
+            .reduce(1, Math::max);
+    return estimateEdgeCount() / nodeCount;
   }
 
   /**

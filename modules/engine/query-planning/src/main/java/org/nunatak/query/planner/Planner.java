@@ -207,8 +207,13 @@ final class Planner {
 
   /** Evaluates {@code pattern} alone and joins it with {@code input} in a hash table. */
   PartialPlan addHashJoin(PartialPlan input, Pattern pattern, @Nullable SlotSet overlapSlots) {
-    return costs.addHashJoin(
-        input, joinPattern(unit, pattern), pattern.scope().possible(), overlapSlots);
+    PartialPlan plan =
+        costs.addHashJoin(
+            input, joinPattern(unit, pattern), pattern.scope().possible(), overlapSlots);
+    return pattern instanceof Pattern.Values values
+        ? plan.withRowCount(
+            Math.min(plan.rowCount(), input.rowCount() * values.countRowsPerKey(input.certain())))
+        : plan;
   }
 
   private PartialPlan chooseJoin(PartialPlan input, Pattern pattern) {

@@ -4,6 +4,7 @@ import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Table;
 import java.util.List;
 import org.apache.jena.graph.Node;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.query.algebra.CompilationDeadline;
 import org.nunatak.query.algebra.SchemaSource;
@@ -107,6 +108,16 @@ public final class InferenceCompiler {
       }
     }
     writer.writeResult(compileShape(shape, snapshot, options, lookup), options, sink);
+  }
+
+  /**
+   * Returns {@code shape} as it was compiled for the newest known schema, or null. That may be
+   * outdated, so it serves only for routing.
+   */
+  public @Nullable QueryShape findRecentShape(QueryShape shape, RequestOptions options) {
+    Schema schema = schemas.findNewestSchema(options.access().readable());
+    Entry entry = schema == null ? null : shapes.findValue(new Key(shape, schema.getId()));
+    return entry == null ? null : entry.shape;
   }
 
   private SchemaCache.Lookup startLookup(Snapshot snapshot, RequestOptions options) {

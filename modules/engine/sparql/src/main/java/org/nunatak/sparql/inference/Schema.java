@@ -58,7 +58,7 @@ final class Schema {
   private final List<Node> domainsAndRanges;
   private final ImmutableSetMultimap<Node, Node> domainsAndRangesBySuperclass;
 
-  /** The properties that lead from a class to a superclass. */
+  /** The properties that lead from a class to a superclass, beginning with rdfs:subClassOf. */
   private final List<DirectedProperty> classEdges;
 
   /** {@code rdf:type}, then {@link #AXIOM_CLASSES}, then the predicates of the schema. */
@@ -163,6 +163,11 @@ final class Schema {
             reader.readSubclasses(arguments.getFirst(), classEdges, MAX_LISTED_CLASS_COUNT + 1);
         yield subclasses.size() > MAX_LISTED_CLASS_COUNT ? List.of() : subclasses;
       }
+      case INDIRECT_SUBCLASS ->
+          classEdges.size() == 1
+              ? List.of()
+              : reader.readIndirectSubclass(
+                  arguments.getFirst(), classEdges.subList(1, classEdges.size()));
       case DOMAIN_AND_RANGE_SUBCLASSES ->
           domainsAndRangesBySuperclass.get(arguments.getFirst()).asList();
       case PROPERTIES_WITH_DOMAIN -> propertiesByDomain.get(arguments.getFirst()).asList();

@@ -72,6 +72,17 @@ final class SchemaReader {
         List.of(SUBJECT));
   }
 
+  /**
+   * Returns one class, if any, from which one of {@code edges} leads to a stated subclass of {@code
+   * superclass}.
+   */
+  List<Node> readIndirectSubclass(Node superclass, List<DirectedProperty> edges) {
+    Path hierarchy = PathFactory.pathZeroOrMore1(PathFactory.pathLink(RDFS.Nodes.subClassOf));
+    Path path = PathFactory.pathSeq(createPath(edges), hierarchy);
+    return readTerms(
+        new OpSlice(new OpPath(new TriplePath(SUBJECT, path, superclass)), 0, 1), List.of(SUBJECT));
+  }
+
   /** Returns the classes to which {@code edges} lead from each domain and range. */
   ImmutableSetMultimap<Node, Node> readDomainAndRangeSuperclasses(List<DirectedProperty> edges) {
     Op axioms =
