@@ -222,3 +222,16 @@ after 15 s, it took 87, 108 and 91 ms against 88, 91 and 99. Large queries are t
 | Peak commits/s | 16,400; 10,700; 20,000 | 10,000; 19,700; 9,900 |
 
 The working day's medians are 1.5 and 1.7 times those of 0.3.0. That may be a real regression: loads and stages now get more of a node. It has not been examined.
+
+The same setting for 1d099cd3, with 15 s of the working day after 8 s of its own warm-up. The host withheld about 500 CPU seconds in each third run, and 30 to 140 in the others.
+
+| | 54b82345 | 1d099cd3 |
+|---|---|---|
+| Working day: query p50, ms | 1.35; 1.30; 6.5 | 1.14; 1.03; 2.2 |
+| Query p99, ms | 6.6; 5.4; 44 | 4.8; 4.3; 13 |
+| Commit p50, ms | 4.8; 4.2; 24 | 3.9; 3.7; 9.7 |
+| Analytic geometric mean, ms | 82; 87; 130 | 70; 72; 82 |
+| Peak queries/s, 15 s after the load | 49,000; 67,400; 54,000 | 53,500; 48,900; 47,200 |
+| Peak commits/s | 19,900; 22,800; 14,700 | 20,800; 20,000; 16,000 |
+
+The working day is no slower. The median peak of queries is 9% lower, which is within the spread of the runs.
