@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
-import org.eclipse.rdf4j.model.IRI;
 
 /**
  * The canonical binary form of a term. Two terms are equal exactly if their bytes are equal.
