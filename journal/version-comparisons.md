@@ -221,7 +221,10 @@ after 15 s, it took 87, 108 and 91 ms against 88, 91 and 99. Large queries are t
 | Peak queries/s | 44,300; 32,800; 53,000 | 35,500; 62,600; 50,400 |
 | Peak commits/s | 16,400; 10,700; 20,000 | 10,000; 19,700; 9,900 |
 
-The working day's medians are 1.5 and 1.7 times those of 0.3.0. That may be a real regression: loads and stages now get more of a node. It has not been examined.
+The working day's medians are 1.5 and 1.7 times those of 0.3.0. That may be a real regression: loads and stages now get more of a node.
+
+Three further pairs, with 10 million triples and half the rates on a shared machine, did not decide it. Query p50 was 4.0, 2.5 and 2.7 ms for 0.3.0, against 2.0, 4.0 and 3.6 for a later build, and rose
+with the machine's other work. The nodes took 2.7 to 3.2 against 3.0 to 3.4 ms of CPU per query. In one more pair, loads and large queries took the same cores and bytes in both versions.
 
 The same setting for 1d099cd3, with 15 s of the working day after 8 s of its own warm-up. The host withheld about 500 CPU seconds in each third run, and 30 to 140 in the others.
 
