@@ -170,3 +170,114 @@ Unthrottled loads of 500 million triples on 48 machines took 107, 172 and 124 s,
 The first guess was term batches that fell back into the log, which did happen and was fixed. But in the last run most terms were minted within 70 s,
 and a trickle followed. Only the later runs had a script that polled one node with a query until the data appeared, and slow queries make a node
 throttle its loader. That is the likely cause; it was not confirmed by a run without the polling.
+
+## The figures of 0.2.0
+
+These runs are of development builds of 0.2.0, which copied the whole graph to each node. They had no column copies, row terms on disk or dedicated voters.
+
+Nodes are virtual machines with 4 cores and 16 GB, in three zones, with `--memory 8g`, three replicas and mutual TLS.
+They are joined by tunnels that have a round trip of 2 to 3 ms and use the node's own cores. The hosts withheld up to a
+third of the CPU time from a changing quarter of the machines, so runs differ by up to a factor of two.
+Unless stated, a figure is **one run**, and a percentile is that of the worst driver. No answer was wrong.
+
+```sh
+nunatak generate --triples 500000000 --shard I/48 | nunatak load --no-spool --format nt --join base --shard I/48 -
+nunatak bench --query-url URLS --update-url URLS --shard I/2 --query-rate 2000 --query-clients 200 \
+  --commit-rate 1000 --commit-clients 75 --analytic-clients 2 --external-loads --delta-triples 48000000 \
+  --duration 300 --timeline --traffic
+```
+
+A third driver runs `--streams load --load-rate 320000` with `nunatak load` as its `--load-command`. Queries run for at least
+two minutes beforehand, and one minute on 0.1.0. "Tight" is `--cache-size 550m --max-local-copy-size 180m`: a node then holds an eighth of the graph.
+
+### The working day on 48 machines
+
+500 million triples at the start; times in ms. The first three columns share their machines, apart from two replaced ones.
+
+| | Target | 0.1.0 | 16414ea | 6c9f8dd\* | 6c9f8dd\*, tight |
+|---|---|---|---|---|---|
+| Seconds measured | 300 | 60 | 300 | 300 | 140 |
+| Query p50 | 10 | 46 | 9.2 | 10.1 | 31 |
+| Query p99 | | 160 | 60 | 40 | 116 |
+| Query p99 of the worst 10 s | 40; 70 tight | 191 | 137 | **121** | **146** |
+| The same for an empty request | | 24 | 26 | 37 | 30 |
+| Commits/s from 150 clients | 2,000 | 1,500 | 2,000 | 2,000 | 2,000 |
+| Commit p50 | 20 | A backlog | 53 | **23** | **50** |
+| Commit p99 | | | 2,540 | 51 | 240 |
+| Commit p99 of the worst 10 s | 60 | | 2,834 | **186** | **299** |
+| Updates with `WHERE`: p50; p99 | | | 57; 2,540 | 27; 58 | 68; 262 |
+| Queries without a remote read | | | 97% | Over 99.9% | 18% |
+| Analytic geometric mean | | 1,650 | 2,960 | 2,970 | 2,310 |
+
+\* The changes of that commit, applied before the modules were regrouped, and with added timers.
+
+Bold figures miss their target. The load kept its 320,000 triples/s in every run. At 16414ea, a load was published before the copies
+had it. At 6c9f8dd the other driver's worst 10 s were 44 ms for queries and 45 for commits. Its query p99 rose from 23 to 44 ms
+during the run, as the loads took the copies from 8.5 to over 10.6 GB and out of the page cache. The worst window also had two seconds in which empty requests took 100 ms.
+
+#### Faults on 48 machines
+
+These followed within two minutes, without a load. Clients used the 28 nodes that did not fail.
+
+| Fault | Query p99 of the worst second, ms | Commits likewise |
+|---|---|---|
+| None | 52 | 47 |
+| A storage node or a relay killed; a node paused for 5 s | 61 | 49 |
+| The leader killed | 54 | 717; under 60 again after 4 s |
+| Those three nodes restarted | 46 | 89 |
+| A zone cut off for 8 s, and reconnected | 46 | 84 |
+
+The table is from one of two drivers. Over both, the slowest query took 257 ms and the slowest commit 823 ms, and none failed.
+Eight of 106 analytic queries exceeded a timeout of 15 s.
+
+### 12 and 48 machines
+
+500 million triples, with nothing else running. On 48 machines, four drivers share the clients.
+
+```sh
+nunatak bench --query-url URLS --streams interactive --query-rate 0 --query-clients CLIENTS
+nunatak bench --query-url URLS --streams analytic --analytic-clients 1
+```
+
+| | 12, three runs | 48, two runs | 48, tight | 48, 0.1.0 |
+|---|---|---|---|---|
+| Closed-loop clients | 400 | 1,600 | 600 | 800 |
+| Queries/s | 21,600 to 23,700 | 80,500; 87,600 | 20,400 | 15,900 |
+| p99, ms | 32 to 37 | 72; 51 | 74 | 169 |
+| One analytic client: geometric mean, ms | 345 to 387 | 395; 716 | | |
+
+The targets of 100,000 queries/s (45,000 tight), and of analytic queries 2.5 times faster on 48, are missed. In these builds one task of
+most analytic queries scanned all subjects. [Its correction](../journal/stage-placement.md#the-first-and-the-last-slice) is measured on one machine only,
+where 24 nodes are still just 1.2 times as fast as 6, at 60 million triples.
+
+### What read copies cost
+
+| On each of 48 nodes, with 500 million triples | |
+|---|---|
+| Disk and page cache | 8.5 GB, beside 0.7 GB of replicas |
+| Time to fill, when all nodes start at once under 4,000 queries/s | 90 to 193 s. Query p50 falls from 60 to 10 ms meanwhile, and 2,000 commits/s can build a backlog |
+| Following 2,000 commits/s | 6 to 9% of a core, before compaction |
+| Bytes received in the working day | Typically 5 to 20 MB/s |
+
+### 2 billion triples on 200 machines
+
+**The working day is missed at this size.** One incomplete run of 7c1f575, with 8 GiB disks, which left 3.5 GB for copies, and
+`--guaranteed-load-rate 4000000`:
+
+| Step | Result |
+|---|---|
+| Unthrottled load, 200 loaders | 286 s, with about 20 elections; [0.1.0](../journal/scale.md) took 139 s on other machines |
+| The working day for 260 s from cold copies, beside 20 loaders of 600 million triples | The drivers were stopped before they reported, so answers are unchecked. The load had not been published |
+| Queries, by the nodes' own histograms | 43% within 50 ms, 97% within 250 ms, 99.5% within 500 ms; 29 of 1.1 million refused |
+| Commits, likewise | About 960/s; 52% within 100 ms |
+
+### Extrapolation to 12 billion triples on 48 machines
+
+| | 32 GB per machine | 256 GB and `--max-local-copy-size 230g` |
+|---|---|---|
+| A node holds | An eighth of the graph, as in the tight setting | All that queries read, with room for two further nights. After that, nodes copy columns and forward queries, which adds a round |
+| Working day on the measured network: query p50; p99 | 30; 120 ms | 10; 30 to 40 ms |
+| Commit p50; p99 | 50; 240 ms | 23; 50 ms |
+| Peak queries/s with 4 cores per machine | 20,000 | 85,000 |
+| A restarted node has its copies again after | Minutes | An hour, at 55 MB/s |
+| Analytic queries over whole predicates, alone | About 10 s | About 10 s |

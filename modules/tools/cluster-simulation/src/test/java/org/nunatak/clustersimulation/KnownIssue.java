@@ -3,7 +3,7 @@ package org.nunatak.clustersimulation;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Assumptions;
 
-/** Expected failures for those of the README's known issues that need the simulation. */
+/** Expected failures for the entries of docs/known-issues.md that need the simulation. */
 final class KnownIssue {
   private KnownIssue() {}
 
