@@ -1,5 +1,7 @@
 # Ranked search
 
+[The word index](word-index.md) has since added early termination, and replaced the statistics below with a sample.
+
 ## Problem
 
 334 of 2,182 public life-science queries filter on text. `CONTAINS` has no word boundaries, accents or ranking, and queries

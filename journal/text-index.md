@@ -1,5 +1,7 @@
 # The text index
 
+[The word index](word-index.md) has replaced the trigram segments, which 404b015c still has. It keeps the design of prefixes, candidates and digests.
+
 ## Problem
 
 One in ten real life-science queries filters on text, and each such filter tested every literal of its pattern:

@@ -1,5 +1,6 @@
 package org.nunatak.query.text;
 
+import com.google.common.base.Throwables;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.primitives.Longs;
@@ -12,6 +13,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.LongStream;
 import org.apache.lucene.document.NumericDocValuesField;
@@ -109,6 +111,7 @@ final class TextIndex {
       try {
         var _ = getFiles();
       } catch (IOException | RuntimeException failure) {
+        Throwables.throwIfInstanceOf(failure, CancellationException.class);
         LOGGER.info("rebuilding the text index, which cannot be opened: {}", failure.toString());
         deleteFiles();
       }
