@@ -265,7 +265,7 @@ The lexicon grows by 32 bytes per new term, which is 128 per commit of the worki
 
 ## Balancing and garbage collection
 
-The scenarios are described in [balancing.md](../docs/balancing.md); their retention is 30 s. No answer was wrong.
+The scenarios are described in [scenarios.md](../docs/scenarios.md); their retention is 30 s. No answer was wrong.
 
 ### Growing from 6 to 12 nodes and back
 
