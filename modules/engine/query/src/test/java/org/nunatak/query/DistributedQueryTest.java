@@ -106,6 +106,31 @@ class DistributedQueryTest {
     assertThat(analysis).contains("Gather");
   }
 
+  /** Forced stages mix the join methods, so only some of the stars are merged. */
+  @Test
+  void mergedStarsReturnTheRowsOfOneNode() {
+    List<String> queries =
+        Stream.of("*", "DISTINCT ?b", "(COUNT(*) AS ?n)", "(COUNT(DISTINCT ?a) AS ?n)")
+            .flatMap(projection ->
+                Stream.of(
+                        "?a :knows ?b ; :livesIn ?c",
+                        "?a :knows ?b ; :age ?c ; :name ?d FILTER (?c > 40)",
+                        "?a :livesIn ?b ; :knows ?c ; :age ?d",
+                        "?a :livesIn ?b OPTIONAL { ?a :age ?c FILTER (?c > 40) }",
+                        "?a :knows ?b FILTER EXISTS { ?a :age ?c }")
+                    .map(pattern -> "SELECT %s { %s }".formatted(projection, pattern)))
+            .filter(text -> explainQuery(text).contains("MergeJoin on ?a"))
+            .toList();
+    assertThat(queries).hasSizeGreaterThan(1);
+    for (String text : queries) {
+      coordinator.setMode(DistributionMode.NEVER);
+      var expected = HashMultiset.create(cluster.selectRows(text, QueryDataset.STORED));
+      coordinator.setMode(DistributionMode.ALWAYS);
+      var actual = HashMultiset.create(cluster.selectRows(text, QueryDataset.STORED));
+      assertThat(actual.equals(expected)).as(text).isTrue();
+    }
+  }
+
   @Test
   void analyzedPlanShowsTheStages() {
     assertThat(

@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongUnaryOperator;
 import org.apache.jena.sparql.algebra.Op;
 import org.apache.jena.sparql.core.Var;
@@ -91,7 +92,7 @@ record PlanDescription(
             .replayPlan(inputs, deadline);
     checkEqualPlans(computeFingerprint(query) == fingerprint);
     return new StagedPlan(
-        new StagePlanner(query, plan, shape),
+        new StagePlanner(query, plan, shape, Map.of()),
         List.of(),
         query.symbols().getSlotCount(),
         plan.batchRowLimit(),

@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import org.nunatak.query.access.AccessPath;
 import org.nunatak.query.algebra.Operands;
 import org.nunatak.query.algebra.Pattern;
+import org.nunatak.query.execution.Bindings;
 import org.nunatak.query.execution.Execution;
 import org.nunatak.query.execution.ScanKeys;
 import org.nunatak.query.stage.Stage;
@@ -40,21 +41,24 @@ final class ScanSlicer {
   }
 
   /**
-   * Returns the keys with all constants of the triple, sorted by the scan's position if possible.
+   * Returns the keys with all constants of the triple, sorted by {@code sortPosition} if possible.
    */
-  ScanKeys getSortedKeys(Stage.Scan scan) {
-    int[] operands = scan.step().getQuad().operands();
+  static ScanKeys getSortedKeys(Bindings bindings, Pattern.Quad quad, int sortPosition) {
+    int[] operands = quad.operands();
     int constantMask = 0;
     for (int position = 0; position < Pattern.Quad.GRAPH; position++) {
       constantMask |= Operands.isConstant(operands[position]) ? 1 << position : 0;
     }
-    AccessPath path = AccessPath.choosePath(constantMask, 0, scan.position());
+    AccessPath path = AccessPath.choosePath(constantMask, 0, sortPosition);
     long[] constants =
         Arrays.stream(operands)
-            .mapToLong(operand ->
-                Operands.isConstant(operand) ? execution.getBindings().getConstant(operand) : 0)
+            .mapToLong(operand -> Operands.isConstant(operand) ? bindings.getConstant(operand) : 0)
             .toArray();
     return new ScanKeys(path, List.of(path.createPrefix(constants).getInterval(0)));
+  }
+
+  ScanKeys getSortedKeys(Stage.Scan scan) {
+    return getSortedKeys(execution.getBindings(), scan.step().getQuad(), scan.position());
   }
 
   /**

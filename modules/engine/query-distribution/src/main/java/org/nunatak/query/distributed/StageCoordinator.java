@@ -215,7 +215,13 @@ public final class StageCoordinator {
     AccountedCache<Plan, StagedPlan> stagedPlans = isFullyReplicated ? slicedPlans : ownerPlans;
     StagedPlan staged = stagedPlans.findValue(plan);
     if (staged == null || !staged.shape().equals(shape)) {
-      StagePlanner planner = new StagePlanner(query, plan, shape);
+      StagePlanner planner =
+          new StagePlanner(
+              query,
+              plan,
+              shape,
+              SubjectOwners.countOwnersBySlot(
+                  planned, shape, gateway.getClusterState().getRangeMap(), samples));
       List<Integer> pipelineIndexes = planner.selectPipelines();
       PlanDescription description =
           pipelineIndexes.isEmpty()

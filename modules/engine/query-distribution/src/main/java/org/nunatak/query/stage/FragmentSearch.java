@@ -18,7 +18,7 @@ final class FragmentSearch {
   private static final int MAX_PASS_COUNT = 100;
 
   /** The estimates do not justify leaving the preferred option for a smaller gain. */
-  private static final double MAX_TIME_RATIO = 0.9;
+  private static final double MAX_TIME_RATIO = 0.97;
 
   private final Function<List<Integer>, FragmentPass.Result> planner;
   private final Predicate<StageKey> isStarted;

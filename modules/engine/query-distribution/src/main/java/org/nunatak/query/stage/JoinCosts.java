@@ -2,6 +2,7 @@ package org.nunatak.query.stage;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.nunatak.query.algebra.Costs;
 import org.nunatak.query.algebra.Operands;
 import org.nunatak.query.algebra.Pattern;
@@ -16,8 +17,13 @@ import org.nunatak.query.operator.LookupStep;
  *
  * @param hashNodeCount the nodes over which a hash exchange spreads rows
  * @param heapByteLimit the memory of one task
+ * @param ownerCountsBySlot the measured nodes that store the values of a variable as subjects
  */
-record JoinCosts(ClusterShape shape, int hashNodeCount, long heapByteLimit) {
+record JoinCosts(
+    ClusterShape shape,
+    int hashNodeCount,
+    long heapByteLimit,
+    Map<Integer, Double> ownerCountsBySlot) {
   /** Two round trips, during which four cores are idle. */
   static final double STAGE_COST = 15e6;
 
@@ -36,7 +42,7 @@ record JoinCosts(ClusterShape shape, int hashNodeCount, long heapByteLimit) {
    * What one transferred byte costs all other requests together. It exceeds the CPU time, because
    * bursts also fill the queues in which short messages wait. See journal/exchange-traffic.md.
    */
-  static final double TRAFFIC_COST = 8 * BYTE_COST;
+  static final double TRAFFIC_COST = 20 * BYTE_COST;
 
   /** The cost of a processed row, on average. */
   static final double ROW_COST = 16;
@@ -105,7 +111,7 @@ record JoinCosts(ClusterShape shape, int hashNodeCount, long heapByteLimit) {
   double countNodes(Exchange exchange, double rowCount) {
     if (exchange instanceof Exchange.ByOwner owner) {
       return owner.prefixOperands().isEmpty()
-          ? countSubjectOwners(rowCount)
+          ? countSubjectOwners(owner.slot(), rowCount)
           : countReplicas(rowCount);
     }
     return exchange instanceof Exchange.ByTerm && !shape.isFullyReplicated()
@@ -114,9 +120,13 @@ record JoinCosts(ClusterShape shape, int hashNodeCount, long heapByteLimit) {
   }
 
   /** Returns the nodes that store the subjects of a pattern with {@code rowCount} statements. */
-  private double countSubjectOwners(double rowCount) {
+  private double countSubjectOwners(int slot, double rowCount) {
     if (shape.isFullyReplicated()) {
       return hashNodeCount;
+    }
+    Double measuredCount = ownerCountsBySlot.get(slot);
+    if (measuredCount != null) {
+      return Math.max(countReplicas(0), measuredCount);
     }
     return Math.min(
         countReplicas(rowCount * STATEMENTS_PER_SUBJECT),
@@ -236,7 +246,11 @@ record JoinCosts(ClusterShape shape, int hashNodeCount, long heapByteLimit) {
                 ? 1
                 : KEY_RANGE_FACTOR);
     return SUBJECT_SCAN_COST
-        * Math.min(nodeRowCount, rowCount * STATEMENTS_PER_SUBJECT / countSubjectOwners(rowCount));
+        * Math.min(
+            nodeRowCount,
+            rowCount
+                * STATEMENTS_PER_SUBJECT
+                / countSubjectOwners(quad.operands()[Pattern.Quad.SUBJECT], rowCount));
   }
 
   /** Returns the work of {@code step} apart from its joins and paths. */
@@ -300,7 +314,9 @@ record JoinCosts(ClusterShape shape, int hashNodeCount, long heapByteLimit) {
         nanosPerEnd + sizes.outputRowCount * OUTPUT_COST,
         STAGE_COST / 2
             + nanosPerEnd / ownerCount
-            + estimateTraffic(sizes.inputRowCount + sizes.outputRowCount));
+            + estimateTraffic(sizes.inputRowCount + sizes.outputRowCount)
+                * Long.BYTES
+                / BYTES_PER_VALUE);
   }
 
   /**

@@ -354,12 +354,32 @@ final class JoinPlacer {
     methods.removeIf(method -> !mayMove && movesInput(builder, method.inputExchange()));
     int preferredIndex =
         shape.isForced()
-            ? Math.floorMod(
-                join.describeStep(Integer::toString).hashCode()
-                    + Arrays.hashCode(site.step().getLiveSlots()),
-                methods.size())
+            ? chooseForcedMethod(builder, site, join, table, methods)
             : methods.indexOf(Collections.min(methods, Comparator.comparingDouble(Method::cost)));
     return new Choice(table, methods.get(choices.chooseOption(preferredIndex, methods.size())));
+  }
+
+  /** Mixes the methods. Few joins can be merged, so two thirds of those are. */
+  private static int chooseForcedMethod(
+      StageBuilder builder,
+      Site site,
+      HashJoinStep join,
+      StageBuilder table,
+      List<Method> methods) {
+    int hash =
+        join.describeStep(Integer::toString).hashCode()
+            + Arrays.hashCode(site.step().getLiveSlots());
+    for (int index = 0; index < methods.size() && hash % 3 != 0; index++) {
+      Exchange exchange = methods.get(index).tableExchange();
+      if (exchange != null
+          && Stream.of(builder, table)
+              .allMatch(side ->
+                  side.canScanBy(exchange)
+                      || (side.isSortedBy(exchange.slot()) && !movesInput(side, exchange)))) {
+        return index;
+      }
+    }
+    return Math.floorMod(hash, methods.size());
   }
 
   private boolean buildsPrivately(Site site) {
@@ -604,7 +624,7 @@ final class JoinPlacer {
     if (side.canScanBy(exchange)
         && choices.chooseByCost(
             shape.isForced()
-                ? (long) side.getRowCount() % 4 != 0
+                ? (long) side.getRowCount() % 8 != 3
                 : costs.estimateScan(side.getFirstScan(), exchange)
                     < estimateSending(side, exchangeCost))) {
       side.scanBy(exchange);

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.query.algebra.Costs;
 import org.nunatak.query.algebra.LogicalQuery;
 import org.nunatak.query.execution.Pipeline;
@@ -56,11 +57,18 @@ public final class StagePlanner {
   private final QueryTraits traits;
   private final ClusterShape shape;
   private final long heapByteLimit;
+  private final Map<Integer, Double> ownerCountsBySlot;
   private final List<Root> roots = new ArrayList<>();
   private final Map<Step, Double> measuredRowCounts = new ConcurrentHashMap<>();
   private final Map<Integer, FragmentPass.Result> resultsByRoot = new ConcurrentHashMap<>();
+  private volatile @Nullable Fragment lastDerivedFragment;
 
-  public StagePlanner(LogicalQuery query, Plan plan, ClusterShape shape) {
+  /**
+   * {@code ownerCountsBySlot} has the nodes that store the values of some variables as subjects.
+   */
+  public StagePlanner(
+      LogicalQuery query, Plan plan, ClusterShape shape, Map<Integer, Double> ownerCountsBySlot) {
+    this.ownerCountsBySlot = ownerCountsBySlot;
     this.traits = new QueryTraits(query, plan.inputs());
     this.shape = shape;
     this.heapByteLimit = plan.inputs().heapByteLimit();
@@ -124,7 +132,12 @@ public final class StagePlanner {
 
   /** Returns the fragment that a coordinator has chosen. */
   public Fragment deriveFragment(FragmentSpec spec) {
-    return runPass(spec.pipelineIndex(), spec.options()).fragment();
+    Fragment fragment = lastDerivedFragment;
+    if (fragment == null || !fragment.spec().equals(spec)) {
+      fragment = runPass(spec.pipelineIndex(), spec.options()).fragment();
+      lastDerivedFragment = fragment;
+    }
+    return fragment;
   }
 
   /** Records the output rows of a finished stage, and returns whether its estimate was wrong. */
@@ -185,7 +198,7 @@ public final class StagePlanner {
             : shape.nodeCount();
     return new FragmentPass(
             traits,
-            new JoinCosts(shape, hashNodeCount, heapByteLimit),
+            new JoinCosts(shape, hashNodeCount, heapByteLimit, ownerCountsBySlot),
             measuredRowCounts,
             new FragmentSpec(index, options))
         .planFragment(root.stepSequence, root.rowLimit);
