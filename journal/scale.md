@@ -273,6 +273,8 @@ where 24 nodes are still just 1.2 times as fast as 6, at 60 million triples.
 
 ### Extrapolation to 12 billion triples on 48 machines
 
+One of these machines handled about 20,000 packets a second.
+
 | | 32 GB per machine | 256 GB and `--max-local-copy-size 230g` |
 |---|---|---|
 | A node holds | An eighth of the graph, as in the tight setting | All that queries read, with room for two further nights. After that, nodes copy columns and forward queries, which adds a round |
