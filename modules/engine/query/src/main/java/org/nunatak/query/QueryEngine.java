@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
@@ -68,7 +68,7 @@ public final class QueryEngine implements AutoCloseable {
   private final ArrayPool arrayPool;
   private final QueryScheduler scheduler;
 
-  private final ExecutorService bulkReadExecutor;
+  private final ThreadPoolExecutor bulkReadExecutor;
   private final SpanOperations spanOperations;
   private final Statistics statistics;
   private final LongUnaryOperator rowCountAdjuster;
@@ -126,15 +126,22 @@ public final class QueryEngine implements AutoCloseable {
             this::countColocatedNodes,
             gateway.getOverloadController());
     this.bulkReadExecutor =
-        Executors.newFixedThreadPool(
-            Math.max(1, coreCount / 2), ThreadClass.BACKGROUND.createDaemonFactory("query-read-"));
+        (ThreadPoolExecutor)
+            Executors.newFixedThreadPool(
+                Math.max(1, coreCount / 2),
+                ThreadClass.BACKGROUND.createDaemonFactory("query-read-"));
     this.spanOperations =
         new SpanOperations(gateway, bulkReadExecutor, memoryLimits.spillDirectory());
     this.termsFactory =
         (snapshot, deadline) ->
             new QueryTerms(gateway.getDictionary(), snapshot.getTimestamp(), deadline);
 
-    this.textSearch = new TextSearch(gateway, textIndexDirectory);
+    this.textSearch =
+        new TextSearch(
+            gateway,
+            textIndexDirectory,
+            coreCount,
+            () -> scheduler.getQueryCount() > 0 || bulkReadExecutor.getActiveCount() > 0);
     this.coordinator = new StageCoordinator(gateway);
     this.stageServer =
         new StageServer(

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.protocol.RangeMap;
@@ -39,9 +40,6 @@ final class IndexMaintainer implements AutoCloseable {
 
   private static final int MIN_COMMIT_TERM_COUNT = 32_768;
 
-  /** During a load, each step is followed by this multiple of its time, for a quarter core. */
-  private static final int PAUSE_FACTOR = 3;
-
   private static final Duration MIN_STEP_DURATION = Duration.ofMillis(10);
 
   /** Exceeds a new segment, so that it is not deleted at once. */
@@ -55,6 +53,7 @@ final class IndexMaintainer implements AutoCloseable {
   private final Gateway gateway;
   private final MemoryAccount memory;
   private final TextIndex index;
+  private final IndexPacer pacer;
   private final Thread thread;
   private final CountDownLatch closeSignal = new CountDownLatch(1);
   private final Set<Integer> suspectedShards = ConcurrentHashMap.newKeySet();
@@ -62,12 +61,19 @@ final class IndexMaintainer implements AutoCloseable {
   private volatile boolean isDamaged;
   private volatile boolean isEnabled = true;
   private boolean isUpdating;
-  private long stepStartNanos;
   private long lastSegmentNanos = System.nanoTime();
   private long lastCommitNanos = System.nanoTime();
 
-  IndexMaintainer(Gateway gateway, Path directory) {
+  IndexMaintainer(
+      Gateway gateway, Path directory, int coreCount, BooleanSupplier hasRunningQueries) {
     this.gateway = gateway;
+    pacer =
+        new IndexPacer(
+            System::nanoTime,
+            gateway.getBackgroundScheduler().getAccount(WorkClass.TEXT_INDEX),
+            coreCount,
+            hasRunningQueries,
+            this::isLoading);
     memory = gateway.getMemory().getSystemAccount().openChild("the text index");
     int batchBytes =
         Math.clamp(
@@ -144,7 +150,7 @@ final class IndexMaintainer implements AutoCloseable {
   }
 
   private void updateIndex() throws IOException {
-    stepStartNanos = System.nanoTime();
+    pacer.startStep();
     do {
       if (isDamaged) {
         index.deleteFiles();
@@ -197,7 +203,7 @@ final class IndexMaintainer implements AutoCloseable {
   }
 
   private void finishStep() {
-    if (isUpdating && System.nanoTime() - stepStartNanos >= MIN_STEP_DURATION.toNanos()) {
+    if (isUpdating && pacer.getElapsedNanos() >= MIN_STEP_DURATION.toNanos()) {
       chargeStep();
       if (closeSignal.getCount() == 0) {
         throw new CancellationException("the text index is closing");
@@ -207,17 +213,13 @@ final class IndexMaintainer implements AutoCloseable {
 
   /** Charges the time since the previous step, and waits until the next one may start. */
   private void chargeStep() {
-    long durationNanos = System.nanoTime() - stepStartNanos;
-    long delayNanos =
-        gateway
-            .getBackgroundScheduler()
-            .getAccount(WorkClass.TEXT_INDEX)
-            .chargeNanos(durationNanos);
-    var _ =
-        Uninterruptibles.awaitUninterruptibly(
-            closeSignal,
-            Duration.ofNanos(Math.max(delayNanos, isLoading() ? PAUSE_FACTOR * durationNanos : 0)));
-    stepStartNanos = System.nanoTime();
+    pacer.finishStep();
+    long delayNanos;
+    do {
+      delayNanos = Math.min(pacer.computeDelayNanos(), UPDATE_INTERVAL.toNanos());
+    } while (delayNanos > 0
+        && !Uninterruptibles.awaitUninterruptibly(closeSignal, Duration.ofNanos(delayNanos)));
+    pacer.startStep();
   }
 
   private boolean isLoading() {

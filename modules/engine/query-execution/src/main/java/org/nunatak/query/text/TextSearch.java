@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.TextPredicate.Fragment;
 import org.nunatak.expression.WordQuery;
@@ -68,10 +69,15 @@ public final class TextSearch implements AutoCloseable {
   private final RangeReader.Operation<WordRequest, WordResponse> wordOperation;
   private final LongAdder searchCount = new LongAdder();
 
-  /** Keeps this node's index in {@code directory}. */
-  public TextSearch(Gateway gateway, Path directory) {
+  /**
+   * Keeps this node's index in {@code directory}.
+   *
+   * @param hasRunningQueries whether this node is running a part of any node's query
+   */
+  public TextSearch(
+      Gateway gateway, Path directory, int coreCount, BooleanSupplier hasRunningQueries) {
     memory = gateway.getMemory();
-    maintainer = new IndexMaintainer(gateway, directory);
+    maintainer = new IndexMaintainer(gateway, directory, coreCount, hasRunningQueries);
     RangeReader reader = gateway.getRangeReader();
     fragmentOperation =
         reader.register(
