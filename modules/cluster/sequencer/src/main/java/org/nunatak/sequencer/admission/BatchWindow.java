@@ -24,6 +24,9 @@ final class BatchWindow {
   /** A search reads one word per term and generation, so there are few generations. */
   private static final int GENERATION_COUNT = 4;
 
+  /** The filters of this many batches fit the CPU's cache, unlike that of their generation. */
+  private static final int MAX_DIRECT_SEARCH_BATCH_COUNT = 3;
+
   private record Batch(long position, long[] sortedFingerprints, FingerprintFilter filter) {}
 
   private static final class Generation {
@@ -53,9 +56,13 @@ final class BatchWindow {
       long[] masks = FingerprintFilter.computeMasks(fingerprints);
       int[] candidateIndexes = new int[fingerprints.length];
       for (FilteredBatches generation : generations) {
+        boolean hasFewBatches =
+            generation.batches().size() <= MAX_DIRECT_SEARCH_BATCH_COUNT
+                || generation.batches().get(MAX_DIRECT_SEARCH_BATCH_COUNT).position()
+                    <= afterPosition;
         int candidateCount = 0;
         for (int index = 0; index < masks.length; index++) {
-          if (generation.filter().mayContain(fingerprints[index], masks[index])) {
+          if (hasFewBatches || generation.filter().mayContain(fingerprints[index], masks[index])) {
             candidateIndexes[candidateCount++] = index;
           }
         }

@@ -1,14 +1,17 @@
 package org.nunatak.sequencer.admission;
 
+import com.google.common.collect.Iterators;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.FutureSequence;
 import org.nunatak.protocol.Futures;
@@ -40,6 +43,12 @@ public final class TermAdmission {
 
   private static final Duration MAX_BULK_DELAY = Duration.ofMillis(500);
 
+  /**
+   * The loop admits one staged batch while the executor searches for the others. A commit waits
+   * behind at most this many admissions.
+   */
+  private static final int CONCURRENT_SEARCH_COUNT = 3;
+
   private final EventLoop loop;
   private final LogAppender appender;
   private final WriteGuard guard;
@@ -47,7 +56,8 @@ public final class TermAdmission {
   private final TermIdPredictor predictor;
   private final WorkAccount bulkAccount;
   private final FutureSequence bulkInterns = new FutureSequence();
-  private final FutureSequence stagedAdmissions = new FutureSequence();
+  private final Iterator<FutureSequence> stagedAdmissionQueues =
+      Iterators.cycle(Stream.generate(FutureSequence::new).limit(CONCURRENT_SEARCH_COUNT).toList());
   private final Map<TransactionId, CompletableFuture<Submission.Result>> queuedResultsById =
       new HashMap<>();
   private @Nullable StoreException closeFailure;
@@ -108,8 +118,8 @@ public final class TermAdmission {
 
   /**
    * Calls {@code admit} after {@code executor} has searched the recent terms for {@code staged}.
-   * One batch at a time is admitted, each in a task of its own, so heartbeats and commits pass
-   * between. Copies of the batch {@code id} share its turn, so repeated attempts lengthen no queue.
+   * Each batch is admitted in a task of its own, which searches only the batches admitted since.
+   * Copies of the batch {@code id} share its turn, so repeated attempts lengthen no queue.
    */
   public CompletableFuture<Submission.Result> admitAfterSearch(
       TransactionId id,
@@ -119,7 +129,8 @@ public final class TermAdmission {
     CompletableFuture<Submission.Result> result = queuedResultsById.get(id);
     if (result == null) {
       result =
-          stagedAdmissions
+          stagedAdmissionQueues
+              .next()
               .submit(() ->
                   searchRecentTerms(staged, executor)
                       .whenComplete((_, _) -> queuedResultsById.remove(id))
