@@ -14,7 +14,7 @@ from barrier import Barrier
 from network_floor import start_reply_server
 from options import Options, parse_steps
 from report import format_report, list_problems
-from steps import Host
+from steps import RESULT_GRACE_SECONDS, Host
 from workloads import WORKLOADS
 
 STEP_NAMES = ["start", "load", *WORKLOADS, "stop", "report"]
@@ -22,13 +22,10 @@ DEFAULT_STEPS = (
     "start load idle queries mixed analytic day peak commit-peak kill-leader start kill-zone stop"
 ).split()
 
-# The time in which a host delivers its result after the deadline of a step.
-RESULT_GRACE_SECONDS = 30
-
 
 def run_step(options: Options, barrier: Barrier) -> Path | None:
     """Returns the file with the results of all hosts, on the host that collects them."""
-    name, host = options.step, Host(options)
+    name, host = options.step, Host(options, barrier)
     timeout = options.step_timeout + (options.warmup + options.duration if name in WORKLOADS else 0)
     victims = barrier.exchange_values(host.select_victims(name), timeout)[barrier.collector]
     start = time.monotonic()

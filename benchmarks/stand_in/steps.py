@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Any
 
 import workloads
+from barrier import Barrier
 from counters import CounterInterval
 from network_floor import measure_floor
 from nodes import Client, LocalNode, wait_until
@@ -19,6 +20,9 @@ from workloads import WORKLOADS
 # The time that a driver needs before its warm-up begins.
 DRIVER_START_SECONDS = 2
 
+# The time in which a host delivers its result after the deadline of a step.
+RESULT_GRACE_SECONDS = 30
+
 STATUS_INTERVAL_SECONDS = 3
 
 Result = dict[str, Any]
@@ -27,8 +31,9 @@ Result = dict[str, Any]
 class Host:
     """The steps add their figures to `result`, so a failed step keeps those that it has."""
 
-    def __init__(self, options: Options) -> None:
+    def __init__(self, options: Options, barrier: Barrier) -> None:
         self._options = options
+        self._barrier = barrier
         self._client = Client(options)
         self._first_node = options.list_nodes()[0]
         self._is_collector = options.own_host == options.list_participants()[0]
@@ -52,7 +57,7 @@ class Host:
         elif step == "stop":
             tasks = [lambda: self._stop_nodes(deadline)]
         elif step == "load":
-            tasks = [lambda: self._load_graph(result, deadline)] if self._nodes else []
+            tasks = [lambda: self._load_graph(result, deadline)]
         else:
             tasks = self._create_driver_tasks(step, victims, result, deadline)
             if self._nodes:
@@ -100,13 +105,30 @@ class Host:
             for node in self._nodes:
                 node.send_signal(signal.SIGKILL)
 
-    def _load_graph(self, result: Result, deadline: float) -> None:
-        interval = CounterInterval(self._client, self._nodes)
-        command = workloads.create_base_load_command(self._options, self._nodes[0].address)
+    def _list_storage_hosts(self) -> list[str]:
+        """Returns all hosts if the status is unavailable."""
         try:
-            self._client.run_command(command, "load", deadline)
+            nodes = json.loads(self._client.fetch_text(self._first_node, "/status"))["nodes"]
+        except OSError:
+            return self._options.hosts
+        return sorted({node["address"].rpartition(":")[0] for node in nodes if node["rangeCount"]})
+
+    def _load_graph(self, result: Result, deadline: float) -> None:
+        """Every host measures its nodes until all loaders have ended."""
+        options, barrier = self._options, self._barrier
+        hosts = self._list_storage_hosts() if self._is_collector else []
+        hosts = barrier.exchange_values(hosts, deadline - time.monotonic())[barrier.collector]
+        interval = None
+        try:
+            interval = CounterInterval(self._client, self._nodes) if self._nodes else None
+            if options.own_host in hosts:
+                command = workloads.create_base_load_command(options, self._nodes[0].address, hosts)
+                self._client.run_command(command, "load", deadline)
         finally:
-            result.update(interval.compute_rates())
+            remaining_seconds = max(0.0, deadline - time.monotonic())
+            barrier.exchange_values(None, remaining_seconds + RESULT_GRACE_SECONDS)
+            if interval:
+                result.update(interval.compute_rates())
 
     def _measure_repair(self, victim: str, result: Result, deadline: float) -> None:
         """Records the time from the detection of the kill until no range depends on `victim`."""

@@ -68,9 +68,9 @@ def create_init_command(options: Options) -> str:
     return f"[[ $({cluster} --help) != *' init '* ]] || {cluster} init --endpoint={endpoint}"
 
 
-def create_base_load_command(options: Options, node: NodeAddress) -> str:
-    """Each host of nodes generates and loads one shard of each of --parts."""
-    host_index, host_count = options.hosts.index(node.host), len(options.hosts)
+def create_base_load_command(options: Options, node: NodeAddress, hosts: list[str]) -> str:
+    """Each of `hosts` generates and loads one shard of each of --parts."""
+    host_index, host_count = hosts.index(node.host), len(hosts)
     generators = [
         format_command(
             *[options.program, "generate", f"--triples={options.triples}"],

@@ -99,17 +99,28 @@ final class LoadAttempt implements AutoCloseable {
     preferredNodes.remove(endpoint);
     Collections.shuffle(preferredNodes);
     preferredNodes.addFirst(endpoint);
-    if (nodes.size() > Math.max(SessionPool.MAX_SESSION_COUNT, options.getLoaderCount())) {
-      // Every query and commit waits for these nodes, so they parse only if no other node can.
-      List<LoadConnection> logNodes = nodeList.logNodeIndexes().stream().map(nodes::get).toList();
-      preferredNodes.sort(Comparator.comparing(logNodes::contains));
-    }
+    // Every query and commit waits for these nodes, so they parse only if no other node can.
+    List<LoadConnection> avoidedNodes =
+        nodes.size() > SessionPool.MAX_SESSION_COUNT
+            ? nodeList.logNodeIndexes().stream().map(nodes::get).toList()
+            : List.of();
+    preferredNodes.sort(Comparator.comparing(avoidedNodes::contains));
+    double nodeShare =
+        SessionPool.computeNodeShare(
+            nodes.size() - avoidedNodes.size(),
+            options.getLoaderCount(),
+            avoidedNodes.contains(endpoint));
     int partLimit =
         Math.clamp(
             NodeMemory.getProcessHeapBytes() / 6 / options.partByteCount(), 2, MAX_PART_COUNT);
     sessions =
         new SessionPool(
-            preferredNodes, partLimit, options.getLoaderCount(), this::stageEarly, warningListener);
+            preferredNodes,
+            nodeShare,
+            partLimit,
+            options.getLoaderCount(),
+            this::stageEarly,
+            warningListener);
     totals = new SendTotals(options.invalidLineOutput(), warningListener);
     senders =
         documents.stream()

@@ -33,6 +33,9 @@ final class SessionPool implements AutoCloseable {
   /** Every session stages a segment for every range, so more of them make segments smaller. */
   static final int MAX_SESSION_COUNT = 16;
 
+  /** One session would double the work of a node that already parses for another loader. */
+  private static final int MIN_REDIRECTED_SESSION_COUNT = 4;
+
   private static final int BUSY_PART_COUNT = 2;
 
   private static final Duration NODE_RETRY_DELAY = Duration.ofSeconds(1);
@@ -46,6 +49,7 @@ final class SessionPool implements AutoCloseable {
 
   private final List<LoadConnection> nodes;
   private final long loaderId = ThreadLocalRandom.current().nextLong(1L << 40);
+  private final double nodeShare;
   private final int partLimit;
   private final int loaderCount;
   private final Consumer<String> warningListener;
@@ -66,12 +70,14 @@ final class SessionPool implements AutoCloseable {
    */
   SessionPool(
       List<LoadConnection> nodes,
+      double nodeShare,
       int partLimit,
       int loaderCount,
       Consumer<RemoteSession> sessionStager,
       Consumer<String> warningListener) {
     this.sessionStager = sessionStager;
     this.nodes = nodes;
+    this.nodeShare = nodeShare;
     this.partLimit = partLimit;
     this.loaderCount = loaderCount;
     this.warningListener = warningListener;
@@ -185,10 +191,7 @@ final class SessionPool implements AutoCloseable {
   private void startOpening(List<RemoteSession> sessions) {
     long now = System.nanoTime();
     if (openingNanos.values().stream().anyMatch(start -> now - start < OPENING_DELAY.toNanos())
-        || !needsSession(
-            sessions.stream().map(RemoteSession::getProgress).toList(),
-            nodes.size(),
-            loaderCount)) {
+        || !needsSession(sessions.stream().map(RemoteSession::getProgress).toList(), nodeShare)) {
       return;
     }
     Set<LoadConnection> usedNodes =
@@ -209,12 +212,17 @@ final class SessionPool implements AutoCloseable {
         });
   }
 
+  /** Returns the number of nodes for one loader, which {@code isRedirected} from its endpoint. */
+  static double computeNodeShare(int parsingNodeCount, int loaderCount, boolean isRedirected) {
+    return Math.max(
+        (double) parsingNodeCount / loaderCount, isRedirected ? MIN_REDIRECTED_SESSION_COUNT : 0);
+  }
+
   /**
    * Returns whether a loader has fewer sessions than its share of the nodes, or gets under half of
    * that share because its nodes serve other sessions.
    */
-  static boolean needsSession(List<SessionProgress> sessions, int nodeCount, int loaderCount) {
-    double nodeShare = (double) nodeCount / loaderCount;
+  static boolean needsSession(List<SessionProgress> sessions, double nodeShare) {
     return sessions.size() < MAX_SESSION_COUNT
         && (sessions.size() < nodeShare
             || sessions.stream().mapToDouble(session -> 1.0 / session.nodeSessionCount()).sum()

@@ -19,6 +19,15 @@ class SessionPoolTest {
       int nodeCount, int loaderCount, int sessionCount, int nodeSessionCount, boolean expected) {
     List<SessionProgress> sessions =
         Collections.nCopies(sessionCount, new SessionProgress(0, 0, false, nodeSessionCount));
-    assertThat(SessionPool.needsSession(sessions, nodeCount, loaderCount)).isEqualTo(expected);
+    assertThat(
+            SessionPool.needsSession(
+                sessions, SessionPool.computeNodeShare(nodeCount, loaderCount, false)))
+        .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"42, 48, 4", "183, 201, 4", "42, 2, 21"})
+  void spreadsARedirectedLoaderOverSeveralNodes(int nodeCount, int loaderCount, double expected) {
+    assertThat(SessionPool.computeNodeShare(nodeCount, loaderCount, true)).isEqualTo(expected);
   }
 }
