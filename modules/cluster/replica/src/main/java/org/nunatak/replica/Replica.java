@@ -82,6 +82,7 @@ public final class Replica {
         new DerivedSpace(() ->
             environment.getDisk().getUsableBytes()
                 / Math.max(1, context.getState().cluster().countColocatedNodes(self.nodeId())));
+    getStoreMaintenance().setReclaimableBytes(derivedSpace::getUsedBytes);
     filler = new GapFiller(context, CopyLimits.fromSettings(settings));
     repairer = new DamageRepairer(context, filler);
     scrubber = new Scrubber(environment, loop, List.of(storage.store, storage.lexicon));

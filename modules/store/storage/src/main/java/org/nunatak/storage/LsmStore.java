@@ -19,6 +19,7 @@ import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.IntSupplier;
 import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.Environment;
@@ -514,6 +515,11 @@ public final class LsmStore implements StatementStore {
         countMemtableBytes(true),
         weightedDepth / Math.max(1, rowCount),
         compactor.getCompactedRowCount());
+  }
+
+  @Override
+  public void setReclaimableBytes(LongSupplier reclaimableBytes) {
+    loads.setReclaimableBytes(reclaimableBytes);
   }
 
   @Override

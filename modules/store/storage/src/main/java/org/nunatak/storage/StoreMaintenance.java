@@ -2,6 +2,7 @@ package org.nunatak.storage;
 
 import java.util.function.IntSupplier;
 import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 
 /** Observes and paces the background work of a store. Thread-safe. */
 public interface StoreMaintenance {
@@ -23,6 +24,9 @@ public interface StoreMaintenance {
 
   /** Sets the number of background threads, at least 1, that may merge the segments of a load. */
   void setLoadThreadLimit(IntSupplier threadLimit);
+
+  /** Sets the size of other data on the disk that shrinks as the merge of a load fills it. */
+  void setReclaimableBytes(LongSupplier reclaimableBytes);
 
   /** Postpones each compaction for whose input size, in bytes, {@code admission} is false. */
   void setCompactionAdmission(LongPredicate admission);

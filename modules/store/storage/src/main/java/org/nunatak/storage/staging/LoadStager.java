@@ -18,6 +18,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.CorruptDataException;
@@ -39,8 +40,8 @@ public final class LoadStager {
 
   static final String MERGED_LABEL = "merged";
 
-  /** A merge writes about as much as it reads, and commits and compactions continue beside it. */
-  private static final int MERGE_SPACE_FACTOR = 2;
+  /** The space for the commits and compactions that continue beside the merge of a large load. */
+  private static final long CONCURRENT_WRITE_BYTES = 256 << 20;
 
   private record StagedSegment(IndexOrder order, SegmentFile file) {}
 
@@ -73,6 +74,7 @@ public final class LoadStager {
   private CompletableFuture<Void> lastFileOperation = CompletableFuture.completedFuture(null);
 
   private volatile IntSupplier mergeThreadLimit = () -> 2;
+  private volatile LongSupplier reclaimableBytes = () -> 0;
 
   public LoadStager(
       SegmentDirectory directory,
@@ -87,6 +89,10 @@ public final class LoadStager {
 
   public void setMergeThreadLimit(IntSupplier limit) {
     mergeThreadLimit = limit;
+  }
+
+  public void setReclaimableBytes(LongSupplier supplier) {
+    reclaimableBytes = supplier;
   }
 
   /** Recovers the sealed and staged loads, after the checkpoint has opened its {@code files}. */
@@ -202,14 +208,23 @@ public final class LoadStager {
 
   /** A full disk would halt the node, and its peers with it, since they store the same rows. */
   private void checkDiskSpace(int segmentBytes) {
-    long requiredBytes = segmentBytes + MERGE_SPACE_FACTOR * (sumUnmergedBytes() + segmentBytes);
+    long requiredBytes = segmentBytes + computeMergeSpace(sumUnmergedBytes() + segmentBytes);
     long usableBytes = directory.getDisk().getUsableBytes();
-    if (usableBytes < requiredBytes) {
+    // Reclaimable data shrinks with a delay, so at least half of the space must already be free.
+    if (usableBytes + Math.min(usableBytes, reclaimableBytes.getAsLong()) < requiredBytes) {
       throw new StoreException(
           StoreException.Code.LIMIT_EXCEEDED,
           "the disk has %d free bytes, and merging the staged loads needs %d"
               .formatted(usableBytes, requiredBytes));
     }
+  }
+
+  /**
+   * A merge writes about as much as it reads. A concurrent merge of the lexicon takes up to a
+   * quarter of the free space, which is a third of {@code inputBytes}.
+   */
+  private static long computeMergeSpace(long inputBytes) {
+    return inputBytes + Math.min(inputBytes, inputBytes / 3 + CONCURRENT_WRITE_BYTES);
   }
 
   private synchronized long sumUnmergedBytes() {
