@@ -24,7 +24,7 @@ public enum WorkClass {
   LOAD(0.75, 4, Duration.ofSeconds(1)),
 
   /** The replicas' merges of staged segments, for which a load's publication waits. */
-  LOAD_MERGE(0.5, 4, Duration.ofSeconds(2)),
+  LOAD_MERGE(1, 4, Duration.ofSeconds(2)),
 
   /** Large batches of terms that the leader sends through the log. */
   LOGGED_TERMS(0.5, 1),
