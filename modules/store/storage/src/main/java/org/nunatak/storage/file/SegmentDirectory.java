@@ -1,9 +1,11 @@
 package org.nunatak.storage.file;
 
+import com.google.common.util.concurrent.MoreExecutors;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.DeletedFiles;
@@ -23,6 +25,13 @@ public final class SegmentDirectory {
   private static final int SYNC_BYTES = 1 << 20;
 
   private final Environment environment;
+
+  /**
+   * The JVM unmaps one file at a time, after a handshake with every thread. The thousands of files
+   * that a publication releases would otherwise block all background threads.
+   */
+  private final Executor deletionExecutor;
+
   private final Disk disk;
   private final SegmentVerifier verifier;
   private final AtomicLong lastFileNumber = new AtomicLong();
@@ -30,6 +39,7 @@ public final class SegmentDirectory {
 
   public SegmentDirectory(Environment environment, Disk disk) {
     this.environment = environment;
+    deletionExecutor = MoreExecutors.newSequentialExecutor(environment.getBackgroundExecutor());
     this.disk = disk;
     verifier = new SegmentVerifier(disk);
 
@@ -118,10 +128,12 @@ public final class SegmentDirectory {
       mappedFile.close();
       return;
     }
-    runTask(() -> {
-      mappedFile.close();
-      getDisk().delete(name);
-    });
+    runTask(
+        deletionExecutor,
+        () -> {
+          mappedFile.close();
+          getDisk().delete(name);
+        });
   }
 
   /**
@@ -130,23 +142,24 @@ public final class SegmentDirectory {
    * write, also halts the node.
    */
   public CompletableFuture<Void> runTask(Runnable task) {
+    return runTask(environment.getBackgroundExecutor(), task);
+  }
+
+  private CompletableFuture<Void> runTask(Executor executor, Runnable task) {
     CompletableFuture<Void> result = new CompletableFuture<>();
-    environment
-        .getBackgroundExecutor()
-        .execute(() -> {
-          try {
-            task.run();
-          } catch (RuntimeException failure) {
-            if (!isClosed
-                && !(failure instanceof StoreException
-                    || failure instanceof CorruptDataException)) {
-              environment.halt(failure);
-            }
-            result.completeExceptionally(failure);
-            return;
-          }
-          result.complete(null);
-        });
+    executor.execute(() -> {
+      try {
+        task.run();
+      } catch (RuntimeException failure) {
+        if (!isClosed
+            && !(failure instanceof StoreException || failure instanceof CorruptDataException)) {
+          environment.halt(failure);
+        }
+        result.completeExceptionally(failure);
+        return;
+      }
+      result.complete(null);
+    });
     return result;
   }
 
