@@ -5,6 +5,7 @@ import com.google.common.collect.Lists;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.KeySample;
@@ -23,6 +24,9 @@ public final class Balancer implements Placement {
   private static final Logger LOGGER = LoggerFactory.getLogger(Balancer.class);
   private static final long IDLE_ROUND_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
 
+  /** The time in which all nodes report the sizes that a publication has given their ranges. */
+  private static final long SIZE_REPORT_DELAY_NANOS = Duration.ofSeconds(3).toNanos();
+
   /** A node that stores nothing is removed after this many repair delays of silence. */
   private static final int REMOVAL_DELAY_FACTOR = 5;
 
@@ -34,6 +38,7 @@ public final class Balancer implements Placement {
   private final MembershipDelay membership;
   private ClusterState lastState = ClusterState.EMPTY;
   private long lastRoundNanos;
+  private @Nullable Long lastStagingNanos;
 
   public Balancer(ClusterSettings settings) {
     this.settings = settings;
@@ -69,6 +74,8 @@ public final class Balancer implements Placement {
     if (mayMoveVoters) {
       repairPolicy.planVoterDrains();
       repairPolicy.planZoneMoves();
+    } else {
+      lastStagingNanos = nowNanos;
     }
     if (settings.isBalancingEnabled()) {
       planBalancing(plan, mayMoveVoters);
@@ -121,7 +128,7 @@ public final class Balancer implements Placement {
     } else if (isMembershipSteady && hasEstimates(plan)) {
       SplitPolicy.planSizeSplits(plan);
       HotRangePolicy.planHotRanges(plan);
-      if (mayMoveVoters) {
+      if (lastStagingNanos == null || plan.nowNanos - lastStagingNanos > SIZE_REPORT_DELAY_NANOS) {
         RangeMergePolicy.planMerges(plan);
         MovePlanner.planMoves(plan, new StatementBalance(plan, range -> range.estimate.isMeasured));
       }

@@ -358,7 +358,11 @@ class BalancerTest {
     assertThat(cluster.getRanges())
         .noneMatch(range -> range.isStoredOn(13) && !range.span().isLexicon());
     cluster.applyRecord(new LogRecord.AbortLoad(loadId));
-    cluster.runFor(Duration.ofSeconds(10));
+    // Until every node has reported again, the sizes may lack the load.
+    cluster.runFor(Duration.ofSeconds(2));
+    assertThat(cluster.getRanges())
+        .noneMatch(range -> range.isStoredOn(13) && !range.span().isLexicon());
+    cluster.runFor(Duration.ofSeconds(8));
     assertThat(cluster.getRanges())
         .anyMatch(range -> range.isStoredOn(13) && !range.span().isLexicon());
   }
