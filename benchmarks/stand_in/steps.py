@@ -116,13 +116,15 @@ class Host:
     def _load_graph(self, result: Result, deadline: float) -> None:
         """Every host measures its nodes until all loaders have ended."""
         options, barrier = self._options, self._barrier
-        hosts = self._list_storage_hosts() if self._is_collector else []
-        hosts = barrier.exchange_values(hosts, deadline - time.monotonic())[barrier.collector]
+        # A new name lets a failed step be repeated.
+        plan = [f"base-{time.time_ns()}", self._list_storage_hosts()] if self._is_collector else []
+        name, hosts = barrier.exchange_values(plan, deadline - time.monotonic())[barrier.collector]
         interval = None
         try:
             interval = CounterInterval(self._client, self._nodes) if self._nodes else None
             if options.own_host in hosts:
-                command = workloads.create_base_load_command(options, self._nodes[0].address, hosts)
+                node = self._nodes[0].address
+                command = workloads.create_base_load_command(options, node, hosts, name)
                 self._client.run_command(command, "load", deadline)
         finally:
             remaining_seconds = max(0.0, deadline - time.monotonic())

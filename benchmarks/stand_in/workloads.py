@@ -68,7 +68,9 @@ def create_init_command(options: Options) -> str:
     return f"[[ $({cluster} --help) != *' init '* ]] || {cluster} init --endpoint={endpoint}"
 
 
-def create_base_load_command(options: Options, node: NodeAddress, hosts: list[str]) -> str:
+def create_base_load_command(
+    options: Options, node: NodeAddress, hosts: list[str], load_name: str
+) -> str:
     """Each of `hosts` generates and loads one shard of each of --parts."""
     host_index, host_count = hosts.index(node.host), len(hosts)
     generators = [
@@ -81,7 +83,7 @@ def create_base_load_command(options: Options, node: NodeAddress, hosts: list[st
     ]
     load = format_command(
         *[options.get_server_program(), "load", f"--endpoint={options.get_url(node)}"],
-        *[f"--join=base-{options.parts.indexes.start}", f"--shard={host_index}/{host_count}"],
+        *[f"--join={load_name}", f"--shard={host_index}/{host_count}"],
         *["--no-spool", "--format=ntriples", "-"],
     )
     return f"({' && '.join(generators)}) | {load}"
