@@ -13,6 +13,9 @@ import java.util.function.Consumer;
 public abstract class SerialEventLoop implements EventLoop {
   private static final int TASKS_PER_TURN = 64;
 
+  /** Keeps a sequence of long tasks from delaying timers, and with them the leader's heartbeats. */
+  private static final long MAX_TURN_NANOS = Duration.ofMillis(3).toNanos();
+
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final TimerQueue timers = new TimerQueue(this::requestTurnIfIdle);
   private final AtomicBoolean isIdle = new AtomicBoolean(true);
@@ -62,12 +65,16 @@ public abstract class SerialEventLoop implements EventLoop {
    */
   protected final long runTurn() {
     isIdle.set(false);
+    long startNanos = System.nanoTime();
     for (int count = 0; count < TASKS_PER_TURN; count++) {
       Runnable task = tasks.poll();
       if (task == null) {
         break;
       }
       runTask(task);
+      if (System.nanoTime() - startNanos > MAX_TURN_NANOS) {
+        break;
+      }
     }
     timers.runDueTimers(this::runTask);
     if (tasks.isEmpty()) {
