@@ -61,6 +61,8 @@ final class IndexMaintainer implements AutoCloseable {
   private volatile boolean isDamaged;
   private volatile boolean isEnabled = true;
   private boolean isUpdating;
+  private boolean isShrinking;
+  private long retryNanos = System.nanoTime();
   private long lastSegmentNanos = System.nanoTime();
   private long lastCommitNanos = System.nanoTime();
 
@@ -134,10 +136,13 @@ final class IndexMaintainer implements AutoCloseable {
           reportDamage(failure);
         } else if (closeSignal.getCount() > 0) {
           LOGGER.warn("cannot extend the text index, so searches scan: {}", failure.toString());
-          delay = RETRY_INTERVAL;
+          // Reopening deletes the files of a failed merge, so only a repeated failure delays it.
+          delay = isAwaitingRetry() ? RETRY_INTERVAL : Duration.ZERO;
+          retryNanos = System.nanoTime() + RETRY_INTERVAL.toNanos();
         }
       } finally {
         isUpdating = false;
+        isShrinking = false;
       }
     }
     try {
@@ -176,6 +181,8 @@ final class IndexMaintainer implements AutoCloseable {
     long byteLimit =
         gateway.getDerivedSpace().updateLimit(DerivedSpace.Kind.TEXT_INDEX, index.getFileBytes());
     if (index.getFileBytes() + MIN_SPARE_BYTES > byteLimit) {
+      // Other data may be waiting for the disk space.
+      isShrinking = true;
       index.shrinkFiles(primaryShards, byteLimit);
       return false;
     }
@@ -185,7 +192,9 @@ final class IndexMaintainer implements AutoCloseable {
             && index.countUnindexedTerms(primaryShards) < MIN_SEGMENT_TERM_COUNT
             && STANDBY_SPACE_FACTOR * index.estimateFileBytes(allShards) + MIN_SPARE_BYTES
                 <= byteLimit;
-    return isEnabled && addSegment(includesStandby ? allShards : primaryShards);
+    return isEnabled
+        && !isAwaitingRetry()
+        && addSegment(includesStandby ? allShards : primaryShards);
   }
 
   private boolean addSegment(BitSet shards) throws IOException {
@@ -204,7 +213,9 @@ final class IndexMaintainer implements AutoCloseable {
 
   private void finishStep() {
     if (isUpdating && pacer.getElapsedNanos() >= MIN_STEP_DURATION.toNanos()) {
-      chargeStep();
+      if (!isShrinking) {
+        chargeStep();
+      }
       if (closeSignal.getCount() == 0) {
         throw new CancellationException("the text index is closing");
       }
@@ -220,6 +231,10 @@ final class IndexMaintainer implements AutoCloseable {
     } while (delayNanos > 0
         && !Uninterruptibles.awaitUninterruptibly(closeSignal, Duration.ofNanos(delayNanos)));
     pacer.startStep();
+  }
+
+  private boolean isAwaitingRetry() {
+    return System.nanoTime() - retryNanos < 0;
   }
 
   private boolean isLoading() {

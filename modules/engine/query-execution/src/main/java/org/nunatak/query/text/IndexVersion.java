@@ -3,6 +3,7 @@ package org.nunatak.query.text;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.concurrent.atomic.AtomicLongArray;
 import org.apache.lucene.index.IndexReader;
@@ -51,6 +52,17 @@ record IndexVersion(
       }
     }
     return invalidShards;
+  }
+
+  /**
+   * Returns the {@code validatedEpochs} of an extension whose terms were read at {@code dropCount}.
+   * A validation after a later drop does not cover those terms.
+   */
+  AtomicLongArray copyValidations(long dropCount) {
+    long epoch = 1 + dropCount;
+    long[] epochs = new long[validatedEpochs.length()];
+    Arrays.setAll(epochs, shard -> validatedEpochs.get(shard) == epoch ? epoch : 0);
+    return new AtomicLongArray(epochs);
   }
 
   /** Releases one reference to the reader. */

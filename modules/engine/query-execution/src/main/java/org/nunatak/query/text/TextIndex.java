@@ -123,7 +123,7 @@ final class TextIndex {
     if (files == null) {
       files = IndexFiles.openFiles(directory, (long) BUFFER_FACTOR * batchBytes, stepListener);
       openFiles = files;
-      publishVersion(files, files.getCommittedPrefixes(), false);
+      publishVersion(files, files.getCommittedPrefixes(), new AtomicLongArray(TermIds.SHARD_COUNT));
     }
     return files;
   }
@@ -135,6 +135,7 @@ final class TextIndex {
     }
     IndexFiles files = getFiles();
     ShardPrefixes prefixes = current.prefixes().createCopy();
+    long dropCount = lexicon.getDropCount();
     LongArrayList counters = new LongArrayList();
     TermBatch terms = readTerms(shards, prefixes, counters);
     memory.forceSetBytes(files.getHeapBytes() + (2L + BUFFER_FACTOR) * terms.getByteCount());
@@ -158,7 +159,7 @@ final class TextIndex {
         stepListener.run();
       }
     }
-    publishVersion(files, prefixes, true);
+    publishVersion(files, prefixes, current.copyValidations(dropCount));
     return terms.getCount() > 0;
   }
 
@@ -223,7 +224,7 @@ final class TextIndex {
 
   private void applyDeletions(IndexFiles files, ShardPrefixes prefixes) throws IOException {
     files.getWriter().forceMergeDeletes();
-    publishVersion(files, prefixes, false);
+    publishVersion(files, prefixes, new AtomicLongArray(TermIds.SHARD_COUNT));
     commitVersion();
   }
 
@@ -284,10 +285,9 @@ final class TextIndex {
     memory.forceSetBytes(0);
   }
 
-  private void publishVersion(IndexFiles files, ShardPrefixes prefixes, boolean extendsCurrent)
+  private void publishVersion(
+      IndexFiles files, ShardPrefixes prefixes, AtomicLongArray validatedEpochs)
       throws IOException {
-    AtomicLongArray validatedEpochs =
-        extendsCurrent ? current.validatedEpochs() : new AtomicLongArray(TermIds.SHARD_COUNT);
     DirectoryReader reader;
     // Opening a reader runs the pending merges, whose results only the next reader has.
     do {

@@ -8,6 +8,8 @@ import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import com.google.common.io.MoreFiles;
+import com.google.common.primitives.Longs;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -76,6 +78,7 @@ class TextIndexTest {
   private SystemEnvironment environment;
   private Lexicon lexicon;
   private TextIndex index;
+  private Runnable stepListener = () -> {};
 
   @BeforeEach
   void openIndex() {
@@ -180,6 +183,26 @@ class TextIndexTest {
     assertThat(findInvalidShards()).isEmpty();
     checkSearches();
     checkRanking("a*");
+  }
+
+  @Test
+  void detectsShardThatDivergesWhileItsNewTermsAreIndexed() throws IOException {
+    buildCommittedIndex(5000);
+    TermBatch indexedTerms = lexicon.readTerms(7, 0, Integer.MAX_VALUE);
+    addTerms(5000);
+    assertThat(lexicon.getTermCount(7)).isGreaterThan(indexedTerms.getCount());
+
+    try (IndexVersion previous = index.acquireVersion()) {
+      stepListener =
+          () -> {
+            lexicon.dropShard(7);
+            lexicon.intern(indexedTerms);
+            assertThat(previous.findInvalidShards(lexicon, selectAllShards()).isEmpty()).isTrue();
+          };
+      index.addSegment(selectAllShards());
+    }
+
+    assertThat(findInvalidShards()).containsExactly(7);
   }
 
   @Test
@@ -288,9 +311,16 @@ class TextIndexTest {
           .containsExactly(starts[1], starts[2]);
       assertThat(searchShards(new Fragment("URN:GE", true, false), selectAllShards(), 10))
           .containsExactly(starts[0], starts[1]);
-      // The index omits this trigram, so all minted IRIs are candidates as well.
+      // The index omits this trigram, so all indexed IRIs are candidates as well.
+      LongArrayList iriBounds = new LongArrayList();
+      if (index.countUnindexedTerms(selectAllShards()) == 0) {
+        ShardReader.addNewestTerms(Tokens.OTHER_FIELD, 0, iriBounds);
+      }
       assertThat(searchShards(new Fragment("909", false, false), selectAllShards(), 10))
-          .endsWith(starts[0], starts[1], starts[1], starts[2]);
+          .containsExactly(
+              Longs.concat(
+                  iriBounds.toLongArray(),
+                  new long[] {starts[0], starts[1], starts[1], starts[2]}));
       assertThat(searchShards(new Fragment("908", false, false), selectAllShards(), 10))
           .containsExactly(starts[0], starts[1], starts[1], starts[2]);
       assertThat(searchShards(new Fragment("gene9x", false, false), selectAllShards(), 10))
@@ -349,7 +379,8 @@ class TextIndexTest {
 
   private TextIndex createIndex() {
     MemoryAccount memory = new NodeMemory(1 << 30).getSystemAccount();
-    return new TextIndex(lexicon, directory.resolve("index"), 1 << 18, memory, () -> {});
+    return new TextIndex(
+        lexicon, directory.resolve("index"), 1 << 18, memory, () -> stepListener.run());
   }
 
   private void buildCommittedIndex(int termCount) throws IOException {
