@@ -6,10 +6,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.LeaderMethods;
+import org.nunatak.protocol.LeaderTracker;
 import org.nunatak.protocol.LogStream;
 import org.nunatak.protocol.Pacing;
 import org.nunatak.protocol.RelayFanOut;
+import org.nunatak.simulatedruntime.Simulation;
 
 /** The rounds and messages of a commit in a cluster with relays. */
 final class CommitPathTest {
@@ -53,6 +56,29 @@ final class CommitPathTest {
     assertThat(steady.messageCounts().get(relayPushName)).isZero();
     assertThat(rising.getLatencyMillis(1)).isLessThan(50);
     assertThat(falling.getLatencyMillis(1)).isLessThan(40);
+  }
+
+  @Test
+  void theLeaderLeavesMostHeartbeatsOfAFailedMemberToItsRelay() {
+    CommitTraffic traffic = new CommitTraffic(1, 20);
+    Simulation simulation = traffic.getContext().simulation();
+    simulation.runFor(Duration.ofSeconds(1));
+    long healthyCount = countHeartbeats(simulation, Duration.ofSeconds(4));
+    ClusterState state = traffic.pickSession().getNode().getGateway().getClusterState();
+    Member member =
+        traffic.getContext().cluster().findMember(state.getNodes().getLast().getNodeId());
+
+    member.getMachine().pause(Duration.ofSeconds(10));
+    simulation.runFor(Duration.ofSeconds(2));
+
+    assertThat(countHeartbeats(simulation, Duration.ofSeconds(4)) - healthyCount).isBetween(3L, 5L);
+  }
+
+  private static long countHeartbeats(Simulation simulation, Duration duration) {
+    Map<String, Long> countsBefore = simulation.getNetwork().getMessageCounts();
+    simulation.runFor(duration);
+    return CommitTraffic.subtractCounts(simulation.getNetwork().getMessageCounts(), countsBefore)
+        .getOrDefault(LeaderTracker.HEARTBEAT.name(), 0L);
   }
 
   @Test

@@ -31,6 +31,12 @@ public final class HeartbeatSender {
   /** One missed heartbeat. The direct one that follows is answered before any suspicion. */
   private static final Duration RELAY_SILENCE_TIMEOUT = Duration.ofMillis(150);
 
+  /**
+   * A member that has been silent for this long gets a direct heartbeat only at this interval,
+   * because each one is a connection attempt. Its relay still forwards all heartbeats.
+   */
+  private static final Duration SILENT_MEMBER_INTERVAL = Duration.ofSeconds(1);
+
   /** How often the groups follow changes of the range map. */
   private static final Duration REGROUPING_INTERVAL = Duration.ofSeconds(2);
 
@@ -56,6 +62,7 @@ public final class HeartbeatSender {
   private List<List<Peer>> groups = List.of();
   private ClusterState groupedState = ClusterState.EMPTY;
   private long groupingNanos;
+  private long silentMemberHeartbeatNanos;
   private long lastPosition;
   private long roundCount;
 
@@ -75,6 +82,7 @@ public final class HeartbeatSender {
     this.context = context;
     startNanos = context.loop().getNanoTime();
     directDeliveryNanos = startNanos;
+    silentMemberHeartbeatNanos = startNanos;
     lastPosition = context.committedLog().getHead().position();
   }
 
@@ -144,18 +152,37 @@ public final class HeartbeatSender {
           new RelayMethods.GroupHeartbeat(
               heartbeat.withRelay(relay, Heartbeat.NOT_RELAYED), group));
     }
+    sendDirectHeartbeats(heartbeat, nowNanos);
+  }
+
+  private void sendDirectHeartbeats(Heartbeat heartbeat, long nowNanos) {
     // A new leader tries the relays first, which spares it a TLS handshake with every node.
     boolean isStarting = nowNanos - startNanos <= RELAY_SILENCE_TIMEOUT.toNanos();
+    boolean includesSilentMembers =
+        nowNanos - silentMemberHeartbeatNanos >= SILENT_MEMBER_INTERVAL.toNanos();
+    if (includesSilentMembers) {
+      silentMemberHeartbeatNanos = nowNanos;
+    }
     for (NodeInfo node : context.getState().getNodes()) {
       Peer relay = relaysByNode.get(node.getNodeId());
-      if (relay == null
-          || !(isStarting || relayedReportNanosByNode.containsKey(node.getNodeId()))) {
+      boolean isLeftToRelay =
+          relay != null
+              && (isStarting
+                  || relayedReportNanosByNode.containsKey(node.getNodeId())
+                  || (!includesSilentMembers && isSilentMember(node.getNodeId(), relay)));
+      if (!isLeftToRelay) {
         // This node may have restarted on another address than the recorded one.
         Peer peer = node.getNodeId() == self.nodeId() ? self : node.peer();
         transport.send(
             peer, LeaderTracker.HEARTBEAT, heartbeat.withRelay(relay, Heartbeat.NOT_RELAYED));
       }
     }
+  }
+
+  /** Returns whether the node has long been silent, although its {@code relay} reports. */
+  private boolean isSilentMember(long nodeId, Peer relay) {
+    return relayedReportNanosByNode.containsKey(relay.nodeId())
+        && context.nodes().getSilenceInLeadership(nodeId).compareTo(SILENT_MEMBER_INTERVAL) > 0;
   }
 
   /** Compares only the members of relays, because their reports take equally long paths. */
