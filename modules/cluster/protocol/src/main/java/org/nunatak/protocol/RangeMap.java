@@ -2,21 +2,29 @@ package org.nunatak.protocol;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Suppliers;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
 import org.nunatak.term.TermIds;
 
 /** The ranges of all keyspaces, which cover every key exactly once. Immutable. */
 public final class RangeMap {
+  public static final int NO_RANGE = -1;
+
+  private static final IndexOrder[] ORDERS = IndexOrder.values();
+
   private final List<Range> ranges;
   private final Key[] starts;
   private final long lastEpoch;
+  private final Supplier<Range[]> rangesByShard = Suppliers.memoize(this::findShardRanges);
   private final int[] firstIndexByKeyspace = new int[Keyspace.values().length + 1];
 
   /** Indexes {@code ranges}, which are sorted by keyspace and start key. */
@@ -58,6 +66,46 @@ public final class RangeMap {
     return index >= 0 ? index : -index - 2;
   }
 
+  /**
+   * Returns, for each of {@code quads} and then each order, the index of the key's range, or {@link
+   * #NO_RANGE} if that order excludes the quad. Also sets those indexes in {@code touchedIndexes}.
+   */
+  public int[] findQuadIndexes(long[] quads, BitSet touchedIndexes) {
+    int quadCount = quads.length / IndexOrder.COLUMN_COUNT;
+    int[] indexes = new int[quadCount * ORDERS.length];
+    Arrays.fill(indexes, NO_RANGE);
+    for (int orderIndex = 0; orderIndex < ORDERS.length; orderIndex++) {
+      IndexOrder order = ORDERS[orderIndex];
+      int rangeIndex = NO_RANGE;
+      for (int quadIndex = 0; quadIndex < quadCount; quadIndex++) {
+        int offset = quadIndex * IndexOrder.COLUMN_COUNT;
+        if (order.includesGraph(quads[offset + IndexOrder.COLUMN_COUNT - 1])) {
+          rangeIndex =
+              findIndexWithHint(Keyspace.of(order), order.getKey(quads, offset), rangeIndex);
+          indexes[quadIndex * ORDERS.length + orderIndex] = rangeIndex;
+          touchedIndexes.set(rangeIndex);
+        }
+      }
+    }
+    return indexes;
+  }
+
+  /** Tests {@code previousIndex} first, because consecutive quads often have the same range. */
+  private int findIndexWithHint(Keyspace keyspace, Key key, int previousIndex) {
+    boolean isInPreviousRange =
+        previousIndex != NO_RANGE
+            && starts[previousIndex].compareTo(key) <= 0
+            && (previousIndex + 1 == firstIndexByKeyspace[keyspace.ordinal() + 1]
+                || key.compareTo(starts[previousIndex + 1]) < 0);
+    return isInPreviousRange ? previousIndex : findIndex(keyspace, key);
+  }
+
+  private Range[] findShardRanges() {
+    return IntStream.range(0, TermIds.SHARD_COUNT)
+        .mapToObj(shard -> findRange(Keyspace.LEXICON, Span.getShardKey(shard)))
+        .toArray(Range[]::new);
+  }
+
   public Range findRange(Keyspace keyspace, Key key) {
     return ranges.get(findIndex(keyspace, key));
   }
@@ -78,7 +126,7 @@ public final class RangeMap {
     shards.forEach(distinctShards::set);
     List<Range> found = new ArrayList<>();
     for (int shard = distinctShards.nextSetBit(0); shard >= 0; ) {
-      found.add(findRange(Keyspace.LEXICON, Span.getShardKey(shard)));
+      found.add(rangesByShard.get()[shard]);
       shard = distinctShards.nextSetBit(found.getLast().span().getEndShard());
     }
     return found;

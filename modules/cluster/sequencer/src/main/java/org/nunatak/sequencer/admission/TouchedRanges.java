@@ -3,12 +3,10 @@ package org.nunatak.sequencer.admission;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.Range;
 import org.nunatak.protocol.RangeMap;
 import org.nunatak.protocol.TermShards;
-import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermIds;
 
@@ -17,7 +15,7 @@ final class TouchedRanges {
   private TouchedRanges() {}
 
   static List<Range> find(LogRecord record, RangeMap rangeMap) {
-    BitSet indexes = new BitSet();
+    BitSet indexes = new BitSet(rangeMap.getRanges().size());
     BitSet shards = new BitSet(TermIds.SHARD_COUNT);
     switch (record) {
       case LogRecord.Commit commit -> {
@@ -47,14 +45,7 @@ final class TouchedRanges {
 
   /** Any term may be new, so the shards of all terms count as touched. */
   private static void addQuads(long[] quads, RangeMap rangeMap, BitSet indexes, BitSet shards) {
-    IndexOrder[] orders = IndexOrder.values();
-    for (int offset = 0; offset < quads.length; offset += IndexOrder.COLUMN_COUNT) {
-      for (IndexOrder order : orders) {
-        if (order.includesGraph(quads[offset + IndexOrder.COLUMN_COUNT - 1])) {
-          indexes.set(rangeMap.findIndex(Keyspace.of(order), order.getKey(quads, offset)));
-        }
-      }
-    }
+    rangeMap.findQuadIndexes(quads, indexes);
     for (long id : quads) {
       int shard = TermShards.findShard(id);
       if (shard != TermShards.NONE) {

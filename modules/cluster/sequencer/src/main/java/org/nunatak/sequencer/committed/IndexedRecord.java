@@ -5,10 +5,10 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.RangeMap;
 import org.nunatak.protocol.TermShards;
@@ -21,23 +21,19 @@ import org.nunatak.term.TermBatch;
  * Thread-safe.
  */
 public final class IndexedRecord {
-  public static final int NO_RANGE = -1;
-
-  private static final IndexOrder[] ORDERS = IndexOrder.values();
+  /** The results of {@link RangeMap#findQuadIndexes} for a commit, and their union. */
+  public record CommitRanges(int[] addIndexes, int[] retractionIndexes, BitSet touchedIndexes) {}
 
   private final LogRecord record;
   private final RangeMap rangeMap;
-  private final Supplier<int[]> addRanges;
-  private final Supplier<int[]> retractionRanges;
+  private final Supplier<CommitRanges> commitRanges;
   private final Supplier<int[]> termShards;
   private final Supplier<long[]> commitPredicates;
 
   public IndexedRecord(LogRecord record, RangeMap rangeMap) {
     this.record = record;
     this.rangeMap = rangeMap;
-    addRanges = Suppliers.memoize(() -> findRanges(((LogRecord.Commit) record).adds(), rangeMap));
-    retractionRanges =
-        Suppliers.memoize(() -> findRanges(((LogRecord.Commit) record).retractions(), rangeMap));
+    commitRanges = Suppliers.memoize(() -> findRanges((LogRecord.Commit) record, rangeMap));
     termShards = Suppliers.memoize(() -> findShards(((LogRecord.Intern) record).terms()));
     commitPredicates = Suppliers.memoize(() -> findPredicates((LogRecord.Commit) record));
   }
@@ -50,13 +46,8 @@ public final class IndexedRecord {
     return rangeMap;
   }
 
-  /** Returns, for each added quad and then each order, a range index or {@link #NO_RANGE}. */
-  public int[] getAddRanges() {
-    return addRanges.get();
-  }
-
-  public int[] getRetractionRanges() {
-    return retractionRanges.get();
+  public CommitRanges getCommitRanges() {
+    return commitRanges.get();
   }
 
   public int[] getTermShards() {
@@ -82,18 +73,12 @@ public final class IndexedRecord {
     return predicates.toLongArray();
   }
 
-  private static int[] findRanges(long[] quads, RangeMap rangeMap) {
-    int[] indexes = new int[quads.length / IndexOrder.COLUMN_COUNT * ORDERS.length];
-    int count = 0;
-    for (int offset = 0; offset < quads.length; offset += IndexOrder.COLUMN_COUNT) {
-      for (IndexOrder order : ORDERS) {
-        indexes[count++] =
-            order.includesGraph(quads[offset + IndexOrder.COLUMN_COUNT - 1])
-                ? rangeMap.findIndex(Keyspace.of(order), order.getKey(quads, offset))
-                : NO_RANGE;
-      }
-    }
-    return indexes;
+  private static CommitRanges findRanges(LogRecord.Commit commit, RangeMap rangeMap) {
+    BitSet touchedIndexes = new BitSet(rangeMap.getRanges().size());
+    return new CommitRanges(
+        rangeMap.findQuadIndexes(commit.adds(), touchedIndexes),
+        rangeMap.findQuadIndexes(commit.retractions(), touchedIndexes),
+        touchedIndexes);
   }
 
   private static int[] findShards(TermBatch terms) {

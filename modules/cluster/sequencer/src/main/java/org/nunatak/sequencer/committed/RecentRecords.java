@@ -12,7 +12,8 @@ import org.nunatak.protocol.RangeMap;
 public final class RecentRecords {
   private record Slot(long position, IndexedRecord record, int byteCount) {}
 
-  private static final int SLOT_COUNT = 1 << 10;
+  /** Covers a full batch of small commits, which each subscriber would otherwise decode again. */
+  private static final int SLOT_COUNT = 1 << 12;
 
   /** The heap that the records retain, unless a single one is larger. */
   public static final long BYTE_LIMIT = 4 << 20;

@@ -1,8 +1,6 @@
 package org.nunatak.sequencer.delivery;
 
 import com.google.common.util.concurrent.MoreExecutors;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -27,7 +25,6 @@ import org.nunatak.sequencer.committed.IndexedRecord;
  */
 public final class LogServer {
   private static final int MAX_COMMIT_TERM_BYTES = 16 << 10;
-  private static final int MAX_CHANGED_PREDICATE_COUNT = 256;
 
   /** Filtering more than this for each subscriber would hold up the calling thread. */
   private static final int INLINE_BYTE_LIMIT = 64 << 10;
@@ -47,12 +44,14 @@ public final class LogServer {
 
   private final ServedLog log;
   private final HeldRequests heldRequests;
+  private final BatchPredicates batchPredicates;
   private final Map<Long, Subscription> subscriptionsByNode = new HashMap<>();
 
   public LogServer(EventLoop loop, Executor ioExecutor, ServedLog log) {
     this.ioExecutor = ioExecutor;
     largeEntryExecutor = MoreExecutors.newSequentialExecutor(ioExecutor);
     this.log = log;
+    batchPredicates = new BatchPredicates(log);
     heldRequests = new HeldRequests(loop, log::getLastPosition);
   }
 
@@ -131,17 +130,17 @@ public final class LogServer {
       return new LogFetch.Diverged();
     }
     List<LogFetch.Entry> entries = new ArrayList<>();
-    LongSet predicates = new LongOpenHashSet();
+    int entryCount = 0;
     LogEntry last = null;
     boolean changesRanges = false;
     for (LogEntry entry : logEntries) {
       LogEntry preceding = last;
       last = entry;
+      entryCount++;
       if (entry.payload().length == 0) {
         continue;
       }
       IndexedRecord record = log.getRecord(entry);
-      predicates = addPredicates(predicates, record.getChangedPredicates());
       LogRecord part = fetch.filter().filterRecord(record);
       if (part == null) {
         continue;
@@ -150,7 +149,7 @@ public final class LogServer {
         addCommitTerms(preceding, entries);
       }
       byte[] payload =
-          part.equals(record.getRecord()) ? entry.payload() : LogRecord.CODEC.encode(part);
+          part.equals(record.getRecord()) ? entry.payload() : RecordFilter.encodePart(part);
       entries.add(new LogFetch.Entry(entry.position(), payload));
       if (!request.isUnfiltered() && fetch.filter().isChangedBy(part, request.nodeId())) {
         changesRanges = true;
@@ -164,21 +163,7 @@ public final class LogServer {
             last.position(),
             last.hash(),
             changesRanges,
-            predicates == null ? null : predicates.toLongArray());
-  }
-
-  /** Returns the union, or null if either part is unknown or the union is too large. */
-  private static @Nullable LongSet addPredicates(
-      @Nullable LongSet target, long @Nullable [] predicates) {
-    if (target == null || predicates == null) {
-      return null;
-    }
-    for (long predicate : predicates) {
-      if (target.add(predicate) && target.size() > MAX_CHANGED_PREDICATE_COUNT) {
-        return null;
-      }
-    }
-    return target;
+            batchPredicates.findPredicates(logEntries.subList(0, entryCount)));
   }
 
   /**

@@ -5,12 +5,15 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.protocol.Attribution;
 import org.nunatak.protocol.Keyspace;
+import org.nunatak.protocol.LogPayload;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.Range;
 import org.nunatak.protocol.RangeMap;
 import org.nunatak.protocol.Span;
 import org.nunatak.protocol.SpanSet;
+import org.nunatak.protocol.TransactionId;
 import org.nunatak.sequencer.committed.IndexedRecord;
 import org.nunatak.storage.key.IndexOrder;
 
@@ -20,6 +23,11 @@ final class RecordFilter {
   private record Overlap(RangeMap rangeMap, BitSet rangeIndexes, BitSet containedIndexes) {}
 
   private static final IndexOrder[] ORDERS = IndexOrder.values();
+
+  /** Only log voters read the ID and the attribution of a commit, from their own log. */
+  private static final TransactionId OMITTED_ID = new TransactionId(0, 0, false);
+
+  private static final Attribution OMITTED_ATTRIBUTION = new Attribution(0, Attribution.NO_USER);
 
   private final SpanSet spans;
   private volatile @Nullable Overlap lastOverlap;
@@ -42,15 +50,7 @@ final class RecordFilter {
       // A node that follows the log already has the metadata that a later checkpoint repeats.
       case LogRecord.Checkpoint checkpoint -> spans.getSpans().isEmpty() ? checkpoint : null;
       case LogRecord.Commit _, LogRecord.Intern _ when spans.getSpans().isEmpty() -> null;
-      case LogRecord.Commit commit when !spans.isComplete() -> {
-        Overlap overlap = findOverlap(indexed.getRangeMap());
-        long[] adds = filterQuads(commit.adds(), indexed.getAddRanges(), overlap);
-        long[] retractions =
-            filterQuads(commit.retractions(), indexed.getRetractionRanges(), overlap);
-        yield adds.length + retractions.length == 0
-            ? null
-            : new LogRecord.Commit(commit.id(), adds, retractions);
-      }
+      case LogRecord.Commit commit when !spans.isComplete() -> filterCommit(commit, indexed);
       case LogRecord.Intern intern when !spans.containsAll(Keyspace.LEXICON) ->
           filterTerms(intern, indexed.getTermShards());
       case LogRecord.InternStaged intern ->
@@ -84,6 +84,27 @@ final class RecordFilter {
     };
   }
 
+  /** Encodes a result of {@link #filterRecord}, with packed quads if it is a commit. */
+  static byte[] encodePart(LogRecord part) {
+    return LogPayload.CODEC.encode(
+        part instanceof LogRecord.Commit
+            ? new LogPayload.AttributedRecord(part, null, OMITTED_ATTRIBUTION)
+            : part);
+  }
+
+  private @Nullable LogRecord filterCommit(LogRecord.Commit commit, IndexedRecord indexed) {
+    Overlap overlap = findOverlap(indexed.getRangeMap());
+    IndexedRecord.CommitRanges ranges = indexed.getCommitRanges();
+    if (!ranges.touchedIndexes().intersects(overlap.rangeIndexes())) {
+      return null;
+    }
+    long[] adds = filterQuads(commit.adds(), ranges.addIndexes(), overlap);
+    long[] retractions = filterQuads(commit.retractions(), ranges.retractionIndexes(), overlap);
+    return adds.length + retractions.length == 0
+        ? null
+        : new LogRecord.Commit(OMITTED_ID, adds, retractions);
+  }
+
   private Overlap findOverlap(RangeMap rangeMap) {
     Overlap overlap = lastOverlap;
     if (overlap == null || !overlap.rangeMap().equals(rangeMap)) {
@@ -108,7 +129,7 @@ final class RecordFilter {
       int offset = quadIndex * IndexOrder.COLUMN_COUNT;
       for (int orderIndex = 0; orderIndex < ORDERS.length; orderIndex++) {
         int rangeIndex = rangeIndexes[quadIndex * ORDERS.length + orderIndex];
-        if (rangeIndex != IndexedRecord.NO_RANGE
+        if (rangeIndex != RangeMap.NO_RANGE
             && overlap.rangeIndexes().get(rangeIndex)
             && (overlap.containedIndexes().get(rangeIndex)
                 || spans.containsQuad(ORDERS[orderIndex], quads, offset))) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
@@ -50,6 +51,31 @@ final class RecordFilterTest {
         assertThat(part == null ? new long[0] : part.retractions())
             .isEqualTo(selectStoredQuads(retractions, spans));
       }
+    }
+  }
+
+  @Test
+  void indexesEachKeyByTheRangeThatContainsIt() {
+    RandomGenerator random = new SplittableRandom(2);
+    for (int trial = 0; trial < 200; trial++) {
+      RangeMap rangeMap = drawRangeMap(random);
+      long[] quads = random.longs(80, 0, ID_LIMIT).toArray();
+      List<Integer> expectedIndexes = new ArrayList<>();
+      for (int offset = 0; offset < quads.length; offset += IndexOrder.COLUMN_COUNT) {
+        for (IndexOrder order : IndexOrder.values()) {
+          expectedIndexes.add(
+              order.includesGraph(quads[offset + 3])
+                  ? rangeMap.findIndex(Keyspace.of(order), order.getKey(quads, offset))
+                  : RangeMap.NO_RANGE);
+        }
+      }
+      BitSet touchedIndexes = new BitSet();
+
+      int[] indexes = rangeMap.findQuadIndexes(quads, touchedIndexes);
+
+      assertThat(IntStream.of(indexes)).containsExactlyElementsOf(expectedIndexes);
+      expectedIndexes.removeIf(index -> index == RangeMap.NO_RANGE);
+      assertThat(touchedIndexes.stream()).hasSameElementsAs(expectedIndexes);
     }
   }
 

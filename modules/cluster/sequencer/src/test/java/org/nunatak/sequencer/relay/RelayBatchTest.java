@@ -3,6 +3,7 @@ package org.nunatak.sequencer.relay;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -11,8 +12,10 @@ import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.Lineage;
 import org.nunatak.protocol.LogFetch;
 import org.nunatak.protocol.LogRecord;
+import org.nunatak.protocol.TransactionId;
 import org.nunatak.runtime.EventLoop;
 import org.nunatak.runtime.memory.NodeMemory;
+import org.nunatak.sequencer.delivery.LogServer;
 import org.nunatak.sequencer.delivery.ServedLog;
 import org.nunatak.simulatedruntime.Simulation;
 
@@ -35,6 +38,41 @@ final class RelayBatchTest {
     assertThat(log.readBatch(1)).map(LogEntry::position).containsExactly(1L, 2L);
     assertThat(log.readBatch(3)).map(LogEntry::position).containsExactly(3L);
     log.clearEntries();
+  }
+
+  @Test
+  void eachBatchHasItsOwnPredicatesEvenAfterTheHistoryIsReplaced() {
+    RelayLog log =
+        new RelayLog(
+            NodeMemory.getStandalone().getSystemAccount().openChild("relay"),
+            () -> ClusterState.EMPTY);
+    EventLoop loop = new Simulation(1).addNode("relay").getEnvironment().createEventLoop("control");
+    LogServer server = new LogServer(loop, Runnable::run, log);
+    for (long base : new long[] {10, 20}) {
+      log.addEntries(
+          LongStream.rangeClosed(1, 3)
+              .mapToObj(position -> createCommitEntry(position, base + position))
+              .toList());
+
+      assertThat(fetchPredicates(server, 1, base + 1)).containsOnly(base + 2, base + 3);
+      assertThat(fetchPredicates(server, 2, base + 2)).containsOnly(base + 3);
+      assertThat(fetchPredicates(server, 1, base + 1)).containsOnly(base + 2, base + 3);
+      log.clearEntries();
+    }
+  }
+
+  /** Returns a commit of one statement with {@code predicate}, which is also the entry's hash. */
+  private static LogEntry createCommitEntry(long position, long predicate) {
+    LogRecord commit =
+        new LogRecord.Commit(
+            new TransactionId(0, position, false), new long[] {1, predicate, 1, 0}, new long[0]);
+    return new LogEntry(position, predicate, LogRecord.CODEC.encode(commit));
+  }
+
+  private static long[] fetchPredicates(LogServer server, long afterPosition, long afterHash) {
+    LogFetch request = new LogFetch(1, afterPosition, afterHash, 0, LogFetch.UNFILTERED, null);
+    return Objects.requireNonNull(
+        ((LogFetch.Batch) server.handleFetch(request).join()).changedPredicates());
   }
 
   @Test
