@@ -17,8 +17,9 @@ abstract class Connection extends SimpleChannelInboundHandler<MessageFrame> {
   final FrameWriter writer;
   private String closeReason = "closed by the peer";
 
-  Connection(QueueBudget budget, Predicate<MessageFrame> transmissionFilter) {
-    writer = new FrameWriter(budget, transmissionFilter);
+  Connection(
+      QueueBudget budget, TrafficClass trafficClass, Predicate<MessageFrame> transmissionFilter) {
+    writer = new FrameWriter(budget, trafficClass, transmissionFilter);
   }
 
   void initializeChannel(Channel channel, @Nullable SslHandler tlsHandler) {

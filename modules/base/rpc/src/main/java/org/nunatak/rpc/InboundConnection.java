@@ -20,9 +20,10 @@ final class InboundConnection extends Connection {
   InboundConnection(
       Dispatcher dispatcher,
       QueueBudget budget,
+      TrafficClass trafficClass,
       @Nullable ReturnPaths returnPaths,
       @Nullable InboundBudget inboundBudget) {
-    super(budget, frame -> true);
+    super(budget, trafficClass, frame -> true);
     this.dispatcher = dispatcher;
     this.returnPaths = returnPaths;
     this.inboundBudget = inboundBudget;
