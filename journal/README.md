@@ -38,6 +38,7 @@ An entry describes the code as it was at the time; [docs/](../README.md#document
 - [Dedicated relays](dedicated-relays.md)
 - [The hops of a commit](commit-hops.md)
 - [Commits on machines that stall](commit-stalls.md)
+- [The load of the leader and the relays](leader-load.md)
 - [Hot subjects on 12 nodes](hot-subjects.md)
 - [Admission of commits](commit-admission.md)
 - [Snapshots in a large cluster](snapshots.md)
