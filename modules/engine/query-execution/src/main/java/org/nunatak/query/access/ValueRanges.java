@@ -20,9 +20,16 @@ import org.nunatak.term.TermIds;
 /** The ID intervals that can satisfy the restrictions on one position of a triple pattern. */
 public record ValueRanges(int position, long[] bounds) {
   private static final int MAX_ADJACENT_KEY_COUNT = 1 << 20;
+
+  /**
+   * A number has an interval per numeric type, so a long list gives millions, which take seconds to
+   * sort and to seek. Alternatives with more intervals than this do not limit the scan.
+   */
+  private static final int MAX_INTERVAL_COUNT = 1 << 19;
+
   private static final long FIRST_TEMPLATED_ID = TermIds.createId(TermIds.TAG_TEMPLATED_IRI, 0);
 
-  /** Returns the ranges of the first restricted position . */
+  /** Returns the ranges of the first restricted position. */
   public static @Nullable ValueRanges findRanges(
       Pattern.Quad quad, long[] constants, Map<Integer, long[]> textCandidates, QueryTerms terms) {
     ValueRanges ranges = null;
@@ -104,7 +111,7 @@ public record ValueRanges(int position, long[] bounds) {
           bound.isOnText()
               ? CandidateIntervals.findByText(constant, terms)
               : CandidateIntervals.find(bound.comparison(), constant, terms);
-      if (candidates == null) {
+      if (candidates == null || pairs.size() / 2 > MAX_INTERVAL_COUNT) {
         return null;
       }
       pairs.addElements(pairs.size(), candidates);
