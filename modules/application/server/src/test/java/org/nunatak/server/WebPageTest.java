@@ -35,7 +35,9 @@ class WebPageTest extends BrowserTestBase {
   private static final String LOST_RESPONSE = "throw new TypeError('Failed to fetch')";
   private static final int CONTROL_MODIFIER = 2;
 
-  @RegisterExtension static final ClusterExtension CLUSTER = ClusterExtension.createOpenCluster(3);
+  @RegisterExtension
+  static final ClusterExtension CLUSTER =
+      ClusterExtension.createOpenCluster(3).withSetting("retention", "48h");
 
   private final TestClient client = CLUSTER.createClient(0);
   @TempDir Path downloadDirectory;
@@ -584,7 +586,7 @@ class WebPageTest extends BrowserTestBase {
   }
 
   @Test
-  void asksBeforeARetryAfterTheRetentionPeriod() throws Exception {
+  void asksBeforeARetryAfterTheKeyLifetime() throws Exception {
     runIncrementWithoutResponse(LOST_RESPONSE);
     awaitText("#request-error", "may or may not have been committed");
     browser.executeScript("const now = Date.now(); Date.now = () => now + 86_400_000");

@@ -468,7 +468,12 @@ public final class SharedSettings {
         maximumCopyBytesPerSecond,
         relayThreshold,
         ClusterSettings.DEFAULTS.directRoundSize(),
-        Objects.requireNonNullElse(keyLifetime, ClusterSettings.getDefaultKeyLifetime(retention)));
+        getKeyLifetime());
+  }
+
+  public Duration getKeyLifetime() {
+    return Objects.requireNonNullElse(
+        keyLifetime, ClusterSettings.getDefaultKeyLifetime(retention));
   }
 
   /** Copies are slower than the replicas unless they stay in the page cache. */

@@ -20,10 +20,10 @@ const STORE_CONTENT_QUERY = `SELECT ?default ?named {
 
 const PARTIAL_SORT_WARNING = "Only the rows shown are sorted. Use ORDER BY to sort the whole result.";
 const UNKNOWN_OUTCOME = "The update may or may not have been committed.";
-const RETRY_ADVICE = "Run it again unchanged: within the retention period, that commits it at most once.";
+const RETRY_ADVICE = "Run it again unchanged: within the key lifetime, that commits it at most once.";
 const UNSAVED_KEY_WARNING = "Do not reload the page before that: the browser cannot store the update's key.";
 const EXPIRED_KEY_QUESTION =
-  "An earlier run of this update may have been committed, and its retention period is over. Run it, and risk a second commit?";
+  "An earlier run of this update may have been committed, and its idempotency key has expired. Run it, and risk a second commit?";
 const CHANGED_RETRY_ERROR =
   "Not run: the node has already processed this update with other white space or settings. Check the data before you run it again.";
 
@@ -165,7 +165,7 @@ async function sendUpdate(text, signal, unknownUpdate) {
   const body = createParameters({ update: text });
   const earlierUpdate = findPendingUpdate(text, unknownUpdate);
   const isRetry = Boolean(earlierUpdate);
-  if (isRetry && Date.now() - earlierUpdate.startMillis >= getSession().retentionMillis && !confirm(EXPIRED_KEY_QUESTION)) {
+  if (isRetry && Date.now() - earlierUpdate.startMillis >= getSession().keyLifetimeMillis && !confirm(EXPIRED_KEY_QUESTION)) {
     return { status: "Not run.", unknownUpdate: earlierUpdate };
   }
   const update = earlierUpdate ?? createPendingUpdate(text);

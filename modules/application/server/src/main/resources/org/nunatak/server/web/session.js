@@ -4,7 +4,7 @@ const ROLES = ["restricted", "read", "write", "admin"];
 
 const signInButton = document.querySelector("#sign-in");
 const signOutButton = document.querySelector("#sign-out");
-let session = { unionGraph: false, retentionMillis: 0, prefixes: {} };
+let session = { unionGraph: false, retentionMillis: 0, keyLifetimeMillis: 0, prefixes: {} };
 let isUnauthorized = false;
 
 export function getSession() {
