@@ -259,3 +259,4 @@ One file per bug. Those that are still open, wholly or in part, are in the [know
 - [A starting node dropped a connection, and `cluster init` gave up](new-connections-dropped-at-start.md)
 - [A restore to a time had later commits](new-restore-to-time-used-later-backup.md)
 - [A restore to a time had later roles and bindings](new-restore-to-time-had-later-rules.md)
+- [A restricted user's pages repeated and omitted rows](new-restricted-pages-repeat-rows.md)

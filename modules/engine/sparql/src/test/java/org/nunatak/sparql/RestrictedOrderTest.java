@@ -125,6 +125,20 @@ class RestrictedOrderTest {
   }
 
   @Test
+  void pagesOfAnOrderWithTiesHaveEachRowOnce() {
+    // The left rows tie, and the OPTIONAL values have the opposite order.
+    String query =
+        """
+        SELECT ?x { VALUES (?s ?n) { (:a 0) (:b 0) (:c 0) }
+          OPTIONAL { VALUES (?s ?x) { (:a 3) (:b 2) (:c 1) } } }
+        ORDER BY ?n LIMIT 1 OFFSET
+        """;
+
+    assertThat(IntStream.range(0, 3).mapToObj(offset -> selectLines(query + offset)))
+        .containsExactly(List.of("1"), List.of("2"), List.of("3"));
+  }
+
+  @Test
   void sortsASmallResultWithoutAnotherRound() {
     cluster.runUpdate(
         "INSERT DATA { %s }"

@@ -1,7 +1,6 @@
 package org.nunatak.query.algebra;
 
 import java.util.List;
-import java.util.function.UnaryOperator;
 import org.nunatak.query.algebra.Pattern.LeftJoin;
 import org.nunatak.query.algebra.Pattern.SortKey;
 import org.nunatak.query.table.SlotSet;
@@ -17,15 +16,15 @@ import org.nunatak.query.table.SlotSet;
 final class LimitPushdown {
   private LimitPushdown() {}
 
-  /** Returns a pattern with the same first rows. {@code limiter} selects those of a pattern. */
-  static Pattern limitPattern(Pattern pattern, List<SortKey> keys, UnaryOperator<Pattern> limiter) {
+  /** Returns a pattern that has the same first {@code rowCount} rows as {@code pattern}. */
+  static Pattern limitPattern(Pattern pattern, List<SortKey> keys, long rowCount) {
     if (!(pattern instanceof LeftJoin join) || !preservesKeys(join, keys)) {
       return pattern;
     }
     Pattern left =
         join.left() instanceof LeftJoin inner && preservesKeys(inner, keys)
-            ? limitPattern(inner, keys, limiter)
-            : limiter.apply(join.left());
+            ? limitPattern(inner, keys, rowCount)
+            : Patterns.createSlice(join.left(), keys, 0, rowCount);
     return Patterns.createLeftJoin(left, join.right(), join.conditions());
   }
 

@@ -191,29 +191,19 @@ final class ModifierTranslator {
     if (needsTotalOrder && keys.isEmpty()) {
       keys.addAll(TotalOrder.findInheritedKeys(pattern));
     }
+    List<SortKey> allKeys = needsTotalOrder ? breakTies(keys) : keys;
     Pattern input =
-        keys.isEmpty() || limit == Long.MAX_VALUE || !names.graphSlots().isEmpty()
+        allKeys.isEmpty() || limit == Long.MAX_VALUE || !names.graphSlots().isEmpty()
             ? pattern
-            : LimitPushdown.limitPattern(
-                pattern,
-                keys,
-                left ->
-                    Patterns.createSlice(
-                        left,
-                        breakTies(keys, null, left),
-                        0,
-                        LongMath.saturatedAdd(offset, limit)));
-    pattern = Patterns.createSlice(input, breakTies(keys, outputVariables, input), offset, limit);
+            : LimitPushdown.limitPattern(pattern, allKeys, LongMath.saturatedAdd(offset, limit));
+    pattern = Patterns.createSlice(input, allKeys, offset, limit);
   }
 
-  /** Appends {@code variables}, or all variables if it is null, if a total order is needed. */
-  private List<SortKey> breakTies(
-      List<SortKey> keys, @Nullable List<Var> variables, Pattern input) {
-    if (!needsTotalOrder) {
-      return keys;
-    }
-    List<Var> keyVariables = variables == null ? List.copyOf(names.slots().keySet()) : variables;
-    return TotalOrder.appendKeys(keys, keyVariables.stream().mapToInt(names::getSlot), input);
+  /** Returns {@code keys}, followed by the {@link #outputVariables}. */
+  private List<SortKey> breakTies(List<SortKey> keys) {
+    List<Var> variables =
+        outputVariables == null ? List.copyOf(names.slots().keySet()) : outputVariables;
+    return TotalOrder.appendKeys(keys, variables.stream().mapToInt(names::getSlot), pattern);
   }
 
   /** Returns a slot that holds the value of {@code expression}, extending the pattern if needed. */
