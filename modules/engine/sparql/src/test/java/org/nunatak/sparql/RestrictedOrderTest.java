@@ -1,6 +1,7 @@
 package org.nunatak.sparql;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -136,6 +137,23 @@ class RestrictedOrderTest {
 
     assertThat(IntStream.range(0, 3).mapToObj(offset -> selectLines(query + offset)))
         .containsExactly(List.of("1"), List.of("2"), List.of("3"));
+  }
+
+  @Test
+  void refusesTheInternalSearchFilterInEveryPosition() {
+    String filter = "?s :name ?x FILTER(<urn:x-nunatak:words:search>(?x, 'name', '', 0, 1, :name))";
+    for (String query :
+        List.of(
+            "SELECT * { %s }",
+            "SELECT * { :s1x :name ?y OPTIONAL { %s } }",
+            "SELECT * { FILTER EXISTS { FILTER EXISTS { %s } } }",
+            "SELECT (EXISTS { %s } AS ?y) {}",
+            "SELECT (MAX(EXISTS { %s }) AS ?y) {}",
+            "SELECT ?y { :s1x :name ?y } ORDER BY (EXISTS { %s })")) {
+      assertThatThrownBy(() -> runQuery(reference, query.formatted(filter)), "%s", query)
+          .hasMessageContaining("is internal");
+      compareResponses(query.formatted("?s <http://jena.apache.org/text#query> (:name 'name' 1)"));
+    }
   }
 
   @Test

@@ -256,10 +256,17 @@ final class TextSearchRewriter extends TransformCopy {
     return Var.alloc(ARQConstants.allocVarMarker + "text" + variableCount++);
   }
 
-  /** Refuses a malformed constant search in the function form, even if no row reaches the call. */
+  /**
+   * Refuses a malformed constant search in the function form, even if no row reaches the call. Also
+   * refuses {@link WordFunction#SEARCH}: without the limit above it, its rows depend on hidden strings.
+   */
   private static final class CallChecker extends ExprTransformCopy {
     @Override
     public Expr transform(ExprFunctionN function, ExprList arguments) {
+      if (function instanceof E_Function call && WordFunction.SEARCH.isCalledBy(call)) {
+        throw TextQueryCall.createError(
+            "the function <%s> is internal; use text:query".formatted(call.getFunctionIRI()));
+      }
       if (function instanceof E_Function call
           && WordFunction.VIRTUOSO_IRIS.contains(call.getFunctionIRI())
           && arguments.size() == 2
