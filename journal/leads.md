@@ -238,6 +238,22 @@ A tester (a model) who wrote none of these ran each scenario once, on real proce
 Only read: restores after a corrected clock. Not tried: the contents of exports to S3, dedicated relays on real processes, and undo by a restricted user under faults.
 The `statementCount` of a restore to a point is that of its backup.
 
+## Speculative conditions, weights, term order and the word index
+
+| Promise | Test | Result |
+|---|---|---|
+| A condition or a query sees every acknowledged write | One of five nodes is paused or cut off during an insertion, a deletion, a bulk commit, a grant or a revocation, and then gets an update and an `ASK`. 18 conditions with new terms, also negated, with keys, shapes and dry runs | Held in 296 trials |
+| Weighted rows and stages change no answer | Random aggregates on up to 740,000 generated triples against 0.3.0, on one node and with forced stages on 6 and 10. Named graphs, deletions, old snapshots, kills and pauses | 4,489 equal answers on one node, and 4,408 in stages. The other 81 requests failed during faults |
+| Hidden terms affect no response | Two nodes that differ in hidden graphs; guessed terms of all types, also with inference | 3,132 equal responses, and equal exports |
+| A restricted user's pages select from one order | Each page of those queries against its whole result | [Fixed](bugs/new-restricted-pages-repeat-rows.md) |
+| The word index changes no answer | A restricted user on four nodes with hidden strings, against one node with neither those nor an index. Several scripts, commits, a load and kills | 2,074 equal responses, of which 241 had forced stages |
+| Relays that read from followers, and the times of changed rules, keep all invariants | The simulation's checkers and faults, with 5,985 changes of rules and 68 clock jumps. In 18 runs, 30 nodes relayed their commits | Held in 52 runs |
+
+By the code, a direct call of the internal filter of `text:query` would return rows that depend on hidden strings. That did not reproduce, probably because its constants become parameters. The call is now refused.
+Among equal values such as `0e0` and `-0e0`, a restricted user's `SELECT *` subquery with a blank node and a `LIMIT` can select other rows once an outer `LIMIT` is added. Both answers are valid, and hidden data affects neither.
+
+Not tried: a damaged or shrinking word index, the encrypted messages of restricted loaders, and a restore to a time after a clock fault.
+
 ## Not tried
 
 Most suspected crashes and hangs of the first tests are untried. The testers of this release's fixes added these, from reading the code or from single runs:
