@@ -258,7 +258,8 @@ final class TextSearchRewriter extends TransformCopy {
 
   /**
    * Refuses a malformed constant search in the function form, even if no row reaches the call. Also
-   * refuses {@link WordFunction#SEARCH}: without the limit above it, its rows depend on hidden strings.
+   * refuses {@link WordFunction#SEARCH}: without the limit above it, its rows depend on hidden
+   * strings.
    */
   private static final class CallChecker extends ExprTransformCopy {
     @Override
