@@ -233,7 +233,13 @@ class RemoteReadTest {
             .getDictionary()
             .internTerms(
                 TermBatch.fromNodes(
-                    List.of(createItem(7), SocialGraph.createIri("comment"), createComment(7))));
+                    List.of(
+                        createItem(7),
+                        SocialGraph.createIri("comment"),
+                        createComment(7),
+                        createItem(8),
+                        SocialGraph.createIri("label"),
+                        createLabel(8))));
     Key key = new Key(ids[0], ids[1], ids[2], 0);
     AtomicLong spareBytes = new AtomicLong(1L << 30);
     List<RowTermStore> stores =
@@ -245,6 +251,11 @@ class RemoteReadTest {
                     new DerivedSpace(spareBytes::get)))
             .toList();
     try {
+      assertThat(waitForAttachedTerms(stores, key, 1)).containsExactly(createComment(7));
+      // No reply has needed a label yet, so the extent lacks that column until it is rebuilt.
+      Key labelKey = new Key(ids[3], ids[4], ids[5], 0);
+      assertThat(waitForAttachedTerms(stores, labelKey, 0)).isEmpty();
+      assertThat(waitForAttachedTerms(stores, labelKey, 1)).containsExactly(createLabel(8));
       assertThat(waitForAttachedTerms(stores, key, 1)).containsExactly(createComment(7));
       spareBytes.set(-1L << 30);
       assertThat(waitForAttachedTerms(stores, key, 0)).isEmpty();

@@ -6,7 +6,7 @@ import org.nunatak.storage.key.Key;
 import org.nunatak.storage.key.KeyInterval;
 
 /**
- * The pages that hold the terms of an interval of SPO keys.
+ * The pages that hold the terms of {@code columns} in an interval of SPO keys.
  *
  * @param firstTriples the subject, predicate and object of the first row of each page
  * @param rowCount the store's estimate for the interval when the pages were built
@@ -15,6 +15,7 @@ import org.nunatak.storage.key.KeyInterval;
  */
 record Extent(
     KeyInterval interval,
+    TermColumns columns,
     long[] firstTriples,
     PageFile file,
     TermCompressor.Decoder decoder,
@@ -24,18 +25,27 @@ record Extent(
   static final int TRIPLE_LENGTH = 3;
 
   /** Mostly the decoder's tables. */
-  private static final int FIXED_HEAP_BYTES = 6 << 10;
+  private static final int FIXED_HEAP_BYTES = 7 << 10;
 
   /** Rebuilding after this share of the rows has changed bounds the bytes written per change. */
   private static final int STALE_ROW_DIVISOR = 64;
 
   Extent(
       KeyInterval interval,
+      TermColumns columns,
       long[] firstTriples,
       PageFile file,
       TermCompressor.Decoder decoder,
       long rowCount) {
-    this(interval, firstTriples, file, decoder, rowCount, new AtomicLong(), new AtomicLong());
+    this(
+        interval,
+        columns,
+        firstTriples,
+        file,
+        decoder,
+        rowCount,
+        new AtomicLong(),
+        new AtomicLong());
   }
 
   /** Returns the index of the page for {@code key}, which must be in the interval. */

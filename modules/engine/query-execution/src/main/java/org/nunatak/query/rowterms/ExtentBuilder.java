@@ -43,12 +43,17 @@ final class ExtentBuilder {
    * Builds the extent of a non-empty prefix of {@code interval} with about {@code rowLimit} rows at
    * most. The terms that {@code previous} holds are not fetched again.
    */
-  Extent buildExtent(LocalRead read, KeyInterval interval, int rowLimit, @Nullable Extent previous)
+  Extent buildExtent(
+      LocalRead read,
+      KeyInterval interval,
+      TermColumns columns,
+      int rowLimit,
+      @Nullable Extent previous)
       throws IOException {
     List<Key> triples = readTriples(read, interval, rowLimit);
     Long2ObjectMap<byte[]> termsById =
         previous == null ? new Long2ObjectOpenHashMap<>() : readTerms(previous);
-    addMissingTerms(triples, termsById);
+    addMissingTerms(triples, columns, termsById);
     TermCompressor.Decoder decoder = compressTerms(termsById);
 
     List<ByteBuffer> pages = new ArrayList<>();
@@ -57,7 +62,7 @@ final class ExtentBuilder {
     int pageBytes = TermPage.HEADER_BYTES;
     int rowCount = 0;
     for (Key triple : triples) {
-      long[] ids = getStoredIds(triple);
+      long[] ids = getStoredIds(triple, columns);
       if (!termsById.keySet().containsAll(LongArrayList.wrap(ids))) {
         break;
       }
@@ -85,6 +90,7 @@ final class ExtentBuilder {
     long estimatedRowCount = read.getView().estimateRowCount(IndexOrder.SPO, built);
     return new Extent(
         built,
+        columns,
         firstTriples.toLongArray(),
         new PageFile(directory, pages),
         decoder,
@@ -100,9 +106,13 @@ final class ExtentBuilder {
     return byteCount;
   }
 
-  private static long[] getStoredIds(Key triple) {
-    long subject = RowTermStore.getStoredId(triple.first());
-    long object = RowTermStore.getStoredId(triple.third());
+  private static long[] getStoredIds(Key triple, TermColumns columns) {
+    long subject =
+        columns.containsSubject(triple)
+            ? RowTermStore.getStoredId(triple.first())
+            : TermIds.UNBOUND;
+    long object =
+        columns.containsObject(triple) ? RowTermStore.getStoredId(triple.third()) : TermIds.UNBOUND;
     if (subject == TermIds.UNBOUND) {
       return object == TermIds.UNBOUND ? Buffers.NO_LONGS : new long[] {object};
     }
@@ -166,10 +176,11 @@ final class ExtentBuilder {
     return term.buildView().copyTerm(0);
   }
 
-  private void addMissingTerms(List<Key> triples, Long2ObjectMap<byte[]> termsById) {
+  private void addMissingTerms(
+      List<Key> triples, TermColumns columns, Long2ObjectMap<byte[]> termsById) {
     LongLinkedOpenHashSet missingIds = new LongLinkedOpenHashSet();
     for (Key triple : triples) {
-      for (long id : getStoredIds(triple)) {
+      for (long id : getStoredIds(triple, columns)) {
         if (!termsById.containsKey(id)) {
           missingIds.add(id);
         }

@@ -36,11 +36,14 @@ final class ExtentMaintainer {
   private static final long BUILD_BYTES_PER_ROW = 512;
   private static final int FETCHED_BYTES_PER_ROW = 64;
 
-  /** Each reply that lacks terms pays for this many rows, about a fifth of its own extra cost. */
-  private static final int ROWS_PER_MISS = 128;
+  /** Each reply that lacks terms pays for this many bytes, about a fifth of its own extra cost. */
+  private static final int BYTES_PER_MISS = 2048;
 
-  /** The most rows that are built ahead of such payments. */
-  private static final long MAX_CREDIT_ROW_COUNT = 1 << 20;
+  /** The most bytes that are built ahead of such payments. */
+  private static final long MAX_CREDIT_BYTES = 16 << 20;
+
+  /** The charge for scanning a row, whether or not it has a term to store. */
+  private static final int BYTES_PER_SCANNED_ROW = 1;
 
   /**
    * With a full budget, an extent is replaced only if it was not read during this many misses. A
@@ -61,7 +64,7 @@ final class ExtentMaintainer {
   private final int rowLimit;
   private Key nextCheckedKey = Key.MIN;
   private long creditedMissCount;
-  private long creditRowCount = MAX_CREDIT_ROW_COUNT;
+  private long creditBytes = MAX_CREDIT_BYTES;
 
   ExtentMaintainer(
       Gateway gateway,
@@ -115,11 +118,10 @@ final class ExtentMaintainer {
   /** Builds one extent that is missing or stale, and returns whether it has found one. */
   boolean buildNextExtent() throws IOException {
     long missCount = demand.getMissCount();
-    creditRowCount =
-        Math.min(
-            MAX_CREDIT_ROW_COUNT, creditRowCount + ROWS_PER_MISS * (missCount - creditedMissCount));
+    creditBytes =
+        Math.min(MAX_CREDIT_BYTES, creditBytes + BYTES_PER_MISS * (missCount - creditedMissCount));
     creditedMissCount = missCount;
-    if (creditRowCount <= 0 || !demand.hasMissedKey()) {
+    if (creditBytes <= 0 || !demand.hasMissedKey()) {
       return false;
     }
     Files.createDirectories(directory);
@@ -130,9 +132,12 @@ final class ExtentMaintainer {
     boolean isFull = extents.isFull(budgetBytes - budgetBytes / BUDGET_MARGIN_DIVISOR);
     try (Snapshot snapshot = Futures.await(gateway.openPeerSnapshot(gateway.getKnownTimestamp()))) {
       LocalRead read = snapshot.getLocalRead();
+      TermColumns columns = demand.selectColumns();
       KeyInterval interval =
           findMissedInterval(
-              read, !isFull || extents.hasExtentUnreadSince(missCount - REPLACEMENT_MISS_COUNT));
+              read,
+              columns,
+              !isFull || extents.hasExtentUnreadSince(missCount - REPLACEMENT_MISS_COUNT));
       if (interval == null) {
         return false;
       }
@@ -144,9 +149,11 @@ final class ExtentMaintainer {
       // An extent may double before it is split, so that growth leaves no tiny remainders.
       long rowCount = read.getView().estimateRowCount(IndexOrder.SPO, interval);
       boolean isKeptWhole = rowCount < 2L * rowLimit;
-      creditRowCount -= isKeptWhole ? rowCount : rowLimit;
+      creditBytes -= BYTES_PER_SCANNED_ROW * (isKeptWhole ? rowCount : rowLimit);
       Extent extent =
-          builder.buildExtent(read, interval, isKeptWhole ? 2 * rowLimit : rowLimit, previous);
+          builder.buildExtent(
+              read, interval, columns, isKeptWhole ? 2 * rowLimit : rowLimit, previous);
+      creditBytes -= extent.getDiskBytes();
       extent.lastReadTick().set(missCount);
       extents.addExtent(extent);
       return true;
@@ -156,17 +163,23 @@ final class ExtentMaintainer {
   }
 
   /** Returns the keys of a stale extent or of a gap that a reply has read. */
-  private @Nullable KeyInterval findMissedInterval(LocalRead read, boolean includesGaps) {
+  private @Nullable KeyInterval findMissedInterval(
+      LocalRead read, TermColumns columns, boolean includesGaps) {
     SpanSet served = read.getServedSpans();
     List<Span> gaps =
         includesGaps
             ? served.subtract(extents.getCoveredSpans()).intersect(Span.ofAll(Keyspace.SPO))
             : List.of();
     for (Key key = demand.pollMissedKey(); key != null; key = demand.pollMissedKey()) {
+      if (!columns.containsSubject(key) && !columns.containsObject(key)) {
+        continue;
+      }
       Extent extent = extents.findExtent(key);
       if (extent != null
           && served.contains(Keyspace.SPO, extent.interval().start())
-          && extent.isStale(read.getView().estimateRowCount(IndexOrder.SPO, extent.interval()))) {
+          && (columns.addsColumn(extent.columns(), key)
+              || extent.isStale(
+                  read.getView().estimateRowCount(IndexOrder.SPO, extent.interval())))) {
         return served.intersect(new Span(Keyspace.SPO, extent.interval())).getFirst().interval();
       }
       for (Span gap : gaps) {

@@ -1,6 +1,8 @@
 package org.nunatak.query.rowterms;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.io.IOException;
@@ -25,9 +27,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The terms of this node's SPO rows, on disk in the order of those rows, so that the terms of a
- * subject cost one page. They are derived from the lexicon where queries read, within a share of
- * the free disk, and again after each start. A reply leaves out what they lack. See
- * journal/row-terms.md. Thread-safe.
+ * subject cost one page. They are derived from the lexicon for the keys and columns that queries
+ * read, within a share of the free disk, and again after each start. A reply leaves out what they
+ * lack. See journal/row-terms.md. Thread-safe.
  */
 public final class RowTermStore implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(RowTermStore.class);
@@ -132,6 +134,7 @@ public final class RowTermStore implements AutoCloseable {
   /** Collects the terms of one reply. Used by one thread. */
   public final class AttachmentBuilder {
     private final LongOpenHashSet requestedIds = new LongOpenHashSet();
+    private final IntSet columnIndexes = new IntOpenHashSet();
     private final LongArrayList ids = new LongArrayList();
     private final TermBatchBuilder terms = new TermBatchBuilder(8, 256);
     private @Nullable TermPage page;
@@ -148,8 +151,10 @@ public final class RowTermStore implements AutoCloseable {
           || !requestedIds.add(id)) {
         return;
       }
+      int columnIndex = TermColumns.computeIndex(key, rowId == key.first());
+      columnIndexes.add(columnIndex);
       Extent extent = findExtent(key);
-      if (extent == null) {
+      if (extent == null || !extent.columns().indexes().get(columnIndex)) {
         sampleMiss(key);
         return;
       }
@@ -168,6 +173,9 @@ public final class RowTermStore implements AutoCloseable {
     }
 
     public RowTerms.Attachment buildAttachment() {
+      if (!columnIndexes.isEmpty()) {
+        demand.addReply(columnIndexes);
+      }
       if (missedKey != null) {
         demand.addMissedKey(missedKey);
       }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -20,6 +21,7 @@ class ExtentTableTest {
       Extent extent =
           new Extent(
               new KeyInterval(new Key(subject, 0, 0, 0), new Key(subject + 1, 0, 0, 0)),
+              new TermColumns(new BitSet()),
               new long[Extent.TRIPLE_LENGTH],
               new PageFile(directory, List.of(TermPage.encodeTerms(Long2ObjectMaps.emptyMap()))),
               (_, _) -> 0,
