@@ -32,6 +32,9 @@ public enum WorkClass {
   /** Transfers that fill read copies. */
   READ_COPY(0.5, 4),
 
+  /** Reading and encoding data for the read copies of other nodes. */
+  COPY_SOURCE(0.5, 4),
+
   /** New lexicon files of copied shards, which mostly repeat known terms. */
   TERM_REFRESH(1.0 / 16, 1),
 

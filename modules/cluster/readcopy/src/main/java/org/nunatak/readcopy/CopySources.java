@@ -25,6 +25,7 @@ import org.nunatak.runtime.ByteReader;
 import org.nunatak.runtime.ByteWriter;
 import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.runtime.WorkClass;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
 import org.nunatak.storage.read.StoreView;
@@ -95,8 +96,14 @@ final class CopySources {
     this.context = context;
     loadRows = new LoadRowSource(context);
     bootId = context.environment().getRandom().nextLong();
-    Executor executor =
+    // A load's publication waits for its rows, so only the other reads are paced.
+    Executor loadExecutor =
         MoreExecutors.newSequentialExecutor(context.environment().getBackgroundExecutor());
+    Executor executor =
+        new PacedExecutor(
+            context.loop(),
+            loadExecutor,
+            context.environment().getBackgroundScheduler().getAccount(WorkClass.COPY_SOURCE));
     // The coordinator waits for the slowest measurement, which must not wait for idle cores.
     Executor measurementExecutor =
         MoreExecutors.newSequentialExecutor(context.environment().getIoExecutor());
@@ -124,7 +131,7 @@ final class CopySources {
     Transport transport = context.transport();
     transport.register(
         READ_LOAD_ROWS,
-        executor,
+        loadExecutor,
         request -> CompletableFuture.completedFuture(readLoadRows(request)));
     transport.register(
         LIST_TERM_FILES,
