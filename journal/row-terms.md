@@ -79,3 +79,26 @@ a mapped file cannot be truncated under readers without a lock.
 On 24 nodes with 5 million triples and three replicas, the files fell from 394 to 233 MiB, at the same 0.15 calls and 0.04 rounds to decode per query. That is one run each, and the shares
 of the tables and of unread extents were not separated. Replacement under a full budget was not measured. The second build ran at a load average of 100 on 32 cores, and the event loops
 again stalled for up to 2.9 s. Safepoints do not explain that: reaching all of them took 1.4 s together.
+
+## Only the needed columns
+
+On 201 machines, queries without copies made 9.1 calls and 0.87 rounds to decode, against 0.15 and 0.04 locally. **Their row terms were nearly empty.** By the time the copies had settled, the nodes had made
+223,000 calls for them, or about 3,700 extents at 61 groups, which is 8% of their rows. A small graph completes them within a minute, and before that also takes 0.8 rounds. The calls then follow the number
+of groups, as do the 9.2 for statements, for which the [replay](column-copies.md#replay) had predicted 9.4, and 5.3 on 48 machines.
+
+Extents held the terms of all rows, also those that no query returns. They now hold only the columns, subjects or objects of one predicate, that replies need, and are rebuilt when another one becomes frequent.
+Misses pay for bytes instead of rows. 18 nodes in one process, 5 million triples, no copies, 300 checked queries/s; one run each:
+
+| Seconds of traffic | All columns: MiB; calls; rounds to decode | Needed columns |
+|---|---|---|
+| 0 to 12 | 33; 2.8; 0.84 | 39; 2.7; 0.83 |
+| 12 to 24 | 117; 2.2; 0.74 | 88; 1.9; 0.67 |
+| 24 to 36 | 199; 1.4; 0.52 | 141; 1.1; 0.41 |
+| 36 to 48 | 221; 0.19; 0.06 | 144; 0.15; 0.05 |
+
+So a budget covers 1.5 times the rows. `bench` reads most predicates, and a narrower workload should gain more. **At 12 billion triples this does not suffice**: a node's complete row terms would take about 8 GB instead of 13.
+
+| Not built | Why |
+|---|---|
+| Only one replica of a range keeps its terms, which triples the coverage | Reads would leave their zone, and a wide step would reach up to three times the nodes |
+| Replicas cache single missed terms outside the extents | By the Zipf weights it would hit about a quarter of the keys after ten minutes, and a round is saved only if all terms hit |
