@@ -32,7 +32,8 @@ None has run on real machines. `RelayDeliveryBenchmark` serves 18 filtered and 4
 | A member that has been silent for 1 s gets one direct heartbeat per second | Connection attempts/s of the leader with 67 nodes down; measured before, calculated after | 670 | 67 |
 
 The first row was a collapse: after a stall of 50 ms at 10,000 commits/s, a relay decoded and indexed the batch once per member.
-The submissions' thread saves no packet, and costs a wake-up in each direction, so small clusters do not use it. Nodes open that connection to all voters in advance.
+The submissions' thread saves no packet, and costs a wake-up in each direction. **It was reverted**; b2d74d86 holds it. On 32 idle cores, with 9 nodes, relays, TLS and round trips of 3 ms,
+the peak was 11,100 and 11,400 commits/s without it, and 11,100 and 11,700 with it. The median at 2,000/s rose from 27.5 and 28.3 ms to 29.4 and 29.2. In a third pair the host withheld half the CPU time, and the peaks were 2,400 and 1,900.
 **Its gain is within the noise of that run.** The real profile suggests a fifth of the thread. At 800 commits/s the old build kept up and the new one had a backlog, but it shared its cores with tests and a second cluster.
 
 ## With a zone down

@@ -17,9 +17,8 @@ abstract class Connection extends SimpleChannelInboundHandler<MessageFrame> {
   final FrameWriter writer;
   private String closeReason = "closed by the peer";
 
-  Connection(
-      QueueBudget budget, TrafficClass trafficClass, Predicate<MessageFrame> transmissionFilter) {
-    writer = new FrameWriter(budget, trafficClass, transmissionFilter);
+  Connection(QueueBudget budget, Predicate<MessageFrame> transmissionFilter) {
+    writer = new FrameWriter(budget, transmissionFilter);
   }
 
   void initializeChannel(Channel channel, @Nullable SslHandler tlsHandler) {

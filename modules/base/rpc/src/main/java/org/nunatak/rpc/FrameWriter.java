@@ -31,7 +31,6 @@ final class FrameWriter {
   private final AtomicBoolean isOwned = new AtomicBoolean();
   private final QueueBudget budget;
   private final Predicate<MessageFrame> transmissionFilter;
-  private final boolean delegatesWrites;
   private volatile @Nullable Channel channel;
   private volatile boolean isPlaintext;
   private volatile boolean isClosed;
@@ -43,9 +42,7 @@ final class FrameWriter {
   private int arrayOffset;
 
   /** {@code transmissionFilter} is asked just before the first byte of each frame is written. */
-  FrameWriter(
-      QueueBudget budget, TrafficClass trafficClass, Predicate<MessageFrame> transmissionFilter) {
-    delegatesWrites = trafficClass == TrafficClass.SUBMISSIONS;
+  FrameWriter(QueueBudget budget, Predicate<MessageFrame> transmissionFilter) {
     this.budget = budget;
     this.transmissionFilter = transmissionFilter;
   }
@@ -123,9 +120,7 @@ final class FrameWriter {
         // The write wakes its receiver, which may preempt a low-priority owner for a long time.
         boolean isDelegated =
             !target.eventLoop().inEventLoop()
-                && (delegatesWrites
-                    || queuedBytes.get() > CHUNK_BYTES
-                    || ThreadClass.isCurrentThreadBackground());
+                && (queuedBytes.get() > CHUNK_BYTES || ThreadClass.isCurrentThreadBackground());
         if (isDelegated || chunkCount++ == CHUNKS_PER_TURN) {
           continueOnEventLoop(target);
           return;

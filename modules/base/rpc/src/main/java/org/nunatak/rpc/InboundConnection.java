@@ -20,10 +20,9 @@ final class InboundConnection extends Connection {
   InboundConnection(
       Dispatcher dispatcher,
       QueueBudget budget,
-      TrafficClass trafficClass,
       @Nullable ReturnPaths returnPaths,
       @Nullable InboundBudget inboundBudget) {
-    super(budget, trafficClass, frame -> true);
+    super(budget, frame -> true);
     this.dispatcher = dispatcher;
     this.returnPaths = returnPaths;
     this.inboundBudget = inboundBudget;

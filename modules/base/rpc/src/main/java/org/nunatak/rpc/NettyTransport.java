@@ -95,7 +95,6 @@ public final class NettyTransport implements Transport, AutoCloseable {
                   new InboundConnection(
                       dispatcher,
                       queueBudget,
-                      trafficClass,
                       trafficClass == TrafficClass.CONTROL ? returnPaths : null,
                       trafficClass == TrafficClass.LONG_TERMS ? inboundBudget : null));
     } catch (IOException failure) {

@@ -56,7 +56,6 @@ final class OutboundConnection extends Connection {
       Consumer<Boolean> stateListener) {
     super(
         budget,
-        trafficClass,
         frame -> frame.callId() == NO_CALL_ID || pendingCalls.markTransmitted(frame.callId()));
     this.dispatcher = dispatcher;
     this.stateListener = stateListener;

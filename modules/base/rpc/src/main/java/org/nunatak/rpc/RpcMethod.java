@@ -45,12 +45,7 @@ public record RpcMethod<Q, R>(
 
   /** Returns this method in the traffic class for requests that may hold long terms. */
   public RpcMethod<Q, R> withLongTerms() {
-    return withTrafficClass(TrafficClass.LONG_TERMS);
-  }
-
-  /** Returns a method that reaches the same handler through the connection of {@code newClass}. */
-  public RpcMethod<Q, R> withTrafficClass(TrafficClass newClass) {
-    return new RpcMethod<>(name, requestCodec, responseCodec, newClass);
+    return new RpcMethod<>(name, requestCodec, responseCodec, TrafficClass.LONG_TERMS);
   }
 
   public boolean isBulk() {

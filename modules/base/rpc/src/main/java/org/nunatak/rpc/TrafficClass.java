@@ -20,11 +20,5 @@ public enum TrafficClass {
   /**
    * Small messages whose delay must show the state of a machine, and not a queue of other messages.
    */
-  LIVENESS,
-
-  /**
-   * Commits on their way to the leader of a large cluster, and their outcomes. Only the network
-   * thread writes these sockets, so that they take no time of the leader's control loop.
-   */
-  SUBMISSIONS
+  LIVENESS
 }

@@ -73,8 +73,7 @@ final class FrameTransferTest {
                 return false;
               }
             });
-    FrameWriter writer =
-        new FrameWriter(new QueueBudget(new NodeMemory(4 << 20)), TrafficClass.BULK, _ -> true);
+    FrameWriter writer = new FrameWriter(new QueueBudget(new NodeMemory(4 << 20)), _ -> true);
     writer.attachChannel(channel, false);
 
     assertThatThrownBy(() -> writer.addFrame(FRAME)).isInstanceOf(OutOfMemoryError.class);

@@ -53,25 +53,15 @@ class NettyTransportTest {
     assertConcurrentEchoes(client, serverPeer);
   }
 
-  @Test
-  void matchesConcurrentSubmissionsToTheirCalls() {
-    assertConcurrentEchoes(
-        client, serverPeer, List.of(ECHO.withTrafficClass(TrafficClass.SUBMISSIONS)));
-  }
-
   private static void assertConcurrentEchoes(Transport client, Peer serverPeer) {
-    assertConcurrentEchoes(client, serverPeer, List.of(BULK_ECHO, ECHO, BULK_ECHO.withLongTerms()));
-  }
-
-  private static void assertConcurrentEchoes(
-      Transport client, Peer serverPeer, List<RpcMethod<byte[], byte[]>> methods) {
     IntStream.range(0, 4000)
         .parallel()
         .forEach(seed -> {
           Random random = new Random(seed);
           byte[] payload = new byte[random.nextInt(seed % 100 == 0 ? 3_000_000 : 300)];
           random.nextBytes(payload);
-          RpcMethod<byte[], byte[]> method = methods.get(seed % methods.size());
+          RpcMethod<byte[], byte[]> method =
+              List.of(BULK_ECHO, ECHO, BULK_ECHO.withLongTerms()).get(seed % 3);
           byte[] response = client.call(serverPeer, method, payload, TIMEOUT).join();
           assertThat(Arrays.equals(response, payload)).as("seed %d", seed).isTrue();
         });

@@ -3,7 +3,6 @@ package org.nunatak.protocol;
 import java.time.Duration;
 import java.util.List;
 import org.nunatak.rpc.RpcMethod;
-import org.nunatak.rpc.TrafficClass;
 import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.Since;
 
@@ -62,13 +61,6 @@ public final class LeaderMethods {
 
   public static final RpcMethod<Submission, Submission.Result> SUBMIT =
       RpcMethod.ofControl("leader.submit", Submission.class, Submission.Result.class);
-
-  /**
-   * {@link #SUBMIT} in a cluster with relays. In a smaller one, the hand-offs between threads would
-   * add latency to relieve a control loop that is not the limit (journal/leader-load.md).
-   */
-  public static final RpcMethod<Submission, Submission.Result> SUBMIT_IN_LARGE_CLUSTER =
-      SUBMIT.withTrafficClass(TrafficClass.SUBMISSIONS);
 
   public static final RpcMethod<OutcomeQuery, Submission.Result> FIND_OUTCOME =
       RpcMethod.ofControl("leader.findOutcome", OutcomeQuery.class, Submission.Result.class);

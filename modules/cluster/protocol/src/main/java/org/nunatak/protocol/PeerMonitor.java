@@ -1,15 +1,12 @@
 package org.nunatak.protocol;
 
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.RpcMethod;
-import org.nunatak.rpc.TrafficClass;
 import org.nunatak.rpc.Transport;
 import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.EventLoop;
@@ -17,8 +14,7 @@ import org.nunatak.runtime.StoreException;
 
 /**
  * Sends the pings of {@link PeerHealth}. It also opens the control and interactive connections to
- * each node that joins or returns, and those for submissions to each log voter, so that a failover
- * waits for no handshake. Thread-safe.
+ * each node that joins or returns, so that a failover waits for no handshake. Thread-safe.
  */
 public final class PeerMonitor {
   /** {@code voterRoundTripNanos} is the receiver's median round trip to the log voters, or 0. */
@@ -31,9 +27,6 @@ public final class PeerMonitor {
       RpcMethod.ofLiveness("node.pingLiveness", Empty.class, PingResponse.class);
   static final RpcMethod<Empty, Empty> CONTROL_PING =
       RpcMethod.ofControl("node.pingControl", Empty.class, Empty.class);
-
-  private static final RpcMethod<Empty, Empty> SUBMISSION_PING =
-      CONTROL_PING.withTrafficClass(TrafficClass.SUBMISSIONS);
 
   private static final Duration TICK_INTERVAL = Duration.ofMillis(100);
   private static final Duration PING_TIMEOUT = Duration.ofSeconds(2);
@@ -50,13 +43,6 @@ public final class PeerMonitor {
   private final PeerHealth health;
   private final long selfId;
   private final Supplier<ClusterState> stateSupplier;
-
-  /**
-   * The log voters to which the connection for submissions is open or being opened. Confined to the
-   * loop.
-   */
-  private final Set<Long> connectedVoterIds = new HashSet<>();
-
   private long nextNodeNumber;
   private long tickCount;
   private volatile long voterRoundTripNanos;
@@ -176,7 +162,6 @@ public final class PeerMonitor {
       PeerState peer = health.getPeer(nodeId);
       if (isPartitioned || health.isSuspected(nodeId)) {
         peer.setConnected(false);
-        connectedVoterIds.remove(nodeId);
       }
       if (isMeasuring
           && (health.isWatched(nodeId) || voterIds.contains(nodeId))
@@ -206,16 +191,6 @@ public final class PeerMonitor {
               transport.call(peer, PING, Empty.INSTANCE, PING_TIMEOUT),
               transport.call(peer, CONTROL_PING, Empty.INSTANCE, PING_TIMEOUT))
           .thenRun(() -> state.setConnected(true));
-    }
-    if (leaderTracker.getRelayCount() > 0
-        && stateSupplier.get().getLogVoters().contains(peer.nodeId())
-        && isPingable(peer.nodeId())
-        && connectedVoterIds.add(peer.nodeId())) {
-      Futures.onCompletion(
-          transport.call(peer, SUBMISSION_PING, Empty.INSTANCE, PING_TIMEOUT),
-          loop,
-          _ -> {},
-          _ -> connectedVoterIds.remove(peer.nodeId()));
     }
   }
 

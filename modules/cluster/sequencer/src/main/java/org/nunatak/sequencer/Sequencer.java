@@ -245,13 +245,7 @@ public final class Sequencer implements AutoCloseable {
                 snapshotDelegate.handleUpdate(update, log.getTerm())));
     register(LeaderMethods.GET_STATUS, (leader, _) -> leader.getStatusCollector().getStatus());
     register(LeaderMethods.GET_SUMMARY, (leader, id) -> leader.getStatusCollector().getSummary(id));
-    // The network thread decodes the submission.
-    transport.register(
-        LeaderMethods.SUBMIT,
-        Runnable::run,
-        request ->
-            CompletableFuture.completedFuture(request)
-                .thenComposeAsync(decoded -> submit(getActiveLeadership(), decoded), loop));
+    register(LeaderMethods.SUBMIT, this::submit);
     register(LeaderMethods.SUBMIT_BULK, this::submitBulk);
     register(
         LeaderMethods.RESERVE_PATTERNS,

@@ -115,13 +115,9 @@ public final class LeaderClient {
       Submission submission, SubmissionAttempts attempts) {
     boolean hasStagedTerms = submission.condition() instanceof Submission.StagedOn;
     boolean isBulk = hasStagedTerms || countConditionIds(submission) > CONTROL_ID_LIMIT;
-    RpcMethod<Submission, Submission.Result> commitMethod =
-        leaderTracker.getRelayCount() > 0
-            ? LeaderMethods.SUBMIT_IN_LARGE_CLUSTER
-            : LeaderMethods.SUBMIT;
     return start(
         new Call<>(
-            isBulk ? LeaderMethods.SUBMIT_BULK : commitMethod,
+            isBulk ? LeaderMethods.SUBMIT_BULK : LeaderMethods.SUBMIT,
             isBulk || !leaderTracker.relaysCommits() ? null : RelayMethods.FORWARD_SUBMISSION,
             position -> submission.withAttempt(position, leaderTracker.getTerm()),
             true,

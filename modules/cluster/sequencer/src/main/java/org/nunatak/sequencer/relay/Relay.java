@@ -126,11 +126,7 @@ public final class Relay {
                 new StoreException(StoreException.Code.WRONG_NODE, "the relay has no leader"));
       } else {
         Futures.forward(
-            transport.call(
-                leader,
-                LeaderMethods.SUBMIT_IN_LARGE_CLUSTER,
-                held.submission(),
-                SUBMISSION_TIMEOUT),
+            transport.call(leader, LeaderMethods.SUBMIT, held.submission(), SUBMISSION_TIMEOUT),
             held.result());
       }
     }
