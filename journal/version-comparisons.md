@@ -238,3 +238,16 @@ The same setting for 1d099cd3, with 15 s of the working day after 8 s of its own
 | Peak commits/s | 19,900; 22,800; 14,700 | 20,800; 20,000; 16,000 |
 
 The working day is no slower. The median peak of queries is 9% lower, which is within the spread of the runs.
+
+## Three nodes against Virtuoso, before 0.4.0
+
+`compare.sh` with 20 million triples and 16 cores for each store; three alternating runs, with 10 s per measurement. Virtuoso ran the analytic queries with intra-query parallelism. No answer was wrong.
+
+| | 90e81f0d | Virtuoso 7.2 |
+|---|---|---|
+| Load, s | 15.0; 13.3; 13.0 | 39.3; 30.3; 27.0 |
+| Queries/s of 32 clients | 27,500; 27,700; 27,900 | 2,010; 2,690; 2,470 |
+| Queries/s of 400 clients | 56,900; 57,600; 59,600 | 880; 1,240; 1,100 |
+| Analytic geometric mean, ms | 12.0; 12.8; 12.6 | 120; 118; 135 |
+
+The rate of 32 clients is below the 34,000 once measured for 0.2.0, on another day. The text index may still have been building; that was not examined.
