@@ -140,3 +140,8 @@ The day's load of 25 million triples, offered at 465,000/s, needed another 19 s 
 
 Our mistake: we ran the script several times in a row, to vary the warm-up. Twice, one driver and some 30 hosts passed the barrier of the previous run's collector and ran their step early.
 That is why the working day lacks a sixth of its requests; the figures above omit that driver. It also cost 40 core-hours of waiting. The barrier now refuses such a host, and each step takes its own options.
+
+## 12 billion triples on 48 machines
+
+**Question.** Does the real size fit, and does its working day hold beside a whole nightly load? A node's replicas then exceed its page cache, and its disk leaves little for derived data.
+How long do a repair, a backup and a restore take? One machine has neither the disk nor the memory for this, and no job on shared storage has run above 20 million triples.

@@ -54,6 +54,7 @@ class Options:
     query_rate: int
     commit_rate: int
     load_rate: int
+    delta_triples: int | None
     analytic_clients: int
     peak_clients: int
     timeout: int
@@ -126,6 +127,7 @@ def parse_steps(description: str, step_names: list[str], default_steps: list[str
     add("--query-rate", type=int, default=4000, help="queries/s of all drivers")
     add("--commit-rate", type=int, default=2000, help="commits/s of all drivers")
     add("--load-rate", type=int, default=465_000, help="triples/s of the working day's load")
+    add("--delta-triples", type=int, help="size of that load, if it should end before the step")
     add("--analytic-clients", type=int, default=4, help="in the working day")
     add("--peak-clients", type=int, default=2400, help="closed-loop clients of the peaks")
     add("--timeout", type=int, default=15, help="seconds after which a request has failed")

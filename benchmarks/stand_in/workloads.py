@@ -90,7 +90,7 @@ def create_base_load_command(
 
 
 def create_nightly_load_command(options: Options, node: NodeAddress, json_file: Path) -> str:
-    """One load at --load-rate, which lasts as long as the workload beside it."""
+    """One load at --load-rate, which by default lasts as long as the workload beside it."""
     url = options.get_url(node)
     pacer = Path(__file__).with_name("pace_lines.py")
     load = [
@@ -115,7 +115,7 @@ def create_nightly_load_command(options: Options, node: NodeAddress, json_file: 
 
 
 def get_delta_triple_count(options: Options) -> int:
-    return options.load_rate * (options.warmup + options.duration)
+    return options.delta_triples or options.load_rate * (options.warmup + options.duration)
 
 
 def create_driver_command(
