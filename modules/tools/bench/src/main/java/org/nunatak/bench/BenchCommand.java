@@ -174,6 +174,13 @@ public final class BenchCommand implements Callable<Integer> {
   private long checkSeconds = Long.MAX_VALUE;
 
   @Option(
+      names = "--analytic-variants",
+      paramLabel = "COUNT",
+      description =
+          "Different queries per analytic shape. Each needs one expected answer. Default: all.")
+  private long analyticVariantCount = Long.MAX_VALUE;
+
+  @Option(
       names = "--allow-errors",
       description = "Exits with 0 despite failed requests, as during fault injection.")
   private boolean allowsErrors;
@@ -239,7 +246,13 @@ public final class BenchCommand implements Callable<Integer> {
         hasExternalLoads,
         createQueryStream(
             "interactive", Shape.createInteractiveShapes(), queryClientCount, queryRate),
-        createQueryStream("analytic", Shape.createAnalyticShapes(), analyticClientCount, 0),
+        createQueryStream(
+            "analytic",
+            Shape.createAnalyticShapes().stream()
+                .map(shape -> shape.limitVariants(analyticVariantCount))
+                .toList(),
+            analyticClientCount,
+            0),
         isSelected("commits", !updateUrls.isEmpty())
             ? new StreamSettings(updateUrls, commitClientCount, commitRate, List.of())
             : null,

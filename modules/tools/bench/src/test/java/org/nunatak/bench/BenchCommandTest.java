@@ -12,7 +12,9 @@ import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -27,6 +29,7 @@ class BenchCommandTest {
   private HttpServer server;
   private Consumer<String> updateHandler = store::executeUpdate;
   private Consumer<byte[]> loadHandler = store::loadTriples;
+  private UnaryOperator<String> queryRewriter = UnaryOperator.identity();
 
   @BeforeEach
   void startServer() throws IOException {
@@ -48,7 +51,7 @@ class BenchCommandTest {
       switch (exchange.getRequestURI().getPath()) {
         case "/update" -> updateHandler.accept(text);
         case "/data" -> loadHandler.accept(body);
-        default -> result = store.executeQuery(text);
+        default -> result = store.executeQuery(queryRewriter.apply(text));
       }
       exchange.sendResponseHeaders(
           result.length == 0 ? 204 : 200, result.length == 0 ? -1 : result.length);
@@ -95,6 +98,20 @@ class BenchCommandTest {
     updateHandler = text -> store.executeUpdate(text.replaceAll(".*#evidence>.*\n", ""));
     assertThat(runBench("--streams interactive,commits --shapes protein-annotations")).isOne();
     assertThat(output.toString()).contains("WRONG ANSWER in protein-annotations");
+  }
+
+  @Test
+  void comparesRepeatedAnalyticAnswersWithoutCheckTime() throws IOException {
+    String options =
+        "--streams analytic --shapes papers-by-country --analytic-variants 1 --check-time 0";
+    assertThat(runBench(options)).as(output::toString).isZero();
+    assertThat(output.toString()).contains("analytic answers unchecked");
+
+    AtomicInteger queryCount = new AtomicInteger();
+    queryRewriter =
+        text -> queryCount.incrementAndGet() % 2 == 0 ? text.replace("?year >=", "?year <") : text;
+    assertThat(runBench(options)).isOne();
+    assertThat(output.toString()).contains("differs from an earlier answer");
   }
 
   @Test

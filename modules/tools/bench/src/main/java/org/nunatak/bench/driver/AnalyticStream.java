@@ -8,7 +8,6 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 import org.nunatak.bench.http.HttpConnection;
 import org.nunatak.bench.http.SelectResult;
 import org.nunatak.bench.workload.AnswerRows;
@@ -50,20 +49,50 @@ final class AnalyticStream extends RequestStream {
   @Override
   long runDeferredChecks(Duration timeLimit) {
     Stopwatch stopwatch = Stopwatch.createStarted();
-    while (!observations.isEmpty() && stopwatch.elapsed().compareTo(timeLimit) < 0) {
-      Observation observation = observations.remove();
-      Query query = observation.query();
-      if (IntStream.rangeClosed(observation.minimumState(), observation.maximumState())
-          .noneMatch(state ->
-              getExpectedAnswer(query, state)
-                  .matches(observation.rows(), query.shape().isOrdered()))) {
-        reportWrongAnswer(
-            query,
-            getExpectedAnswer(query, observation.minimumState())
-                .describeDifference(observation.rows()));
+    observations.removeIf(
+        observation -> tryCheckAnswer(observation, stopwatch.elapsed().compareTo(timeLimit) < 0));
+    compareRepeatedAnswers();
+    return observations.size();
+  }
+
+  /** Returns false if the check needs a further expected answer, but not {@code mayCompute}. */
+  private boolean tryCheckAnswer(Observation observation, boolean mayCompute) {
+    Query query = observation.query();
+    boolean hasAllAnswers = true;
+    for (int state = observation.minimumState(); state <= observation.maximumState(); state++) {
+      if (!mayCompute && !expectedAnswers.containsKey(new AnswerKey(query, state))) {
+        hasAllAnswers = false;
+      } else if (getExpectedAnswer(query, state)
+          .matches(observation.rows(), query.shape().isOrdered())) {
+        return true;
       }
     }
-    return observations.size();
+    if (hasAllAnswers) {
+      reportWrongAnswer(
+          query,
+          getExpectedAnswer(query, observation.minimumState())
+              .describeDifference(observation.rows()));
+    }
+    return hasAllAnswers;
+  }
+
+  /** Unchecked answers to one query in one state of the loads must at least equal each other. */
+  private void compareRepeatedAnswers() {
+    Map<AnswerKey, AnswerRows> firstAnswers = new HashMap<>();
+    for (Observation observation : observations) {
+      Query query = observation.query();
+      if (observation.minimumState() == observation.maximumState()) {
+        AnswerRows firstAnswer =
+            firstAnswers.computeIfAbsent(
+                new AnswerKey(query, observation.minimumState()), _ -> observation.rows());
+        if (!firstAnswer.matches(observation.rows(), query.shape().isOrdered())) {
+          reportWrongAnswer(
+              query,
+              "differs from an earlier answer: "
+                  + firstAnswer.describeDifference(observation.rows()));
+        }
+      }
+    }
   }
 
   private AnswerRows getExpectedAnswer(Query query, int state) {

@@ -41,8 +41,8 @@ abstract class RequestStream {
   abstract void runClient(int clientIndex, HttpConnection connection, RandomGenerator random);
 
   /**
-   * Runs the checks that were too expensive to run beside the measurement, and begins none after
-   * {@code timeLimit}. Returns the number of answers that remain unchecked.
+   * Runs the checks that were too expensive to run beside the measurement, and begins no expensive
+   * one after {@code timeLimit}. Returns the number of answers that remain unchecked.
    */
   long runDeferredChecks(Duration timeLimit) {
     return 0;

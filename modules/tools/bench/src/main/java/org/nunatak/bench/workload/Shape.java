@@ -1,5 +1,7 @@
 package org.nunatak.bench.workload;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
 import java.time.LocalDate;
@@ -35,6 +37,7 @@ public final class Shape {
   private int keyCount;
   private long numberMinimum;
   private long numberLimit = 1;
+  private long variantLimit = Long.MAX_VALUE;
 
   Shape(String name, String body, Consumer<ShapeContext> evaluator) {
     this.name = name;
@@ -80,6 +83,13 @@ public final class Shape {
     return this;
   }
 
+  /** Restricts the number to at most {@code count} values, evenly spaced in its range. */
+  public Shape limitVariants(long count) {
+    checkArgument(count > 0, "expected at least 1 variant, actual %s", count);
+    variantLimit = count;
+    return this;
+  }
+
   public String getName() {
     return name;
   }
@@ -96,7 +106,7 @@ public final class Shape {
             .limit(keyCount)
             .distinct()
             .collect(ImmutableList.toImmutableList());
-    long number = random.nextLong(numberMinimum, numberLimit);
+    long number = drawNumber(random);
     StringBuilder text = new StringBuilder(template.length() + 128);
     int position = 0;
     for (int start = template.indexOf('$'); start >= 0; start = template.indexOf('$', position)) {
@@ -109,6 +119,13 @@ public final class Shape {
     }
     return new Query(
         this, keys, number, text.append(template, position, template.length()).toString());
+  }
+
+  private long drawNumber(RandomGenerator random) {
+    long valueCount = numberLimit - numberMinimum;
+    return variantLimit >= valueCount
+        ? random.nextLong(numberMinimum, numberLimit)
+        : numberMinimum + valueCount * (2 * random.nextLong(variantLimit) + 1) / (2 * variantLimit);
   }
 
   private String formatArgument(
