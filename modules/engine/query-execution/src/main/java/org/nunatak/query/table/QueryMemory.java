@@ -26,6 +26,7 @@ public final class QueryMemory implements AutoCloseable, TermMemory {
   private final ArrayPool arrayPool;
   private @Nullable Set<long[]> arrays;
 
+  private @Nullable SpillSpace spillSpace;
   private long spillByteCount;
   private long peakSpillByteCount;
 
@@ -132,8 +133,11 @@ public final class QueryMemory implements AutoCloseable, TermMemory {
     }
     SpillFileDeleter.INSTANCE.awaitCapacity(deadline);
     residentAccount.reserveBytes(SpillFile.computeHeapBytes(byteCount));
+    if (spillSpace == null) {
+      spillSpace = new SpillSpace(limits.spillDirectory().toFile()::getUsableSpace);
+    }
     SpillFile file =
-        SpillFile.createFile(limits.spillDirectory(), wordCount, this::deleteSpillFile);
+        SpillFile.createFile(limits.spillDirectory(), wordCount, spillSpace, this::deleteSpillFile);
     spillFiles.add(file);
     spillByteCount += byteCount;
     peakSpillByteCount = Math.max(peakSpillByteCount, spillByteCount);

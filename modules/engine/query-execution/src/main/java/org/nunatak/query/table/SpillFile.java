@@ -15,7 +15,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.nunatak.expression.TermMemory;
 import org.nunatak.runtime.StoreException;
@@ -43,26 +42,22 @@ final class SpillFile implements TermMemory.Block {
   private static final VarHandle WORDS_OF_BYTES =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-  /** Spilling stops while this much disk space remains, which commits need. */
-  private static final long RESERVED_DISK_BYTES = 1L << 30;
-
   /** Other files fill the disk after this one is created, so its growth is checked too. */
   private static final int SECTORS_PER_SPACE_CHECK = 64;
+
+  private static final long SPACE_CHECK_BYTES = (long) SECTORS_PER_SPACE_CHECK * SECTOR_BYTES;
 
   private final Arena arena;
   private final MemorySegment memory;
   private final char[] versionsBySector;
   private final Object[] sectorLocks;
   private final Consumer<SpillFile> releaser;
-  private final LongSupplier usableDiskBytes;
+  private final SpillSpace space;
   private final AtomicInteger initializedSectorCount = new AtomicInteger();
 
   private SpillFile(
-      Arena arena,
-      MemorySegment memory,
-      LongSupplier usableDiskBytes,
-      Consumer<SpillFile> releaser) {
-    this.usableDiskBytes = usableDiskBytes;
+      Arena arena, MemorySegment memory, SpillSpace space, Consumer<SpillFile> releaser) {
+    this.space = space;
     this.arena = arena;
     this.memory = memory;
     this.releaser = releaser;
@@ -76,17 +71,13 @@ final class SpillFile implements TermMemory.Block {
     return Math.ceilDiv(wordCount, WORDS_PER_SECTOR) * SECTOR_BYTES;
   }
 
-  static SpillFile createFile(Path directory, long wordCount, Consumer<SpillFile> releaser) {
-    return createFile(directory, wordCount, directory.toFile()::getUsableSpace, releaser);
-  }
-
   @SuppressWarnings("MustBeClosedChecker") // deleteFile closes the arena.
   static SpillFile createFile(
-      Path directory, long wordCount, LongSupplier usableDiskBytes, Consumer<SpillFile> releaser) {
+      Path directory, long wordCount, SpillSpace space, Consumer<SpillFile> releaser) {
     long byteCount = getFileSize(wordCount);
     try {
       Files.createDirectories(directory);
-      checkDiskSpace(byteCount, usableDiskBytes.getAsLong());
+      space.checkSpace(byteCount);
       try (FileChannel channel =
           FileChannel.open(
               Files.createTempFile(directory, "query", ".spill"),
@@ -97,21 +88,11 @@ final class SpillFile implements TermMemory.Block {
         return new SpillFile(
             arena,
             channel.map(FileChannel.MapMode.READ_WRITE, 0, byteCount, arena),
-            usableDiskBytes,
+            space,
             releaser);
       }
     } catch (IOException e) {
       throw new UncheckedIOException("cannot create a spill file in " + directory, e);
-    }
-  }
-
-  private static void checkDiskSpace(long byteCount, long usableByteCount) {
-    if (usableByteCount - byteCount < RESERVED_DISK_BYTES) {
-      throw new StoreException(
-          StoreException.Code.LIMIT_EXCEEDED,
-          ("the query needs %d more bytes of spill space, and the disk has %d usable bytes, of"
-                  + " which %d stay free for commits")
-              .formatted(byteCount, usableByteCount, RESERVED_DISK_BYTES));
     }
   }
 
@@ -194,6 +175,7 @@ final class SpillFile implements TermMemory.Block {
   void deleteFile() {
 
     arena.close();
+    space.addBytes(-SPACE_CHECK_BYTES * (initializedSectorCount.get() / SECTORS_PER_SPACE_CHECK));
   }
 
   /** Returns the heap that a file of {@code fileBytes} holds. */
@@ -204,7 +186,8 @@ final class SpillFile implements TermMemory.Block {
 
   private void initializeSector(int sector) {
     if (initializedSectorCount.incrementAndGet() % SECTORS_PER_SPACE_CHECK == 0) {
-      checkDiskSpace(SECTORS_PER_SPACE_CHECK * SECTOR_BYTES, usableDiskBytes.getAsLong());
+      space.addBytes(SPACE_CHECK_BYTES);
+      space.checkSpace(SPACE_CHECK_BYTES);
     }
     for (int word = 0; word < WORDS_PER_SECTOR; word++) {
       storeWord((long) sector * WORDS_PER_SECTOR + word, 0);

@@ -22,15 +22,17 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.runtime.Deadline;
+import org.nunatak.runtime.StoreException;
 
 class SpillFileTest {
   private static final int WORD_COUNT = 5000;
+  private static final SpillSpace UNLIMITED_SPACE = new SpillSpace(() -> Long.MAX_VALUE);
 
   private SpillFile file;
 
   @BeforeEach
   void createFile(@TempDir Path directory) {
-    file = SpillFile.createFile(directory, WORD_COUNT, SpillFile::deleteFile);
+    file = SpillFile.createFile(directory, WORD_COUNT, UNLIMITED_SPACE, SpillFile::deleteFile);
   }
 
   @AfterEach
@@ -45,7 +47,8 @@ class SpillFileTest {
     Deadline cancelled = Deadline.createUnlimited();
     cancelled.cancel();
     List<SpillFile> files =
-        Stream.generate(() -> SpillFile.createFile(directory, 1, deleter::deleteFile))
+        Stream.generate(
+                () -> SpillFile.createFile(directory, 1, UNLIMITED_SPACE, deleter::deleteFile))
             .limit(SpillFileDeleter.MAX_QUEUED_FILE_COUNT + 1)
             .toList();
 
@@ -69,7 +72,8 @@ class SpillFileTest {
     long minByteCount = Long.MAX_VALUE;
     for (int run = 0; run < 10; run++) {
       long startByteCount = threads.getCurrentThreadAllocatedBytes();
-      SpillFile.createFile(directory, wordCount, SpillFile::deleteFile).releaseMemory();
+      SpillFile.createFile(directory, wordCount, UNLIMITED_SPACE, SpillFile::deleteFile)
+          .releaseMemory();
       minByteCount =
           Math.min(minByteCount, threads.getCurrentThreadAllocatedBytes() - startByteCount);
     }
@@ -94,7 +98,8 @@ class SpillFileTest {
   void stopsGrowingWhenOtherFilesHaveTakenTheDiskSpace(@TempDir Path directory) {
     AtomicLong usableBytes = new AtomicLong(2L << 30);
     SpillFile sparseFile =
-        SpillFile.createFile(directory, 100_000, usableBytes::get, SpillFile::deleteFile);
+        SpillFile.createFile(
+            directory, 100_000, new SpillSpace(usableBytes::get), SpillFile::deleteFile);
     IntStream.range(0, 50_000).forEach(index -> sparseFile.setWord(index, 1));
 
     usableBytes.set(1L << 30);
@@ -103,6 +108,30 @@ class SpillFileTest {
             () -> IntStream.range(50_000, 55_000).forEach(index -> sparseFile.setWord(index, 1)))
         .hasMessageContaining("more bytes of spill space");
     sparseFile.releaseMemory();
+  }
+
+  @Test
+  void aShortageIsTransientOnlyWhileOtherQueriesHoldTheMissingSpace(@TempDir Path directory) {
+    AtomicLong usableBytes = new AtomicLong(2L << 30);
+    AtomicLong totalBytes = new AtomicLong();
+    SpillSpace firstQuery = new SpillSpace(usableBytes::get, totalBytes);
+    SpillSpace secondQuery = new SpillSpace(usableBytes::get, totalBytes);
+    SpillFile firstFile =
+        SpillFile.createFile(directory, 50_000, firstQuery, SpillFile::deleteFile);
+    IntStream.range(0, 50_000).forEach(index -> firstFile.setWord(index, 1));
+    usableBytes.set(1L << 30);
+
+    assertRefusal(secondQuery, 500_000, StoreException.Code.UNAVAILABLE);
+    assertRefusal(secondQuery, 700_000, StoreException.Code.LIMIT_EXCEEDED);
+    assertRefusal(firstQuery, 1, StoreException.Code.LIMIT_EXCEEDED);
+    firstFile.releaseMemory();
+    assertRefusal(secondQuery, 1, StoreException.Code.LIMIT_EXCEEDED);
+  }
+
+  private static void assertRefusal(
+      SpillSpace space, long byteCount, StoreException.Code expectedCode) {
+    assertThatThrownBy(() -> space.checkSpace(byteCount))
+        .hasFieldOrPropertyWithValue("code", expectedCode);
   }
 
   @Test
