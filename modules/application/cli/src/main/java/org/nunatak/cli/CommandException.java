@@ -1,18 +1,28 @@
 package org.nunatak.cli;
 
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
 /** An expected failure of a command, which is reported as its message without a stack trace. */
 final class CommandException extends RuntimeException {
   private static final long serialVersionUID = 1L;
 
   private final int httpStatus;
   private final boolean isOutcomeUnknown;
+  private final @Nullable Duration retryDelay;
 
   CommandException(String message) {
     this(message, 0, false);
   }
 
   CommandException(String message, int httpStatus, boolean isOutcomeUnknown) {
+    this(message, httpStatus, isOutcomeUnknown, null);
+  }
+
+  CommandException(
+      String message, int httpStatus, boolean isOutcomeUnknown, @Nullable Duration retryDelay) {
     super(message);
+    this.retryDelay = retryDelay;
     this.isOutcomeUnknown = isOutcomeUnknown;
     this.httpStatus = httpStatus;
   }
@@ -20,6 +30,11 @@ final class CommandException extends RuntimeException {
   /** Returns the status with which a node refused the request, or 0 if none answered. */
   int getHttpStatus() {
     return httpStatus;
+  }
+
+  /** Returns the {@code Retry-After} of a 503. */
+  @Nullable Duration getRetryDelay() {
+    return retryDelay;
   }
 
   /** Returns whether the request may have been applied in spite of the error status. */

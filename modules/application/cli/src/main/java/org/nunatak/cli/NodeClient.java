@@ -199,12 +199,14 @@ final class NodeClient {
         if (status / 100 != 2) {
           // A proxy sends a 5xx also after it has forwarded the request; a node's 503 has
           // Retry-After. With a key, that 503 may answer a proxy's repetition of a committed write.
+          Duration retryDelay =
+              status == 503 && connection.getHeaderField("Retry-After") != null
+                  ? Duration.ofSeconds(Math.max(1, connection.getHeaderFieldInt("Retry-After", 1)))
+                  : null;
           boolean isRefusal =
-              status < 500
-                  || (status == 503
-                      && connection.getHeaderField("Retry-After") != null
-                      && !headers.containsKey("Idempotency-Key"));
-          throw new CommandException(readErrorMessage(connection, status), status, !isRefusal);
+              status < 500 || (retryDelay != null && !headers.containsKey("Idempotency-Key"));
+          throw new CommandException(
+              readErrorMessage(connection, status), status, !isRefusal, retryDelay);
         }
         return new Response(connection, detector.guardInput(openBody(connection)));
       } catch (IOException | RuntimeException e) {

@@ -32,7 +32,8 @@ import org.nunatak.server.settings.SettingValues;
 final class ProcessCluster {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
-  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(60);
+  /** The time after {@code shutdown-timeout} in which a node hands over and saves its state. */
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(60);
 
   /** An exiting process loses its command line before it releases its locks. */
   private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(5);
@@ -101,7 +102,7 @@ final class ProcessCluster {
       }
     }
     processes.values().forEach(ProcessHandle::destroy);
-    long deadlineNanos = System.nanoTime() + STOP_TIMEOUT.toNanos();
+    long deadlineNanos = System.nanoTime() + readStopTimeout().toNanos();
     for (Map.Entry<NodeProcess, ProcessHandle> entry : processes.entrySet()) {
       while (entry.getKey().isRunning(entry.getValue())) {
         if (System.nanoTime() - deadlineNanos > 0) {
@@ -114,6 +115,16 @@ final class ProcessCluster {
       node.deletePidFile();
     }
     return processes.size();
+  }
+
+  /** Returns the time after which a stopping node is killed. */
+  Duration readStopTimeout() {
+    try {
+      return CLOSE_TIMEOUT.plus(parseBaseSettings(readStoredValues()).shared.shutdownTimeout);
+    } catch (IOException | IllegalArgumentException _) {
+      // An invalid settings file must not prevent a stop.
+      return CLOSE_TIMEOUT;
+    }
   }
 
   private static void checkUnused(Path dataDirectory) throws IOException, InterruptedException {

@@ -14,13 +14,18 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Iterator;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -87,6 +92,19 @@ class NodeClientTest {
       })
   void failsWhenAProxyEndsAPartialResponseInOrder(String response) {
     assertThatThrownBy(() -> receiveRawResponse(response)).isInstanceOf(IOException.class);
+  }
+
+  @Test
+  void loadRepeatsItsFirstRequestAfterRetryAfter(@TempDir Path directory) throws IOException {
+    Iterator<HttpHandler> handlers =
+        List.of(respondWithHeader(503, "Retry-After"), respondWith(403)).iterator();
+    server.createContext("/load/nodes", exchange -> handlers.next().handle(exchange));
+    Path file = Files.writeString(directory.resolve("input.nt"), "<urn:s> <urn:p> <urn:o> .\n");
+    LoadCommand command =
+        CommandLine.populateCommand(
+            new LoadCommand(), "--endpoint=" + client.getEndpoint(), file.toString());
+
+    assertThatThrownBy(command::call).hasMessageContaining("HTTP 403");
   }
 
   @Test

@@ -59,14 +59,22 @@ public final class SettingValues {
 
   public static String formatFile(Map<String, String> values) {
     return values.entrySet().stream()
+        .filter(entry -> !isEmptyList(entry))
         .map(entry -> entry.getKey() + " = " + entry.getValue() + "\n")
         .collect(Collectors.joining());
   }
 
   public static List<String> toArguments(Map<String, String> values) {
     return values.entrySet().stream()
+        .filter(entry -> !isEmptyList(entry))
         .map(entry -> "--" + entry.getKey() + "=" + entry.getValue())
         .toList();
+  }
+
+  /** An empty value of a list overrides a stored one, and leaves the setting at its default. */
+  private static boolean isEmptyList(Map.Entry<String, String> setting) {
+    OptionSpec option = SPECIFICATION.findOption("--" + setting.getKey());
+    return setting.getValue().isEmpty() && option != null && option.isMultiValue();
   }
 
   private static boolean isSetting(String optionName) {

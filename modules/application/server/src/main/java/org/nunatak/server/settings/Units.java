@@ -19,6 +19,8 @@ public final class Units {
   private static final Map<String, Long> MILLIS_BY_UNIT =
       Map.of("ms", 1L, "", 1000L, "s", 1000L, "m", 60_000L, "h", 3_600_000L, "d", 86_400_000L);
   private static final double VALUE_LIMIT = 1e15;
+
+  /** About 31 years. Longer durations are clamped, so that sums of nanoseconds cannot overflow. */
   private static final double MILLIS_LIMIT = 1e12;
 
   private Units() {}
@@ -62,8 +64,8 @@ public final class Units {
         double millis =
             Double.parseDouble(matcher.group(1))
                 * requireNonNull(MILLIS_BY_UNIT.get(matcher.group(2)));
-        if (millis >= 1 && millis <= MILLIS_LIMIT) {
-          return Duration.ofMillis(Math.round(millis));
+        if (millis >= 1) {
+          return Duration.ofMillis(Math.round(Math.min(millis, MILLIS_LIMIT)));
         }
       }
       throw new TypeConversionException(

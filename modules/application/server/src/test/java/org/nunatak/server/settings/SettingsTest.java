@@ -8,6 +8,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -135,6 +136,24 @@ class SettingsTest {
   void acceptsThePackagedConfiguration() throws IOException {
     assertThat(parseArguments("--config", "../../../packaging/nunatak.conf").joinAddresses)
         .hasSize(3);
+  }
+
+  @Test
+  void anEmptyOptionClearsAStoredList() throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("nunatak.conf"), "data-dir = data\nallowed-remote-hosts = a.example");
+
+    ServerSettings settings = parseArguments("--config=" + file, "--allowed-remote-hosts", "");
+
+    assertThat(settings.shared.allowedRemoteHosts).isEmpty();
+    assertThat(SettingValues.formatFile(Map.of("allowed-remote-hosts", ""))).isEmpty();
+  }
+
+  @Test
+  void clampsADurationOfACentury() throws IOException {
+    assertThat(parseArguments("--data-dir=data", "--request-timeout=36500d").shared.requestTimeout)
+        .hasMillis(1_000_000_000_000L);
   }
 
   private static ServerSettings parseArguments(String... arguments) throws IOException {

@@ -87,7 +87,9 @@ final class LoadAttempt implements AutoCloseable {
     this.warningListener = warningListener;
     blankQuads = new InputBlankQuads(options.isReplacement());
     NodeList nodeList =
-        endpoint.call(LoadMethods.LIST_NODES, Empty.INSTANCE, RemoteSession.CONTROL_TIMEOUT);
+        endpoint
+            .withRetryTimeout(SessionPool.OUTAGE_TIMEOUT)
+            .call(LoadMethods.LIST_NODES, Empty.INSTANCE, RemoteSession.CONTROL_TIMEOUT);
     List<LoadConnection> nodes =
         IntStream.range(0, nodeList.urls().size())
             .mapToObj(index ->

@@ -25,6 +25,14 @@ public interface LoadConnection {
   /** Returns a connection to the node of the same cluster with the base URL {@code url}. */
   LoadConnection connectTo(String url);
 
+  /**
+   * Returns a connection that repeats a request for up to {@code retryTimeout} while the node asks
+   * for that. Its requests must be idempotent and have no attachment.
+   */
+  default LoadConnection withRetryTimeout(Duration retryTimeout) {
+    return this;
+  }
+
   /** Names the node in messages. */
   String getUrl();
 

@@ -45,7 +45,7 @@ final class SessionPool implements AutoCloseable {
    */
   private static final Duration OPENING_DELAY = Duration.ofSeconds(1);
 
-  private static final Duration OUTAGE_TIMEOUT = Duration.ofSeconds(60);
+  static final Duration OUTAGE_TIMEOUT = Duration.ofSeconds(60);
 
   private final List<LoadConnection> nodes;
   private final long loaderId = ThreadLocalRandom.current().nextLong(1L << 40);
