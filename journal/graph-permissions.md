@@ -33,6 +33,20 @@ All were found by reading the code.
 
 The order of rows and the IDs that a loader receives also leaked; [term-order.md](term-order.md) closes that.
 
+## Replayed load messages
+
+A tester (a model) who had not written them sent these over HTTPS to three nodes in one process (`RestrictedLoaderTest`). Nobody else has tested the fixes.
+
+| Message | Result |
+|---|---|
+| Quads, samples, receipts, a session or a load of another user with equal grants; samples in place of quads | Refused |
+| A publication, repeated after a retraction, after a restart of each node in turn and of all | The first timestamp, and no commit |
+| Duplicated receipts; the withheld receipts of a session that retracts | Only the reported sessions commit |
+| The last shard of a joined load reports empty staged data and no load, after a revocation | **The load committed to the revoked graph**, because only a reported load had its signature checked. Now refused. By the code, a validation report also followed the read grants of the group's first message, and now follows those of the last |
+| Quads that another cluster with the same node key had sealed | **They committed**, with IDs that this lexicon lacked, so that queries of the graph got 503. An ID that it has would have revealed that term. Keys and signatures now depend on the cluster ID, which a restore and a recovery change. Loads and quads also depend on the timeline, for rollbacks (`LoadSignerTest`) |
+| Key samples in plaintext | **Accepted**, so a user could choose where ranges split. Now refused |
+| A random graph ID | 403, or 503 if it decrypts to an ID that the lexicon lacks. Neither names a term or an ID. Unchanged |
+
 ## Revocation
 
 | Option | Assessment |

@@ -11,7 +11,6 @@ import org.nunatak.admin.OutputOrder;
 import org.nunatak.admin.backup.BackupService;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.load.service.LoadService;
-import org.nunatak.load.service.LoadSigner;
 import org.nunatak.load.write.BulkWriters;
 import org.nunatak.load.write.GraphScanner;
 import org.nunatak.node.Node;
@@ -49,7 +48,7 @@ final class DataServices implements AutoCloseable {
       Node node,
       SharedSettings settings,
       DataDirectory dataDirectory,
-      LoadSigner loadSigner,
+      byte[] loadSecret,
       RunningRequests runningRequests,
       MeterRegistry registry,
       Routes routes)
@@ -69,7 +68,7 @@ final class DataServices implements AutoCloseable {
     GraphScanner graphScanner = new GraphScanner(gateway);
     closer.register(graphScanner::close);
     loadService =
-        new LoadService(bulkWriters, graphScanner, settings.loadTimeout, node::isReady, loadSigner);
+        new LoadService(bulkWriters, graphScanner, settings.loadTimeout, node::isReady, loadSecret);
     closer.register(loadService::close);
     new LoadRoutes(loadService).addTo(routes);
 

@@ -24,7 +24,6 @@ import java.util.stream.Stream;
 import javax.net.ssl.KeyManagerFactory;
 import org.apache.jena.sys.JenaSystem;
 import org.jspecify.annotations.Nullable;
-import org.nunatak.load.service.LoadSigner;
 import org.nunatak.node.Node;
 import org.nunatak.node.NodeFactory;
 import org.nunatak.node.NodeSettings;
@@ -236,7 +235,7 @@ public final class Server implements AutoCloseable {
             startedNode,
             settings.shared,
             dataDirectory,
-            createLoadSigner(),
+            readLoadSecret(),
             runningRequests,
             registry,
             routes);
@@ -348,12 +347,11 @@ public final class Server implements AutoCloseable {
   }
 
   /** A node without credentials has no restricted users, and so needs no secret. */
-  private LoadSigner createLoadSigner() throws IOException {
+  private byte[] readLoadSecret() throws IOException {
     Path directory = settings.shared.credentialsDirectory;
-    return new LoadSigner(
-        directory == null
-            ? new byte[0]
-            : NodeCredentials.findCredentials(directory).readSharedSecret());
+    return directory == null
+        ? new byte[0]
+        : NodeCredentials.findCredentials(directory).readSharedSecret();
   }
 
   private void monitorCertificates(NodeCredentials credentials) throws IOException {

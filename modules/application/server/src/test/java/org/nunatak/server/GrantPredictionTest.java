@@ -27,7 +27,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.gateway.access.RuleSource;
-import org.nunatak.load.service.LoadSigner;
 import org.nunatak.node.LocalCluster;
 import org.nunatak.protocol.AccessRules;
 import org.nunatak.runtime.StoreException;
@@ -98,7 +97,7 @@ class GrantPredictionTest {
                 cluster.getNode(0),
                 settings.shared,
                 dataDirectory,
-                new LoadSigner(new byte[0]),
+                new byte[0],
                 new RunningRequests(null),
                 new SimpleMeterRegistry(),
                 ROUTES)

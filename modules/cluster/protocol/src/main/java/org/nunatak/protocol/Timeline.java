@@ -40,6 +40,11 @@ public record Timeline(List<Fork> forks) {
     return position;
   }
 
+  /** Returns the offset of new positions, which each fork changes. */
+  public long getLatestOffset() {
+    return forks.isEmpty() ? 0 : forks.getLast().offset();
+  }
+
   /**
    * Returns the position of {@code timestamp}. Timestamp 0 names the empty store in every history.
    *

@@ -33,7 +33,6 @@ import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.load.client.LoadConnection;
 import org.nunatak.load.protocol.LoadMethods;
 import org.nunatak.load.service.LoadService;
-import org.nunatak.load.service.LoadSigner;
 import org.nunatak.load.service.LoadUser;
 import org.nunatak.load.write.BulkWriters;
 import org.nunatak.load.write.GraphScanner;
@@ -106,7 +105,7 @@ public final class TestCluster implements AutoCloseable {
               scanners.getLast(),
               loadTimeout,
               () -> !partitionedNodes.contains(nodeIndex),
-              new LoadSigner(new byte[0])));
+              new byte[0]));
     }
   }
 

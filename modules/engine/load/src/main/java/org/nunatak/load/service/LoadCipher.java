@@ -84,7 +84,8 @@ final class LoadCipher {
     } catch (AEADBadTagException _) {
       throw new StoreException(
           StoreException.Code.FORBIDDEN,
-          "%s for user %s with the current node certificate".formatted(refusal, user.name()));
+          "%s for user %s in this cluster and its current history, with the current node certificate"
+              .formatted(refusal, user.name()));
     } catch (GeneralSecurityException failure) {
       throw new IllegalStateException(failure);
     }

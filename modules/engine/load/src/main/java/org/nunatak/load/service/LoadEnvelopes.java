@@ -1,9 +1,12 @@
 package org.nunatak.load.service;
 
+import static java.util.Objects.requireNonNull;
+
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.bulk.BulkCommits.Receipt;
 import org.nunatak.gateway.bulk.BulkCommits.RetractionCheck;
@@ -14,13 +17,14 @@ import org.nunatak.load.protocol.LoadMethods.SealedQuads;
 import org.nunatak.load.protocol.LoadMethods.StagedData;
 import org.nunatak.load.write.KeySampler;
 import org.nunatak.protocol.KeySample;
+import org.nunatak.protocol.Timeline;
 import org.nunatak.runtime.Codec;
 import org.nunatak.runtime.Codecs;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.storage.key.IndexOrder;
 
 /** Converts the parts of load messages that hold term IDs, for the loader of one user. */
-record LoadEnvelopes(LoadUser user, LoadCipher cipher) {
+record LoadEnvelopes(LoadUser user, LoadCipher cipher, Supplier<Timeline> timeline) {
   /** The content of {@link StagedData}. */
   record StagedSegments(List<Receipt> receipts, @Nullable RetractionCheck check) {
     private static final Codec<StagedSegments> CODEC = Codecs.of(StagedSegments.class);
@@ -59,7 +63,7 @@ record LoadEnvelopes(LoadUser user, LoadCipher cipher) {
       int length = Math.min(BATCH_LENGTH, quads.length - start);
       ByteBuffer content = ByteBuffer.allocate(length * Long.BYTES);
       content.asLongBuffer().put(quads, start, length);
-      batches.add(new SealedQuads(cipher.sealBytes("quads", content.array())));
+      batches.add(new SealedQuads(cipher.sealBytes(getQuadPurpose(), content.array())));
     }
     return batches;
   }
@@ -67,7 +71,7 @@ record LoadEnvelopes(LoadUser user, LoadCipher cipher) {
   /** With quads of its own choice, a user could store any term ID, and then read that term. */
   long[] unsealQuads(SealedQuads batch) {
     byte[] content =
-        cipher.unsealBytes("quads", batch.content(), "these statements were not parsed");
+        cipher.unsealBytes(getQuadPurpose(), batch.content(), "these statements were not parsed");
     long[] quads = new long[content.length / Long.BYTES];
     ByteBuffer.wrap(content).asLongBuffer().get(quads);
     return quads;
@@ -91,6 +95,11 @@ record LoadEnvelopes(LoadUser user, LoadCipher cipher) {
 
   /** Returns {@code state} in plaintext, apart from its graph IDs, which a group only compares. */
   MemberState unsealState(MemberState state) {
+    if (state.stagedData() != null && state.load() == null) {
+      // Such a report could start the publication without the check of the load's signature.
+      throw new StoreException(
+          StoreException.Code.INVALID_INPUT, "the report has staged data, but names no load");
+    }
     return new MemberState(
         state.membership(),
         state.processId(),
@@ -102,12 +111,17 @@ record LoadEnvelopes(LoadUser user, LoadCipher cipher) {
         state.stagedData() == null
             ? null
             : state.stagedData().stream()
-                .map(data -> unsealStagedData(data, state.load()))
+                .map(data -> unsealStagedData(data, requireNonNull(state.load())))
                 .toList(),
         state.failure());
   }
 
+  /** With keys of its own choice, a user could choose where ranges are split. */
   private Samples unsealSamples(Samples samples) {
+    if (user.isRestricted() && !samples.samples().isEmpty()) {
+      throw new StoreException(
+          StoreException.Code.FORBIDDEN, "these keys were not sampled for user " + user.name());
+    }
     List<KeySample> allSamples = new ArrayList<>(samples.samples());
     for (byte[] sealed : samples.sealedSamples()) {
       allSamples.addAll(
@@ -122,7 +136,7 @@ record LoadEnvelopes(LoadUser user, LoadCipher cipher) {
    * With receipts of its own choice, a user could publish only some index orders. Without the
    * check, its retractions would never conflict.
    */
-  private StagedData unsealStagedData(StagedData data, @Nullable GroupLoad load) {
+  private StagedData unsealStagedData(StagedData data, GroupLoad load) {
     return new StagedData(
         cipher.unsealBytes(
             getStagingPurpose(load),
@@ -130,7 +144,12 @@ record LoadEnvelopes(LoadUser user, LoadCipher cipher) {
             "these segments were not staged in this load"));
   }
 
-  private static String getStagingPurpose(@Nullable GroupLoad load) {
-    return load == null ? "no load" : "staged in " + load.loadId() + " by " + load.processIds();
+  /** Each fork of the timeline may have abandoned terms, whose IDs are then minted again. */
+  private String getQuadPurpose() {
+    return user.isRestricted() ? "quads at " + timeline.get().getLatestOffset() : "quads";
+  }
+
+  private static String getStagingPurpose(GroupLoad load) {
+    return "staged in " + load.signature() + " by " + load.processIds();
   }
 }

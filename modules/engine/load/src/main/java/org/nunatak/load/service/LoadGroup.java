@@ -55,7 +55,6 @@ final class LoadGroup {
   private final Duration memberTimeout;
   private final int memberCount;
   private final String user;
-  private final GraphScope readableGraphs;
   private final ShapeService shapes;
   private final LongFunction<String> loadSigner;
   private final long startNanos = System.nanoTime();
@@ -90,11 +89,9 @@ final class LoadGroup {
       int memberCount,
       Duration memberTimeout,
       String user,
-      GraphScope readableGraphs,
       LongFunction<String> loadSigner) {
     this.loadSigner = loadSigner;
     this.user = user;
-    this.readableGraphs = readableGraphs;
     shapes = writers.getShapes();
     Gateway gateway = writers.getGateway();
     timelines = gateway.getTimelines();
@@ -108,7 +105,8 @@ final class LoadGroup {
     return memberCount;
   }
 
-  synchronized GroupState synchronize(MemberState state) {
+  /** {@code readableGraphs} limit the validation report, if this call starts the publication. */
+  synchronized GroupState synchronize(MemberState state, GraphScope readableGraphs) {
     checkNotReleased();
     Membership membership = state.membership();
     checkMembership(membership);
@@ -121,7 +119,7 @@ final class LoadGroup {
       if (state.stagedData() != null) {
         state.stagedData().forEach(this::pinBaseSnapshot);
       }
-      advance(state);
+      advance(state, readableGraphs);
     }
     if (!hadBaseSnapshot && getBaseSnapshot() != 0) {
       notifyAll();
@@ -274,7 +272,7 @@ final class LoadGroup {
     }
   }
 
-  private void advance(MemberState state) {
+  private void advance(MemberState state, GraphScope readableGraphs) {
     String problem = findProblem(state);
     List<InputSummary> inputs = getInputs();
     String refusal = inputs.size() == memberCount ? ReplacementGuard.findRefusal(inputs) : null;
@@ -292,7 +290,8 @@ final class LoadGroup {
       isEnding = true;
       publishLoad(
           commit,
-          getStagedData().stream().flatMap(List::stream).map(StagedSegments::decodeData).toList());
+          getStagedData().stream().flatMap(List::stream).map(StagedSegments::decodeData).toList(),
+          readableGraphs);
     }
   }
 
@@ -415,7 +414,8 @@ final class LoadGroup {
         .toList();
   }
 
-  private void publishLoad(BulkCommit commit, List<StagedSegments> stagedData) {
+  private void publishLoad(
+      BulkCommit commit, List<StagedSegments> stagedData, GraphScope readableGraphs) {
     List<Receipt> receipts = stagedData.stream().flatMap(data -> data.receipts().stream()).toList();
     List<RetractionCheck> checks =
         stagedData.stream().map(StagedSegments::check).filter(Objects::nonNull).toList();

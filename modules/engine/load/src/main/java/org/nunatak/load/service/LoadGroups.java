@@ -116,10 +116,9 @@ final class LoadGroups implements AutoCloseable {
                   memberCount,
                   memberTimeout,
                   report.user(),
-                  report.readableGraphs(),
                   loadId -> signer.signLoad(loadId, report.user(), report.writableGraphs()));
             })
-        .synchronize(report.state());
+        .synchronize(report.state(), report.readableGraphs());
   }
 
   private boolean mayHostGroup(int memberCount) {

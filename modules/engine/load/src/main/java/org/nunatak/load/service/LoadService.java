@@ -82,16 +82,17 @@ public final class LoadService implements AutoCloseable {
    *
    * @param timeout how long a loader may be silent before its load is aborted
    * @param isNodeReady whether the node is in contact with the cluster
+   * @param secret must be equal on all nodes, and unknown to restricted users
    */
   public LoadService(
       BulkWriters writers,
       GraphScanner graphScanner,
       Duration timeout,
       BooleanSupplier isNodeReady,
-      LoadSigner signer) {
+      byte[] secret) {
     this.isNodeReady = isNodeReady;
     this.writers = writers;
-    this.signer = signer;
+    signer = new LoadSigner(secret, this::getHistory);
     this.graphScanner = graphScanner;
     this.timeout = timeout;
     gateway = writers.getGateway();
@@ -100,6 +101,15 @@ public final class LoadService implements AutoCloseable {
     bindMethods();
     timer.scheduleWithFixedDelay(
         this::maintainState, 0, MAINTENANCE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  private LoadSigner.History getHistory() {
+    if (gateway.getLeaderTracker().getLastHeartbeat() == null) {
+      // The node's own timeline may be outdated.
+      throw new StoreException(
+          StoreException.Code.UNAVAILABLE, "the node has not yet heard from the leader");
+    }
+    return new LoadSigner.History(gateway.getClusterId(), gateway.getTimelines().getTimeline());
   }
 
   private void bindMethods() {

@@ -5,8 +5,10 @@ import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
+import java.util.function.Supplier;
 import org.nunatak.load.protocol.LoadMethods.GroupLoad;
 import org.nunatak.protocol.GraphScope;
+import org.nunatak.protocol.Timeline;
 import org.nunatak.runtime.Codec;
 import org.nunatak.runtime.Codecs;
 import org.nunatak.runtime.StoreException;
@@ -14,27 +16,38 @@ import org.nunatak.runtime.StoreException;
 /**
  * Binds a load to a restricted user and that user's write grants. Any node resumes the load that a
  * loader reports, so without this a user could abort or publish the load of another.
+ *
+ * <p>Load IDs and term IDs have another meaning in another cluster, or after a rollback, although
+ * the secret may be the same. So signatures and keys also depend on the {@link History}.
  */
-public final class LoadSigner {
-  record SignedContent(long loadId, String user, GraphScope writableGraphs) {}
+final class LoadSigner {
+  record History(long clusterId, Timeline timeline) {}
 
-  record KeyName(String user, String purpose) {}
+  record SignedContent(
+      long clusterId, long loadTimestamp, String user, GraphScope writableGraphs) {}
+
+  record KeyName(long clusterId, String user, String purpose) {}
 
   private static final Codec<SignedContent> CODEC = Codecs.of(SignedContent.class);
   private static final Codec<KeyName> KEY_CODEC = Codecs.of(KeyName.class);
 
   private final HashFunction hmac;
+  private final Supplier<History> historySupplier;
 
-  /** {@code secret} must be equal on all nodes, and unknown to restricted users. */
-  public LoadSigner(byte[] secret) {
+  LoadSigner(byte[] secret, Supplier<History> historySupplier) {
+    this.historySupplier = historySupplier;
     hmac = Hashing.hmacSha256(Hashing.sha256().hashBytes(secret).asBytes());
   }
 
   String signLoad(long loadId, String user, GraphScope writableGraphs) {
-    return writableGraphs.includesAll()
-        ? ""
-        : hashContent("load", CODEC.encode(new SignedContent(loadId, user, writableGraphs)))
-            .toString();
+    if (writableGraphs.includesAll()) {
+      return "";
+    }
+    History history = historySupplier.get();
+    SignedContent content =
+        new SignedContent(
+            history.clusterId(), history.timeline().toTimestamp(loadId), user, writableGraphs);
+    return hashContent("load", CODEC.encode(content)).toString();
   }
 
   void checkLoad(GroupLoad load, LoadUser user) {
@@ -50,10 +63,13 @@ public final class LoadSigner {
   LoadEnvelopes createEnvelopes(LoadUser user) {
     return new LoadEnvelopes(
         user,
-        new LoadCipher(
-            user,
-            purpose ->
-                hashContent("key", KEY_CODEC.encode(new KeyName(user.name(), purpose))).asBytes()));
+        new LoadCipher(user, purpose -> deriveKey(user, purpose)),
+        () -> historySupplier.get().timeline());
+  }
+
+  private byte[] deriveKey(LoadUser user, String purpose) {
+    KeyName name = new KeyName(historySupplier.get().clusterId(), user.name(), purpose);
+    return hashContent("key", KEY_CODEC.encode(name)).asBytes();
   }
 
   /** {@code type} keeps the signature of one kind of content from being valid for another. */

@@ -1,0 +1,49 @@
+package org.nunatak.load.service;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.nunatak.gateway.access.GraphAccess;
+import org.nunatak.load.protocol.LoadMethods.GroupLoad;
+import org.nunatak.load.protocol.LoadMethods.SealedQuads;
+import org.nunatak.protocol.GraphScope;
+import org.nunatak.protocol.Timeline;
+
+class LoadSignerTest {
+  private static final GraphScope GRANTS = new GraphScope(false, true, List.of(), List.of());
+  private static final LoadUser USER =
+      new LoadUser("ada", new GraphAccess(GRANTS, GRANTS, () -> {}));
+
+  private Timeline timeline = Timeline.startAfter(0, 1);
+  private final LoadSigner signer =
+      new LoadSigner(new byte[] {1}, () -> new LoadSigner.History(1, timeline));
+
+  @Test
+  void aRollbackInvalidatesOnlyTheLoadsThatItAbandons() {
+    GroupLoad keptLoad = createLoad(10);
+    GroupLoad abandonedLoad = createLoad(11);
+
+    timeline = timeline.restartAt(10, 2);
+
+    signer.checkLoad(keptLoad, USER);
+    assertThatThrownBy(() -> signer.checkLoad(abandonedLoad, USER))
+        .hasMessageContaining("not begun for user ada");
+  }
+
+  @Test
+  void aRollbackInvalidatesSealedQuads() {
+    SealedQuads quads = signer.createEnvelopes(USER).sealQuads(new long[] {1, 2, 3, 0}).getFirst();
+    assertThat(signer.createEnvelopes(USER).unsealQuads(quads)).containsExactly(1, 2, 3, 0);
+
+    timeline = timeline.restartAt(10, 2);
+
+    assertThatThrownBy(() -> signer.createEnvelopes(USER).unsealQuads(quads))
+        .hasMessageContaining("were not parsed");
+  }
+
+  private GroupLoad createLoad(long loadId) {
+    return new GroupLoad(loadId, List.of(1L), signer.signLoad(loadId, USER.name(), GRANTS));
+  }
+}
