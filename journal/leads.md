@@ -252,7 +252,7 @@ The `statementCount` of a restore to a point is that of its backup.
 By the code, a direct call of the internal filter of `text:query` would return rows that depend on hidden strings. That did not reproduce, probably because its constants become parameters. The call is now refused.
 Among equal values such as `0e0` and `-0e0`, a restricted user's `SELECT *` subquery with a blank node and a `LIMIT` can select other rows once an outer `LIMIT` is added. Both answers are valid, and hidden data affects neither.
 
-Not tried: a damaged or shrinking word index, the encrypted messages of restricted loaders, and a restore to a time after a clock fault.
+Not tried: a damaged or shrinking word index, and a restore to a time after a clock fault.
 
 ## Not tried
 
@@ -265,12 +265,10 @@ Most suspected crashes and hangs of the first tests are untried. The testers of 
 - On saturated cores, requests [exceed their timeouts](http-admission.md#timeouts). Once, 64 concurrent sorts with `timeout=12` took 19 s to end.
 - With five replicas, after two emptied disks and a kill, one range was still moving after 60 s. An abandoned load may explain it, as it may one upgrade that had not settled after 43 s.
 - Paths in settings resolve `..` before symbolic links. Changing that would move the paths of upgraded nodes.
-- Concurrent queries that together fill the node's spill limit get 413 instead of 503. `ValuesStep` and `LookupStep.pushKeys` build batches of the largest size without a reservation.
+- `ValuesStep` and `LookupStep.pushKeys` build batches of the largest size without a reservation.
 - Of 40 concurrent uploads of a collection with 10,000 items, nearly all get a timely 503.
-- `--request-timeout 36500d` is refused as "not a positive duration". `cluster start` cannot clear `allowed-remote-hosts` with an empty value, and by the code `cluster stop` kills after 60 s whatever `shutdown-timeout` is.
 - A blocked read does not count as a stalled disk. Once, a node's queries hung for 14 s while its `/health` was 200. Once, a large `PUT` to a node whose fsyncs all stalled got no answer in 200 s.
 - A request loses its snapshot if its node is paused or cut off for 30 s. A reviewer (a model) noted that this is a trade-off against the growth of old versions, not a necessity.
-- `load` fails at once if its first request gets 503 from a node that lacks memory.
 - The check that a node still owns its `lock` file has not run on NFS or FUSE.
 
 The independent tests of 0.4.0's mechanisms, and their authors, left these:
