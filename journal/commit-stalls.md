@@ -82,3 +82,16 @@ Replicas could sync an entry while Raft replicates it, and count that copy only 
 
 With relays a client's commit thus keeps twelve hops. At 1.45 ms each, with 2.4 ms of fsyncs and half a round, that is 23 ms before any CPU time or stall. A median of 25 ms on 201 such machines is out of reach.
 The followers could still acknowledge to the relays, which saves one hop for a second implementation of Raft's commit rule.
+
+## Independent fault tests of packed commits and rarer heartbeats
+
+A model that had not written [those changes](leader-load.md#each-change-by-itself) tested c262dad3, and found no fault.
+
+| Test | Result |
+|---|---|
+| 14 simulated nodes with relays lose power together three times, amid about 300 splits and 150 moves; 12 seeds | All checkers pass |
+| `verify` on 10 processes with relays and 4 MiB ranges: 240 s of kills, pauses and one-way partitions | No violation in 3,430 commits and 9,063 reads |
+| `RelayFailureTest`: a relay crashes, pauses, or loses one direction of its links to the leader or to its members, while a member has been silent for 1.4 s; three seeds each | 1.4 s later every member follows the leader and none is suspected. No snapshot is stale |
+| A rollback of the upgrade, by reading | 0.3.0 decodes packed commits too, and cannot be returned to. Nothing reads the omitted ID of a delivered commit |
+
+The third test fails without direct heartbeats. It passes without those of each second, probably because a member that bypasses its relay also reports directly.

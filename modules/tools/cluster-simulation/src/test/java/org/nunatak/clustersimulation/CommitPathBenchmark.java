@@ -8,9 +8,11 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.Predicate;
+import org.nunatak.gateway.Gateway;
 import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.protocol.LeaderTracker;
+import org.nunatak.protocol.RelayMethods;
 import org.nunatak.protocol.TermProbe;
 import org.nunatak.rpc.Peer;
 import org.nunatak.runtime.CommitTimer;
@@ -27,10 +29,10 @@ import org.nunatak.simulatedruntime.Simulation;
  * one zone, so that every range keeps a fast majority, and {@code slow-voter} slows a follower.
  * {@code busy-storage} halves the speed of all nodes that store ranges, as a working day does.
  * {@code stragglers} delays 15% of all packets by up to 12 ms. {@code slow-relays} slows three
- * relays down, {@code crash-zone} stops a zone other than the leader's, and {@code costly-packets}
- * charges 55 us per packet and 8 ns per byte. {@code stalls:N} pauses the nodes that store ranges
- * for N% of the time, dedicated ones for a third of that, and a tenth of either kind for twice as
- * long, as their hosts and their other work do.
+ * relays down, {@code crash-zone} stops the leader's zone, and {@code costly-packets} charges 55 us
+ * per packet and 8 ns per byte. {@code stalls:N} pauses the nodes that store ranges for N% of the
+ * time, dedicated ones for a third of that, and a tenth of either kind for twice as long, as their
+ * hosts and their other work do.
  */
 final class CommitPathBenchmark {
   private static final int SLOWDOWN_FACTOR = 3;
@@ -41,7 +43,7 @@ final class CommitPathBenchmark {
   private final CommitTraffic traffic;
   private final List<Member> members;
   private final List<Member> clientMembers = new ArrayList<>();
-  private final Member leader;
+  private Member leader;
 
   private CommitPathBenchmark(int nodeCount) {
     traffic = new CommitTraffic(Long.getLong("seed", 1), nodeCount, /* termCacheBytes= */ 1 << 13);
@@ -74,7 +76,7 @@ final class CommitPathBenchmark {
               .simulation()
               .getNetwork()
               .setPacketCost(Duration.ofNanos(55_000), Duration.ofNanos(8));
-      case "crash-zone" -> crashZone();
+      case "crash-zone" -> crashLeaderZone();
       case "slow-voter" -> slowMembersDown(this::isFollower, 1);
       case "busy-storage" -> slowStorageNodesDown();
       case "stragglers" ->
@@ -101,16 +103,27 @@ final class CommitPathBenchmark {
         count, SLOWDOWN_FACTOR, commits.getLatencyMillis(1));
   }
 
-  private void crashZone() {
-    String zone =
-        selectMembers(member -> !member.getZone().equals(leader.getZone())).getFirst().getZone();
+  private void crashLeaderZone() {
+    String zone = leader.getZone();
     List<Member> victims = selectMembers(member -> member.getZone().equals(zone));
     victims.forEach(member -> member.getMachine().crash());
     members.removeAll(victims);
     clientMembers.removeAll(victims);
     CommitTraffic.Result commits = traffic.runCommits(1000, Duration.ofSeconds(3));
+    Gateway gateway = members.getFirst().getSession().getNode().getGateway();
+    leader =
+        traffic.getContext().cluster().findMember(gateway.getLeaderTracker().getLeader().nodeId());
+    List<Member> relays = selectMembers(CommitPathBenchmark::isRelay);
     System.out.printf(
-        "%s has crashed; the longest commit took %.0f ms%n", zone, commits.getLatencyMillis(1));
+        "%s has crashed; the longest commit took %.0f ms; %d voters remain, and %d of %d relays are"
+            + " dedicated%n",
+        zone,
+        commits.getLatencyMillis(1),
+        selectMembers(CommitPathBenchmark::isVoter).size(),
+        relays.stream()
+            .filter(relay -> gateway.getClusterState().isDedicatedNode(relay.getNodeId()))
+            .count(),
+        relays.size());
   }
 
   private void slowStorageNodesDown() {
@@ -184,7 +197,12 @@ final class CommitPathBenchmark {
         commits.failureCount());
     nanosByPhase.forEach(
         (phase, nanos) -> System.out.printf("  %s %.1f", phase, nanos.getAverage() / 1e6));
-    System.out.printf(" ms; %d repeated lookups%n", commits.repeatedLookupCount());
+    System.out.printf(
+        " ms; %d repeated lookups, %d relayed commits/s%n",
+        commits.repeatedLookupCount(),
+        commits.messageCounts().getOrDefault(RelayMethods.FORWARD_SUBMISSION.name(), 0L)
+            / 2
+            / RUN_SECONDS);
   }
 
   private long findHighestCount(Map<String, Long> countsByHost, Predicate<Member> hasRole) {
