@@ -209,7 +209,7 @@ A tester (a model) who wrote none of these mechanisms tried them in tests and in
 | A restore between two changes of one round gets earlier rules | Reproduced as a **revoked grant on later data**; [fixed](shacl.md#the-rules-of-an-earlier-position), also for bindings and those of a backup |
 | A load is validated at a snapshot before its binding | Reproduced in the checkers of loads and of commits, which now ask the leader for a later position (`BindingPositionTest`) |
 | A graph that a prefix binds cannot be dropped | Reproduced for commits and loads; fixed |
-| Terms beyond the recovered position get two IDs in an only copy | Reproduced during a move and after growth; [fixed](bugs/new-lexicon-ahead-of-log.md#the-only-copy), but for the case below |
+| Terms beyond the recovered position get two IDs in an only copy | Reproduced during a move and after growth; [fixed](bugs/new-lexicon-ahead-of-log.md#the-only-copy) |
 | A power loss during the truncation loses terms | Held at each disk operation. The lexicon was too small for an intermediate checkpoint |
 | `EffectiveChangeWindow` omits a change | Held against a set of statements, in 20,000 random commits and loads |
 | A replica stops at a new leader's empty entry | Held in 30 seeds of at least six elections during a voter's decommission, with relays (`RepeatedElectionTest`) |
@@ -274,4 +274,3 @@ Most suspected crashes and hangs of the first tests are untried. The testers of 
 The independent tests of 0.4.0's mechanisms, and their authors, left these:
 
 - The check of term IDs from a peer with lost commits does not cover the results of stages.
-- A lexicon checkpoint [now waits](bugs/new-lexicon-ahead-of-log.md) for the write-ahead log. The start removes terms beyond the recovered position, except on a single node, or from an only copy whose write-ahead log file is missing. The two replicas of a shard that is moving from its only copy can still differ, if a crash interrupts the source's checkpoint, the cluster loses those commits, and the source's write-ahead log loses that file (reproduced) or the first join (by the code).

@@ -14,17 +14,28 @@ The lexicon has a manifest of its own. A checkpoint wrote it at once, while the 
 The lexicon's flush waits for the write-ahead log. The checkpoint first appends the applied position, since copied terms can belong to entries of which the node got only that.
 
 That was not enough if a crash interrupted the checkpoint and the write-ahead log was then damaged: `LexiconFaultTest` recovered 1,000 terms at a position that had 500.
-So the start also truncates each shard to the terms that the checkpoint counts or the replay names, durably and before it applies anything else. It needs no format change.
+So the start also truncates each shard to the terms that the checkpoint counts or the replay names, durably and before it applies anything else.
 Dropping those shards instead would make the node depend on a peer's copy. The cost is a rewrite of each affected shard, which was not measured; without damage, only a crash
 in a checkpoint during a copy causes one. A node with the only copy at first kept the terms, since putting its files back must restore them.
 
 ## The only copy
 
-Kept terms are harmless on a single node, and a later copy of the shard includes them. `UnreplicatedLexiconTest` found two cases in which replicas then minted different IDs, and halted:
+`UnreplicatedLexiconTest` found three cases in which kept terms made replicas mint different IDs, and halt:
 
-- A lookup finds a kept term, so commits use it without a log record. After the cluster had grown, a restart truncated it. The start now counts kept terms in the checkpoint.
-- With a replication factor of 1, the target of a move had copied the shard before those terms. A node with peers now truncates too, if the checkpoint's write-ahead log file exists, which shows that no later manifest does.
-  Truncating only moving shards failed the test, because the lost end of that log may hold the start of the move. The cost: after an operator replaces both `statements` and `wal` by old copies, putting them back also needs the lexicon.
+| Case | First fix |
+|---|---|
+| A lookup finds a kept term, so commits use it without a log record. After the cluster had grown, a restart truncated it | Count kept terms in the checkpoint |
+| With a replication factor of 1, the target of a move had copied the shard before those terms | Truncate if the node has peers and the checkpoint's write-ahead log file. Truncating only moving shards failed, because the lost end of that log may hold the start of the move |
+| The same, but that file is lost too | None: it looks like an old manifest whose successor may be put back |
 
-Always truncating was rejected: an old manifest beside an empty write-ahead log looks the same, and one start would destroy the only copy of committed terms.
-Truncating once the log contradicts the terms is too late, since commits may have used them.
+One rule replaced those exceptions: every start truncates, after saving the removed terms in an undo log (`RemovedTerms`). Each truncation begins a generation of the lexicon,
+which the checkpoint names. A checkpoint of an earlier generation gets its terms back, and so does one whose truncation a crash interrupted. `RemovedTermsTest` cuts the power at each disk operation of both.
+
+| Rejected | Why |
+|---|---|
+| Truncate without saving | One start on an old manifest would destroy the only copy of committed terms |
+| Truncate once the log contradicts the terms | Commits may have used them by then |
+| Restore whenever a shard is shorter than the checkpoint's count | If the node has minted the IDs again meanwhile, the counts fit and the terms are wrong |
+| Digests of the shards in each checkpoint | Each checkpoint would read up to 1,023 stored terms of each shard |
+
+Remaining limits: an only copy with a damaged block in a shard that must be truncated refuses to start. The files of an only copy are never deleted.

@@ -10,7 +10,7 @@ import org.nunatak.term.TermIds;
 
 /** Removes the last terms of lexicon shards, by rewriting one shard at a time. */
 final class LexiconTruncation {
-  private static final int CHUNK_BYTES = 4 << 20;
+  static final int CHUNK_BYTES = 4 << 20;
 
   private LexiconTruncation() {}
 
@@ -19,10 +19,14 @@ final class LexiconTruncation {
     for (int shard = 0; shard < TermIds.SHARD_COUNT; shard++) {
       if (termCounts[shard] < lexicon.getTermCount(shard)) {
         truncateShard(lexicon, shard, termCounts[shard]);
-        if (lexicon.needsCheckpoint()) {
-          environment.checkSuccess(lexicon.checkpoint());
-        }
+        checkpointIfNeeded(environment, lexicon);
       }
+    }
+  }
+
+  static void checkpointIfNeeded(OfflineEnvironment environment, Lexicon lexicon) {
+    if (lexicon.needsCheckpoint()) {
+      environment.checkSuccess(lexicon.checkpoint());
     }
   }
 

@@ -3,8 +3,10 @@ package org.nunatak.replica;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.lexicon.Lexicon;
 import org.nunatak.lexicon.LexiconStore;
 import org.nunatak.lexicon.SearchStarts;
@@ -47,8 +49,8 @@ final class ReplicaRecovery {
   private boolean verifiesAllFiles;
   private boolean hasLostData;
 
-  /** Commits can use a kept term without a log record, so the checkpoint must count it first. */
-  private boolean hasUncountedTerms;
+  /** By shard, the length to which the next attempt truncates the lexicon before its replay. */
+  private long @Nullable [] pendingTermLimits;
 
   /** The subdirectories that are unusable if the current step finds damage. */
   private List<String> suspectNames = List.of();
@@ -113,6 +115,8 @@ final class ReplicaRecovery {
     suspectNames =
         checkpoint.termCounts() == null ? ReplicaDirectory.ALL : List.of(ReplicaDirectory.LEXICON);
     RecreatedDirectory lexiconDirectory = new RecreatedDirectory(disk, ReplicaDirectory.LEXICON);
+    RemovedTerms removedTerms = new RemovedTerms(lexiconDirectory);
+    checkpoint = resetLexicon(store, removedTerms, checkpoint);
     Lexicon lexicon = LexiconStore.open(environment, lexiconDirectory, lexiconBytes);
     closeActions.add(lexicon::close);
     RecordApplier applier =
@@ -126,9 +130,6 @@ final class ReplicaRecovery {
     if (termCounts == null) {
       checkLexiconWithoutCounts(store, lexicon, applier.getState());
       saveTermCounts(store, lexicon, checkpoint);
-    } else if (hasUncountedTerms) {
-      hasUncountedTerms = false;
-      termCounts = saveTermCounts(store, lexicon, checkpoint).termCounts();
     } else {
       reopenShortShards(applier, lexicon, lexiconDirectory, termCounts);
     }
@@ -150,8 +151,8 @@ final class ReplicaRecovery {
             checkpoint.replica().walFileNumber(),
             record -> replayRecord(applier, record));
 
-    if (termCounts != null
-        && resolveLaterTerms(applier, lexicon, termCounts, checkpoint.replica().walFileNumber())) {
+    if (termCounts != null && planTruncation(applier, lexicon, termCounts)) {
+      closeFiles();
       return openStorage();
     }
     applier.discardEndedLoads(applier.getState().position());
@@ -159,6 +160,7 @@ final class ReplicaRecovery {
     // Otherwise the files stay until the node has caught up.
     if (isReplicated && !hasSingleReplicas && !hasLostData) {
       store.deleteUnusedFiles();
+      removedTerms.deleteFiles();
     }
     if (!hasLostData) {
       lexicon.deleteUnusedFiles();
@@ -170,7 +172,9 @@ final class ReplicaRecovery {
         () -> applier.getState().hasOtherReplicas(applier.getState().coverage().stored(), nodeId);
     storeDirectory.setReplacementCheck(isReplaceable);
     lexiconDirectory.setReplacementCheck(isReplaceable);
-    ReplicaStorage storage = new ReplicaStorage(directory, nodeId, store, lexicon, applier, wal);
+    ReplicaStorage storage =
+        new ReplicaStorage(
+            directory, nodeId, store, lexicon, checkpoint.lexiconGeneration(), applier, wal);
     if (hasLostData) {
       Coverage coverage = applier.getState().coverage();
       storage.unconfirmedSpans = coverage.stored().subtract(coverage.served());
@@ -201,66 +205,80 @@ final class ReplicaRecovery {
   }
 
   /**
-   * Handles the terms that neither the checkpoint nor the replay accounts for. The history check
-   * ends at the recovered position, so another replica may mint their IDs for other terms. An only
-   * copy keeps them if a later manifest that counts them may still be put back. Returns whether
-   * there were any, in which case it has closed the files.
+   * Finds the terms that neither the checkpoint nor the replay accounts for, and returns whether
+   * there are any. The history check ends at the recovered position, so another replica may mint
+   * their IDs for other terms.
    */
-  private boolean resolveLaterTerms(
-      RecordApplier applier, Lexicon lexicon, long[] savedTermCounts, long walFileNumber) {
-    long[] termCounts = new long[TermIds.SHARD_COUNT];
-    Arrays.setAll(
-        termCounts, shard -> Math.max(savedTermCounts[shard], applier.getInternedTermCount(shard)));
-    long shardCount =
+  private boolean planTruncation(RecordApplier applier, Lexicon lexicon, long[] savedTermCounts) {
+    int[] shards =
         IntStream.range(0, TermIds.SHARD_COUNT)
-            .filter(shard -> lexicon.getTermCount(shard) > termCounts[shard])
-            .count();
-    if (shardCount == 0) {
+            .filter(shard ->
+                lexicon.getTermCount(shard)
+                    > Math.max(savedTermCounts[shard], applier.getInternedTermCount(shard)))
+            .toArray();
+    if (shards.length == 0) {
       return false;
     }
-    ClusterState cluster = applier.getState().cluster();
-    // A later checkpoint would have deleted this file.
-    boolean isLastCheckpoint =
-        WriteAheadLog.hasFile(directory.disk().openDirectory(ReplicaDirectory.WAL), walFileNumber);
-    // Any other node may be the target of a move that began after the recovered position.
-    if ((isReplicated && !hasReplicationFactorOne(cluster))
-        || (isLastCheckpoint && cluster.getNodes().size() > 1)) {
-      truncateLexicon(
-          lexicon,
-          termCounts,
-          "%d lexicon shards have terms beyond position %d"
-              .formatted(shardCount, applier.getState().position()));
-    } else {
-      hasUncountedTerms = true;
-      closeFiles();
-    }
+    LOGGER.warn(
+        "truncating the lexicon: {} lexicon shards have terms beyond position {}",
+        shards.length,
+        applier.getState().position());
+    long[] termLimits = createUnlimitedCounts();
+    Arrays.stream(shards).forEach(shard -> termLimits[shard] = savedTermCounts[shard]);
+    pendingTermLimits = termLimits;
     return true;
   }
 
-  /** Closes the files. */
-  private void truncateLexicon(Lexicon lexicon, long[] termCounts, String description) {
-    suspectNames = List.of(ReplicaDirectory.LEXICON);
-    if (lexicon.hasLostSegments()) {
-      // A new manifest would omit the lost segments, which an operator may still put back.
-      throw new CorruptDataException(description);
+  /**
+   * Runs a planned truncation, or restores the terms of a {@code checkpoint} that precedes one.
+   * Returns the checkpoint with the resulting generation.
+   */
+  private SavedCheckpoint resetLexicon(
+      StatementStore store, RemovedTerms removedTerms, SavedCheckpoint checkpoint) {
+    long[] termLimits = pendingTermLimits;
+    pendingTermLimits = null;
+    if (removedTerms.hasEnded(checkpoint.lexiconGeneration())) {
+      LOGGER.warn("restoring the lexicon of position {}", checkpoint.replica().position());
+      termLimits = Objects.requireNonNullElse(checkpoint.termCounts(), createUnlimitedCounts());
     }
-    LOGGER.warn("truncating the lexicon: {}", description);
-    closeFiles();
+    if (termLimits == null) {
+      return checkpoint;
+    }
     OfflineEnvironment offline = new OfflineEnvironment(directory.disk());
-    try (Lexicon offlineLexicon =
-        LexiconStore.open(
-            offline, directory.disk().openDirectory(ReplicaDirectory.LEXICON), lexiconBytes)) {
-      LexiconTruncation.truncateShards(offline, offlineLexicon, termCounts);
-      offline.checkSuccess(offlineLexicon.checkpoint());
+    try (Lexicon lexicon = LexiconStore.open(offline, removedTerms.directory(), lexiconBytes)) {
+      // A new manifest would omit the lost segments, which an operator may still put back.
+      if (lexicon.hasLostSegments() || lacksLexiconManifest(removedTerms.directory())) {
+        throw new CorruptDataException("the lexicon lacks its manifest or a segment");
+      }
+      SavedCheckpoint updated =
+          checkpoint.withLexiconGeneration(
+              removedTerms.resetLexicon(
+                  offline, lexicon, checkpoint.lexiconGeneration(), termLimits));
+      store.replaceRecoveredMetadata(updated.encode());
+      return updated;
     }
   }
 
-  private SavedCheckpoint saveTermCounts(
-      StatementStore store, Lexicon lexicon, SavedCheckpoint checkpoint) {
+  private static long[] createUnlimitedCounts() {
+    long[] termCounts = new long[TermIds.SHARD_COUNT];
+    Arrays.fill(termCounts, Long.MAX_VALUE);
+    return termCounts;
+  }
+
+  private boolean lacksLexiconManifest(Disk lexiconDirectory) {
+    return !LexiconStore.hasManifest(lexiconDirectory)
+        && !directory.isEmpty(ReplicaDirectory.LEXICON);
+  }
+
+  private void saveTermCounts(StatementStore store, Lexicon lexicon, SavedCheckpoint checkpoint) {
     SavedCheckpoint updated =
-        SavedCheckpoint.of(checkpoint.replica(), lexicon, checkpoint.lineage(), nodeId);
+        SavedCheckpoint.of(
+            checkpoint.replica(),
+            lexicon,
+            checkpoint.lineage(),
+            nodeId,
+            checkpoint.lexiconGeneration());
     store.replaceRecoveredMetadata(updated.encode());
-    return updated;
   }
 
   private static boolean hasReplicationFactorOne(ClusterState cluster) {
@@ -280,8 +298,7 @@ final class ReplicaRecovery {
     if (shortShards.isEmpty()) {
       return;
     }
-    if (!LexiconStore.hasManifest(lexiconDirectory)
-        && !directory.isEmpty(ReplicaDirectory.LEXICON)) {
+    if (lacksLexiconManifest(lexiconDirectory)) {
       throw new CorruptDataException("the manifest of the lexicon is missing");
     }
     checkReplaceable(

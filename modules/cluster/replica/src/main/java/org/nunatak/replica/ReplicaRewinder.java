@@ -134,7 +134,13 @@ final class ReplicaRewinder {
   private void writeCheckpoint() {
     environment.checkSuccess(
         store.checkpoint(
-            new SavedCheckpoint(checkpoint, termCounts, Lineage.UNKNOWN, storage.nodeId).encode(),
+            new SavedCheckpoint(
+                    checkpoint,
+                    termCounts,
+                    Lineage.UNKNOWN,
+                    storage.nodeId,
+                    storage.lexiconGeneration)
+                .encode(),
             lexicon.checkpoint()));
   }
 }

@@ -16,6 +16,7 @@ public final class ReplicaStorage implements AutoCloseable {
   final long nodeId;
   final StatementStore store;
   final Lexicon lexicon;
+  final long lexiconGeneration;
   final RecordApplier applier;
   final WriteAheadLog wal;
 
@@ -31,12 +32,14 @@ public final class ReplicaStorage implements AutoCloseable {
       long nodeId,
       StatementStore store,
       Lexicon lexicon,
+      long lexiconGeneration,
       RecordApplier applier,
       WriteAheadLog wal) {
     this.directory = directory;
     this.nodeId = nodeId;
     this.store = store;
     this.lexicon = lexicon;
+    this.lexiconGeneration = lexiconGeneration;
     this.applier = applier;
     this.wal = wal;
     applier.setLossListener(spans -> unconfirmedSpans = unconfirmedSpans.add(spans));

@@ -274,7 +274,11 @@ final class ReplicaWriter {
     Futures.onCompletion(
         storage.store.checkpoint(
             SavedCheckpoint.of(
-                    checkpoint, storage.lexicon, applier.getState().lineage(), storage.nodeId)
+                    checkpoint,
+                    storage.lexicon,
+                    applier.getState().lineage(),
+                    storage.nodeId,
+                    storage.lexiconGeneration)
                 .encode(),
             CompletableFuture.allOf(prerequisites.toArray(CompletableFuture<?>[]::new))),
         loop,

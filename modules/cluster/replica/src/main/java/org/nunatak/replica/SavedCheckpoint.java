@@ -18,38 +18,48 @@ import org.nunatak.term.TermIds;
  *     a checkpoint of an earlier version of the program, which consists of {@code replica} alone
  * @param lineage see {@link AppliedState}
  * @param nodeId the node whose ranges the files hold, or 0 if a release before 0.4.0 wrote them
+ * @param lexiconGeneration the generation whose terms the statements use; see {@link RemovedTerms}
  */
 record SavedCheckpoint(
     ReplicaCheckpoint replica,
     long @Nullable [] termCounts,
     Lineage lineage,
-    @Since(4) long nodeId) {
+    @Since(4) long nodeId,
+    @Since(4) long lexiconGeneration) {
   /** The contents of version 1. */
   private record FirstVersion(ReplicaCheckpoint replica, long @Nullable [] termCounts) {}
 
   static final SavedCheckpoint INITIAL =
       new SavedCheckpoint(
-          ReplicaCheckpoint.INITIAL, new long[TermIds.SHARD_COUNT], Lineage.EMPTY, 0);
+          ReplicaCheckpoint.INITIAL, new long[TermIds.SHARD_COUNT], Lineage.EMPTY, 0, 0);
 
   private static final FileFormat FIRST_FORMAT = new FileFormat("replica-checkpoint", 1);
   private static final FileFormat FORMAT = new FileFormat("replica-checkpoint", 2);
   private static final Codec<SavedCheckpoint> CODEC = Codecs.of(SavedCheckpoint.class);
 
   static SavedCheckpoint of(
-      ReplicaCheckpoint replica, Lexicon lexicon, Lineage lineage, long nodeId) {
+      ReplicaCheckpoint replica,
+      Lexicon lexicon,
+      Lineage lineage,
+      long nodeId,
+      long lexiconGeneration) {
     long[] termCounts = new long[TermIds.SHARD_COUNT];
     Arrays.setAll(termCounts, lexicon::getTermCount);
-    return new SavedCheckpoint(replica, termCounts, lineage, nodeId);
+    return new SavedCheckpoint(replica, termCounts, lineage, nodeId, lexiconGeneration);
+  }
+
+  SavedCheckpoint withLexiconGeneration(long generation) {
+    return new SavedCheckpoint(replica, termCounts, lineage, nodeId, generation);
   }
 
   static SavedCheckpoint decode(byte[] bytes) {
     if (!FORMAT.hasHeader(bytes)) {
-      return new SavedCheckpoint(ReplicaCheckpoint.CODEC.decode(bytes), null, Lineage.EMPTY, 0);
+      return new SavedCheckpoint(ReplicaCheckpoint.CODEC.decode(bytes), null, Lineage.EMPTY, 0, 0);
     }
     byte[] payload = Arrays.copyOfRange(bytes, FileFormat.HEADER_BYTES, bytes.length);
     if (Arrays.equals(FIRST_FORMAT.createHeader(), Arrays.copyOf(bytes, FileFormat.HEADER_BYTES))) {
       FirstVersion first = Codecs.of(FirstVersion.class).decode(payload);
-      return new SavedCheckpoint(first.replica(), first.termCounts(), Lineage.EMPTY, 0);
+      return new SavedCheckpoint(first.replica(), first.termCounts(), Lineage.EMPTY, 0, 0);
     }
     FORMAT.checkHeader(bytes, "the checkpoint in the statement manifest");
     return CODEC.decode(payload);

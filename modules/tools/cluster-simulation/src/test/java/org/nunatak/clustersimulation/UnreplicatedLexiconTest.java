@@ -19,7 +19,7 @@ import org.nunatak.simulatedruntime.Simulation;
 import org.nunatak.term.TermBatch;
 
 /**
- * The only copy of a shard keeps the terms of entries that the cluster has lost. That loss is
+ * The only copy of a shard starts with terms of entries that the cluster has lost. That loss is
  * beyond the guarantees, so the checkers do not run.
  */
 final class UnreplicatedLexiconTest {
@@ -56,7 +56,7 @@ final class UnreplicatedLexiconTest {
     cluster.listSessions().forEach(session -> assertStableIds(session.getMember(), 0, 5000));
   }
 
-  /** No log record names a kept term that a lookup has found. */
+  /** No log record would name a term that the start had kept and a lookup has found. */
   @Test
   void keptTermsSurviveARestartAfterTheClusterHasGrown() {
     startCluster(1, 3);
@@ -106,7 +106,7 @@ final class UnreplicatedLexiconTest {
   @Test
   void theSourceOfAMoveKeepsNoSuchTermsWithoutItsWriteAheadLog() {
     losesWriteAheadLog = true;
-    KnownIssue.expectFailure(() -> theSourceOfAMoveKeepsNoTermsThatTheTargetLacks(20));
+    theSourceOfAMoveKeepsNoTermsThatTheTargetLacks(20);
   }
 
   private static boolean hasFirstShards(Session session) {
