@@ -3,17 +3,21 @@
 #
 #   compare.sh PEER_SCRIPTS WORK_DIRECTORY TRIPLES 'STORE...' 'SCENARIO...'
 #
-# PEER_SCRIPTS holds virtuoso.sh and fuseki.sh; stores.sh lists the stores. The scenarios are load,
-# interactive, analytic, commits, long-commits (30 minutes at 2,000/s), working-day, mixed (the
-# working day without a load), cold-start and hot-subjects (Nunatak only; list them first), and analyst-queries (those of
-# QUERY_FILE, by default analyst-queries.txt, that match QUERY_NAMES; compare two reports with time_queries.py).
-# WORK_DIRECTORY keeps the data, the stores and a JSON report per run; use one per data set.
-# DELTA_TRIPLES is the size of each load of the working day (default: 5% of TRIPLES), and
-# MIXED_SECONDS its duration (default: DURATION_SECONDS).
+# PEER_SCRIPTS holds virtuoso.sh and fuseki.sh; stores.sh lists the stores. WORK_DIRECTORY keeps the
+# data, the stores and the reports; use one per data set. The scenarios:
+#
+#   load, interactive, analytic, commits
+#   long-commits     30 minutes at COMMIT_RATE (default: 2000/s)
+#   mixed            QUERY_RATE (default: 4000/s), COMMIT_RATE and 4 analytic clients, for MIXED_SECONDS
+#   mixed-peak       the same streams as closed loops, which overload no store
+#   working-day      mixed, with loads of DELTA_TRIPLES each (default: 5% of TRIPLES); Nunatak only
+#   analyst-queries  the queries of QUERY_FILE (default: analyst-queries.txt) that match QUERY_NAMES
+#   cold-start, hot-subjects  Nunatak only; list them first
 set -euo pipefail
-(($# == 5)) || { sed -n '2,12s/^# \?//p' "$0" >&2; exit 2; }
+(($# == 5)) || { sed -n '2,15s/^# \?//p' "$0" >&2; exit 2; }
 readonly peer_scripts=$1 triple_count=$3 stores=$4 scenarios=$5
 readonly RUN_COUNT=${RUN_COUNT:-3} WARMUP_SECONDS=${WARMUP_SECONDS:-20} DURATION_SECONDS=${DURATION_SECONDS:-15}
+readonly QUERY_RATE=${QUERY_RATE:-4000} COMMIT_RATE=${COMMIT_RATE:-2000}
 work_directory=$(realpath -m "$2")
 mkdir -p "$work_directory/reports"
 # shellcheck source=benchmarks/stores.sh
@@ -47,16 +51,13 @@ run_mixed_workload() {
   duration_seconds=10 run_driver 4-clients-alone --streams analytic
   alone_millis=$(get_analytic_mean)
   warmup_seconds=$WARMUP_SECONDS
-  duration_seconds=${MIXED_SECONDS:-$DURATION_SECONDS} run_driver "$@"
+  duration_seconds=${MIXED_SECONDS:-$DURATION_SECONDS} run_driver "$@" \
+    --query-rate "$QUERY_RATE" --commit-rate "$COMMIT_RATE"
   awk -v prefix="$running_store $name" -v alone="$alone_millis" -v mixed="$(get_analytic_mean)" \
     'BEGIN { printf "%s analytic: %.2f times the time alone\n", prefix, mixed / alone }'
 }
 
-count_served_queries() {
-  local urls=${query_urls//sparql/metrics}
-  # shellcheck disable=SC2086 # Each URL is one argument.
-  curl -sf ${urls//,/ } | awk '/^nunatak_request_duration.*_count.*"query"/ { count += $2 } END { printf "%d", count }'
-}
+count_served_queries() { sum_metrics '^nunatak_request_duration.*_count.*"query"'; }
 
 # Prints the queries/s of 32 clients in each interval of about 2 s from the first request on.
 run_cold_start() {
@@ -76,12 +77,12 @@ run_cold_start() {
   echo "$running_store cold-start rates:$rates"
 }
 
-# Appends to the store's report. Nunatak's first pass has its own report, and a second warms up its JVMs.
+# Appends the first pass and a warm one to the store's reports. A JVM gets a further pass in between.
 run_analyst_queries() {
   local command=("$root/benchmarks/time_queries.py" run "${QUERY_FILE:-$root/benchmarks/analyst-queries.txt}"
-    "${query_urls##*,}" --names "${QUERY_NAMES:-}" --duration "${QUERY_SECONDS:-0.1}")
-  [[ $running_store != nunatak-* ]] || run_on_client "${command[@]}" --duration 0 >>"$work_directory/reports/$running_store-first-pass.txt"
-  [[ $running_store != nunatak-* ]] || run_on_client "${command[@]}" >/dev/null
+    "${query_urls##*,}" --names "${QUERY_NAMES:-}" --duration "${QUERY_SECONDS:-0.1}" --timeout "${QUERY_TIMEOUT_SECONDS:-5}")
+  run_on_client "${command[@]}" --duration 0 >>"$work_directory/reports/$running_store-first-pass.txt"
+  [[ $running_store == virtuoso* ]] || run_on_client "${command[@]}" >/dev/null
   run_on_client "${command[@]}" >>"$work_directory/reports/$running_store-analyst-queries.txt"
 }
 
@@ -96,7 +97,7 @@ run_scenario() {
     analytic) run_driver 1-client --streams analytic --analytic-clients 1 ;;
     commits)
       run_driver peak --streams commits --commit-rate 0
-      run_driver 2000-per-second --streams commits
+      run_driver "$COMMIT_RATE-per-second" --streams commits --commit-rate "$COMMIT_RATE"
       run_driver 1-client --streams commits --commit-rate 0 --commit-clients 1
       ;;
     hot-subjects)
@@ -106,8 +107,9 @@ run_scenario() {
       run_driver hot-subjects --streams interactive --timeout 5
       wait $!
       ;;
-    long-commits) duration_seconds=1800 run_driver 30-minutes --streams commits ;;
+    long-commits) duration_seconds=1800 run_driver 30-minutes --streams commits --commit-rate "$COMMIT_RATE" ;;
     mixed) run_mixed_workload mixed ;;
+    mixed-peak) run_driver mixed-peak --query-rate 0 --query-clients 32 --commit-rate 0 ;;
     working-day)
       [[ -n $load_urls ]] || { echo "working-day needs an atomic online load, which $running_store lacks" >&2; exit 2; }
       rm "$(get_store_directory "$running_store")/loaded"

@@ -7,6 +7,7 @@ readonly SERVER_CPUS=${SERVER_CPUS:-0-15}
 readonly CLIENT_CPUS=${CLIENT_CPUS:-16-31}
 readonly PORT=${PORT:-7070}
 readonly CLUSTER_MEMORY_GIB=${CLUSTER_MEMORY_GIB:-36}
+readonly TEXT_INDEX_TIMEOUT_SECONDS=${TEXT_INDEX_TIMEOUT_SECONDS:-300}
 root=$(realpath "$(dirname "${BASH_SOURCE[0]}")/..")
 # shellcheck source=bin/find-jdk.sh
 source "$root/bin/find-jdk.sh"
@@ -23,7 +24,8 @@ get_store_directory() { echo "$work_directory/${1%-parallel}"; }
 run_peer_script() {
   local store=$1 subcommand=$2 thread_count=1
   [[ $store != *-parallel ]] || thread_count=$(run_on_server nproc)
-  VIRTUOSO_THREADS_PER_QUERY=$thread_count VIRTUOSO_LOAD_SQL_PORT=$((PORT + 1)) run_on_server \
+  # Like Nunatak, Virtuoso must fsync each commit, which it does not by default.
+  VIRTUOSO_LOG_FSYNC=1 VIRTUOSO_THREADS_PER_QUERY=$thread_count VIRTUOSO_LOAD_SQL_PORT=$((PORT + 1)) run_on_server \
     bash "$peer_scripts/${store%-parallel}.sh" "$subcommand" "$(get_store_directory "$store")" "${@:3}"
 }
 
@@ -86,6 +88,7 @@ load_store() {
     run_on_server "$SERVER_PROGRAM" load --endpoint "http://127.0.0.1:$PORT" "$@" >>"$work_directory/stores.log"
     elapsed_millis=$(($(date +%s%3N) - start_millis))
     wait_until_settled
+    wait_until_text_indexed
     stop_store
     printf '%s load: seconds=%d.%03d bytes=%d\n' "$store" $((elapsed_millis / 1000)) \
       $((elapsed_millis % 1000)) "$(count_bytes "$directory")"
@@ -123,4 +126,20 @@ is_loaded() { [[ -e $(get_store_directory "$1")/loaded ]]; }
 
 wait_until_settled() {
   curl -sf -o /dev/null --retry 120 --retry-delay 1 "http://127.0.0.1:$PORT/health?settled=true"
+}
+
+# Prints the sum over all nodes of the metrics whose lines match the regular expression $1.
+sum_metrics() {
+  local urls=${query_urls//sparql/metrics}
+  # shellcheck disable=SC2086 # Each URL is one argument.
+  curl -sf ${urls//,/ } | awk -v pattern="$1" '$0 ~ pattern { sum += $2 } END { printf "%d", sum }'
+}
+
+# Otherwise the first measurements would share their cores with the indexing of the loaded terms.
+wait_until_text_indexed() {
+  local start_seconds=$SECONDS
+  while (($(sum_metrics ^nunatak_text_unindexed_terms) > 0 && SECONDS < start_seconds + TEXT_INDEX_TIMEOUT_SECONDS)); do
+    sleep 1
+  done
+  echo "$running_store text index: seconds=$((SECONDS - start_seconds)) unindexed=$(sum_metrics ^nunatak_text_unindexed_terms)"
 }
