@@ -11,8 +11,11 @@ import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Longs;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -97,7 +100,7 @@ class TextIndexTest {
   @Test
   void findsWhatScanFinds() throws IOException {
     for (int termCount :
-        new int[] {10, 1500, 100, 3000, 45_000, 2000, 63, 5, 5, 5, 5, 5, 5, 5, 5}) {
+        new int[] {10, 1500, 100, 3000, 150_000, 2000, 63, 70_000, 5, 5, 5, 5, 5, 5, 5, 5}) {
       addTerms(termCount);
       do {
         checkSearches();
@@ -116,6 +119,21 @@ class TextIndexTest {
         }
       } while (index.addSegment(selectAllShards()));
     }
+  }
+
+  @Test
+  void mergesSegmentsWithoutStringsAndSkipsBlankNodes() throws IOException {
+    for (int round = 0; round < 12; round++) {
+      lexicon.intern(TermBatch.fromNodes(List.of(NodeFactory.createBlankNode("node" + round))));
+      assertThat(index.addSegment(selectAllShards())).isTrue();
+      addNodes(List.of(NodeFactory.createURI(generateText(14) + round + "/")));
+      assertThat(index.addSegment(selectAllShards())).isTrue();
+      addTerms(100);
+      assertThat(index.addSegment(selectAllShards())).isTrue();
+      checkSearches();
+      checkRanking("ab k");
+    }
+    assertThat(index.countUnindexedTerms(selectAllShards())).isZero();
   }
 
   @Test
@@ -221,7 +239,7 @@ class TextIndexTest {
 
   @Test
   void staysExactWhenItShrinksAndGrowsAgain() throws IOException {
-    buildCommittedIndex(30_000);
+    buildCommittedIndex(150_000);
     long byteLimit = index.getFileBytes() / 2;
 
     index.shrinkFiles(selectAllShards(), byteLimit);
@@ -240,25 +258,41 @@ class TextIndexTest {
   @Test
   void staysExactWhenNoFileCanBeWritten() throws IOException {
     Files.createFile(directory.resolve("index"));
-    addTerms(50_000);
+    addTerms(100_000);
     assertThatThrownBy(() -> index.addSegment(selectAllShards())).isInstanceOf(IOException.class);
     checkSearches();
   }
 
   @Test
-  void damageAnywhereGivesTheRightMatchesOrAnException() throws IOException {
-    addNodes(List.of(NodeFactory.createLiteralString("kinase")));
-    buildCommittedIndex(1500);
-    Fragment fragment = new Fragment("Kinase", false, false);
-    long[] expectedBounds = searchShards(fragment, selectAllShards(), 1 << 20);
-    assertThat(expectedBounds).isNotEmpty();
+  void damageOfOpenFilesGivesTheRightMatchesOrAnException() throws IOException {
+    List<Long> expectedResults = buildIndexToDamage();
+    int failureCount = 0;
+    for (Path path : MoreFiles.listFiles(directory.resolve("index"))) {
+      byte[] contents = Files.readAllBytes(path);
+      try (FileChannel file = FileChannel.open(path, StandardOpenOption.WRITE)) {
+        for (int offset = 0; offset < contents.length; offset += Long.BYTES) {
+          int length = Math.min(Long.BYTES, contents.length - offset);
+          file.write(ByteBuffer.allocate(length), offset);
+          failureCount += detectsDamage(expectedResults) ? 1 : 0;
+          file.write(ByteBuffer.wrap(contents, offset, length), offset);
+        }
+      }
+    }
+    assertThat(failureCount).isPositive();
+    assertThat(detectsDamage(expectedResults)).isFalse();
+  }
+
+  @Test
+  void damageOfClosedFilesGivesTheRightMatchesOrAnException() throws IOException {
+    List<Long> expectedResults = buildIndexToDamage();
     Map<Path, byte[]> contentsByFile = new TreeMap<>();
     for (Path file : MoreFiles.listFiles(directory.resolve("index"))) {
       contentsByFile.put(file, Files.readAllBytes(file));
     }
     int failureCount = 0;
     for (Map.Entry<Path, byte[]> file : contentsByFile.entrySet()) {
-      for (int offset = 0; offset < file.getValue().length; offset += 257) {
+      // Reopening takes milliseconds. This stride hits each checksummed block at least twice.
+      for (int offset = 0; offset < file.getValue().length; offset += 61) {
         index.deleteFiles();
         for (Map.Entry<Path, byte[]> intactFile : contentsByFile.entrySet()) {
           Files.write(intactFile.getKey(), intactFile.getValue());
@@ -267,13 +301,7 @@ class TextIndexTest {
         damaged[offset] ^= 1;
         Files.write(file.getKey(), offset % 7 == 0 ? Arrays.copyOf(damaged, offset) : damaged);
         reopenIndex();
-        try {
-          assertThat(searchShards(fragment, selectAllShards(), 1 << 20))
-              .containsExactlyInAnyOrder(expectedBounds);
-        } catch (IOException | RuntimeException failure) {
-          assertThat(failure).matches(CheckedDirectory::isDamage);
-          failureCount++;
-        }
+        failureCount += detectsDamage(expectedResults) ? 1 : 0;
       }
     }
     assertThat(failureCount).isPositive();
@@ -387,6 +415,44 @@ class TextIndexTest {
     addTerms(termCount);
     while (index.addSegment(selectAllShards())) {
       index.commitVersion();
+    }
+  }
+
+  /** Returns the result of {@link #searchKinase} on the intact index. */
+  private List<Long> buildIndexToDamage() throws IOException {
+    addNodes(List.of(NodeFactory.createLiteralString("kinase")));
+    buildCommittedIndex(1500);
+    // Until then, the reader uses a copy of the small segment on the heap.
+    reopenIndex();
+    List<Long> results = searchKinase();
+    assertThat(results).isNotEmpty();
+    return results;
+  }
+
+  /** Fails unless {@link #searchKinase} reports damage or returns {@code expectedResults}. */
+  private boolean detectsDamage(List<Long> expectedResults) {
+    try {
+      assertThat(searchKinase()).isEqualTo(expectedResults);
+      return false;
+    } catch (IOException | RuntimeException failure) {
+      assertThat(failure).matches(CheckedDirectory::isDamage);
+      return true;
+    }
+  }
+
+  /** Returns the sorted bounds of a substring search, and IDs and ranks of a ranked search. */
+  private List<Long> searchKinase() throws IOException {
+    long[] bounds = searchShards(new Fragment("Kinase", false, false), selectAllShards(), 1 << 20);
+    WordQuery.Source source = new WordQuery.Source("kinase", "JENA");
+    WordSearch search =
+        new WordSearch(source, WordSearch.ALL_PHRASES, "", new int[] {8}, Long.MAX_VALUE, 100, 1);
+    try (IndexVersion version = index.acquireVersion()) {
+      List<ShardReader> readers = List.of(new ShardReader(lexicon, version, selectAllShards()));
+      WordHits hits = WordRanker.findHits(readers, List.of(search), 1, Runnable::run).getFirst();
+      return Arrays.stream(Longs.concat(bounds, hits.ids(), hits.ranks()))
+          .sorted()
+          .boxed()
+          .toList();
     }
   }
 
