@@ -37,7 +37,7 @@ final class FragmentTranslator {
     List<Query> clauses =
         fragments.stream().flatMap(fragment -> listClauses(field, fragment).stream()).toList();
     return clauses.isEmpty()
-        ? Tokens.createQuery(field, Tokens.PRESENCE)
+        ? Tokens.createQuery(Tokens.getTrigramField(field), Tokens.PRESENCE)
         : createConjunction(clauses, MAX_CLAUSE_COUNT);
   }
 
@@ -62,7 +62,7 @@ final class FragmentTranslator {
     }
     for (int start = 0; start + Tokens.TRIGRAM_BYTES <= fragment.length; start++) {
       if (Tokens.isBoundaryTrigram(fragment, start)) {
-        clauses.add(Tokens.createQuery(field, Tokens.encodeTrigram(fragment, start)));
+        clauses.add(Tokens.createTrigramQuery(field, fragment, start));
       }
     }
     return clauses;
@@ -87,7 +87,7 @@ final class FragmentTranslator {
     List<Query> trigramClauses =
         IntStream.rangeClosed(part.offset, part.offset + part.length - Tokens.TRIGRAM_BYTES)
             .filter(start -> Tokens.isSampledTrigram(part.bytes, start, isString))
-            .mapToObj(start -> Tokens.createQuery(field, Tokens.encodeTrigram(part.bytes, start)))
+            .mapToObj(start -> Tokens.createTrigramQuery(field, part.bytes, start))
             .toList();
     if (trigramClauses.isEmpty()) {
       return;

@@ -68,13 +68,14 @@ final class FrequentWords {
     }
   }
 
-  /** Counts one occurrence of {@code word}, and returns whether the list then has it. */
-  boolean recordOccurrence(BytesRef word) {
+  /** Counts one occurrence of {@code word}, and returns its index in the list, or -1. */
+  int recordOccurrence(BytesRef word) {
     if (word.length >= Tokens.MAX_WORD_BYTES) {
-      return false;
+      return -1;
     }
-    if (members.find(word) >= 0) {
-      return true;
+    int wordIndex = members.find(word);
+    if (wordIndex >= 0) {
+      return wordIndex;
     }
     int hash = (int) TermBytes.computeHash(word.bytes, word.offset, word.offset + word.length);
     int counter = hash & (COUNTER_COUNT - 1);
@@ -85,10 +86,10 @@ final class FrequentWords {
     if (list.length() >= MAX_LIST_BYTES
         || ++occurrenceCounts[counter]
             < MIN_OCCURRENCE_COUNT + members.size() / WORDS_PER_REQUIRED_OCCURRENCE) {
-      return false;
+      return -1;
     }
     addWord(word);
-    return true;
+    return members.size() - 1;
   }
 
   Snapshot getSnapshot() {

@@ -14,9 +14,8 @@ import org.apache.lucene.index.IndexWriterConfig;
 import org.apache.lucene.index.SegmentInfos;
 import org.apache.lucene.index.SerialMergeScheduler;
 import org.apache.lucene.index.TieredMergePolicy;
-import org.apache.lucene.search.Sort;
-import org.apache.lucene.search.SortField;
 import org.apache.lucene.store.Directory;
+import org.apache.lucene.store.IOContext;
 import org.apache.lucene.store.MMapDirectory;
 import org.apache.lucene.store.NRTCachingDirectory;
 import org.apache.lucene.store.NoLockFactory;
@@ -32,13 +31,13 @@ import org.nunatak.runtime.UnsupportedFormatException;
  */
 final class IndexFiles implements Closeable {
   /** The version also covers {@link FoldedText} and {@link Tokens}. */
-  private static final FileFormat FORMAT = new FileFormat("text-index", 1);
+  private static final FileFormat FORMAT = new FileFormat("text-index", 2);
 
   private static final Codec<Description> CODEC = Codecs.of(Description.class);
   private static final String DESCRIPTION_KEY = "description";
 
-  /** Bounds the time and the temporary disk space of a merge. */
-  private static final int MAX_SEGMENT_MEGABYTES = 128;
+  /** Segments over half this size, such as those of the largest batches, are not merged. */
+  private static final int MAX_SEGMENT_MEGABYTES = 48;
 
   private static final int MAX_CACHED_SEGMENT_MEGABYTES = 2;
   private static final int CACHE_MEGABYTES = 4;
@@ -59,12 +58,27 @@ final class IndexFiles implements Closeable {
    */
   record Description(int javaVersion, ShardPrefixes prefixes, byte[] frequentWords) {}
 
-  private final NRTCachingDirectory directory;
+  /** Lucene gives an added segment no size, so the superclass alone would cache a large one. */
+  private static final class CachingDirectory extends NRTCachingDirectory {
+    private long addedSegmentBytes;
+
+    CachingDirectory(Directory files) {
+      super(files, MAX_CACHED_SEGMENT_MEGABYTES, CACHE_MEGABYTES);
+    }
+
+    @Override
+    protected boolean doCacheWrite(String name, IOContext context) {
+      return addedSegmentBytes <= (MAX_CACHED_SEGMENT_MEGABYTES << 20)
+          && super.doCacheWrite(name, context);
+    }
+  }
+
+  private final CachingDirectory directory;
   private final IndexWriter writer;
   private final FrequentWords frequentWords;
   private ShardPrefixes committedPrefixes;
 
-  private IndexFiles(NRTCachingDirectory directory, IndexWriter writer, Description description) {
+  private IndexFiles(CachingDirectory directory, IndexWriter writer, Description description) {
     this.directory = directory;
     this.writer = writer;
     committedPrefixes = description.prefixes;
@@ -75,19 +89,14 @@ final class IndexFiles implements Closeable {
   }
 
   /** Opens the last commit in {@code path}, or an empty index if there is none. */
-  static IndexFiles openFiles(Path path, long bufferBytes, Runnable stepListener)
-      throws IOException {
-    NRTCachingDirectory directory =
-        new NRTCachingDirectory(
-            new CheckedDirectory(new MMapDirectory(path, NoLockFactory.INSTANCE), stepListener),
-            MAX_CACHED_SEGMENT_MEGABYTES,
-            CACHE_MEGABYTES);
+  static IndexFiles openFiles(Path path, Runnable stepListener) throws IOException {
+    CachingDirectory directory =
+        new CachingDirectory(
+            new CheckedDirectory(new MMapDirectory(path, NoLockFactory.INSTANCE), stepListener));
     Description description = readDescription(directory, path);
     IndexWriterConfig configuration =
         new IndexWriterConfig()
-            .setIndexSort(new Sort(new SortField(Tokens.HASH_FIELD, SortField.Type.INT)))
-            .setSimilarity(WordSimilarity.INSTANCE)
-            .setRAMBufferSizeMB(bufferBytes / (double) (1 << 20))
+            .setIndexSort(InvertedSegment.DOCUMENT_ORDER)
             .setMergePolicy(
                 new TieredMergePolicy()
                     .setMaxMergedSegmentMB(MAX_SEGMENT_MEGABYTES)
@@ -116,6 +125,12 @@ final class IndexFiles implements Closeable {
 
   IndexWriter getWriter() {
     return writer;
+  }
+
+  /** Writes {@code segment}, and runs the merges that are then due. */
+  void addSegment(InvertedSegment segment) throws IOException {
+    directory.addedSegmentBytes = segment.estimateFileBytes();
+    writer.addIndexes(segment);
   }
 
   FrequentWords getFrequentWords() {

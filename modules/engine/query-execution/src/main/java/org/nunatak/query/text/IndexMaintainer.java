@@ -42,19 +42,22 @@ final class IndexMaintainer implements AutoCloseable {
 
   private static final Duration MIN_STEP_DURATION = Duration.ofMillis(10);
 
-  /** Exceeds a new segment, so that it is not deleted at once. */
   private static final long MIN_SPARE_BYTES = 64 << 20;
 
   /** Standby shards are indexed only if this multiple of the resulting size fits. */
   private static final double STANDBY_SPACE_FACTOR = 1.25;
 
-  private static final int HEAP_BYTES_PER_BATCH_BYTE = 256;
+  private static final int HEAP_BYTES_PER_BATCH_BYTE = 100;
 
   private final Gateway gateway;
   private final MemoryAccount memory;
   private final TextIndex index;
   private final IndexPacer pacer;
   private final Thread thread;
+
+  /** Exceeds a new segment, so that it is not deleted at once. */
+  private final long spareBytes;
+
   private final CountDownLatch closeSignal = new CountDownLatch(1);
   private final Set<Integer> suspectedShards = ConcurrentHashMap.newKeySet();
   private volatile @Nullable IndexAssignment cachedAssignment;
@@ -79,7 +82,8 @@ final class IndexMaintainer implements AutoCloseable {
     memory = gateway.getMemory().getSystemAccount().openChild("the text index");
     int batchBytes =
         Math.clamp(
-            gateway.getMemory().getHeapBytes() / HEAP_BYTES_PER_BATCH_BYTE, 1 << 19, 1 << 24);
+            gateway.getMemory().getHeapBytes() / HEAP_BYTES_PER_BATCH_BYTE, 1 << 19, 1 << 26);
+    spareBytes = Math.max(MIN_SPARE_BYTES, 2L * batchBytes);
     index =
         new TextIndex(gateway.getLocalLexicon(), directory, batchBytes, memory, this::finishStep);
     thread = ThreadClass.BACKGROUND.createDaemonFactory("text-index-").newThread(this::runUpdates);
@@ -180,7 +184,7 @@ final class IndexMaintainer implements AutoCloseable {
     BitSet primaryShards = findOwnShards(/* includesStandby= */ false);
     long byteLimit =
         gateway.getDerivedSpace().updateLimit(DerivedSpace.Kind.TEXT_INDEX, index.getFileBytes());
-    if (index.getFileBytes() + MIN_SPARE_BYTES > byteLimit) {
+    if (index.getFileBytes() + spareBytes > byteLimit) {
       // Other data may be waiting for the disk space.
       isShrinking = true;
       index.shrinkFiles(primaryShards, byteLimit);
@@ -190,8 +194,7 @@ final class IndexMaintainer implements AutoCloseable {
     boolean includesStandby =
         !isLoading()
             && index.countUnindexedTerms(primaryShards) < MIN_SEGMENT_TERM_COUNT
-            && STANDBY_SPACE_FACTOR * index.estimateFileBytes(allShards) + MIN_SPARE_BYTES
-                <= byteLimit;
+            && STANDBY_SPACE_FACTOR * index.estimateFileBytes(allShards) + spareBytes <= byteLimit;
     return isEnabled
         && !isAwaitingRetry()
         && addSegment(includesStandby ? allShards : primaryShards);

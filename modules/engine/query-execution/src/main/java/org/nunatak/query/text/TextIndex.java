@@ -4,18 +4,12 @@ import com.google.common.base.Throwables;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.primitives.Longs;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Comparator;
-import java.util.PriorityQueue;
-import java.util.Queue;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicLongArray;
-import java.util.stream.LongStream;
 import org.apache.lucene.document.NumericDocValuesField;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.util.IOUtils;
@@ -23,8 +17,6 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.lexicon.Lexicon;
 import org.nunatak.lexicon.ShardDigest;
 import org.nunatak.runtime.memory.MemoryAccount;
-import org.nunatak.term.TermBatch;
-import org.nunatak.term.TermBatchBuilder;
 import org.nunatak.term.TermBytes;
 import org.nunatak.term.TermIds;
 import org.slf4j.Logger;
@@ -36,12 +28,9 @@ import org.slf4j.LoggerFactory;
  */
 final class TextIndex {
   private static final Logger LOGGER = LoggerFactory.getLogger(TextIndex.class);
-  private static final int SLICE_BYTES = 16 << 10;
 
-  /** The size of Lucene's buffer for each byte of a batch of terms. */
-  private static final int BUFFER_FACTOR = 4;
-
-  private static final int TERMS_PER_STEP = 256;
+  /** The approximate heap size of a batch and its segment, for each byte of the batch. */
+  private static final int HEAP_FACTOR = 3;
 
   /** An index over its limit shrinks to this share of it. */
   private static final double SHRINK_FACTOR = 0.9;
@@ -121,7 +110,7 @@ final class TextIndex {
   private IndexFiles getFiles() throws IOException {
     IndexFiles files = openFiles;
     if (files == null) {
-      files = IndexFiles.openFiles(directory, (long) BUFFER_FACTOR * batchBytes, stepListener);
+      files = IndexFiles.openFiles(directory, stepListener);
       openFiles = files;
       publishVersion(files, files.getCommittedPrefixes(), new AtomicLongArray(TermIds.SHARD_COUNT));
     }
@@ -136,52 +125,19 @@ final class TextIndex {
     IndexFiles files = getFiles();
     ShardPrefixes prefixes = current.prefixes().createCopy();
     long dropCount = lexicon.getDropCount();
-    LongArrayList counters = new LongArrayList();
-    TermBatch terms = readTerms(shards, prefixes, counters);
-    memory.forceSetBytes(files.getHeapBytes() + (2L + BUFFER_FACTOR) * terms.getByteCount());
-
-    // Lucene need not sort a segment whose documents arrive in order.
-    long[] indexesByHash = new long[terms.getCount()];
-    Arrays.setAll(
-        indexesByHash,
-        index -> (long) TermBytes.computeShardedHash(terms, index) << Integer.SIZE | index);
-    Arrays.sort(indexesByHash);
-    DocumentBuilder builder = new DocumentBuilder(files.getFrequentWords());
-    for (long entry : indexesByHash) {
-      int index = (int) entry;
-      if (terms.data()[terms.getStart(index)] != TermBytes.BLANK) {
-        int hash = (int) (entry >>> Integer.SIZE);
-        files
-            .getWriter()
-            .addDocument(builder.buildDocument(terms, index, counters.getLong(index), hash));
-      }
-      if (index % TERMS_PER_STEP == 0) {
-        stepListener.run();
-      }
-    }
+    SegmentBuilder builder = new SegmentBuilder(files.getFrequentWords());
+    addBatch(shards, prefixes, builder);
+    files.addSegment(builder.buildSegment(stepListener));
+    boolean hasNewTerms = prefixes.countTerms() > current.prefixes().countTerms();
     publishVersion(files, prefixes, current.copyValidations(dropCount));
-    return terms.getCount() > 0;
+    return hasNewTerms;
   }
 
-  /** Advances the shortest prefix first, so that the unindexed terms have one interval of IDs. */
-  private TermBatch readTerms(BitSet selection, ShardPrefixes prefixes, LongArrayList counters) {
-    long[] termCounts = prefixes.termCounts();
-    TermBatchBuilder batch = new TermBatchBuilder();
-    Queue<Integer> shards =
-        new PriorityQueue<>(Comparator.comparingLong(shard -> termCounts[shard]));
-    selection.stream().forEach(shards::add);
-    while (!shards.isEmpty() && batch.getSizeInBytes() < batchBytes) {
-      int shard = shards.remove();
-      TermBatch terms = lexicon.readTerms(shard, termCounts[shard], SLICE_BYTES);
-      LongStream.range(termCounts[shard], termCounts[shard] + terms.getCount())
-          .forEach(counters::add);
-      batch.addTerms(terms);
-      prefixes.setDigest(shard, prefixes.getDigest(shard).appendTerms(terms));
-      if (terms.getByteCount() >= SLICE_BYTES) {
-        shards.add(shard);
-      }
-    }
-    return batch.buildView();
+  private void addBatch(BitSet shards, ShardPrefixes prefixes, SegmentBuilder builder)
+      throws IOException {
+    IndexBatch batch = IndexBatch.readTerms(lexicon, shards, prefixes, batchBytes, stepListener);
+    memory.forceSetBytes(getFiles().getHeapBytes() + HEAP_FACTOR * batch.getByteCount());
+    batch.addDocuments(builder, stepListener);
   }
 
   /** Makes the current version survive a restart. */

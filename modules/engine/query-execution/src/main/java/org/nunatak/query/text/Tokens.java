@@ -1,6 +1,7 @@
 package org.nunatak.query.text;
 
 import com.google.common.base.Ascii;
+import com.google.common.primitives.Ints;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
@@ -22,12 +23,17 @@ import org.nunatak.term.TermKind;
  * word      its first 24 bytes; outside strings, only if the word has no trigram tokens
  * pair      1, a 12-bit hash of three bytes on each side of a gap between words; only in strings
  * trigram   2, three bytes inside a word that is not frequent, or for which isBoundaryTrigram holds
- * presence  3, in every document
+ * presence  3, three zeros; in every document
  * </pre>
+ *
+ * <p>The last three have four bytes, and are called codes when they are held in an int. The last
+ * two are in the field that {@link #getTrigramField} returns.
  */
 final class Tokens {
   /** The only field with frequencies, and with the word count as its norm. */
   static final String STRING_FIELD = "string";
+
+  private static final String STRING_TRIGRAM_FIELD = "string-trigram";
 
   /** IRIs and literals other than strings. */
   static final String OTHER_FIELD = "other";
@@ -46,7 +52,8 @@ final class Tokens {
   /** The value of {@link #encodeCounter}. */
   static final String COUNTER_FIELD = "counter";
 
-  static final BytesRef PRESENCE = new BytesRef(new byte[] {3});
+  static final int PRESENCE_CODE = 3 << 24;
+  static final BytesRef PRESENCE = encodeCode(PRESENCE_CODE);
   static final int TRIGRAM_BYTES = 3;
   static final int MAX_WORD_BYTES = 24;
 
@@ -69,6 +76,15 @@ final class Tokens {
     };
   }
 
+  /** Returns the field with the unscored tokens of the terms whose words are in {@code field}. */
+  static String getTrigramField(String field) {
+    return field.equals(STRING_FIELD) ? STRING_TRIGRAM_FIELD : field;
+  }
+
+  static Query createTrigramQuery(String field, byte[] text, int start) {
+    return createQuery(getTrigramField(field), encodeCode(computeTrigramCode(text, start)));
+  }
+
   static Query createQuery(String field, BytesRef token) {
     return new TermQuery(new Term(field, token));
   }
@@ -79,7 +95,15 @@ final class Tokens {
         : new BytesRef(word.bytes, word.offset, MAX_WORD_BYTES);
   }
 
+  static BytesRef encodeCode(int code) {
+    return new BytesRef(Ints.toByteArray(code));
+  }
+
   static BytesRef encodePair(BytesRef left, BytesRef right) {
+    return encodeCode(computePairCode(left, right));
+  }
+
+  static int computePairCode(BytesRef left, BytesRef right) {
     long bytes = 0;
     for (int index = Math.max(0, left.length - TRIGRAM_BYTES); index < left.length; index++) {
       bytes = bytes << Byte.SIZE | (left.bytes[left.offset + index] & 0xFF);
@@ -89,11 +113,11 @@ final class Tokens {
       bytes = bytes << Byte.SIZE | (right.bytes[right.offset + index] & 0xFF);
     }
     long hash = HashCommon.murmurHash3(bytes) >>> (Long.SIZE - PAIR_HASH_BITS);
-    return new BytesRef(new byte[] {1, (byte) (hash >>> Byte.SIZE), (byte) hash});
+    return 1 << 24 | (int) hash;
   }
 
-  static BytesRef encodeTrigram(byte[] text, int start) {
-    return new BytesRef(new byte[] {2, text[start], text[start + 1], text[start + 2]});
+  static int computeTrigramCode(byte[] text, int start) {
+    return Ints.fromBytes((byte) 2, text[start], text[start + 1], text[start + 2]);
   }
 
   /** Outside strings, a quarter of the trigrams of hexadecimal digits suffices to find a UUID. */

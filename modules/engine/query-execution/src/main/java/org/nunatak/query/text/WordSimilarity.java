@@ -1,6 +1,5 @@
 package org.nunatak.query.text;
 
-import org.apache.lucene.index.FieldInvertState;
 import org.apache.lucene.search.CollectionStatistics;
 import org.apache.lucene.search.TermStatistics;
 import org.apache.lucene.search.similarities.Similarity;
@@ -11,13 +10,6 @@ final class WordSimilarity extends Similarity {
   static final WordSimilarity INSTANCE = new WordSimilarity();
 
   private WordSimilarity() {}
-
-  /** Lucene reserves the norm 0, and a string without words is never scored. */
-  @Override
-  public long computeNorm(FieldInvertState state) {
-    return WordScores.encodeLength(
-        Math.max(1, ((DocumentBuilder.TokenList) state.getAttributeSource()).getWordCount()));
-  }
 
   @Override
   public SimScorer scorer(float boost, CollectionStatistics collection, TermStatistics... terms) {
