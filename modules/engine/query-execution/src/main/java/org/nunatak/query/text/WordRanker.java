@@ -2,6 +2,7 @@ package org.nunatak.query.text;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Streams;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
 import java.io.IOException;
@@ -10,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.search.CollectionTerminatedException;
 import org.apache.lucene.search.Scorable;
@@ -33,12 +35,15 @@ final class WordRanker {
   // These keep the hits that better ones have displaced, and so all ties of the lowest rank.
   private final LongArrayList ids = new LongArrayList();
   private final LongArrayList ranks = new LongArrayList();
-  private long rankFloor;
 
-  private WordRanker(ShardReader reader, WordSearch search, int hitLimit) {
+  /** Shared by the tasks of a search, since their merged hits start at the highest floor. */
+  private final AtomicLong rankFloor;
+
+  private WordRanker(ShardReader reader, WordSearch search, int hitLimit, AtomicLong rankFloor) {
     this.reader = reader;
     this.search = search;
     this.hitLimit = hitLimit;
+    this.rankFloor = rankFloor;
     query = search.parseQuery();
     language = LanguageFilter.parseRange(search.language());
   }
@@ -53,20 +58,29 @@ final class WordRanker {
       List<ShardReader> readers, List<WordSearch> searches, double shardShare, Executor executor)
       throws IOException {
     List<Callable<List<WordHits>>> tasks = new ArrayList<>();
+    List<AtomicLong> rankFloors = searches.stream().map(_ -> new AtomicLong()).toList();
     for (ShardReader reader : readers) {
       boolean readsNewTerms = tasks.isEmpty();
-      tasks.add(
-          () -> findHits(reader, searches, shardShare * reader.getDocumentShare(), readsNewTerms));
+      tasks.add(() ->
+          findHits(
+              reader, searches, rankFloors, shardShare * reader.getDocumentShare(), readsNewTerms));
     }
     return WordHits.mergeAnswers(new TaskExecutor(executor).invokeAll(tasks));
   }
 
   private static List<WordHits> findHits(
-      ShardReader reader, List<WordSearch> searches, double share, boolean readsNewTerms)
+      ShardReader reader,
+      List<WordSearch> searches,
+      List<AtomicLong> rankFloors,
+      double share,
+      boolean readsNewTerms)
       throws IOException {
     List<WordRanker> rankers =
-        searches.stream()
-            .map(search -> new WordRanker(reader, search, search.computeHitLimit(share)))
+        Streams.zip(
+                searches.stream(),
+                rankFloors.stream(),
+                (search, floor) ->
+                    new WordRanker(reader, search, search.computeHitLimit(share), floor))
             .toList();
     LongArrayList unrankedBounds = new LongArrayList();
     reader.addOverlongTerms(Tokens.STRING_FIELD, unrankedBounds);
@@ -100,7 +114,8 @@ final class WordRanker {
         () -> false,
         segment -> new HitCollector(segment, isExact));
     return WordHits.mergeHits(
-        List.of(new WordHits(ids.toLongArray(), ranks.toLongArray(), rankFloor, unrankedBounds)));
+        List.of(
+            new WordHits(ids.toLongArray(), ranks.toLongArray(), rankFloor.get(), unrankedBounds)));
   }
 
   private static String extractWords(TermBatch terms, int index) {
@@ -117,13 +132,13 @@ final class WordRanker {
 
   private void addHit(long id, float score, int hash) {
     long rank = WordSearch.computeRank(score, hash);
-    if (score > 0 && rank >= rankFloor && rank < search.rankCeiling()) {
+    if (score > 0 && rank >= rankFloor.get() && rank < search.rankCeiling()) {
       ids.add(id);
       ranks.add(rank);
       bestRanks.enqueue(rank);
       if (bestRanks.size() > hitLimit) {
         bestRanks.dequeueLong();
-        rankFloor = bestRanks.firstLong();
+        rankFloor.accumulateAndGet(bestRanks.firstLong(), Math::max);
       }
     }
   }
@@ -141,7 +156,7 @@ final class WordRanker {
     @Override
     public void setScorer(Scorable newScorer) throws IOException {
       scorer = newScorer;
-      minScore = Math.max(minScore, WordSearch.getScore(rankFloor));
+      minScore = Math.max(minScore, WordSearch.getScore(rankFloor.get()));
       newScorer.setMinCompetitiveScore(minScore);
     }
 
@@ -152,14 +167,14 @@ final class WordRanker {
         return;
       }
       int hash = readHash(document);
-      if (WordSearch.computeRank(score, hash) >= rankFloor) {
+      if (WordSearch.computeRank(score, hash) >= rankFloor.get()) {
         long id = readId(document);
         addHit(id, isExact ? score : verifyScore(id), hash);
       }
       // Hashes ascend in a segment, so after that of the lowest hit only a higher score competes.
-      float floorScore = WordSearch.getScore(rankFloor);
+      float floorScore = WordSearch.getScore(rankFloor.get());
       float requiredScore =
-          hash > WordSearch.getHash(rankFloor) ? Math.nextUp(floorScore) : floorScore;
+          hash > WordSearch.getHash(rankFloor.get()) ? Math.nextUp(floorScore) : floorScore;
       if (search.weights().length == 0 && requiredScore > 1) {
         throw new CollectionTerminatedException();
       }

@@ -75,7 +75,10 @@ final class WordTranslator {
     return builder.build();
   }
 
-  /** The first clause supplies the frequency. */
+  /**
+   * The first clause supplies the frequency. The others score 0 and are not filters, so that Lucene
+   * tests them only in documents whose score competes.
+   */
   private Query translatePhrase(Phrase phrase) {
     List<BytesRef> words = listWords(phrase);
     boolean isPrefix = query.isPrefix(phrase.index());
@@ -91,9 +94,9 @@ final class WordTranslator {
 
     BooleanQuery.Builder builder = new BooleanQuery.Builder();
     for (int index = 0; index < Math.min(tokens.size(), MAX_CLAUSES_PER_PHRASE); index++) {
+      Query token = Tokens.createQuery(Tokens.STRING_FIELD, tokens.get(index));
       builder.add(
-          Tokens.createQuery(Tokens.STRING_FIELD, tokens.get(index)),
-          index == 0 ? Occur.MUST : Occur.FILTER);
+          index == 0 ? token : new BoostQuery(new ConstantScoreQuery(token), 0), Occur.MUST);
     }
     if (isPrefix) {
       builder.add(
