@@ -24,6 +24,15 @@ The timeout runs on another thread than the job, since a hard NFS mount blocks f
 
 A manifest lists one index per range and per four shards, and an index lists frames by object, offset and hash. At 12 billion triples the coordinator holds some hundred references, where it held 1.5 million hashes.
 The [content-defined segments](backup.md) stay, so an increment writes what changed, but every replica still scans its range. Skipping the scan needs a per-range record of the last change that survives the collection of retractions.
+The stored timestamps are no substitute once the base is older than `retention`. These options were assessed from the code, and none was built:
+
+| Skip a range if | Flaw |
+|---|---|
+| No row is newer than the base | A collected retraction leaves no row, so the backup would keep a retracted statement |
+| Its row count also equals the base's | A repair by a full copy keeps the old timestamp of a statement that was retracted before the base and added again after it. With one other retraction, the count fits |
+| A digest of its rows equals the base's | Still scans; it saves only the encoding |
+
+At 2,000 scattered commits/s, every range changes between two nightly backups anyway.
 
 A backup into a local directory runs the same tasks on the endpoint, against a store whose reads come from the request and whose writes go to the response. For a restore, the client turns either
 generation of files into one stream, so nodes know nothing of the old format. The price is that 0.3.0 cannot restore a new backup.

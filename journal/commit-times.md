@@ -71,6 +71,17 @@ and the restore applies those of the last one with the cluster's own code (`Cloc
 
 An archive cannot know a correction after its end, or one that the log released during an outage longer than the jump. Closing the time in each round would rule those out, but would make every wrong clock permanent.
 
+An independent test (by a model) shifted a real single node's clock by a day with `libfaketime` while it archived, and restored to the true times between its commits:
+
+| The clock | Restore to a time during the fault | Fix |
+|---|---|---|
+| Ahead, then corrected, with or without a restart | Refused; earlier and later times were exact | |
+| Behind, then corrected | Had a later commit, as did a read by time: those commits repeat the last time | Open. Marking the time as unknown while the clock is over a second behind refused those times. It also refused the time that the feed shows for those commits, which `CommitHistoryTest` requires to resolve |
+| Ahead, one read by time, then corrected | Lacked every commit since the jump, also for times after the correction, which the source refused. The read had closed a wrong time, so no correction was logged | A restore refuses a past time whose next record is over a minute in its own future |
+| Ahead until the archive ended | Lacked every commit since the jump | The same |
+
+Once the true time has passed the end of such a jump, nothing tells it from an outage, in the source or the archive.
+
 ## Not chosen
 
 None of these was built.

@@ -252,7 +252,7 @@ The `statementCount` of a restore to a point is that of its backup.
 By the code, a direct call of the internal filter of `text:query` would return rows that depend on hidden strings. That did not reproduce, probably because its constants become parameters. The call is now refused.
 Among equal values such as `0e0` and `-0e0`, a restricted user's `SELECT *` subquery with a blank node and a `LIMIT` can select other rows once an outer `LIMIT` is added. Both answers are valid, and hidden data affects neither.
 
-Not tried: a damaged or shrinking word index, and a restore to a time after a clock fault.
+Not tried: a damaged or shrinking word index.
 
 ## Not tried
 
@@ -273,4 +273,4 @@ Most suspected crashes and hangs of the first tests are untried. The testers of 
 
 The independent tests of 0.4.0's mechanisms, and their authors, left these:
 
-- The check of term IDs from a peer with lost commits does not cover the results of stages.
+- The check of term IDs from a peer with lost commits [covers the results of stages](lineage.md#terms-that-were-read-from-a-diverged-peer). `DivergedCoordinatorTest` injects that loss; the simulation runs no stages.

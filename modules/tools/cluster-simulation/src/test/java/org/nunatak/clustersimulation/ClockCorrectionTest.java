@@ -106,6 +106,24 @@ final class ClockCorrectionTest {
     assertThat(findSnapshot(epochMillis).join()).isBetween(firstTimestamp, secondTimestamp - 1);
   }
 
+  @Test
+  void aTimeAtWhichTheClockWasBehindNamesNoLaterCommit() {
+    commitChange();
+    Duration clockError = Duration.ofMinutes(10);
+    member.getMachine().shiftWallClock(clockError.negated());
+    simulation.runFor(Duration.ofSeconds(5));
+    long trueMillis = getEpochMillis() + clockError.toMillis();
+    simulation.runFor(Duration.ofSeconds(5));
+    commitChange();
+    long laterTimestamp = settled.checkers().monotonicSnapshots().getHighestTimestamp();
+    member.getMachine().shiftWallClock(clockError);
+    simulation.runFor(Duration.ofSeconds(1));
+
+    long snapshot = findSnapshot(trueMillis).exceptionally(_ -> 0L).join();
+
+    KnownIssue.expectFailure(() -> assertThat(snapshot).isLessThan(laterTimestamp));
+  }
+
   private static void assertRefused(
       CompletableFuture<Long> snapshot, StoreException.Code expectedCode) {
     assertThat(snapshot).isCompletedExceptionally();

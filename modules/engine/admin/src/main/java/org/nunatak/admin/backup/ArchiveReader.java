@@ -20,6 +20,9 @@ import org.nunatak.runtime.StoreException;
 final class ArchiveReader {
   private static final Pattern RECORD_NAME = Pattern.compile("([0-9]{16})-([0-9]{10})");
 
+  /** The accepted difference between the source's clock and that of the restoring node. */
+  private static final long CLOCK_TOLERANCE_MILLIS = 60_000;
+
   private final ObjectStore store;
   private final BackupChain chain;
 
@@ -75,8 +78,12 @@ final class ArchiveReader {
     return planReplay(location, lastIndex, position, position);
   }
 
-  /** Plans the restore of the snapshot that {@code epochMillis} named in the source. */
-  JobRequest.Restore planTime(String location, long epochMillis) {
+  /**
+   * Plans the restore of the snapshot that {@code epochMillis} named in the source.
+   *
+   * @param nowMillis the current time, which no correct time of the archive exceeds
+   */
+  JobRequest.Restore planTime(String location, long epochMillis, long nowMillis) {
     // An archive starts at a closed time, so it knows all corrections that affect later times.
     int endIndex = findArchiveEnd(epochMillis);
     ArchiveRecord end = readRecord(endIndex);
@@ -102,10 +109,21 @@ final class ArchiveReader {
     long position = times.positions()[earlierCount] - 1;
     if (Longs.contains(times.untimedSnapshots(), position)) {
       throw createInputError(
-          ("the time %s names no snapshot, because the source's clocks disagreed then, or it was"
-                  + " started from copied directories. Restore to an earlier time, or to a"
-                  + " timestamp; the last one in that interval is %d")
+          ("the time %s names no snapshot, because the source's clocks disagreed or were behind"
+                  + " then, or it was started from copied directories. Restore to an earlier time,"
+                  + " or to a timestamp; the last one in that interval is %d")
               .formatted(Instant.ofEpochMilli(epochMillis), last.timeline().toTimestamp(position)));
+    }
+    long nextMillis = times.epochMillis()[earlierCount];
+    // The archive has no correction if it ended first, or if a request had closed a wrong time.
+    if (epochMillis <= nowMillis && nextMillis > nowMillis + CLOCK_TOLERANCE_MILLIS) {
+      throw createInputError(
+          ("the time %s names no snapshot, because the source's clock jumped over it after timestamp"
+                  + " %d, to %s, which is in the future. Restore to a timestamp")
+              .formatted(
+                  Instant.ofEpochMilli(epochMillis),
+                  last.timeline().toTimestamp(position),
+                  Instant.ofEpochMilli(nextMillis)));
     }
     return planReplay(
         location,

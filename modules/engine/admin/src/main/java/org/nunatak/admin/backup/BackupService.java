@@ -119,7 +119,8 @@ public final class BackupService implements AutoCloseable {
   }
 
   public JobRequest planRestoreToTime(String location, long epochMillis) {
-    return new ArchiveReader(roots.openStore(location)).planTime(location, epochMillis);
+    return new ArchiveReader(roots.openStore(location))
+        .planTime(location, epochMillis, System.currentTimeMillis());
   }
 
   /**

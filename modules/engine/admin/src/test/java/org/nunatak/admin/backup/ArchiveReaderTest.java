@@ -23,6 +23,8 @@ import org.nunatak.protocol.RuleVersion;
 import org.nunatak.protocol.Timeline;
 
 final class ArchiveReaderTest {
+  private static final long NOW_MILLIS = 20_000;
+
   private ObjectStore store;
   private ArchiveRecord.Times lastTimes;
 
@@ -37,7 +39,7 @@ final class ArchiveReaderTest {
   void aRecordWithoutTimesIsNotAssumedToPrecedeATime() {
     writeRecord(new ArchiveRecord.Id(10, 1), 20, 30, 1500);
     writeRecord(new ArchiveRecord.Id(10, 2), 30, 40, 1500, 35);
-    assertThat(new ArchiveReader(store).planTime("", 2200).replay())
+    assertThat(new ArchiveReader(store).planTime("", 2200, NOW_MILLIS).replay())
         .isEqualTo(new JobRequest.Replay(10, 0, 2, 10, 34, 15));
   }
 
@@ -46,7 +48,7 @@ final class ArchiveReaderTest {
     writeBackup(2, 30);
     writeRecord(new ArchiveRecord.Id(10, 1), 20, 40, 1500, 35);
 
-    assertThat(new ArchiveReader(store).planTime("", 2200))
+    assertThat(new ArchiveReader(store).planTime("", 2200, NOW_MILLIS))
         .isEqualTo(new JobRequest.Restore("", 1, new JobRequest.Replay(10, 0, 1, 10, 34, 15)));
   }
 
@@ -96,6 +98,15 @@ final class ArchiveReaderTest {
 
     assertRefused(3000, "clock went back");
     assertThat(findPosition(4500)).isEqualTo(37);
+  }
+
+  @Test
+  void refusesAPastTimeThatAnUncorrectedJumpHasSkipped() {
+    appendRecord(List.of(), List.of(), createEntry(25, 900_000), createEntry(28, 910_000));
+
+    assertRefused(1500, "clock jumped over it");
+    assertRefused(NOW_MILLIS, "clock jumped over it");
+    assertThat(LongStream.of(1499, 905_000).map(this::findPosition)).containsExactly(14L, 27L);
   }
 
   @Test
@@ -154,7 +165,10 @@ final class ArchiveReaderTest {
   }
 
   private long findPosition(long epochMillis) {
-    return new ArchiveReader(store).planTime("", epochMillis).replay().throughPosition();
+    return new ArchiveReader(store)
+        .planTime("", epochMillis, NOW_MILLIS)
+        .replay()
+        .throughPosition();
   }
 
   private void assertRefused(long epochMillis, String expectedMessage) {
