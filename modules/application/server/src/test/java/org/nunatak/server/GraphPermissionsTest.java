@@ -16,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
@@ -23,8 +24,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.SubmissionPublisher;
 import java.util.function.IntFunction;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -384,6 +388,71 @@ class GraphPermissionsTest {
 
     assertThat(admin.sendRequest("DELETE", binding).statusCode()).isEqualTo(204);
     assertThat(report).contains("item100x", "item199x").doesNotContain("item2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"default", "urn:exact"})
+  void completesNumberedClassesLikeAScan(String graph) throws Exception {
+    setRole("{\"users\": [\"ada\"], \"read\": [\"%s\"]}".formatted(graph));
+    List<String> iris =
+        Stream.of("urn:a:go_%07d", "urn:b:%d", "urn:a:taxon%d", "urn:c:k%dx")
+            .flatMap(
+                format -> IntStream.range(0, 4500).mapToObj(index -> format.formatted(3 * index)))
+            .toList();
+    addClasses("graph=urn:hidden:1", IntStream.range(0, 5000).mapToObj("urn:b:%d"::formatted));
+    addClasses(graph.equals("default") ? graph : "graph=" + graph, iris.stream());
+
+    for (String namespace : List.of("", "urn:a:", "urn:b:12")) {
+      for (String text :
+          List.of(
+              "", "o", "12", "0", "go_", "go_0012", "go_1", "n0", "n12", ":1", "taxon1", "k9")) {
+        List<String> expectedIris =
+            iris.stream()
+                .filter(
+                    iri -> iri.startsWith(namespace) && iri.indexOf(text, namespace.length()) >= 0)
+                .sorted(
+                    Comparator.comparing((String iri) -> !iri.startsWith(text, "urn:a:".length()))
+                        .thenComparingInt(String::length)
+                        .thenComparing(Comparator.naturalOrder()))
+                .limit(50)
+                .toList();
+        assertThat(
+                completeIris("kind=class&limit=50&namespace=%s&text=%s".formatted(namespace, text)))
+            .as("%s, %s", namespace, text)
+            .isEqualTo(expectedIris);
+      }
+    }
+    assertThat(completeIris("kind=namespace&namespace=urn:"))
+        .containsExactly("urn:a:", "urn:b:", "urn:c:", "urn:x:");
+  }
+
+  @Test
+  void onlyReadableClassesCountTowardTheLimitOfCompletion() throws Exception {
+    setRole("{\"users\": [\"ada\"], \"read\": [\"default\"]}");
+    addClasses("default", IntStream.range(0, 65_536).mapToObj("urn:d:k%dx"::formatted));
+    addClasses("graph=urn:hidden:1", Stream.of("urn:d:k"));
+    assertThat(completeIris("kind=class&limit=1&namespace=urn:d:")).containsExactly("urn:d:k0x");
+
+    addClasses("default", Stream.of("urn:d:k"));
+    assertThat(completeIris("kind=class&limit=1&namespace=urn:d:")).isEmpty();
+    assertThat(completeIris("kind=class&limit=1&namespace=urn:d:&text=k7"))
+        .containsExactly("urn:d:k7x");
+  }
+
+  private void addClasses(String target, Stream<String> iris) throws Exception {
+    admin.sendText(
+        "POST",
+        "/data?" + target,
+        "text/turtle",
+        iris.map("<urn:s> a <%s> ."::formatted).collect(Collectors.joining("\n")));
+  }
+
+  private List<String> completeIris(String parameters) throws Exception {
+    return Pattern.compile("urn:[^\"]*")
+        .matcher(ada.sendRequest("GET", "/completions?" + parameters).body())
+        .results()
+        .map(MatchResult::group)
+        .toList();
   }
 
   @Test

@@ -39,16 +39,19 @@ final class RunPageBuilder {
       int requestedCount = Math.min(CHUNK_ROW_COUNT, limit - headCount);
       int rowCount = cursor.read(chunk, 0, requestedCount);
       for (int row = 0; row < rowCount; row++) {
-        Key key = Keys.readKey(chunk, row);
-        if (key.compareTo(position) >= 0 && filter.graphs().containsGraph(key.fourth())) {
-          heads.add(key);
-          position = filter.getRunEnd(key);
-        } else {
-          position = Comparators.max(position, Keys.getSuccessor(key));
+        if (filter.graphs().containsGraph(chunk[IndexOrder.COLUMN_COUNT - 1][row])) {
+          Key key = Keys.readKey(chunk, row);
+          if (key.compareTo(position) >= 0) {
+            heads.add(key);
+            position = filter.getRunEnd(key);
+          }
         }
       }
+      Key cursorPosition =
+          rowCount == 0 ? position : Keys.getSuccessor(Keys.readKey(chunk, rowCount - 1));
+      position = Comparators.max(position, cursorPosition);
       hasMoreRows = rowCount == requestedCount && position.compareTo(interval.end()) < 0;
-      if (hasMoreRows && heads.size() - headCount <= 1) {
+      if (hasMoreRows && heads.size() - headCount <= 1 && !position.equals(cursorPosition)) {
         Keys.seekInterval(cursor, new KeyInterval(position, interval.end()));
       }
     }

@@ -4,10 +4,8 @@ import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Function;
-import java.util.function.UnaryOperator;
+import java.util.function.Consumer;
 import java.util.stream.Gatherers;
-import java.util.stream.Stream;
 import org.nunatak.query.access.GraphSet;
 import org.nunatak.query.access.Prefixes;
 import org.nunatak.query.access.RowReader;
@@ -21,8 +19,10 @@ import org.nunatak.storage.key.KeyInterval;
 /**
  * Reads a bounded number of keys from sorted, disjoint intervals. A run is a sequence of keys whose
  * first {@code columnCount} columns are equal.
+ *
+ * @param graphs includes all graphs of {@code source}; replicas skip the statements of others
  */
-record BoundedScanner(StatementSource source, Deadline deadline) {
+record BoundedScanner(StatementSource source, GraphSet graphs, Deadline deadline) {
   /** Reading this many rows costs about as much as a local seek. */
   private static final int CHUNK_ROW_COUNT = 32;
 
@@ -30,7 +30,7 @@ record BoundedScanner(StatementSource source, Deadline deadline) {
   private static final int GROUP_INTERVAL_COUNT = 32;
 
   private static final int CONCURRENT_GROUP_COUNT = 16;
-  private static final int PAGE_KEY_COUNT = 4096;
+  private static final int SCAN_ROW_COUNT = 4096;
 
   /** Returns the first key of each run, for at most {@code keyLimit} runs. */
   List<Key> readRunHeads(
@@ -45,31 +45,21 @@ record BoundedScanner(StatementSource source, Deadline deadline) {
         .toList();
   }
 
-  private Stream<List<Key>> streamPages(
-      List<KeyInterval> intervals,
-      Function<List<KeyInterval>, List<Key>> readPage,
-      UnaryOperator<Key> getNextKey) {
-    return Stream.iterate(
-        readPage.apply(intervals),
-        page -> !page.isEmpty(),
-        page ->
-            page.size() < PAGE_KEY_COUNT
-                ? List.of()
-                : readPage.apply(skipKeys(intervals, getNextKey.apply(page.getLast()))));
-  }
-
-  /** Lazily reads all keys, in pages. */
-  Stream<List<Key>> streamKeys(IndexOrder order, List<KeyInterval> intervals) {
-    return streamPages(
-        intervals, remainder -> readKeys(order, remainder, PAGE_KEY_COUNT), Key::getSuccessor);
-  }
-
-  /** Lazily reads the first key of every run, in pages. */
-  Stream<List<Key>> streamRunHeads(IndexOrder order, List<KeyInterval> intervals, int columnCount) {
-    return streamPages(
-        intervals,
-        remainder -> readRuns(order, remainder, columnCount, 1, PAGE_KEY_COUNT),
-        key -> getRunEnd(key, columnCount));
+  /** Visits all keys, however many there are. */
+  void visitKeys(IndexOrder order, List<KeyInterval> intervals, Consumer<Key> visitor) {
+    RowReader reader = source.openReader(order);
+    reader.expectManyRows();
+    reader.seekIntervals(intervals);
+    long[][] columns = new long[IndexOrder.COLUMN_COUNT][SCAN_ROW_COUNT];
+    int[] prefixIndexes = new int[SCAN_ROW_COUNT];
+    int rowCount;
+    do {
+      deadline.checkActive();
+      rowCount = reader.readRows(columns, prefixIndexes, SCAN_ROW_COUNT);
+      for (int row = 0; row < rowCount; row++) {
+        visitor.accept(new Key(columns[0][row], columns[1][row], columns[2][row], columns[3][row]));
+      }
+    } while (rowCount == SCAN_ROW_COUNT);
   }
 
   private static Key getRunEnd(Key key, int columnCount) {
@@ -96,7 +86,7 @@ record BoundedScanner(StatementSource source, Deadline deadline) {
       int keyLimit) {
     RowReader reader = source.openReader(order);
     if (runKeyLimit == 1 && columnCount <= RunFilter.MAX_COLUMN_COUNT) {
-      reader.setRunFilter(new RunFilter(columnCount, GraphSet.of(null, true)));
+      reader.setRunFilter(new RunFilter(columnCount, graphs));
     }
     reader.seekIntervals(intervals);
     long[][] columns = new long[IndexOrder.COLUMN_COUNT][CHUNK_ROW_COUNT];

@@ -1,6 +1,7 @@
 package org.nunatak.sparql.browse;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Strings;
 import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
@@ -25,6 +26,8 @@ public record IriPattern(String namespace, String text) {
               createTagRange(TermIds.getMintedTag(TermKind.IRI)),
               createTagRange(TermIds.TAG_TEMPLATED_IRI)));
 
+  private static final int IRI_LENGTH_LIMIT = 500;
+  private static final CharMatcher DIGITS = CharMatcher.inRange('0', '9');
   private static final CharMatcher SEPARATORS = CharMatcher.anyOf("#/:");
   private static final long TEMPLATE_ID_COUNT =
       IriTemplates.getFirstId(1) - IriTemplates.getFirstId(0);
@@ -34,7 +37,8 @@ public record IriPattern(String namespace, String text) {
   }
 
   boolean matchesIri(String iri) {
-    return iri.startsWith(namespace)
+    return iri.length() <= IRI_LENGTH_LIMIT
+        && iri.startsWith(namespace)
         && iri.substring(namespace.length())
             .toLowerCase(Locale.ROOT)
             .contains(text.toLowerCase(Locale.ROOT));
@@ -42,10 +46,47 @@ public record IriPattern(String namespace, String text) {
 
   /** Orders first the IRIs whose local name starts with the text, and then short ones. */
   Comparator<String> createComparator() {
-    return Comparator.comparing((String iri) ->
-            !iri.regionMatches(true, getNamespace(iri).length(), text, 0, text.length()))
+    return Comparator.comparing((String iri) -> !startsLocalName(iri))
         .thenComparingInt(String::length)
         .thenComparing(Comparator.naturalOrder());
+  }
+
+  private boolean startsLocalName(String iri) {
+    return iri.regionMatches(true, getNamespace(iri).length(), text, 0, text.length());
+  }
+
+  /** Returns whether the matching {@code iri} precedes all higher numbers of its template. */
+  boolean precedesHigherNumbers(String iri) {
+    String prefix = DIGITS.trimTrailingFrom(iri);
+    return startsLocalName(iri) || !startsLocalName(prefix + getTrailingDigits(text));
+  }
+
+  /**
+   * Returns a lower bound of the distance from the number of {@code iri}, which does not match, to
+   * the next matching one of its template. Returns {@code Long.MAX_VALUE} if there is none.
+   */
+  long computeDistanceToMatch(String iri) {
+    String prefix = DIGITS.trimTrailingFrom(iri);
+    if (!prefix.startsWith(namespace)) {
+      return DIGITS.trimTrailingFrom(namespace).equals(prefix) ? 1 : Long.MAX_VALUE;
+    }
+    String digits = getTrailingDigits(text);
+    if (digits.equals(text)) {
+      return 1;
+    }
+    if (!matchesIri(prefix + digits)) {
+      return Long.MAX_VALUE;
+    }
+    // The matching numbers are those that start with the digits.
+    String numberText = getTrailingDigits(iri);
+    long number = Long.parseLong(numberText);
+    for (int length : new int[] {numberText.length(), numberText.length() + 1}) {
+      Long start = Longs.tryParse(Strings.padEnd(digits, length, '0'));
+      if (start != null && start > number) {
+        return start - number;
+      }
+    }
+    return Long.MAX_VALUE;
   }
 
   /** Returns the IDs that may match, or none if the text index finds over {@code matchLimit}. */
@@ -113,7 +154,7 @@ public record IriPattern(String namespace, String text) {
   }
 
   private static String getTrailingDigits(String text) {
-    return text.substring(CharMatcher.inRange('0', '9').negate().lastIndexIn(text) + 1);
+    return text.substring(DIGITS.negate().lastIndexIn(text) + 1);
   }
 
   private static Range<Long> createTagRange(int tag) {

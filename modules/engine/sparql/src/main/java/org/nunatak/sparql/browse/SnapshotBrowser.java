@@ -1,12 +1,11 @@
 package org.nunatak.sparql.browse;
 
 import java.util.List;
-import java.util.NavigableSet;
-import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.apache.jena.graph.Node;
 import org.nunatak.gateway.dictionary.RequestDictionary;
 import org.nunatak.gateway.snapshot.Snapshot;
+import org.nunatak.query.access.GraphSet;
 import org.nunatak.query.access.RestrictedSource;
 import org.nunatak.query.access.StatementSource;
 import org.nunatak.sparql.RequestOptions;
@@ -52,27 +51,25 @@ public final class SnapshotBrowser implements AutoCloseable {
     options.deadline().getMemory().reserveBytes(SEARCH_BYTES);
     VocabularySearch search =
         new VocabularySearch(
-            new BoundedScanner(openSource(), options.deadline()),
-            new BoundedScanner(openReadableSource(), options.deadline()),
+            new BoundedScanner(openSource(), GraphSet.of(null, true), options.deadline()),
+            openReadableSource(),
             terms,
             runner.getEngine().getTextSearch(),
             options.access().readable(),
-            pattern);
-    Stream<String> iris =
+            new CompletionRequest(pattern, kind == CompletionKind.NAMESPACE, limit));
+    Stream<VocabularyColumn> predicates = Stream.of(new VocabularyColumn());
+    Stream<VocabularyColumn> columns =
         switch (kind) {
-          case CLASS -> search.findClasses();
-          case PREDICATE -> search.findPredicates();
-          case NAMESPACE ->
-              Stream.concat(search.findPredicates(), search.findClasses())
-                  .map(IriPattern::getNamespace);
+          case CLASS -> search.findClassColumns();
+          case PREDICATE -> predicates;
+          case NAMESPACE -> Stream.concat(predicates, search.findClassColumns());
         };
-    NavigableSet<String> bestIris = new TreeSet<>(pattern.createComparator());
-    iris.forEach(iri -> {
-      if (bestIris.add(iri) && bestIris.size() > limit) {
-        bestIris.pollLast();
-      }
-    });
-    return List.copyOf(bestIris);
+    return search
+        .findSuggestions(columns)
+        .distinct()
+        .sorted(pattern.createComparator())
+        .limit(limit)
+        .toList();
   }
 
   /** Returns at most {@code limit} statements, with labels that prefer {@code language}. */

@@ -1,9 +1,11 @@
 package org.nunatak.sparql.browse;
 
+import com.google.common.collect.RangeSet;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.nunatak.query.access.Keys;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
@@ -28,7 +30,7 @@ final class VocabularyColumn {
     return new Key(key.third(), key.fourth(), key.second(), key.first());
   }
 
-  private boolean containsKey(Key key) {
+  boolean containsKey(Key key) {
     return Arrays.equals(prefix, 0, prefix.length, key.toArray(), 0, prefix.length);
   }
 
@@ -41,6 +43,15 @@ final class VocabularyColumn {
       }
     }
     return List.copyOf(keysByValue.values());
+  }
+
+  long[] listValues(List<Key> keys) {
+    return keys.stream().mapToLong(this::getValue).toArray();
+  }
+
+  Stream<KeyInterval> streamIntervals(RangeSet<Long> ids) {
+    return ids.asRanges().stream()
+        .map(range -> createInterval(range.lowerEndpoint(), range.upperEndpoint()));
   }
 
   long getValue(Key key) {

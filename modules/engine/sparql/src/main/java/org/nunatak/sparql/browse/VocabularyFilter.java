@@ -11,11 +11,13 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.jena.graph.NodeFactory;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.access.GraphFilter;
 import org.nunatak.protocol.GraphScope;
+import org.nunatak.query.access.GraphSet;
 import org.nunatak.query.access.Prefixes;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
@@ -92,7 +94,7 @@ final class VocabularyFilter {
   /** Returns the first keys of the readable named graphs, and evenly spaced ones, as POS keys. */
   private List<Key> sampleReadableGraphs() {
     List<KeyInterval> intervals =
-        streamReadableGraphs(readGraphHeads()).limit(READ_GRAPH_LIMIT).toList();
+        createGraphIntervals(findReadableGraphIds(readGraphHeads()).limit(READ_GRAPH_LIMIT));
     List<Key> keys = new ArrayList<>(scanner.readKeys(IndexOrder.GSPO, intervals, KEY_LIMIT));
     if (keys.size() == KEY_LIMIT) {
       keys.addAll(scanner.source().sampleKeys(IndexOrder.GSPO, intervals, SAMPLE_KEY_COUNT));
@@ -101,15 +103,29 @@ final class VocabularyFilter {
     return keys;
   }
 
-  /**
-   * Returns the GSPO keys of all readable statements, or null. That order lacks the default graph.
-   */
-  @Nullable List<KeyInterval> findGraphIntervals() {
-    if (scope.includesDefaultGraph()) {
-      return null;
-    }
+  /** Returns the readable graphs, or all graphs if there are too many to list. */
+  GraphSet findReadableGraphs() {
     List<Key> heads = readGraphHeads();
-    return heads.size() < GRAPH_LIMIT ? streamReadableGraphs(heads).toList() : null;
+    if (scope.includesAll() || heads.size() >= GRAPH_LIMIT) {
+      return GraphSet.of(null, true);
+    }
+    LongStream defaultGraph =
+        scope.includesDefaultGraph() ? LongStream.of(IndexOrder.DEFAULT_GRAPH) : LongStream.empty();
+    return GraphSet.of(
+        LongStream.concat(defaultGraph, findReadableGraphIds(heads)).toArray(),
+        scope.includesDefaultGraph());
+  }
+
+  /** Returns the GSPO keys of {@code graphs}, or null. That order lacks the default graph. */
+  static @Nullable List<KeyInterval> findGraphIntervals(GraphSet graphs) {
+    long[] graphIds = graphs.graphIds();
+    return graphIds == null || graphs.includesDefaultGraph()
+        ? null
+        : createGraphIntervals(Arrays.stream(graphIds));
+  }
+
+  private static List<KeyInterval> createGraphIntervals(LongStream graphIds) {
+    return graphIds.mapToObj(graphId -> Prefixes.createInterval(new long[] {graphId})).toList();
   }
 
   private List<Key> readGraphHeads() {
@@ -118,14 +134,14 @@ final class VocabularyFilter {
         : scanner.readRunHeads(IndexOrder.GSPO, List.of(KeyInterval.ALL), 1, GRAPH_LIMIT);
   }
 
-  private Stream<KeyInterval> streamReadableGraphs(List<Key> graphHeads) {
+  private LongStream findReadableGraphIds(List<Key> graphHeads) {
     NavigableSet<Long> graphIds = new TreeSet<>();
     Arrays.stream(terms.findIds(Lists.transform(scope.iris(), NodeFactory::createURI)))
         .filter(id -> id != TermIds.UNBOUND)
         .forEach(graphIds::add);
 
     selectReadableKeys(graphHeads, Key::first).forEach(key -> graphIds.add(key.first()));
-    return graphIds.stream().map(graphId -> Prefixes.createInterval(new long[] {graphId}));
+    return graphIds.stream().mapToLong(Long::longValue);
   }
 
   private List<Key> selectReadableKeys(List<Key> keys, ToLongFunction<Key> getGraphId) {

@@ -14,6 +14,8 @@ import org.apache.jena.vocabulary.RDF;
 import org.apache.jena.vocabulary.RDFS;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.GraphScope;
+import org.nunatak.query.access.GraphSet;
+import org.nunatak.query.access.StatementSource;
 import org.nunatak.query.text.TextSearch;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
@@ -27,10 +29,10 @@ import org.nunatak.storage.key.KeyInterval;
  */
 final class VocabularySearch {
   private static final int VALUE_LIMIT = 4096;
-  private static final int IRI_LENGTH_LIMIT = 500;
 
   private final BoundedScanner scanner;
   private final SnapshotTerms terms;
+  private final CompletionRequest request;
   private final IriPattern pattern;
   private final VocabularyFilter filter;
   private final Supplier<RangeSet<Long>> candidateIds;
@@ -40,14 +42,15 @@ final class VocabularySearch {
 
   VocabularySearch(
       BoundedScanner scanner,
-      BoundedScanner readableScanner,
+      StatementSource readableSource,
       SnapshotTerms terms,
       TextSearch textSearch,
       GraphScope readableGraphs,
-      IriPattern pattern) {
+      CompletionRequest request) {
     this.scanner = scanner;
     this.terms = terms;
-    this.pattern = pattern;
+    this.request = request;
+    pattern = request.pattern();
     filter = new VocabularyFilter(scanner, terms, readableGraphs);
     candidateIds =
         Suppliers.memoize(() ->
@@ -55,31 +58,43 @@ final class VocabularySearch {
                 ? pattern.findCandidateIds(textSearch, terms, VALUE_LIMIT)
                 : pattern.findAllCandidateIds(textSearch, terms, VALUE_LIMIT));
     readableVocabulary =
-        readableGraphs.allowsStorageOrder()
-            ? null
-            : new ReadableVocabulary(readableScanner, filter.findGraphIntervals());
+        readableGraphs.allowsStorageOrder() ? null : openVocabulary(readableSource);
   }
 
-  Stream<String> findPredicates() {
-    return findIris(new VocabularyColumn());
+  private ReadableVocabulary openVocabulary(StatementSource readableSource) {
+    GraphSet graphs = filter.findReadableGraphs();
+    return new ReadableVocabulary(
+        new BoundedScanner(readableSource, graphs, scanner.deadline()),
+        VocabularyFilter.findGraphIntervals(graphs));
   }
 
-  /** Returns the classes that have an instance or a declaration, some more than once. */
-  Stream<String> findClasses() {
+  /** Returns the columns of the classes that have an instance or a declaration. */
+  Stream<VocabularyColumn> findClassColumns() {
     long[] ids = terms.findIds(List.of(RDF.Nodes.type, OWL2.Class.asNode(), RDFS.Nodes.Class));
     return Stream.of(
-            new VocabularyColumn(ids[0]),
-            new VocabularyColumn(ids[0], ids[1]),
-            new VocabularyColumn(ids[0], ids[2]))
-        .flatMap(this::findIris);
+        new VocabularyColumn(ids[0]),
+        new VocabularyColumn(ids[0], ids[1]),
+        new VocabularyColumn(ids[0], ids[2]));
+  }
+
+  /** Returns suggestions that include the best ones, in no order and some more than once. */
+  Stream<String> findSuggestions(Stream<VocabularyColumn> columns) {
+    if (readableVocabulary == null) {
+      return columns.flatMap(this::findIris).map(request::getSuggestion);
+    }
+    List<MatchCollector> collectors =
+        columns.map(column -> new MatchCollector(column, terms, request)).toList();
+    readableVocabulary.collectMatches(collectors, this::findAllCandidateIds);
+    return collectors.stream().flatMap(MatchCollector::streamSuggestions);
+  }
+
+  /** Matching a small column first avoids reading the hidden statements of its other values. */
+  private RangeSet<Long> findAllCandidateIds(VocabularyColumn column) {
+    List<Key> heads = readHeads(column, IriPattern.ALL_IRI_IDS);
+    return heads.size() < VALUE_LIMIT ? selectMatchingIds(column, heads) : candidateIds.get();
   }
 
   private Stream<String> findIris(VocabularyColumn column) {
-    if (readableVocabulary != null) {
-      return readableVocabulary
-          .streamKeys(column, () -> streamIntervals(column, candidateIds.get()).toList())
-          .flatMap(page -> selectMatches(column, page).values().stream());
-    }
     List<Key> firstHeads = readHeads(column, IriPattern.ALL_IRI_IDS);
     Map<Key, String> matches = selectMatches(column, firstHeads);
     if (firstHeads.size() == VALUE_LIMIT) {
@@ -93,23 +108,20 @@ final class VocabularySearch {
 
   /** The first values may all be hidden, so the readable graphs supply candidates too. */
   private RangeSet<Long> findSampledIds(VocabularyColumn column) {
+    return selectMatchingIds(column, filter.streamSampledKeys(column).limit(VALUE_LIMIT).toList());
+  }
+
+  private RangeSet<Long> selectMatchingIds(VocabularyColumn column, List<Key> heads) {
     RangeSet<Long> ids = TreeRangeSet.create();
-    selectMatches(column, filter.streamSampledKeys(column).limit(VALUE_LIMIT).toList())
-        .keySet()
-        .stream()
+    selectMatches(column, heads).keySet().stream()
         .map(column::getValue)
         .forEach(id -> ids.add(Range.closedOpen(id, id + 1)));
     return ids;
   }
 
   private List<Key> readHeads(VocabularyColumn column, RangeSet<Long> ids) {
-    List<KeyInterval> intervals = streamIntervals(column, ids).limit(VALUE_LIMIT).toList();
+    List<KeyInterval> intervals = column.streamIntervals(ids).limit(VALUE_LIMIT).toList();
     return scanner.readRunHeads(IndexOrder.POS, intervals, column.getRunColumnCount(), VALUE_LIMIT);
-  }
-
-  private static Stream<KeyInterval> streamIntervals(VocabularyColumn column, RangeSet<Long> ids) {
-    return ids.asRanges().stream()
-        .map(range -> column.createInterval(range.lowerEndpoint(), range.upperEndpoint()));
   }
 
   private Map<Key, String> selectMatches(VocabularyColumn column, List<Key> heads) {
@@ -117,7 +129,7 @@ final class VocabularySearch {
     terms.visitTerms(
         heads.stream().mapToLong(column::getValue).toArray(),
         (node, index) -> {
-          if (node.getURI().length() <= IRI_LENGTH_LIMIT && pattern.matchesIri(node.getURI())) {
+          if (pattern.matchesIri(node.getURI())) {
             matches.put(heads.get(index), node.getURI());
           }
         });
