@@ -145,3 +145,13 @@ That is why the working day lacks a sixth of its requests; the figures above omi
 
 **Question.** Does the real size fit, and does its working day hold beside a whole nightly load? A node's replicas then exceed its page cache, and its disk leaves little for derived data.
 How long do a repair, a backup and a restore take? One machine has neither the disk nor the memory for this, and no job on shared storage has run above 20 million triples.
+
+### First attempt
+
+c262dad3 loaded 6, 3 and 1.8 billion triples in 464, 229 and 154 s. The last 1.2 billion were refused, since one node lacked 13 MB of the 2.6 GB that merging them needs.
+The next attempt halves that step. Nothing else was measured: we queued two runs of the script that the hosts began in different orders, and then lost the machines before fetching the results.
+One step of queries and commits on the incomplete graph had reported three problems, which we never read. The attempt cost 385 core-hours, over half of them idle.
+
+## 200 machines, final run
+
+**Question.** Which targets does 0.4.0 meet at the full rates? Spare relays, the smaller exchanges, the slower fills and the overlapped admission of terms have not run at this size.

@@ -70,7 +70,7 @@ def main() -> int:
             if step_options.step == "load":
                 has_failed = bool(result_files) and has_problems(result_files[-1])
                 if barrier.exchange_values(has_failed, RESULT_GRACE_SECONDS)[barrier.collector]:
-                    break
+                    return 1
     finally:
         barrier.wait_for_replies()
         if result_files:
