@@ -31,6 +31,28 @@ No index order leads with graph and predicate. So a term is suggested to a restr
 one of the next 2,048, or one from the sample. A complete answer would scan the hidden rows. Reading only the user's graphs would make omissions
 independent of hidden data, but would miss most of a large vocabulary.
 
+### Restricted users
+
+Their search [later became complete](term-order.md): it fetched every hidden row and decoded every readable class. These changes were measured only together:
+
+- Replicas skip the hidden rows. A small column is matched against the text first, and small graphs are read once, not once per column.
+- The IDs of a template ascend like the suggestions, so the search leaves it after enough matches, and seeks to the next number that can match.
+- Other IRIs have no such order. Over 65,536 readable matches give no suggestion from their column, namespaces included, which depends on nothing hidden.
+
+Four nodes on four shared cores, replication factor 1, no copies, 15 million statements. Median ms of three requests, one run each. The second run was on restarted nodes beside a build, as the first column shows.
+
+| Search; before, after | All graphs | 5.3 million readable statements, 1.2 million classes | 100,000 readable statements |
+|---|---|---|---|
+| Predicates | 12, 63 | 875, 223 | 109, 172 |
+| Predicates with two letters | 7, 32 | 775, 83 | 116, 63 |
+| Classes | 61, 147 | 2,885, 745 | 172, 32 |
+| Classes, a stem and five digits | 90, 382 | 1,722, 359 | 205, 101 |
+| Classes, two rare letters | 35, 129 | 2,663, 1,690 | 221, 26 |
+| Classes, only digits | 61, 219 | 1,740, 8,286 | 195, 54 |
+
+**This is not quick at any size.** Replicas still read the hidden rows of matching terms, and the last two searches still decode a whole vocabulary. A filter of graphs for each zone of POS would bound the first.
+A cache of hidden terms that expires by time was rejected: a writer could tell from a missing suggestion that a hidden graph has the term.
+
 ## Resource view
 
 SPARQL cannot name a stored blank node. Jena's `<_:label>` would have changed what queries and updates mean, so the view has a route, which runs a
