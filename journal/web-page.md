@@ -39,16 +39,20 @@ Their search [later became complete](term-order.md): it fetched every hidden row
 - The IDs of a template ascend like the suggestions, so the search leaves it after enough matches, and seeks to the next number that can match.
 - Other IRIs have no such order. Over 65,536 readable matches give no suggestion from their column, namespaces included, which depends on nothing hidden.
 
-Four nodes on four shared cores, replication factor 1, no copies, 15 million statements. Median ms of three requests, one run each. The second run was on restarted nodes beside a build, as the first column shows.
+Four nodes on four shared cores, replication factor 1, no copies, 15 million statements. Median ms of three requests, in two alternating runs on restarted nodes.
 
-| Search; before, after | All graphs | 5.3 million readable statements, 1.2 million classes | 100,000 readable statements |
+| Search; before → after | All graphs | 5.3 million readable statements, 1.2 million classes | 100,000 readable statements |
 |---|---|---|---|
-| Predicates | 12, 63 | 875, 223 | 109, 172 |
-| Predicates with two letters | 7, 32 | 775, 83 | 116, 63 |
-| Classes | 61, 147 | 2,885, 745 | 172, 32 |
-| Classes, a stem and five digits | 90, 382 | 1,722, 359 | 205, 101 |
-| Classes, two rare letters | 35, 129 | 2,663, 1,690 | 221, 26 |
-| Classes, only digits | 61, 219 | 1,740, 8,286 | 195, 54 |
+| Predicates | 32, 31 → 44, 35 | 860, 973 → 170, 137 | 90, 122 → 117, 83 |
+| Predicates with two letters | 12, 12 → 22, 30 | 679, 723 → 46, 49 | 103, 93 → 45, 54 |
+| Namespaces | 79, 83 → 161, 177 | 3,720, 3,749 → 555, 584 | 244, 277 → 35, 32 |
+| Classes | 54, 57 → 98, 79 | 3,423, 3,130 → 465, 542 | 174, 190 → 24, 24 |
+| Classes, a stem and five digits | 98, 104 → 112, 91 | 1,471, 1,607 → 126, 106 | 154, 280 → 23, 23 |
+| Classes, two rare letters | 31, 45 → 32, 29 | 1,810, 1,942 → 687, 308 | 188, 211 → 23, 21 |
+| Classes, only digits | 59, 91 → 83, 78 | 1,545, 1,984 → 3,168, 3,036 | 168, 179 → 23, 21 |
+
+Only digits became slower, probably because each of the now smaller pages discards what its reader fetched ahead. The first searches of all graphs are also slower, probably because the other users' searches
+no longer warm the nodes up. Neither cause was confirmed.
 
 **This is not quick at any size.** Replicas still read the hidden rows of matching terms, and the last two searches still decode a whole vocabulary. A filter of graphs for each zone of POS would bound the first.
 A cache of hidden terms that expires by time was rejected: a writer could tell from a missing suggestion that a hidden graph has the term.
