@@ -56,3 +56,5 @@ Two requests got 503 for lack of a majority, and the slowest took 11 s.
 
 - `union-of-joins` reports 1.7 MB, but sends 31. Its branches follow another pattern, so they look up their rows remotely, which no report shows.
 - `?drug a :Drug` by subject reads the type statements of all of SPO: 6.7 million for 64,000 matches.
+- A grouping could send its rows to the SPO owners of its key. With that option, the prototype's `grouped-subquery` output 1.3 MB with 40 calls, against 3.4 MB and 215 at c262dad3 (unscaled costs, one run each).
+- With unscaled costs, the coordinator had 3 to 12% of the prototype's query and HTTP samples in the 12 staged shapes of `bench`. Only `busiest-journals` exceeded 10%. Large results and sorts were not measured.
