@@ -20,7 +20,9 @@ The threshold is now 1/32, and single retractions wait, unless the whole store i
 Queries took 7% more CPU on those late nights, which is within this machine's noise, but may be real.
 
 A replacement still mints a label for every blank node, also if it then keeps the stored one. Terms are never deleted, so that is a leak of one term per blank node and night.
-Avoiding it needs provisional IDs that all sessions of a load share, which was not built.
+A fix was built and not merged, because only its `load` path had been tested. The parser gave blank nodes local IDs from a table of labels, each batch that a session returned to the loader
+carried its labels, and the matching session minted only the unmatched ones. An unchanged replacement with 3,000 blank nodes then added no term. Its time was not measured. It needs three precautions:
+a part whose table is full must disable the matching, a blank graph name must be minted before the write check, which ignores local IDs, and the matched quads must survive a failure of the minting.
 
 ## Bytes per triple
 
