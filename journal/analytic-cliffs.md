@@ -138,6 +138,30 @@ would merge (see [pso-order.md](pso-order.md)); the fourth was not analyzed. Dis
 BSBM's 16 instances (`instantiate_bsbm.py`, 5 million triples) were at worst 1.2 times slower than on Virtuoso where the answers agreed. Virtuoso returned no rows for query 5, and timed out on query 4.
 On `ontology-queries.txt`, Fuseki gave our answer to each of the 19 queries that it finished; 3 timed out, and its run was ended before the last 10.
 
+## Before 0.4.0: measured, and not changed
+
+Commit c262dad3 on one node, and Virtuoso with one thread per query, on the same 4 cores. Figures are CPU times of single runs, at load averages of 13 to 140 on 32 cores.
+
+| Measurement | Result |
+|---|---|
+| Sparqloscope, 100 queries: Virtuoso's first pass over our warm one | 21 times, and at least 2 for each query. This favours us, and is not elapsed time |
+| Our first pass over a warm one, with no warm-up and without reading the files first | 6.8 times; the target is 1.5 |
+| BSBM 1; BSBM 7 on two small types | 27 against 18 ms; 14 and 4.1 against 6.2 and 1.6 ms, or 5.9 and 1.9 ms in a later, warmer run |
+
+Sparqloscope's answers differed only in the kinds of query listed above. Fuseki gave our answer to 9 of 11 BSBM instances, including one on which Virtuoso returns other rows.
+The other two differ in the last digits of an `AVG` of floats.
+
+Of 38 new shapes on 20 million triples, these were the worst. Virtuoso ran only 14 of the 38, and was faster on none.
+
+| Shape | CPU ms | Cause |
+|---|---|---|
+| Two `COUNT(DISTINCT)` of unconnected patterns | Timeout of 5 s | Probably the cross product: `EagerAggregation` skips groups whose aggregates are all distinct |
+| `STR(?a) < STR(?b)` on pairs of authors | 4,800 | 62% is reading terms from the lexicon |
+| `isNumeric(?o)` on all statements | 3,800 | `KindTests` does not recognize it, so it is no key range |
+| `ORDER BY ?s LIMIT 10`; `STRSTARTS(STR(?s), ..)`, on 3.3 million IRIs | 1,700; 1,600 | Half is reading terms. The first once exceeded 8 s, as the first large query after a start on the overloaded machine |
+| `FILTER(?s = :a \|\| ?o = :a)` on all statements | 790 | A scan of 20 million rows for 23. Only a disjunction on one variable becomes lookups |
+| `STRSTARTS(STR(?p), ..)` under a count | 590 | The scan returns every row, not one per predicate |
+
 ## A difference that was Jena's
 
 One random query on the large graph returned 77 rows against Jena's 36. On a smaller graph with the same query,
