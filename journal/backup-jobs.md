@@ -84,7 +84,7 @@ The first run could not show that, because its load had replaced the graph in wh
 
 ## Limits
 
-- Nothing has run above 20 million triples, on NFS, or on Amazon S3.
+- Above 20 million triples, only [most of one backup](stand-in-runs.md#second-attempt) has run. Nothing has run on NFS or on Amazon S3.
 - One node combines small commits during a replay. A day of 2,000 commits/s has not been timed.
 - A node that fails during a restore costs the sorting of all nodes for that commit, since its rows were on its own disk.
 - A restore mints terms through the leader, as a load does. At 12 billion triples that probably bounds it.

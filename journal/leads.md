@@ -274,3 +274,4 @@ Most suspected crashes and hangs of the first tests are untried. The testers of 
 The independent tests of 0.4.0's mechanisms, and their authors, left these:
 
 - The check of term IDs from a peer with lost commits [covers the results of stages](lineage.md#terms-that-were-read-from-a-diverged-peer). `DivergedCoordinatorTest` injects that loss; the simulation runs no stages.
+- `DifferentialTest.agreesWithJenaOnSlicedStages` once counted one failed attempt of a stage on a busy machine. Its answers were right, and the cause is unknown.

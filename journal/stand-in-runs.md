@@ -152,6 +152,39 @@ c262dad3 loaded 6, 3 and 1.8 billion triples in 464, 229 and 154 s. The last 1.2
 The next attempt halves that step. Nothing else was measured: we queued two runs of the script that the hosts began in different orders, and then lost the machines before fetching the results.
 One step of queries and commits on the incomplete graph had reported three problems, which we never read. The attempt cost 385 core-hours, over half of them idle.
 
+### Second attempt
+
+bb983111 loaded 11.4 billion triples; [the manual](../docs/scale.md#114-billion-triples-on-48-machines) has the figures. The last 0.6 billion were refused twice, on different nodes.
+We had misread the first refusal: the check fails as soon as the need passes the free space, so the shortfall is always a few MB. **Half the step needed more, 2.9 GB**, where the mean node stages about 0.5.
+Meanwhile the dedicated nodes were receiving ranges for lack of disk space, and the leader handed over once. Minutes later, six sampled nodes had 5.6 to 7.6 GiB free.
+Uneven staging and the files of moved ranges are the suspects; neither was isolated. We should have chosen a complete graph of 10 billion.
+
+The script then skipped the working day, but ran the repair. Its drivers expected 12 billion triples, and reported 257,006 wrong answers. The printed ones lack rows or differ in a top 10, as absent subjects would cause.
+One is an acknowledged revision that the final state lacks, which a conditional update of an absent protein would cause. That run therefore shows nothing about correctness, either way.
+
 ## 200 machines, final run
 
 **Question.** Which targets does 0.4.0 meet at the full rates? Spare relays, the smaller exchanges, the slower fills and the overlapped admission of terms have not run at this size.
+
+3eb8e120; [the manual](../docs/scale.md#2-billion-triples-on-200-machines) has the figures. Against the second run, the load fell from 257 to 163 s, and the peak of commits rose from 5,200 to 13,200/s.
+Two bare rounds took 7.4 to 8.6 ms, against 5.5 to 8.3. Both are single runs with many changes between them, so no gain can be attributed to one change.
+
+- **Commit latency did not improve in the working day.** Its means were 4.6 ms for the lookup and 45 for the submission, of which replication took 12 and delivery 25. No hop has been removed.
+  The worst 10 s had a p99 of 963 ms, with no gap above 120 ms. 150 clients fall behind once the mean exceeds 75 ms, so that is probably their backlog; what slowed them was not isolated.
+- With a zone down, delivery took 60 ms and the submission 88, which those clients cannot sustain. Each quorum then needs both of its remaining replicas.
+- **Slower fills cost time.** Copies took about four minutes to settle, against 150 s, and `background` had 27% of the nodes' CPU time in the first two. Queries alone were measured before that ended.
+- At the peak, 66 nodes were filling copies, the nodes sent 10 GB/s, and a query made 3.4 read calls in place of 1.3. The settled peak is still unmeasured.
+- Analytic queries alone took 1,034 ms, against 550. They were the first large queries of these processes, and the compilers took 18 cores; that is a likely cause, not a shown one.
+
+## Built, and not merged into 0.4.0
+
+These were ready too late for an independent fault test, and are not in the repository.
+
+| Change | Measured |
+|---|---|
+| Relays also serve snapshots while a zone is down; cheaper acknowledgements at the leader | 201 simulated nodes with a zone down, one seed: commit p50 65 to 57 ms, but snapshots 11 to 14.5 ms |
+| Timeouts count from a request's arrival, and refusals need no handler thread | Worst overrun 2.1 to 5.7 s before, 1.2 to 2.2 s after; three alternating runs |
+| A new holder of a column fills from a finished one | Not timed here |
+| A background step is credited for its own duration | Without it, the sources of read copies get 0.4 of their 0.5 cores |
+
+A user with a prefix grant costs 5.5 to 7.5% more CPU time per query than an unrestricted one, in three runs on three nodes. Sorting causes most of that.

@@ -39,3 +39,11 @@ which the checkpoint names. A checkpoint of an earlier generation gets its terms
 | Digests of the shards in each checkpoint | Each checkpoint would read up to 1,023 stored terms of each shard |
 
 Remaining limits: an only copy with a damaged block in a shard that must be truncated refuses to start. The files of an only copy are never deleted.
+
+## A missing undo log
+
+An independent tester (a model) started a single node on old `statements`, `wal` and `log` directories, committed, deleted `removed-terms.*`, and put back the directories of another generation.
+The counts fitted, so the node started with IDs that named other terms. With the files it was right.
+
+A fix was built, but changed the checkpoint's format too late for 0.4.0. The checkpoint held a hash of each shard's last term, which the start compared.
+A file with the current generation was rejected, since it cannot tell an old lexicon from one that was copied from the peers.
