@@ -155,6 +155,16 @@ public final class JobService implements AutoCloseable {
         : StoreException.from(failure);
   }
 
+  /**
+   * Returns whether another attempt or node may succeed. A node that is stopping fails its work
+   * with {@code CANCELLED} or {@code INTERNAL}, so neither says anything about the job.
+   */
+  static boolean isRetryable(StoreException failure) {
+    return failure.isTransient()
+        || failure.getCode() == StoreException.Code.CANCELLED
+        || failure.getCode() == StoreException.Code.INTERNAL;
+  }
+
   private static boolean isRunning(ClusterJob job) {
     return JobState.decodeState(job).status() == JobState.Status.RUNNING;
   }
@@ -293,15 +303,15 @@ public final class JobService implements AutoCloseable {
   private static void handleFailure(RunningJob job, StoreException failure) {
     job.checkOwned();
     String problem = String.valueOf(failure.getMessage());
-    if (!failure.isTransient()) {
-      if (failure.getCode() == StoreException.Code.INTERNAL) {
-        LOGGER.error("job {} met a defect", job.getId(), failure);
-      }
+    if (!isRetryable(failure)) {
       failJob(job, problem);
       return;
     }
     if (job.getState().problem().isEmpty()) {
-      LOGGER.warn("job {} is retrying: {}", job.getId(), problem);
+      LOGGER
+          .atWarn()
+          .setCause(failure.getCode() == StoreException.Code.INTERNAL ? failure : null)
+          .log("job {} is retrying: {}", job.getId(), problem);
       job.saveStatus(JobState.Status.RUNNING, problem, null);
     }
     job.sleepFor(RETRY_DELAY);

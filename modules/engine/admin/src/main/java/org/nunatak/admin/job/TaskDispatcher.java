@@ -88,19 +88,16 @@ public final class TaskDispatcher implements AutoCloseable {
         .getTransport()
         .register(
             method,
-            Runnable::run,
-            request ->
-                CompletableFuture.supplyAsync(
-                    () -> {
-                      try (MemoryAccount account =
-                          gateway.getMemory().openRequest(NodeMemory.INTERNAL_USER)) {
-                        account.forceSetBytes(taskBytes);
-                        return handler.apply(request);
-                      } catch (RuntimeException failure) {
-                        throw JobService.classifyFailure(failure);
-                      }
-                    },
-                    taskExecutor));
+            taskExecutor,
+            request -> {
+              try (MemoryAccount account =
+                  gateway.getMemory().openRequest(NodeMemory.INTERNAL_USER)) {
+                account.forceSetBytes(taskBytes);
+                return CompletableFuture.completedFuture(handler.apply(request));
+              } catch (RuntimeException failure) {
+                throw JobService.classifyFailure(failure);
+              }
+            });
   }
 
   /**
@@ -146,6 +143,7 @@ public final class TaskDispatcher implements AutoCloseable {
     private final Set<Long> failedNodeIds = new HashSet<>();
     private final Map<Integer, Completion<R>> completionsByIndex = new TreeMap<>();
     private final Thread thread = Thread.currentThread();
+    private String lastProblem = "";
 
     Batch(
         RunningJob job,
@@ -181,7 +179,7 @@ public final class TaskDispatcher implements AutoCloseable {
               .toList();
       if (availableIds.isEmpty() && !failedNodeIds.isEmpty()) {
         throw new StoreException(
-            StoreException.Code.UNAVAILABLE, "no node can run the job's tasks");
+            StoreException.Code.UNAVAILABLE, "no node can run the job's tasks; " + lastProblem);
       }
       for (Iterator<Integer> indexes = pendingIndexes.iterator();
           indexes.hasNext() && calls.size() < availableIds.size() * TASKS_PER_NODE; ) {
@@ -234,10 +232,10 @@ public final class TaskDispatcher implements AutoCloseable {
 
     private void handleFailure(Call<R> call, StoreException failure) {
       boolean isNodeFailure =
-          failure.isTransient() && failure.getCode() != StoreException.Code.UNAVAILABLE;
+          JobService.isRetryable(failure) && failure.getCode() != StoreException.Code.UNAVAILABLE;
+      lastProblem = "node %d: %s".formatted(call.nodeId(), failure.getMessage());
       if (!isRepeatable || !isNodeFailure) {
-        throw new StoreException(
-            failure.getCode(), "node %d: %s".formatted(call.nodeId(), failure.getMessage()));
+        throw new StoreException(failure.getCode(), lastProblem);
       }
       failedNodeIds.add(call.nodeId());
       pendingIndexes.add(call.taskIndex());
