@@ -18,6 +18,7 @@ import org.nunatak.rpc.RpcMethod;
 import org.nunatak.rpc.Transport;
 import org.nunatak.runtime.ClusterVersion;
 import org.nunatak.runtime.EventLoop;
+import org.nunatak.runtime.StoreException;
 
 /** Passes everything through, and lets checkers call a node's handlers and see its answers. */
 final class TappedTransport implements Transport {
@@ -28,6 +29,15 @@ final class TappedTransport implements Transport {
 
   private record Registration<Q, R>(Executor executor, Function<Q, CompletableFuture<R>> handler) {}
 
+  /** A call that the network holds, while its caller waits without a timeout. */
+  interface HeldCall {
+    /** Fails the call at its sender, as a broken connection does. */
+    void breakConnection();
+
+    /** Delivers the request, and returns the response, which does not reach the sender. */
+    CompletableFuture<?> deliverRequest();
+  }
+
   /** Starts the names of the methods that fetch the chunks of a gap. */
   static final String COPY_PREFIX = "replica.copy";
 
@@ -37,6 +47,8 @@ final class TappedTransport implements Transport {
   private final Map<String, Supplier<CompletableFuture<Void>>> delaysByPrefix = new TreeMap<>();
   private final Map<String, Supplier<CompletableFuture<Void>>> responseDelaysByName =
       new HashMap<>();
+
+  private final Map<String, CompletableFuture<HeldCall>> heldCallsByName = new HashMap<>();
 
   TappedTransport(Transport transport, ResponseListener submissionListener) {
     this.transport = transport;
@@ -81,6 +93,24 @@ final class TappedTransport implements Transport {
   @Override
   public <Q, R> CompletableFuture<R> call(
       Peer peer, RpcMethod<Q, R> method, Q request, Duration timeout) {
+    CompletableFuture<HeldCall> heldCall = heldCallsByName.remove(method.name());
+    if (heldCall != null) {
+      CompletableFuture<R> result = new CompletableFuture<>();
+      heldCall.complete(
+          new HeldCall() {
+            @Override
+            public void breakConnection() {
+              result.completeExceptionally(
+                  new StoreException(StoreException.Code.TIMEOUT, "the connection broke"));
+            }
+
+            @Override
+            public CompletableFuture<?> deliverRequest() {
+              return transport.call(peer, method, request, timeout);
+            }
+          });
+      return result;
+    }
     for (Map.Entry<String, Supplier<CompletableFuture<Void>>> delay : delaysByPrefix.entrySet()) {
       if (method.name().startsWith(delay.getKey())) {
         return delay
@@ -90,6 +120,11 @@ final class TappedTransport implements Transport {
       }
     }
     return transport.call(peer, method, request, timeout);
+  }
+
+  /** Completes when this node next calls {@code method}. */
+  CompletableFuture<HeldCall> holdNextCall(RpcMethod<?, ?> method) {
+    return heldCallsByName.computeIfAbsent(method.name(), _ -> new CompletableFuture<>());
   }
 
   /** Like {@link #setSubmissionDelay}, for the methods whose names start with {@code prefix}. */

@@ -64,7 +64,8 @@ public final class SubmissionAttempts {
     uncertainCount--;
   }
 
-  synchronized int getUncertainCount() {
+  /** Returns the number of attempts that the leader may have ordered, or may still order. */
+  public synchronized int getUncertainCount() {
     return uncertainCount;
   }
 

@@ -240,7 +240,7 @@ final class TermMinter {
       return findLastPosition(positions);
     }
 
-    /** Discards the staged parts only if the reference was certainly not ordered. */
+    /** Discards the staged parts only if no copy of the reference can be ordered any more. */
     private CompletableFuture<Long> submitReference(List<Range> ranges) {
       LogRecord.InternStaged reference =
           new LogRecord.InternStaged(
@@ -252,18 +252,25 @@ final class TermMinter {
               ranges.stream()
                   .map(range -> new LogRecord.StagedSpan(range.span(), nodeIdsByRange.get(range)))
                   .toList());
+      SubmissionAttempts attempts = new SubmissionAttempts(context.startDeadline(TIMEOUT), null);
       return context
           .leader()
           .submit(
               new Submission(reference, null, Attribution.NO_USER, 0, basePosition, condition),
-              new SubmissionAttempts(context.startDeadline(TIMEOUT), null))
+              attempts)
           .thenCompose(result ->
               switch (result) {
-                case Submission.ValidationRequired(long position, _, _) -> {
+                case Submission.Aborted aborted -> {
                   discardParts(_ -> true);
+                  yield repeatAfter(context.waitForAppliedOrTimeout(aborted.timestamp()), ranges);
+                }
+                case Submission.ValidationRequired(long position, _, _) -> {
+                  // A leader of release 0.4.0 may still order an unanswered attempt.
+                  discardParts(_ -> attempts.getUncertainCount() == 0);
                   yield repeatAfter(context.waitForAppliedOrTimeout(position), ranges);
                 }
                 case Submission.LookupRequired(long position) -> {
+                  // A lookup that has expired stays so, also for each later leader.
                   discardParts(_ -> true);
                   yield CompletableFuture.completedFuture(position);
                 }

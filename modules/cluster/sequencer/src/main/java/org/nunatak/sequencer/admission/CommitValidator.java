@@ -104,7 +104,7 @@ final class CommitValidator {
     }
   }
 
-  CompletableFuture<Submission.Result> requireValidation(
+  private CompletableFuture<Submission.Result> requireValidation(
       Submission submission, boolean includesReads) {
     return waitForHead()
         .thenApply(position ->

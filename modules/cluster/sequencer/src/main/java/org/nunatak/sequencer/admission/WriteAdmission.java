@@ -62,7 +62,15 @@ public final class WriteAdmission {
   }
 
   public CompletableFuture<Submission.Result> submit(Submission submission) {
-    return submit(submission, false);
+    CompletableFuture<Submission.Result> result = submit(submission, false);
+    boolean mayHaveEarlierSender = context.getState().getMetadata().getClusterVersion() < 5;
+    // Release 0.4.0 expects no abort of a reference.
+    return mayHaveEarlierSender && submission.condition() instanceof Submission.StagedOn
+        ? result.thenApply(answer ->
+            answer instanceof Submission.Aborted aborted
+                ? new Submission.ValidationRequired(aborted.timestamp(), List.of(), false)
+                : answer)
+        : result;
   }
 
   private CompletableFuture<Submission.Result> submit(Submission submission, boolean hasWaited) {
@@ -161,7 +169,7 @@ public final class WriteAdmission {
       return submission.validatedPosition() >= context.getState().getWatermark()
               && staged.spans().stream().allMatch(stagingQuorums::hasQuorum)
           ? terms.admitStagedTerms((LogRecord.InternStaged) record, staged)
-          : validator.requireValidation(submission, false);
+          : abortReference(record.id());
     }
     if (record instanceof LogRecord.Publish publish) {
       checkPublishable(publish);
@@ -181,6 +189,15 @@ public final class WriteAdmission {
         awaitOutcome(record, createResult(record, submission.binding(), position));
     reservations.endReservation(submission.reservationId());
     return outcome;
+  }
+
+  /**
+   * The sender of a refused reference discards its terms. A quorum can return, so the refusal must
+   * be in the log, where each later copy of the reference finds it.
+   */
+  private CompletableFuture<Submission.Result> abortReference(TransactionId id) {
+    LogRecord.Abort abort = new LogRecord.Abort(id, "the staged terms lack a quorum");
+    return awaitOutcome(abort, createResult(abort, null, context.appender().append(abort)));
   }
 
   private void checkPublishable(LogRecord.Publish publish) {
