@@ -7,7 +7,6 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -33,7 +32,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.nunatak.expression.ArgumentGroups;
 import org.nunatak.expression.QueryTerms;
 import org.nunatak.gateway.Gateway;
-import org.nunatak.protocol.Keyspace;
 import org.nunatak.query.distributed.DistributionMode;
 import org.nunatak.query.distributed.StageCoordinator;
 import org.nunatak.rpc.Peer;
@@ -56,23 +54,10 @@ class DistributedQueryTest {
     cluster = new EngineCluster(directory, CLUSTER_SIZE, 64 << 20, 1L << 30);
     cluster.insertQuads(SocialGraph.generateQuads());
     cluster.getNodes().waitUntilSettled();
-    // SPO and POS together are a fair share of one node, which then needs no stages.
-    coordinatorIndex =
-        IntStream.range(0, CLUSTER_SIZE)
-            .boxed()
-            .min(Comparator.comparingLong(DistributedQueryTest::countQueriedRanges))
-            .orElseThrow();
+    coordinatorIndex = cluster.findNodeWithFewestQueriedRanges();
     cluster.setCoordinator(coordinatorIndex);
     coordinator = cluster.getEngine().getCoordinator();
     coordinator.setMode(DistributionMode.ALWAYS);
-  }
-
-  private static long countQueriedRanges(int nodeIndex) {
-    Gateway gateway = cluster.getNodes().getGateway(nodeIndex);
-    return Stream.of(Keyspace.SPO, Keyspace.POS)
-        .flatMap(keyspace -> gateway.getClusterState().getRangeMap().getRanges(keyspace).stream())
-        .filter(range -> range.getFilledReplicas().contains(gateway.getNodeId()))
-        .count();
   }
 
   @AfterEach

@@ -7,10 +7,12 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.jena.graph.Node;
 import org.apache.jena.query.Query;
@@ -26,6 +28,7 @@ import org.nunatak.node.LocalCluster;
 import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.GraphScope;
+import org.nunatak.protocol.Keyspace;
 import org.nunatak.query.table.MemoryLimits;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.memory.NodeMemory;
@@ -44,6 +47,7 @@ final class EngineCluster implements AutoCloseable {
   private final NodeMemory memory;
 
   private final List<NodeMemory> memories = new ArrayList<>();
+  private volatile LongUnaryOperator rowCountDistortion = LongUnaryOperator.identity();
   private Gateway gateway;
   private int coordinatorIndex;
 
@@ -62,7 +66,7 @@ final class EngineCluster implements AutoCloseable {
           new QueryEngine(
               cluster.getGateway(index),
               new MemoryLimits(heapByteLimit, spillByteLimit, directory.resolve("spill")),
-              LongUnaryOperator.identity()));
+              rowCount -> rowCountDistortion.applyAsLong(rowCount)));
     }
     coordinatorIndex = nodeCount - 1;
     gateway = cluster.getGateway(coordinatorIndex);
@@ -94,9 +98,29 @@ final class EngineCluster implements AutoCloseable {
     return engines.get(coordinatorIndex);
   }
 
+  /** SPO and POS together are a fair share of one node, which then needs no stages. */
+  int findNodeWithFewestQueriedRanges() {
+    return IntStream.range(0, engines.size())
+        .boxed()
+        .min(Comparator.comparingLong(index -> countQueriedRanges(cluster.getGateway(index))))
+        .orElseThrow();
+  }
+
+  private static long countQueriedRanges(Gateway node) {
+    return Stream.of(Keyspace.SPO, Keyspace.POS)
+        .flatMap(keyspace -> node.getClusterState().getRangeMap().getRanges(keyspace).stream())
+        .filter(range -> range.getFilledReplicas().contains(node.getNodeId()))
+        .count();
+  }
+
   void setCoordinator(int nodeIndex) {
     coordinatorIndex = nodeIndex;
     gateway = cluster.getGateway(nodeIndex);
+  }
+
+  /** Makes all nodes plan with row counts from {@code distortion}. */
+  void setRowCountDistortion(LongUnaryOperator distortion) {
+    rowCountDistortion = distortion;
   }
 
   List<QueryEngine> getEngines() {

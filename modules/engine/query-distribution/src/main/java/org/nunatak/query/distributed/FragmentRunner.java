@@ -2,7 +2,9 @@ package org.nunatak.query.distributed;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -21,6 +23,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.protocol.ClusterState;
+import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.LeaderTracker;
 import org.nunatak.protocol.NodeInfo;
@@ -33,6 +36,7 @@ import org.nunatak.query.stage.ClusterShape;
 import org.nunatak.query.stage.Fragment;
 import org.nunatak.query.table.QueryMemory;
 import org.nunatak.rpc.Peer;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.ProgramVersion;
 import org.nunatak.runtime.StoreException;
 import org.slf4j.Logger;
@@ -66,6 +70,7 @@ final class FragmentRunner {
   private final NodeDirectory directory;
   private final NodeWeights weights = new NodeWeights(System::nanoTime);
   private final LongAdder failedAttemptCount = new LongAdder();
+  private final Multiset<StageAdaptation> adaptationCounts = ConcurrentHashMultiset.create();
 
   FragmentRunner(Gateway gateway, ScanSamples samples) {
     this.gateway = gateway;
@@ -77,6 +82,10 @@ final class FragmentRunner {
 
   long getFailedAttemptCount() {
     return failedAttemptCount.sum();
+  }
+
+  int getAdaptationCount(StageAdaptation adaptation) {
+    return adaptationCounts.count(adaptation);
   }
 
   NodeDirectory getDirectory() {
@@ -107,6 +116,9 @@ final class FragmentRunner {
    */
   Result runFragment(
       StagedPlan plan, SessionContext context, Execution execution, QueryMemory memory) {
+    if (context.isDelegated()) {
+      waitForWorkers(plan, execution.getTerms().getDeadline());
+    }
     Set<Peer> excludedNodes = new HashSet<>();
     AtomicInteger failureCount = new AtomicInteger();
     long startNanos = System.nanoTime();
@@ -121,6 +133,35 @@ final class FragmentRunner {
           excludedNodes.addAll(run.findFailedNodes());
           return true;
         });
+  }
+
+  /**
+   * The delegating node has chosen {@code plan} by its own directory. This node polls only while it
+   * coordinates, so its directory may be empty or old.
+   */
+  private void waitForWorkers(StagedPlan plan, Deadline deadline) {
+    if (needsCopyHolders(plan)) {
+      List<Peer> nodes = listUsableNodes(Set.of());
+      refreshDirectory();
+      Futures.await(
+          directory.pollNodesUntil(
+              nodes,
+              () ->
+                  nodes.stream()
+                          .filter(node -> directory.isHolder(node) && !isReserved(node))
+                          .count()
+                      >= computeMinHolderCount(plan)),
+          deadline);
+    }
+  }
+
+  private boolean needsCopyHolders(StagedPlan plan) {
+    return plan.shape().isFullyReplicated() && !isFullyReplicated();
+  }
+
+  /** The owners are faster than the few holders that have not refused. */
+  private static int computeMinHolderCount(StagedPlan plan) {
+    return Math.ceilDiv(plan.shape().nodeCount(), 4);
   }
 
   private AttemptRun createRun(
@@ -220,9 +261,8 @@ final class FragmentRunner {
     List<Peer> workers = new ArrayList<>(nodes);
     workers.removeIf(node -> excludedNodes.contains(node) || isReserved(node));
     int minWorkerCount = 1;
-    if (plan.shape().isFullyReplicated() && !isFullyReplicated()) {
-      // The owners are faster than the few holders that have not refused.
-      minWorkerCount = Math.ceilDiv(plan.shape().nodeCount(), 4);
+    if (needsCopyHolders(plan)) {
+      minWorkerCount = computeMinHolderCount(plan);
       workers.removeIf(Predicate.not(refreshDirectory()::isHolder));
     }
     if (workers.size() < minWorkerCount || !isSelf(nodes.getFirst())) {
@@ -300,6 +340,7 @@ final class FragmentRunner {
       run.streamResults()
           .forEach(result -> result.sourcePoints().forEach(tracker::observeSourcePoint));
       weights.recordStage(run.getTasks(), nodes);
+      adaptationCounts.addAll(run.listAdaptations(runs.getLast().fragment));
     }
   }
 }

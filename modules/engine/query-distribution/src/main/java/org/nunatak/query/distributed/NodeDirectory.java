@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.nunatak.protocol.Futures;
 import org.nunatak.query.distributed.StageMessages.NodeStatus;
@@ -41,14 +42,35 @@ final class NodeDirectory {
     if (nanoClock.getAsLong() - nextPollNanos < 0) {
       return CompletableFuture.completedFuture(null);
     }
-    nextPollNanos = nanoClock.getAsLong() + POLL_INTERVAL.toNanos();
     boolean isFirst = nodeCount == 0;
+    CompletableFuture<?> replies = Futures.collect(startPoll(nodes));
+    return isFirst ? replies : CompletableFuture.completedFuture(null);
+  }
+
+  /**
+   * Polls {@code nodes} at once, unless {@code condition} holds. The future completes as soon as it
+   * does, or when all nodes have replied or timed out.
+   */
+  CompletableFuture<?> pollNodesUntil(List<Peer> nodes, BooleanSupplier condition) {
+    if (condition.getAsBoolean()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    CompletableFuture<Boolean> isSatisfied = new CompletableFuture<>();
+    List<CompletableFuture<Boolean>> checks =
+        startPoll(nodes).stream()
+            .map(reply ->
+                reply.thenApply(_ -> condition.getAsBoolean() && isSatisfied.complete(true)))
+            .toList();
+    return CompletableFuture.anyOf(isSatisfied, Futures.collect(checks));
+  }
+
+  private synchronized List<CompletableFuture<Void>> startPoll(List<Peer> nodes) {
+    nextPollNanos = nanoClock.getAsLong() + POLL_INTERVAL.toNanos();
     nodeCount = nodes.size();
     Set<Long> nodeIds = Set.copyOf(Lists.transform(nodes, Peer::nodeId));
     holderIds.retainAll(nodeIds);
     reservedIds.retainAll(nodeIds);
-    CompletableFuture<?> replies = Futures.collect(nodes.stream().map(this::pollNode).toList());
-    return isFirst ? replies : CompletableFuture.completedFuture(null);
+    return nodes.stream().map(this::pollNode).toList();
   }
 
   private CompletableFuture<Void> pollNode(Peer node) {

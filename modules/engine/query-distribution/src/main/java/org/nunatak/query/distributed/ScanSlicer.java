@@ -62,7 +62,8 @@ final class ScanSlicer {
   }
 
   /**
-   * Returns at least one slice for each node. Together they cover every key exactly once.
+   * Returns at least one slice for each node. Together they cover every key exactly once. Within a
+   * slice, all scans by value cover the same values, so a task may join them without other slices.
    *
    * @param divider gives the nodes of a scan's keys or, for a scan by value, of the keys that start
    *     with each value
@@ -119,7 +120,9 @@ final class ScanSlicer {
           new KeyInterval(
               converter.apply(start), converter.apply(KeyDivider.findEnd(nodesByStart, start)));
       List<KeyInterval> intervals = keys.selectIntervals(part);
-      if (!intervals.isEmpty()) {
+      // Slices select parts by index, so the scans of a join by value need a part for each
+      // interval.
+      if (scan.isByValue() || !intervals.isEmpty()) {
         partsByNode.put(node, new ScanKeys(keys.path(), intervals));
       }
     });

@@ -118,6 +118,13 @@ public final class StageCoordinator {
     return failedFragmentCount.sum();
   }
 
+  /**
+   * Returns the number of finished stages that this node has coordinated with {@code adaptation}.
+   */
+  public long getAdaptationCount(StageAdaptation adaptation) {
+    return runner.getAdaptationCount(adaptation);
+  }
+
   /** Returns the number of attempts that had to be repeated, on the cluster or on this node. */
   public long getFailedAttemptCount() {
     return runner.getFailedAttemptCount();

@@ -11,10 +11,12 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -307,6 +309,21 @@ final class StageRun {
         rowCount,
         Longs.concat(inlineBlocks.toArray(long[][]::new)),
         sources);
+  }
+
+  /** Describes this finished stage, whose attempt has ended with {@code finalFragment}. */
+  Set<StageAdaptation> listAdaptations(FragmentId finalFragment) {
+    Set<StageAdaptation> adaptations = EnumSet.noneOf(StageAdaptation.class);
+    if (getTasks().getOutputs().size() > getTasks().getPartitionCount()) {
+      adaptations.add(StageAdaptation.DIVIDED_BACKUP);
+    }
+    if (parts.stream().anyMatch(part -> part.senders() != null)) {
+      adaptations.add(StageAdaptation.SPLIT_PARTITION);
+    }
+    if (!fragment.equals(finalFragment)) {
+      adaptations.add(StageAdaptation.REPLANNING);
+    }
+    return adaptations;
   }
 
   StageReport createReport(IntFunction<Peer> peers) {

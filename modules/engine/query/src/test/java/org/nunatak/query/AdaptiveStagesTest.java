@@ -1,0 +1,174 @@
+package org.nunatak.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import org.apache.jena.datatypes.xsd.XSDDatatype;
+import org.apache.jena.graph.Node;
+import org.apache.jena.graph.NodeFactory;
+import org.apache.jena.sparql.core.Quad;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.nunatak.query.distributed.DistributionMode;
+import org.nunatak.query.distributed.StageAdaptation;
+import org.nunatak.query.distributed.StageCoordinator;
+import org.nunatak.runtime.StoreException;
+
+/** Forces each adaptive path of stages on random joins, and compares with the rows of one node. */
+class AdaptiveStagesTest {
+  private static final int SUBJECT_COUNT = 3000;
+  private static final int VALUE_COUNT = 2000;
+  private static final int QUERY_COUNT = 30;
+
+  /** Lets the other tasks of the stage finish, so that their nodes are free for backups. */
+  private static final Duration FAILURE_DELAY = Duration.ofMillis(60);
+
+  @TempDir Path directory;
+  private final Random random = new Random(1);
+
+  /** Three nodes each have all statements, and five read on the owners. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void slicesThatRunSeparatelyReturnTheRowsOfMergedSlices(int nodeCount) {
+    try (EngineCluster cluster = startCluster(nodeCount)) {
+      for (int index = 0; index < QUERY_COUNT; index++) {
+        int failingNode = index % nodeCount;
+        AtomicBoolean hasFailed = new AtomicBoolean();
+        cluster.setTaskListener((node, _) -> {
+          if (node == failingNode && !hasFailed.getAndSet(true)) {
+            Uninterruptibles.sleepUninterruptibly(FAILURE_DELAY);
+            throw createRefusal();
+          }
+        });
+        compareRows(cluster, generateQuery(), DistributionMode.ALWAYS);
+      }
+      assertThat(getCoordinator(cluster).getAdaptationCount(StageAdaptation.DIVIDED_BACKUP))
+          .isPositive();
+    }
+  }
+
+  @Test
+  void splitPartitionsAndRepeatedAttemptsKeepTheRows() {
+    try (EngineCluster cluster = startCluster(5)) {
+      for (int index = 0; index < QUERY_COUNT; index++) {
+        // An attempt fails if half of the tasks of a stage do.
+        AtomicInteger refusalCount = new AtomicInteger(index % 10 == 0 ? 3 : 0);
+        cluster.setTaskListener((_, _) -> {
+          if (refusalCount.getAndDecrement() > 0) {
+            throw createRefusal();
+          }
+        });
+        compareRows(cluster, generateQuery(), DistributionMode.ALWAYS);
+      }
+      assertThat(getCoordinator(cluster).getAdaptationCount(StageAdaptation.SPLIT_PARTITION))
+          .isPositive();
+      assertThat(getCoordinator(cluster).getFailedAttemptCount()).isPositive();
+    }
+  }
+
+  @Test
+  void replannedStagesKeepTheRows() {
+    try (EngineCluster cluster = startCluster(5)) {
+      cluster.setRowCountDistortion(rowCount -> rowCount * 10_000);
+      for (int index = 0; index < QUERY_COUNT; index++) {
+        compareRows(cluster, generateQuery(), DistributionMode.AUTO);
+      }
+      assertThat(getCoordinator(cluster).getAdaptationCount(StageAdaptation.REPLANNING))
+          .isPositive();
+    }
+  }
+
+  private static StoreException createRefusal() {
+    return new StoreException(StoreException.Code.UNAVAILABLE, "the test refuses this task");
+  }
+
+  private static StageCoordinator getCoordinator(EngineCluster cluster) {
+    return cluster.getEngine().getCoordinator();
+  }
+
+  private static void compareRows(EngineCluster cluster, String query, DistributionMode mode) {
+    getCoordinator(cluster).setMode(DistributionMode.NEVER);
+    var expected = HashMultiset.create(cluster.selectRows(query, QueryDataset.STORED));
+    getCoordinator(cluster).setMode(mode);
+    var actual = HashMultiset.create(cluster.selectRows(query, QueryDataset.STORED));
+    assertThat(actual.equals(expected))
+        .as("%s has %d rows, expected %d", query, actual.size(), expected.size())
+        .isTrue();
+  }
+
+  private EngineCluster startCluster(int nodeCount) {
+    EngineCluster cluster = new EngineCluster(directory, nodeCount, 64 << 20, 1L << 30);
+    List<Quad> quads = new ArrayList<>();
+    for (int index = 0; index < SUBJECT_COUNT; index++) {
+      Node subject = SocialGraph.createIri("item" + index);
+      for (String predicate : List.of("size", "rank")) {
+        String value = Integer.toString(random.nextInt(VALUE_COUNT));
+        quads.add(
+            createQuad(
+                subject, predicate, NodeFactory.createLiteralDT(value, XSDDatatype.XSDinteger)));
+      }
+      int target = (int) (SUBJECT_COUNT * Math.pow(random.nextDouble(), 4));
+      quads.add(createQuad(subject, "link", SocialGraph.createIri("item" + target)));
+    }
+    cluster.insertQuads(quads);
+    cluster.getNodes().waitUntilSettled();
+    cluster.setCoordinator(cluster.findNodeWithFewestQueriedRanges());
+    return cluster;
+  }
+
+  private static Quad createQuad(Node subject, String predicate, Node object) {
+    return Quad.create(Quad.defaultGraphIRI, subject, SocialGraph.createIri(predicate), object);
+  }
+
+  /** The filters give the scans of one join different key ranges. */
+  private String generateQuery() {
+    String left = "?a :size ?v " + generateFilter("?v");
+    String right =
+        switch (random.nextInt(4)) {
+          case 0 -> "?a ?p ?w FILTER(?a IN (%s))".formatted(generateItems());
+          case 1 -> "?b :rank ?v ; :link ?c . ?c :size ?w " + generateFilter("?w");
+          default -> "?b :rank ?v " + generateFilter("?v");
+        };
+    String join =
+        pickText(
+                "{ %s }",
+                "OPTIONAL { %s }",
+                "MINUS { %s }",
+                "FILTER EXISTS { %s }",
+                "FILTER NOT EXISTS { %s }")
+            .formatted(right);
+    return "SELECT %s { { %s } %s %s }"
+        .formatted(
+            pickText("*", "*", "DISTINCT ?v", "(COUNT(*) AS ?n) (COUNT(?b) AS ?m)"),
+            left,
+            join,
+            pickText("", "", "?a :link ?d . ?d :link ?e . ?e :rank ?x"));
+  }
+
+  private String generateFilter(String variable) {
+    return pickText("", "FILTER(%s > %d)", "FILTER(%s < %d)")
+        .formatted(variable, random.nextInt(VALUE_COUNT));
+  }
+
+  private String generateItems() {
+    return random
+        .ints(20, SUBJECT_COUNT / 2, SUBJECT_COUNT)
+        .mapToObj(index -> ":item" + index)
+        .collect(Collectors.joining(", "));
+  }
+
+  private String pickText(String... texts) {
+    return texts[random.nextInt(texts.length)];
+  }
+}
