@@ -1,5 +1,7 @@
 package org.nunatak.query.distributed;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
@@ -50,6 +52,9 @@ final class Participants implements AutoCloseable {
   /** The nodes whose sessions outlast their tasks. */
   private final BitSet persistentNodes = new BitSet();
 
+  /** The tasks that have not succeeded. A node keeps its session while it runs one. */
+  private final Multiset<Integer> openTaskCounts = HashMultiset.create();
+
   private final BitSet refusingNodes = new BitSet();
   private long renewalNanos;
   private int peakSessionCount;
@@ -94,6 +99,7 @@ final class Participants implements AutoCloseable {
 
   CompletableFuture<TaskResult> startTask(int node, TaskRequest task) {
     contactNanosByNode.put(node, nanoClock.getAsLong());
+    openTaskCounts.add(node);
     // A hedge for a delegate repeats the work of all nodes.
     peakSessionCount =
         task.context().isDelegated()
@@ -102,12 +108,13 @@ final class Participants implements AutoCloseable {
     return transport.call(nodes.get(node), StageMessages.RUN_TASK, task, task.timeout());
   }
 
-  /** With {@code endsSession}, the node has closed its session unless that holds earlier rows. */
+  /** With {@code endsSession}, the node has closed its session unless that has rows or tasks. */
   void recordReply(int node, boolean endsSession) {
-    if (endsSession && !persistentNodes.get(node)) {
-      contactNanosByNode.remove(node);
-    } else {
+    openTaskCounts.remove(node);
+    if (!endsSession) {
       persistentNodes.set(node);
+    } else if (!persistentNodes.get(node) && !openTaskCounts.contains(node)) {
+      contactNanosByNode.remove(node);
     }
   }
 

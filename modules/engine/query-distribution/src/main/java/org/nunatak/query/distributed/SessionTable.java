@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
@@ -46,6 +47,9 @@ final class SessionTable {
 
     /** Whether a task has left rows in the session or may be followed by later stages. */
     volatile boolean isPersistent;
+
+    /** An abandoned backup task can still be running when the node gets its next task. */
+    int runningTaskCount;
 
     Lease(Session session, long renewalNanos) {
       this.session = session;
@@ -108,20 +112,42 @@ final class SessionTable {
     }
     long now = nanoClock.getAsLong();
     Lease lease =
-        leasesBySession.computeIfAbsent(
-            sessionId, _ -> new Lease(sessionFactory.apply(request), now));
+        leasesBySession.compute(
+            sessionId,
+            (_, existing) -> {
+              Lease used =
+                  existing == null ? new Lease(sessionFactory.apply(request), now) : existing;
+              used.runningTaskCount++;
+              return used;
+            });
     lease.renewalNanos = now;
     return lease
         .session
         .startTask(request)
-        .thenApply(result -> {
-          if (request.isOnlyStage() && result.isInline() && !lease.isPersistent) {
-            closeSession(sessionId);
-          } else {
+        .whenComplete((result, failure) -> {
+          if (failure == null && !(request.isOnlyStage() && result.isInline())) {
             lease.isPersistent = true;
           }
-          return result;
+          finishTask(sessionId, lease, failure == null);
         });
+  }
+
+  /** The last task of a session without rows closes it. After a failure, the coordinator does. */
+  private void finishTask(long sessionId, Lease lease, boolean hasSucceeded) {
+    AtomicBoolean isRemoved = new AtomicBoolean();
+    leasesBySession.computeIfPresent(
+        sessionId,
+        (_, current) -> {
+          isRemoved.set(
+              current == lease
+                  && --lease.runningTaskCount == 0
+                  && hasSucceeded
+                  && !lease.isPersistent);
+          return isRemoved.get() ? null : current;
+        });
+    if (isRemoved.get()) {
+      lease.session.closeSession();
+    }
   }
 
   private CompletableFuture<long[]> readPage(PageRequest request) {

@@ -117,7 +117,7 @@ class StageSessionTest {
         (_, _) -> fail("the task has started to read terms"));
   }
 
-  private static TaskRequest createRequest(Lineage.Point senderPoint, long snapshot) {
+  static TaskRequest createRequest(Lineage.Point senderPoint, long snapshot) {
     SessionContext context =
         new SessionContext(
             1,
