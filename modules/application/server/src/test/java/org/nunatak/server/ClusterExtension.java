@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.extension.AfterAllCallback;
 import org.junit.jupiter.api.extension.BeforeAllCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
@@ -22,6 +23,7 @@ final class ClusterExtension implements BeforeAllCallback, AfterAllCallback {
   private final int nodeCount;
   private final boolean secured;
   private final Map<String, String> settingValues = new HashMap<>();
+  private boolean hasCollectedHistory;
   private Path directory;
   private EmbeddedCluster cluster;
   private HttpClient httpClient;
@@ -44,6 +46,12 @@ final class ClusterExtension implements BeforeAllCallback, AfterAllCallback {
     return this;
   }
 
+  /** Makes the first snapshots unreadable, as in every cluster that is older than its retention. */
+  ClusterExtension withCollectedHistory() {
+    hasCollectedHistory = true;
+    return this;
+  }
+
   @Override
   public void beforeAll(ExtensionContext context) throws Exception {
     directory = Files.createTempDirectory("nunatak-test-");
@@ -55,7 +63,28 @@ final class ClusterExtension implements BeforeAllCallback, AfterAllCallback {
       builder.sslContext(TrustedCertificates.createSslContext(getCredentials().getCaFile()));
     }
     httpClient = builder.build();
-    cluster = EmbeddedCluster.start(directory, nodeCount, settingValues);
+    Map<String, String> currentValues = new HashMap<>(settingValues);
+    if (hasCollectedHistory) {
+      currentValues.put("retention", "1s");
+    }
+    cluster = EmbeddedCluster.start(directory, nodeCount, currentValues);
+    if (hasCollectedHistory) {
+      stopAfterCollection();
+      currentValues.remove("retention");
+      currentValues.putAll(settingValues);
+      cluster.startNodes(IntStream.range(0, nodeCount).toArray());
+    }
+  }
+
+  private void stopAfterCollection() throws Exception {
+    TestClient client = secured ? createClient(0, "admin") : createClient(0);
+    while (cluster.getNode(0).getGateway().getClusterState().getWatermark() == 0) {
+      client.sendUpdate("DELETE DATA { <urn:absent> <urn:absent> <urn:absent> }");
+      Thread.sleep(100);
+    }
+    for (int nodeIndex = 0; nodeIndex < nodeCount; nodeIndex++) {
+      cluster.stopNode(nodeIndex);
+    }
   }
 
   @Override

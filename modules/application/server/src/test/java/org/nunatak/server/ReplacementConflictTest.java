@@ -19,7 +19,9 @@ class ReplacementConflictTest {
 
   @RegisterExtension
   static final ClusterExtension CLUSTER =
-      ClusterExtension.createOpenCluster(1).withSetting("max-log-size", "1m");
+      ClusterExtension.createOpenCluster(1)
+          .withCollectedHistory()
+          .withSetting("max-log-size", "1m");
 
   @ParameterizedTest
   @ValueSource(ints = {10, LARGE_COUNT})

@@ -54,6 +54,7 @@ class ShaclTest {
   @RegisterExtension
   static final ClusterExtension CLUSTER =
       ClusterExtension.createSecuredCluster(3)
+          .withCollectedHistory()
           .withSetting("replication-factor", "1")
           .withSetting("max-local-copy-size", "0");
 

@@ -15,7 +15,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(300)
 class UndoCommitTest {
-  @RegisterExtension static final ClusterExtension CLUSTER = ClusterExtension.createOpenCluster(4);
+  @RegisterExtension
+  static final ClusterExtension CLUSTER =
+      ClusterExtension.createOpenCluster(4).withCollectedHistory();
 
   @Test
   void keepsEarlierStatementsAndLaterEdits() throws Exception {

@@ -130,7 +130,10 @@ final class LoadRequests {
                               scope,
                               publication.reads(),
                               (after, through, replacements) ->
-                                  findCollisions(record, after, through, replacements))));
+                                  // Without retractions, the base snapshot is unpinned or 0.
+                                  scope.retractions().length == 0
+                                      ? CompletableFuture.completedFuture(List.of())
+                                      : findCollisions(record, after, through, replacements))));
         });
   }
 
