@@ -28,12 +28,14 @@ public final class LeaderMethods {
    *
    * @param untimedSnapshots the positions just before an entry that no time names
    * @param corrections those after the start of the query, also beyond {@code lastPosition}
+   * @param jumps the current {@link ClockState#jumps}
    */
   public record HistoryPage(
       List<HistoryEntry> entries,
       long lastPosition,
       @Since(value = 4, ignorable = true) List<Long> untimedSnapshots,
-      @Since(value = 4, ignorable = true) List<ClockCorrection> corrections) {}
+      @Since(value = 4, ignorable = true) List<ClockCorrection> corrections,
+      @Since(value = 5, ignorable = true) List<ClockState.Jump> jumps) {}
 
   /** A cluster version, and the members whose data directories durably require it. */
   public record PreparedVersion(int version, List<Long> nodeIds) {}
@@ -158,6 +160,10 @@ public final class LeaderMethods {
   /** Returns the rules at a committed position, or the first retained ones if it is released. */
   public static final RpcMethod<Long, RuleVersion> READ_RULES =
       RpcMethod.ofBulk("leader.readRules", Long.class, RuleVersion.class);
+
+  /** Like {@link #READ_RULES}, with the snapshot names. Needs cluster version 5. */
+  public static final RpcMethod<Long, CatalogVersion> READ_CATALOG =
+      RpcMethod.ofBulk("leader.readCatalog", Long.class, CatalogVersion.class);
 
   public static final RpcMethod<Empty, ClusterStatus> GET_STATUS =
       RpcMethod.ofControl("leader.status", Empty.class, ClusterStatus.class);

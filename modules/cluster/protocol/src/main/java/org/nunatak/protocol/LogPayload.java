@@ -13,7 +13,7 @@ public sealed interface LogPayload extends StoredPayload
   @Tag(0xC268)
   record BoundOutcome(LogRecord.Outcome outcome, RequestBinding binding) implements LogPayload {}
 
-  /** A commit, publication, change of rules, checkpoint or clock record, with its time. */
+  /** A commit, publication, change of rules or names, checkpoint or clock record, with its time. */
   @Tag(0x779F)
   record AttributedRecord(
       LogRecord record, @Nullable RequestBinding binding, Attribution attribution)

@@ -16,6 +16,7 @@ import org.nunatak.log.LogEntry;
 import org.nunatak.log.RaftLog;
 import org.nunatak.log.ReplicatedLog;
 import org.nunatak.placement.Placement;
+import org.nunatak.protocol.CatalogVersion;
 import org.nunatak.protocol.ClusterMetadata;
 import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.ControlPlaneStatistics;
@@ -291,7 +292,10 @@ public final class Sequencer implements AutoCloseable {
     register(LeaderMethods.KEEP_LOAD_ALIVE, (leader, id) -> leader.getLoads().keepLoadAlive(id));
     register(LeaderMethods.PREPARE_LOAD, (leader, load) -> leader.getLoads().prepareLoad(load));
     register(LeaderMethods.ABORT_LOAD, (leader, id) -> leader.getLoads().abortLoad(id));
-    register(LeaderMethods.READ_RULES, (_, position) -> historyServer.readRules(position));
+    register(
+        LeaderMethods.READ_RULES,
+        (_, position) -> historyServer.readCatalog(position).thenApply(CatalogVersion::getRules));
+    register(LeaderMethods.READ_CATALOG, (_, position) -> historyServer.readCatalog(position));
     register(LeaderMethods.READ_HISTORY, (_, query) -> historyServer.readHistory(query));
     register(
         LeaderMethods.FIND_SNAPSHOT,

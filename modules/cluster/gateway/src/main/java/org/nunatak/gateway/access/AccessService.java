@@ -58,11 +58,10 @@ public record AccessService(GatewayContext context, SnapshotService snapshots)
     changeRoles(rolesByName -> rolesByName.remove(name), deadline);
   }
 
-  /** Adds the roles of a backup, except those whose names the cluster already has. Blocks. */
+  /** Adds the roles of a backup, which replace those of the same names. Blocks. */
   public void restoreRules(AccessRules rules, Deadline deadline) {
     changeRoles(
-        rolesByName -> rules.roles().forEach(role -> rolesByName.putIfAbsent(role.name(), role)),
-        deadline);
+        rolesByName -> rules.roles().forEach(role -> rolesByName.put(role.name(), role)), deadline);
   }
 
   private void changeRoles(Consumer<Map<String, GraphRole>> change, Deadline deadline) {

@@ -3,6 +3,7 @@ package org.nunatak.gateway.snapshot;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.nunatak.gateway.context.LeaderClient;
+import org.nunatak.protocol.CatalogVersion;
 import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.protocol.RuleVersion;
 
@@ -40,5 +41,10 @@ public final class CommitHistory {
   /** See {@link LeaderMethods#READ_RULES}. */
   public CompletableFuture<RuleVersion> readRules(long position) {
     return leader.call(LeaderMethods.READ_RULES, position, TIMEOUT);
+  }
+
+  /** See {@link LeaderMethods#READ_CATALOG}. */
+  public CompletableFuture<CatalogVersion> readCatalog(long position) {
+    return leader.call(LeaderMethods.READ_CATALOG, position, TIMEOUT);
   }
 }

@@ -84,7 +84,8 @@ public final class TimelineService {
         .thenCompose(this::awaitAllMembers);
   }
 
-  private CompletableFuture<Void> awaitAllMembers(long position) {
+  /** Completes once every member has made {@code position} durable. */
+  public CompletableFuture<Void> awaitAllMembers(long position) {
     return context
         .retrier()
         .retryAsync(

@@ -3,7 +3,6 @@ package org.nunatak.sequencer.committed;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.ImmutableRangeSet;
-import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.RangeSet;
 import java.time.Instant;
 import java.util.LinkedHashMap;
@@ -16,14 +15,15 @@ import java.util.function.Supplier;
 import org.nunatak.log.LogEntry;
 import org.nunatak.log.ReplicatedLog;
 import org.nunatak.protocol.Attribution;
+import org.nunatak.protocol.CatalogVersion;
 import org.nunatak.protocol.ClockCorrection;
+import org.nunatak.protocol.ClockState;
 import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.protocol.LeaderMethods.HistoryEntry;
 import org.nunatak.protocol.LeaderMethods.HistoryPage;
 import org.nunatak.protocol.LogPayload;
 import org.nunatak.protocol.LogRecord;
-import org.nunatak.protocol.RuleVersion;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.StoreException;
 
@@ -50,36 +50,33 @@ public final class HistoryServer {
     checkDelivered(query.throughPosition());
     List<ClockCorrection> corrections = committedLog.getTimes().listCorrections();
     RangeSet<Long> untimedSnapshots = committedLog.getTimes().getUntimedSnapshots();
+    List<ClockState.Jump> jumps = committedLog.getTimes().getClockState().jumps();
     return CompletableFuture.supplyAsync(
-        () -> readPage(query, untimedSnapshots, corrections), environment.getIoExecutor());
+        () -> readPage(query, untimedSnapshots, corrections, jumps), environment.getIoExecutor());
   }
 
-  /** See {@link LeaderMethods#READ_RULES}. */
-  public CompletableFuture<RuleVersion> readRules(long position) {
+  /** See {@link LeaderMethods#READ_CATALOG}. */
+  public CompletableFuture<CatalogVersion> readCatalog(long position) {
     checkDelivered(position);
     RuleIndex rules = committedLog.getRules();
     RuleIndex.Sources sources = rules.findEarlierSources(position);
     return sources == null
         ? CompletableFuture.completedFuture(
-            createVersion(rules.getLastPosition(), committedLog.getHead().state()))
+            CatalogVersion.createVersion(
+                rules.getLastPosition(), committedLog.getHead().state().getMetadata()))
         : CompletableFuture.supplyAsync(() -> replayRules(sources), environment.getIoExecutor());
   }
 
-  private RuleVersion replayRules(RuleIndex.Sources sources) {
+  private CatalogVersion replayRules(RuleIndex.Sources sources) {
     ClusterState state = ClusterState.EMPTY;
-    for (long position : ImmutableSet.of(sources.getFirstPosition(), sources.getLastPosition())) {
+    for (long position : sources.listPositions()) {
       List<LogEntry> entries = log.read(position, 0);
       if (entries.isEmpty()) {
         throw createReadFailure(position);
       }
       state = state.apply(LogRecord.decode(entries.getFirst().payload()), position);
     }
-    return createVersion(sources.getLastPosition(), state);
-  }
-
-  private static RuleVersion createVersion(long position, ClusterState state) {
-    return new RuleVersion(
-        position, state.getMetadata().getAccessRules(), state.getMetadata().shapeBindings());
+    return CatalogVersion.createVersion(sources.getLastPosition(), state.getMetadata());
   }
 
   private static StoreException createReadFailure(long position) {
@@ -160,7 +157,8 @@ public final class HistoryServer {
   private HistoryPage readPage(
       LeaderMethods.HistoryQuery query,
       RangeSet<Long> untimedSnapshots,
-      List<ClockCorrection> corrections) {
+      List<ClockCorrection> corrections,
+      List<ClockState.Jump> jumps) {
     RecordPage page = readRecords(query.afterPosition(), query.throughPosition());
     return new HistoryPage(
         page.recordsByPosition().entrySet().stream()
@@ -173,7 +171,8 @@ public final class HistoryServer {
             .toList(),
         corrections.stream()
             .filter(correction -> correction.position() > query.afterPosition())
-            .toList());
+            .toList(),
+        jumps);
   }
 
   private static HistoryEntry createEntry(

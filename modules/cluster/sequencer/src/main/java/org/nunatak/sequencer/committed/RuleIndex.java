@@ -1,32 +1,48 @@
 package org.nunatak.sequencer.committed;
 
+import com.google.common.primitives.Longs;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.LogRecord;
 
-/** Locates the retained log records that hold the roles and the bound shapes. Not thread-safe. */
+/**
+ * Locates the retained log records that hold the roles, the bound shapes and the snapshot names.
+ * Not thread-safe.
+ */
 final class RuleIndex {
-  /** The positions of two records, which may be one checkpoint. */
-  record Sources(long rolePosition, long bindingPosition) {
+  /** The positions of three records, which may be one checkpoint. */
+  record Sources(long rolePosition, long bindingPosition, long namePosition) {
     long getFirstPosition() {
-      return Math.min(rolePosition, bindingPosition);
+      return Longs.min(rolePosition, bindingPosition, namePosition);
     }
 
     long getLastPosition() {
-      return Math.max(rolePosition, bindingPosition);
+      return Longs.max(rolePosition, bindingPosition, namePosition);
+    }
+
+    long[] listPositions() {
+      return LongStream.of(rolePosition, bindingPosition, namePosition)
+          .sorted()
+          .distinct()
+          .toArray();
     }
   }
 
   private final NavigableMap<Long, Sources> sourcesByPosition = new TreeMap<>();
-  private Sources latest = new Sources(0, 0);
+  private Sources latest = new Sources(0, 0, 0);
 
   void applyRecord(LogRecord record, long position) {
     switch (record) {
-      case LogRecord.Checkpoint _ -> latest = new Sources(position, position);
-      case LogRecord.SetAccessRules _ -> latest = new Sources(position, latest.bindingPosition);
-      case LogRecord.SetShapeBindings _ -> latest = new Sources(latest.rolePosition, position);
+      case LogRecord.Checkpoint _ -> latest = new Sources(position, position, position);
+      case LogRecord.SetAccessRules _ ->
+          latest = new Sources(position, latest.bindingPosition, latest.namePosition);
+      case LogRecord.SetShapeBindings _ ->
+          latest = new Sources(latest.rolePosition, position, latest.namePosition);
+      case LogRecord.SetNamedSnapshots _ ->
+          latest = new Sources(latest.rolePosition, latest.bindingPosition, position);
       default -> {
         return;
       }

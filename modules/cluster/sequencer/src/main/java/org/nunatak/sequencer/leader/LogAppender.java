@@ -72,7 +72,8 @@ public final class LogAppender {
     } else if (record instanceof LogRecord.Commit
         || record instanceof LogRecord.Publish
         || record instanceof LogRecord.SetAccessRules
-        || record instanceof LogRecord.SetShapeBindings) {
+        || record instanceof LogRecord.SetShapeBindings
+        || record instanceof LogRecord.SetNamedSnapshots) {
       clock.assignTime();
       if (clock.getState().isUnknown() != appendedClockState.isUnknown()) {
         appendClockState();
@@ -84,6 +85,7 @@ public final class LogAppender {
               LogRecord.Publish _,
               LogRecord.SetAccessRules _,
               LogRecord.SetShapeBindings _,
+              LogRecord.SetNamedSnapshots _,
               LogRecord.Checkpoint _,
               LogRecord.SetClock _ ->
               new LogPayload.AttributedRecord(

@@ -147,7 +147,10 @@ final class ArchiveReaderTest {
         Arrays.stream(commitPositions)
             .mapToObj(position -> createEntry(position, 100 * position))
             .toList();
-    writePage(id, afterPosition, new HistoryPage(entries, throughPosition, List.of(), List.of()));
+    writePage(
+        id,
+        afterPosition,
+        new HistoryPage(entries, throughPosition, List.of(), List.of(), List.of()));
   }
 
   /** Continues the first archive by ten positions. */
@@ -157,7 +160,8 @@ final class ArchiveReaderTest {
     writePage(
         new ArchiveRecord.Id(10, sequence),
         10 + 10 * sequence,
-        new HistoryPage(List.of(entries), 20 + 10 * sequence, untimedSnapshots, corrections));
+        new HistoryPage(
+            List.of(entries), 20 + 10 * sequence, untimedSnapshots, corrections, List.of()));
   }
 
   private static HistoryEntry createEntry(long position, long epochMillis) {
