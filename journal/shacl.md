@@ -31,6 +31,18 @@ A miss returns the commit's own adds, so the types of new values are fetched in 
 | Compound paths run property functions; a negative count is accepted | Reading; a test | Refused |
 | `sh:uniqueLang` reports a value | The W3C suite | Removed from the report |
 
+## Replacing Jena's evaluator
+
+After 0.4.0, independent tests found ten more faults that came from `jena-shacl`: bugs 38 to 40, 60, 85 and 92 to 96 in [bugs/0.4.0](bugs/0.4.0). They were in its parser, its values, its paths and its report.
+
+| Option | Verdict |
+|---|---|
+| More corrections | Would have replaced most constraints, and still needed a way to hide parameters from the parser and to bound `ValidationContext` |
+| Our own evaluator on IDs | Chosen. `ShapeCompiler` and `Constraints` have the components, and the values are those of the `expression` module |
+
+The repetition after a miss stays. `ShapeEvaluator` keeps one verdict per shape and node, so nested shapes cost their distinct nodes and not their routes. Paths and superclasses keep their frontiers between rounds.
+Jena still parses paths and supplies the vocabulary. Its validator remains the reference of `FocusValidatorTest`.
+
 ## Which focus nodes
 
 `Dependencies` is an automaton of all paths that the shapes read, which is followed backward from each changed statement. An added type cannot violate `sh:class` outside a negation or a

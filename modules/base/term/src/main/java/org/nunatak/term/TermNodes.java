@@ -12,6 +12,7 @@ import org.apache.jena.datatypes.TypeMapper;
 import org.apache.jena.graph.Node;
 import org.apache.jena.graph.NodeFactory;
 import org.apache.jena.graph.impl.LiteralLabelFactory;
+import org.apache.jena.riot.out.NodeFmtLib;
 import org.apache.jena.sparql.core.Quad;
 import org.apache.jena.sys.JenaSystem;
 
@@ -54,6 +55,11 @@ public final class TermNodes {
     TermBatchBuilder builder = new TermBatchBuilder(1, 96);
     addNode(builder, node);
     return Arrays.copyOf(builder.getData(), builder.getSizeInBytes());
+  }
+
+  /** Returns {@code node} in N-Triples. Unlike Jena, it keeps the stored label of a blank node. */
+  public static String formatNode(Node node) {
+    return node.isBlank() ? "_:" + node.getBlankNodeLabel() : NodeFmtLib.strNT(node);
   }
 
   /** Returns the term {@code data[start, end)} as a node. */

@@ -78,12 +78,17 @@ final class TemporalValues {
    * none if it depends on the zone that only one of them lacks.
    */
   static OptionalInt compareTimes(TimeValue left, TimeValue right) {
-    BigDecimal difference = getEpochSeconds(left).subtract(getEpochSeconds(right));
     return left.getPrimitiveType().equals(BuiltInAtomicType.DATE)
-            && left.fields().hasTimezone() != right.fields().hasTimezone()
-            && difference.abs().compareTo(MAX_ZONE_SECONDS) <= 0
+            && dependsOnMissingZone(left, right)
         ? OptionalInt.empty()
-        : OptionalInt.of(difference.signum());
+        : OptionalInt.of(getEpochSeconds(left).compareTo(getEpochSeconds(right)));
+  }
+
+  /** Returns whether the order of two values depends on the zone that only one of them lacks. */
+  static boolean dependsOnMissingZone(TimeValue left, TimeValue right) {
+    return left.fields().hasTimezone() != right.fields().hasTimezone()
+        && getEpochSeconds(left).subtract(getEpochSeconds(right)).abs().compareTo(MAX_ZONE_SECONDS)
+            <= 0;
   }
 
   /** Returns the order of two durations, or none if it depends on the lengths of months. */

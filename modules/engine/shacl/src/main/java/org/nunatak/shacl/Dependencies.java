@@ -6,13 +6,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import org.apache.jena.graph.Graph;
 import org.apache.jena.graph.Node;
-import org.apache.jena.shacl.Shapes;
-import org.apache.jena.shacl.engine.ShaclPaths;
-import org.apache.jena.shacl.engine.Target;
-import org.apache.jena.shacl.parser.Shape;
 import org.apache.jena.shacl.vocabulary.SHACL;
 import org.apache.jena.sparql.path.P_Alt;
 import org.apache.jena.sparql.path.P_Inverse;
@@ -22,8 +18,6 @@ import org.apache.jena.sparql.path.P_Seq;
 import org.apache.jena.sparql.path.P_ZeroOrMore1;
 import org.apache.jena.sparql.path.P_ZeroOrOne;
 import org.apache.jena.sparql.path.Path;
-import org.apache.jena.sparql.pfunction.PropertyFunctionRegistry;
-import org.apache.jena.system.G;
 import org.apache.jena.vocabulary.RDF;
 import org.apache.jena.vocabulary.RDFS;
 
@@ -74,67 +68,62 @@ final class Dependencies {
   final ListMultimap<Node, State> statesByTargetNode = ArrayListMultimap.create();
   final ListMultimap<Node, Transition> transitionsByPredicate = ArrayListMultimap.create();
 
-  private final Graph graph;
+  private final ShapeGraph graph;
 
-  Dependencies(Shapes shapes) {
-    graph = shapes.getGraph();
-    for (Shape shape : shapes.getTargetShapes()) {
-      if (!shape.deactivated()) {
+  Dependencies(ShapeGraph graph, Map<Shape, List<ShapeGraph.Target>> targetsByShape) {
+    this.graph = graph;
+    targetsByShape.forEach((shape, targets) -> {
+      if (!graph.isDeactivated(shape.node)) {
         State focusState = new State();
         focusState.shapes.add(shape);
-        addShape(shape.getShapeNode(), focusState, true);
-        addTargets(shape);
+        addShape(shape.node, focusState, true);
+        addTargets(shape, targets);
       }
-    }
+    });
     if (!targetClasses.isEmpty()) {
       addClassReads(instanceState, targetClassState, Trigger.ADDITION);
     }
   }
 
-  private void addTargets(Shape shape) {
+  private void addTargets(Shape shape, List<ShapeGraph.Target> targets) {
     State targetState = new State();
     targetState.shapes.add(shape);
     targetState.impliesTarget = true;
-    for (Target target : shape.getTargets()) {
-      Node value = target.getObject();
-      switch (target.getTargetType()) {
-        case targetNode -> statesByTargetNode.put(value, targetState);
-        case targetSubjectsOf ->
-            addTransition(new Transition(targetState, value, false, Trigger.ADDITION), new State());
-        case targetObjectsOf ->
-            addTransition(new Transition(targetState, value, true, Trigger.ADDITION), new State());
-        case targetClass, implicitClass -> {
-          targetClasses.add(value);
-          instanceState.shapes.add(shape);
-        }
-        case targetExtension ->
-            throw ShapeSyntax.createRefusal("sh:target is not part of SHACL Core");
+    for (ShapeGraph.Target target : targets) {
+      Node value = target.value();
+      if (target.parameter().equals(SHACL.targetNode)) {
+        statesByTargetNode.put(value, targetState);
+      } else if (target.parameter().equals(SHACL.targetClass)) {
+        targetClasses.add(value);
+        instanceState.shapes.add(shape);
+      } else {
+        boolean isInverse = target.parameter().equals(SHACL.targetObjectsOf);
+        addTransition(new Transition(targetState, value, isInverse, Trigger.ADDITION), new State());
       }
     }
   }
 
   /** {@code isMonotonic} is false if conforming to {@code shape} can violate an enclosing shape. */
   private void addShape(Node shape, State focusState, boolean isMonotonic) {
-    Node path = G.getZeroOrOneSP(graph, shape, SHACL.path);
     State valueState =
-        path == null
-            ? focusState
-            : path.isURI()
-                ? addStep(focusState, path, false)
-                : addPath(ShaclPaths.parsePath(graph, path), focusState, false);
+        graph.findPath(shape).map(path -> addPath(path, focusState, false)).orElse(focusState);
     for (Node parameter :
         List.of(SHACL.equals, SHACL.disjoint, SHACL.lessThan, SHACL.lessThanOrEquals)) {
-      G.listSP(graph, shape, parameter).forEach(predicate -> addStep(focusState, predicate, false));
+      graph
+          .listValues(shape, parameter)
+          .forEach(predicate -> addStep(focusState, predicate, false));
     }
-    if (graph.contains(shape, SHACL.closed, Node.ANY)) {
+    if (graph.statements().contains(shape, SHACL.closed, Node.ANY)) {
       addStep(valueState, Node.ANY, false);
     }
-    if (graph.contains(shape, SHACL.class_, Node.ANY)) {
+    if (graph.statements().contains(shape, SHACL.class_, Node.ANY)) {
       addClassReads(valueState, new State(), isMonotonic ? Trigger.RETRACTION : Trigger.ANY_CHANGE);
     }
-    G.listSP(graph, shape, SHACL.property)
+    graph
+        .listValues(shape, SHACL.property)
         .forEach(property -> addShape(property, valueState, isMonotonic));
-    ShapeSyntax.listOperandsByParameter(graph, shape)
+    graph
+        .listOperandsByParameter(shape)
         .forEach((parameter, operand) ->
             addShape(
                 operand,
@@ -150,9 +139,6 @@ final class Dependencies {
   /** Returns the state of the nodes that {@code path} reaches from {@code origin}. */
   private State addPath(Path path, State origin, boolean isInverse) {
     return switch (path) {
-      case P_Link link when PropertyFunctionRegistry.get().manages(link.getNode().getURI()) ->
-          throw ShapeSyntax.createRefusal(
-              "a compound path has " + link + ", which Jena evaluates as a property function");
       case P_Link link -> addStep(origin, link.getNode(), isInverse);
       case P_Inverse inverse -> addPath(inverse.getSubPath(), origin, !isInverse);
       case P_Seq sequence ->

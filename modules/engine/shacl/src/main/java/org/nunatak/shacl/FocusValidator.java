@@ -4,25 +4,17 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Collections;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
-import org.apache.jena.graph.Graph;
 import org.apache.jena.graph.Node;
-import org.apache.jena.shacl.engine.Target;
-import org.apache.jena.shacl.engine.ValidationContext;
-import org.apache.jena.shacl.parser.Shape;
-import org.apache.jena.shacl.validation.ReportEntry;
-import org.apache.jena.shacl.validation.VLib;
-import org.apache.jena.system.G;
+import org.apache.jena.shacl.vocabulary.SHACL;
 import org.nunatak.protocol.PatternSet;
 import org.nunatak.runtime.Deadline;
-import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.memory.MemoryAccount;
 import org.nunatak.storage.key.Key;
 
@@ -40,7 +32,7 @@ final class FocusValidator implements AutoCloseable {
   /** Receives the results of the focus nodes that do not conform. */
   interface ResultSink {
     /** Returns whether the validation should continue. */
-    boolean acceptResults(Focus focus, Collection<ReportEntry> results);
+    boolean acceptResults(Focus focus, ShapeEvaluator.Results results);
   }
 
   private record Visit(Dependencies.State state, long nodeId, long graphId) {}
@@ -53,6 +45,7 @@ final class FocusValidator implements AutoCloseable {
   private final Deque<Visit> pendingVisits = new ArrayDeque<>();
   private final Set<Focus> validatedFoci = new HashSet<>();
   private final ListMultimap<Key, Key> addsByPattern = ArrayListMultimap.create();
+  private final Map<Long, ClassHierarchy> hierarchiesByGraph = new HashMap<>();
   private int addCount;
   private boolean isStopped;
 
@@ -122,21 +115,29 @@ final class FocusValidator implements AutoCloseable {
       DataSource source, Map<Long, Node> knownTerms, PatternSet readSet, ResultSink sink) {
     while (!pendingVisits.isEmpty() && !isStopped) {
       try (MemoryAccount batchMemory = memory.openChild("SHACL validation")) {
-        ReadBatch batch = new ReadBatch(model, source, addsByPattern, readSet, batchMemory);
+        ReadBatch batch =
+            new ReadBatch(model, source, addsByPattern, readSet, batchMemory, deadline);
         knownTerms.forEach(batch::addTerm);
-        runBatch(batch, sink);
+        runBatch(
+            batch,
+            new ShapeEvaluator(model, batch, this::getHierarchy, batchMemory, deadline),
+            sink);
       }
     }
   }
 
-  private void runBatch(ReadBatch batch, ResultSink sink) {
+  private ClassHierarchy getHierarchy(long graphId) {
+    return hierarchiesByGraph.computeIfAbsent(graphId, id -> new ClassHierarchy(id, memory));
+  }
+
+  private void runBatch(ReadBatch batch, ShapeEvaluator evaluator, ResultSink sink) {
     List<Visit> incompleteVisits = new ArrayList<>();
     int startedCount = 0;
     while (true) {
-      incompleteVisits.removeIf(visit -> tryVisit(visit, batch, sink));
+      incompleteVisits.removeIf(visit -> tryVisit(visit, batch, evaluator, sink));
       for (; startedCount < BATCH_VISIT_COUNT && !pendingVisits.isEmpty(); startedCount++) {
         Visit visit = pendingVisits.remove();
-        if (!tryVisit(visit, batch, sink)) {
+        if (!tryVisit(visit, batch, evaluator, sink)) {
           incompleteVisits.add(visit);
         }
       }
@@ -148,41 +149,34 @@ final class FocusValidator implements AutoCloseable {
   }
 
   /** Returns false if {@code visit} must be repeated after the next fetch. */
-  private boolean tryVisit(Visit visit, ReadBatch batch, ResultSink sink) {
+  private boolean tryVisit(
+      Visit visit, ReadBatch batch, ShapeEvaluator evaluator, ResultSink sink) {
     deadline.checkActive();
     long missCount = batch.getMissCount();
-    if (!visit.state.equals(dependencies.targetClassState) || hasTargetSuperclass(visit, batch)) {
+    if (!visit.state.equals(dependencies.targetClassState)
+        || dependencies.targetClasses.stream()
+            .anyMatch(target -> evaluator.isSubclass(visit.nodeId, target, visit.graphId))) {
       for (Dependencies.Transition transition : visit.state.incomingTransitions) {
-        long predicateId = model.getId(transition.predicate());
-        Key pattern =
-            transition.isInverse()
-                ? new Key(visit.nodeId, predicateId, PatternSet.WILDCARD, visit.graphId)
-                : new Key(PatternSet.WILDCARD, predicateId, visit.nodeId, visit.graphId);
-        batch.findQuads(pattern).forEach(quad -> addOrigin(transition, quad));
+        batch
+            .findQuads(visit.nodeId, transition.predicate(), !transition.isInverse(), visit.graphId)
+            .forEach(quad -> addOrigin(transition, quad));
       }
     }
-    visit.state.shapes.forEach(shape -> validateShape(shape, visit, batch, sink));
+    visit.state.shapes.forEach(shape -> validateShape(shape, visit, batch, evaluator, sink));
     return batch.getMissCount() == missCount;
   }
 
-  private boolean hasTargetSuperclass(Visit visit, ReadBatch batch) {
-    Node node = batch.findNode(visit.nodeId);
-    return node != null
-        && !Collections.disjoint(
-            dependencies.targetClasses, G.listSuperClasses(batch.createGraph(visit.graphId), node));
-  }
-
-  private void validateShape(Shape shape, Visit visit, ReadBatch batch, ResultSink sink) {
-    Focus focus = new Focus(shape.getShapeNode(), visit.nodeId, visit.graphId);
-    Node node = validatedFoci.contains(focus) ? null : batch.findNode(visit.nodeId);
-    if (node == null) {
+  private void validateShape(
+      Shape shape, Visit visit, ReadBatch batch, ShapeEvaluator evaluator, ResultSink sink) {
+    Focus focus = new Focus(shape.node, visit.nodeId, visit.graphId);
+    if (validatedFoci.contains(focus)) {
       return;
     }
     long missCount = batch.getMissCount();
-    Graph graph = batch.createGraph(visit.graphId);
     boolean isTarget =
         visit.state.impliesTarget
-            || shape.getTargets().stream().anyMatch(target -> isInTarget(node, target, graph));
+            || model.targetsByShape.getOrDefault(shape, List.of()).stream()
+                .anyMatch(target -> isInTarget(visit, target, batch, evaluator));
     // A node with a property of the shape is probably a target, so its reads share the round of its
     // types.
     boolean isProbableTarget =
@@ -190,30 +184,27 @@ final class FocusValidator implements AutoCloseable {
     if (!isTarget && !isProbableTarget) {
       return;
     }
-    ValidationContext context = ValidationContext.create(model.shapes, graph);
-    try {
-      ScopedValue.where(XPathPatternConstraint.DEADLINE, deadline)
-          .run(() -> VLib.validateShape(context, graph, shape, node));
-    } catch (StackOverflowError _) {
-      throw new StoreException(
-          StoreException.Code.LIMIT_EXCEEDED, "a path of a shape exceeded the stack size");
-    }
+    ShapeEvaluator.Verdict verdict = evaluator.evaluateShape(shape, visit.nodeId, visit.graphId);
     if (batch.getMissCount() == missCount) {
       memory.reserveBytes(BYTES_PER_VISIT);
       validatedFoci.add(focus);
-      if (context.hasViolation()) {
-        isStopped |= !sink.acceptResults(focus, context.generateReport().getEntries());
+      if (verdict != ShapeEvaluator.Verdict.CONFORMING) {
+        isStopped |=
+            !sink.acceptResults(focus, evaluator.getResults(shape, visit.nodeId, visit.graphId));
       }
     }
   }
 
-  /** Jena's own test would read all subclasses of a target class. */
-  private static boolean isInTarget(Node node, Target target, Graph graph) {
-    return switch (target.getTargetType()) {
-      case targetClass, implicitClass ->
-          G.allTypesOfNodeRDFS(graph, node).contains(target.getObject());
-      default -> VLib.isFocusNode(target, node, graph);
-    };
+  private boolean isInTarget(
+      Visit visit, ShapeGraph.Target target, ReadBatch batch, ShapeEvaluator evaluator) {
+    if (target.parameter().equals(SHACL.targetNode)) {
+      return visit.nodeId == model.getId(target.value());
+    }
+    if (target.parameter().equals(SHACL.targetClass)) {
+      return evaluator.isInstance(visit.nodeId, target.value(), visit.graphId);
+    }
+    boolean isInverse = target.parameter().equals(SHACL.targetObjectsOf);
+    return !batch.findQuads(visit.nodeId, target.value(), isInverse, visit.graphId).isEmpty();
   }
 
   @Override

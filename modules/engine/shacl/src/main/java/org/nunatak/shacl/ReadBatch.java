@@ -1,28 +1,22 @@
 package org.nunatak.shacl;
 
-import com.google.common.base.Preconditions;
 import com.google.common.collect.ListMultimap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
-import org.apache.jena.graph.Graph;
 import org.apache.jena.graph.Node;
-import org.apache.jena.graph.Triple;
-import org.apache.jena.graph.impl.GraphBase;
-import org.apache.jena.util.iterator.ExtendedIterator;
-import org.apache.jena.util.iterator.WrappedIterator;
 import org.apache.jena.vocabulary.RDF;
 import org.apache.jena.vocabulary.RDFS;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.PatternSet;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.memory.MemoryAccount;
 import org.nunatak.storage.key.Key;
 
@@ -34,21 +28,25 @@ import org.nunatak.storage.key.Key;
 final class ReadBatch {
   private static final int BYTES_PER_PATTERN = 256;
 
+  /** A search that follows links of any depth, and continues where its last round ended. */
+  interface Traversal {
+    /** Follows the fetched links, and returns whether it had no miss. */
+    boolean advanceFrontier(ReadBatch batch);
+  }
+
   private final ShapeModel model;
   private final DataSource source;
   private final ListMultimap<Key, Key> addsByPattern;
   private final PatternSet readSet;
   private final MemoryAccount memory;
+  private final Deadline deadline;
   private final Map<Key, Set<Key>> quadsByPattern = new HashMap<>();
   private final Long2ObjectMap<Node> nodesById = new Long2ObjectOpenHashMap<>();
-  private final Map<Node, Long> idsByNode = new HashMap<>();
-  private final Set<Key> missedPatterns = new HashSet<>();
-
-  /** The missed patterns whose matches are needed as terms. */
-  private final Set<Key> decodedPatterns = new HashSet<>();
-
+  private Set<Key> missedPatterns = new HashSet<>();
+  private final Set<Traversal> incompleteTraversals = new LinkedHashSet<>();
   private final LongSet missedIds = new LongOpenHashSet();
   private long missCount;
+  private int roundCount;
   private boolean hasPrefetchedHierarchy;
 
   /**
@@ -62,29 +60,52 @@ final class ReadBatch {
       DataSource source,
       ListMultimap<Key, Key> addsByPattern,
       PatternSet readSet,
-      MemoryAccount memory) {
+      MemoryAccount memory,
+      Deadline deadline) {
     this.model = model;
     this.source = source;
     this.addsByPattern = addsByPattern;
     this.readSet = readSet;
     this.memory = memory;
+    this.deadline = deadline;
   }
 
   long getMissCount() {
     return missCount;
   }
 
-  Collection<Key> findQuads(Key pattern) {
+  int getRoundCount() {
+    return roundCount;
+  }
+
+  /** Counts the use of a result that an earlier miss has left incomplete. */
+  void recordMiss() {
+    missCount++;
+  }
+
+  /** Makes {@link #fetchMisses} complete {@code traversal}, which has had a miss. */
+  void addTraversal(Traversal traversal) {
+    incompleteTraversals.add(traversal);
+  }
+
+  /** Returns the statements of {@code predicate}, or of any, from {@code nodeId} or to it. */
+  Collection<Key> findQuads(long nodeId, Node predicate, boolean isInverse, long graphId) {
+    deadline.checkActive();
+    Key pattern =
+        isInverse
+            ? new Key(PatternSet.WILDCARD, model.getId(predicate), nodeId, graphId)
+            : new Key(nodeId, model.getId(predicate), PatternSet.WILDCARD, graphId);
     readSet.addPattern(pattern.toArray(), 0);
     Set<Key> quads = quadsByPattern.get(pattern);
     if (quads != null) {
       return quads;
     }
     missCount++;
-    if (missedPatterns.add(pattern)
-        && pattern.second() == model.getId(RDFS.Nodes.subClassOf)
-        && pattern.first() != PatternSet.WILDCARD) {
-      model.addHierarchyPattern(pattern);
+    if (missedPatterns.add(pattern)) {
+      memory.reserveBytes(BYTES_PER_PATTERN);
+      if (predicate.equals(RDFS.Nodes.subClassOf) && !isInverse) {
+        model.addHierarchyPattern(pattern);
+      }
     }
     if (!hasPrefetchedHierarchy && pattern.second() == model.getId(RDF.Nodes.type)) {
       hasPrefetchedHierarchy = true;
@@ -107,72 +128,28 @@ final class ReadBatch {
     return node;
   }
 
-  /** Returns the graph {@code graphId} as Jena reads it. */
-  Graph createGraph(long graphId) {
-    return new GraphBase() {
-      @Override
-      protected ExtendedIterator<Triple> graphBaseFind(Triple pattern) {
-        return WrappedIterator.create(findTriples(pattern, graphId).iterator());
-      }
-    };
-  }
-
-  private List<Triple> findTriples(Triple triple, long graphId) {
-    boolean hasSubject = triple.getSubject().isConcrete();
-    Key pattern =
-        new Key(
-            getId(triple.getSubject()),
-            getId(triple.getPredicate()),
-            hasSubject ? PatternSet.WILDCARD : getId(triple.getObject()),
-            graphId);
-    Preconditions.checkArgument(
-        hasSubject || (triple.getPredicate().isConcrete() && triple.getObject().isConcrete()),
-        "unexpected scan of %s",
-        triple);
-    if (!quadsByPattern.containsKey(pattern)) {
-      decodedPatterns.add(pattern);
-    }
-    List<Triple> triples = new ArrayList<>();
-    for (Key quad : findQuads(pattern)) {
-      Triple match = findTriple(quad);
-      if (match != null
-          && (!triple.getObject().isConcrete() || triple.getObject().equals(match.getObject()))) {
-        triples.add(match);
-      }
-    }
-    return triples;
-  }
-
-  private @Nullable Triple findTriple(Key quad) {
-    Node subject = findNode(quad.first());
-    Node predicate = findNode(quad.second());
-    Node object = findNode(quad.third());
-    return subject == null || predicate == null || object == null
-        ? null
-        : Triple.create(subject, predicate, object);
-  }
-
-  private long getId(Node node) {
-    Long id = idsByNode.get(node);
-    return id != null ? id : model.getId(node);
-  }
-
   void addTerm(long id, Node node) {
     nodesById.put(id, node);
-    idsByNode.put(node, id);
   }
 
-  /** Reads the missed statements in one round, and then all missed terms in another. */
+  /**
+   * Reads the missed statements and terms, and completes the traversals. So the number of
+   * evaluations depends on the depth of the shapes, and not on that of the data.
+   */
   void fetchMisses() {
-    memory.reserveBytes((long) missedPatterns.size() * BYTES_PER_PATTERN);
-    Map<Key, Set<Key>> fetched = new HashMap<>();
-    missedPatterns.forEach(pattern -> fetched.put(pattern, new HashSet<>()));
-    source.readMatches(fetched, memory);
-    quadsByPattern.putAll(fetched);
-    decodedPatterns.forEach(pattern -> findQuads(pattern).forEach(this::findTriple));
-    source.readTerms(missedIds.toLongArray(), memory, this::addTerm);
-    missedPatterns.clear();
-    decodedPatterns.clear();
-    missedIds.clear();
+    roundCount++;
+    while (!missedPatterns.isEmpty()) {
+      Map<Key, Set<Key>> fetched = new HashMap<>();
+      missedPatterns.forEach(pattern -> fetched.put(pattern, new HashSet<>()));
+      // Clearing a set that was once large would take that long in each round.
+      missedPatterns = new HashSet<>();
+      source.readMatches(fetched, memory);
+      quadsByPattern.putAll(fetched);
+      incompleteTraversals.removeIf(traversal -> traversal.advanceFrontier(this));
+    }
+    if (!missedIds.isEmpty()) {
+      source.readTerms(missedIds.toLongArray(), memory, this::addTerm);
+      missedIds.clear();
+    }
   }
 }

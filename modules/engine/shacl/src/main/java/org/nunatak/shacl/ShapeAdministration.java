@@ -1,9 +1,6 @@
 package org.nunatak.shacl;
 
-import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
-import java.io.ByteArrayOutputStream;
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -12,11 +9,6 @@ import java.util.function.Consumer;
 import org.apache.jena.graph.Node;
 import org.apache.jena.graph.NodeFactory;
 import org.apache.jena.graph.Triple;
-import org.apache.jena.riot.RDFFormat;
-import org.apache.jena.riot.system.StreamRDF;
-import org.apache.jena.riot.system.StreamRDFWriter;
-import org.apache.jena.shacl.vocabulary.SHACL;
-import org.apache.jena.vocabulary.RDF;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.read.QuadPages;
 import org.nunatak.gateway.snapshot.Snapshot;
@@ -31,7 +23,6 @@ import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.memory.MemoryAccount;
 import org.nunatak.storage.key.Key;
 import org.nunatak.term.TermBatch;
-import org.nunatak.term.XsdType;
 
 /** Binds shapes graphs to data graphs, and validates stored data. Thread-safe; methods block. */
 public final class ShapeAdministration {
@@ -55,7 +46,9 @@ public final class ShapeAdministration {
   /** Returns whether the shapes graph at {@code snapshot} differs from its bound copy. */
   public boolean isModified(ShapeRules.Binding binding, Snapshot snapshot, Deadline deadline) {
     try {
-      return !readTurtle(binding.shapesIri(), snapshot, deadline).equals(binding.shapesTurtle());
+      // An earlier release may have formatted the copy differently.
+      return !readTurtle(binding.shapesIri(), snapshot, deadline)
+          .equals(ShapeTurtle.formatTriples(ShapeTurtle.parseTriples(binding.shapesTurtle())));
     } catch (StoreException failure) {
       if (failure.getCode() != StoreException.Code.LIMIT_EXCEEDED) {
         throw failure;
@@ -72,7 +65,7 @@ public final class ShapeAdministration {
     ShapeRules.Binding binding =
         new ShapeRules.Binding(shapesIri, dataGraphs, readTurtle(shapesIri, snapshot, deadline));
     checkSize(List.of(binding));
-    if (context.getModel(binding, deadline).shapes.getTargetShapes().isEmpty()) {
+    if (getWellFormedModel(binding, deadline).targetsByShape.isEmpty()) {
       throw ShapeSyntax.createRefusal("the graph <" + shapesIri + "> has no shape with a target");
     }
     return binding;
@@ -123,12 +116,18 @@ public final class ShapeAdministration {
     ShapeReport report = ShapeReport.createWithWarnings(resultLimit);
     new ParallelScan(
             context,
-            Maps.toMap(bindings, binding -> context.getModel(binding, deadline)),
+            Maps.toMap(bindings, binding -> getWellFormedModel(binding, deadline)),
             new ClusterData(gateway, snapshot.getTimestamp(), null, true, deadline),
             report,
             snapshot::renewPin)
         .validateSnapshot();
     return report;
+  }
+
+  private ShapeModel getWellFormedModel(ShapeRules.Binding binding, Deadline deadline) {
+    ShapeModel model = context.getModel(binding, deadline);
+    model.checkWellFormed();
+    return model;
   }
 
   private static void checkSize(List<ShapeRules.Binding> bindings) {
@@ -170,20 +169,14 @@ public final class ShapeAdministration {
           memory,
           nodesById::put);
       // The same quads give the same text, because they are sorted and blank nodes are numbered.
-      ByteArrayOutputStream output = new ByteArrayOutputStream();
-      StreamRDF writer = StreamRDFWriter.getWriterStream(output, RDFFormat.TURTLE_FLAT);
-      writer.start();
-      Map<String, String> prefixes =
-          ImmutableMap.of("sh", SHACL.getURI(), "rdf", RDF.getURI(), "xsd", XsdType.NAMESPACE);
-      prefixes.forEach(writer::prefix);
-      quads.forEach(quad ->
-          writer.triple(
-              Triple.create(
-                  nodesById.get(quad.first()),
-                  nodesById.get(quad.second()),
-                  nodesById.get(quad.third()))));
-      writer.finish();
-      return output.toString(StandardCharsets.UTF_8);
+      return ShapeTurtle.formatTriples(
+          quads.stream()
+              .map(quad ->
+                  Triple.create(
+                      nodesById.get(quad.first()),
+                      nodesById.get(quad.second()),
+                      nodesById.get(quad.third())))
+              .toList());
     }
   }
 }

@@ -5,8 +5,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.apache.jena.graph.Node;
-import org.apache.jena.riot.Lang;
-import org.apache.jena.riot.RDFParser;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.dictionary.RequestDictionary;
@@ -55,11 +53,7 @@ final class ShapeContext {
         binding.shapesTurtle(),
         () ->
             new ShapeModel(
-                ShapeSyntax.parseShapes(
-                    RDFParser.fromString(binding.shapesTurtle(), Lang.TURTLE)
-                        .resolveURIs(false)
-                        .checking(false)
-                        .toGraph()),
+                ShapeTurtle.parseTriples(binding.shapesTurtle()),
                 new RequestDictionary(gateway.getTermResolver(), deadline)::internTerms));
   }
 

@@ -2,9 +2,11 @@ package org.nunatak.shacl;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Multimaps;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -12,9 +14,10 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
+import org.apache.jena.graph.GraphMemFactory;
 import org.apache.jena.graph.Node;
 import org.apache.jena.graph.Triple;
-import org.apache.jena.shacl.Shapes;
+import org.apache.jena.shacl.vocabulary.SHACL;
 import org.apache.jena.vocabulary.RDF;
 import org.apache.jena.vocabulary.RDFS;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +29,12 @@ import org.nunatak.term.TermBatch;
 final class ShapeModel {
   private static final int HIERARCHY_PATTERN_LIMIT = 32;
 
-  final Shapes shapes;
+  /** The predicates whose literals are compared as terms, and so by their IDs. */
+  private static final Set<Node> TERM_PREDICATES =
+      Set.of(SHACL.targetNode, SHACL.hasValue, RDF.Nodes.first);
+
+  final Map<Shape, List<ShapeGraph.Target>> targetsByShape = new LinkedHashMap<>();
+  private final List<String> defects;
   final Dependencies dependencies;
   private final Map<Node, Long> idsByConstant = new HashMap<>();
   private final Long2ObjectMap<Node> constantsById = new Long2ObjectOpenHashMap<>();
@@ -34,25 +42,39 @@ final class ShapeModel {
   /** The latest reads of superclasses. Prefetching them saves a round for each level of classes. */
   private final Set<Key> hierarchyPatterns = new LinkedHashSet<>();
 
-  ShapeModel(Shapes shapes, Function<TermBatch, long[]> internTerms) {
-    this.shapes = shapes;
-    shapes.getShapeMap().values().forEach(ConstraintCorrections::correctShape);
-    // Jena would copy the prefixes for each focus node.
-    shapes.getGraph().getPrefixMapping().clearNsPrefixMap();
-    dependencies = new Dependencies(shapes);
+  /** Throws {@code INVALID_INPUT} for shapes that cannot be evaluated. */
+  ShapeModel(List<Triple> triples, Function<TermBatch, long[]> internTerms) {
+    ShapeGraph graph = new ShapeGraph(GraphMemFactory.createDefaultGraphSameTerm());
+    triples.forEach(graph.statements()::add);
+    try {
+      defects = ShapeSyntax.checkShapes(graph);
+      ShapeCompiler compiler = new ShapeCompiler(graph);
+      Multimaps.asMap(graph.listTargetsByShape())
+          .forEach((shape, targets) -> targetsByShape.put(compiler.compileShape(shape), targets));
+      dependencies = new Dependencies(graph, targetsByShape);
+    } catch (StackOverflowError _) {
+      throw ShapeSyntax.createRefusal("a path has too many members");
+    }
     Set<Node> constants = new LinkedHashSet<>(List.of(RDF.Nodes.type, RDFS.Nodes.subClassOf));
-    constants.addAll(dependencies.statesByTargetNode.keySet());
-    shapes
-        .getGraph()
-        .find()
-        .mapWith(Triple::getObject)
-        .filterKeep(Node::isURI)
-        .forEach(constants::add);
+    constants.addAll(dependencies.targetClasses);
+    triples.stream()
+        .filter(triple ->
+            triple.getObject().isURI()
+                || (triple.getObject().isLiteral()
+                    && TERM_PREDICATES.contains(triple.getPredicate())))
+        .forEach(triple -> constants.add(triple.getObject()));
     long[] ids = internTerms.apply(TermBatch.fromNodes(constants));
     for (Node constant : constants) {
       long id = ids[idsByConstant.size()];
       idsByConstant.put(constant, id);
       constantsById.put(id, constant);
+    }
+  }
+
+  /** Throws {@code INVALID_INPUT} if the validation ignores a part of the shapes. */
+  void checkWellFormed() {
+    if (!defects.isEmpty()) {
+      throw ShapeSyntax.createRefusal(defects.getFirst());
     }
   }
 

@@ -2,7 +2,6 @@ package org.nunatak.shacl;
 
 import com.google.common.collect.SortedMultiset;
 import com.google.common.collect.TreeMultiset;
-import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -11,7 +10,6 @@ import java.util.stream.Stream;
 import org.apache.jena.graph.Node;
 import org.apache.jena.graph.NodeFactory;
 import org.apache.jena.riot.out.NodeFmtLib;
-import org.apache.jena.shacl.validation.ReportEntry;
 import org.apache.jena.shacl.vocabulary.SHACL;
 import org.apache.jena.sparql.path.P_Alt;
 import org.apache.jena.sparql.path.P_Inverse;
@@ -25,6 +23,7 @@ import org.apache.jena.sparql.path.Path;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.GraphScope;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.term.TermNodes;
 
 /** A SHACL validation report with a bounded number of results. Thread-safe. */
 public final class ShapeReport {
@@ -64,24 +63,24 @@ public final class ShapeReport {
       String shapesIri,
       @Nullable Node graphName,
       FocusValidator.Focus focus,
-      Collection<ReportEntry> entries) {
-    List<ReportEntry> included =
-        entries.stream()
-            .filter(entry ->
-                includesWarnings
-                    || !List.of(SHACL.Warning, SHACL.Info).contains(entry.severity().level()))
-            .toList();
-    if (!included.isEmpty() && !isFull()) {
-      if (!readableGraphs.includesGraph(shapesIri)) {
-        // Every part of a result, even its focus node, may be a term of the shapes graph.
-        hasHiddenResults = true;
-      } else if (!readableGraphs.allowsStorageOrder()) {
-        included.forEach(entry -> keepLeastResults(formatResult(entry, graphName)));
-      } else if (reportedFoci.add(focus)) {
-        included.stream()
-            .limit(resultLimit - results.size())
-            .forEach(entry -> results.add(formatResult(entry, graphName)));
-      }
+      ShapeEvaluator.Results entries) {
+    if (!isFull() && !reportedFoci.contains(focus)) {
+      entries.listResults(
+          includesWarnings,
+          entry -> {
+            if (!readableGraphs.includesGraph(shapesIri)) {
+              // Every part of a result, even its focus node, may be a term of the shapes graph.
+              hasHiddenResults = true;
+              return false;
+            }
+            if (readableGraphs.allowsStorageOrder()) {
+              reportedFoci.add(focus);
+              results.add(formatResult(entry, graphName));
+            } else {
+              keepLeastResults(formatResult(entry, graphName));
+            }
+            return !isFull();
+          });
     }
     return !isFull();
   }
@@ -134,21 +133,22 @@ public final class ShapeReport {
                 : "");
   }
 
-  private static String formatResult(ReportEntry entry, @Nullable Node graphName) {
+  private static String formatResult(ShapeEvaluator.Result entry, @Nullable Node graphName) {
     StringBuilder text = new StringBuilder("    a sh:ValidationResult");
     appendProperty(text, "<urn:nunatak:dataGraph>", graphName);
-    appendProperty(text, "sh:focusNode", entry.focusNode());
-    if (entry.resultPath() != null) {
-      text.append(" ;\n    sh:resultPath ").append(formatPath(entry.resultPath()));
+    appendProperty(text, "sh:focusNode", entry.focus());
+    if (entry.path() != null) {
+      text.append(" ;\n    sh:resultPath ").append(formatPath(entry.path()));
     }
-    // Jena adds a value for this component, which the standard does not.
-    if (!entry.sourceConstraintComponent().equals(SHACL.UniqueLangConstraintComponent)) {
-      appendProperty(text, "sh:value", entry.value());
-    }
-    entry.messages().forEach(message -> appendProperty(text, "sh:resultMessage", message));
-    appendProperty(text, "sh:resultSeverity", entry.severity().level());
-    appendProperty(text, "sh:sourceConstraintComponent", entry.sourceConstraintComponent());
-    appendProperty(text, "sh:sourceShape", entry.source());
+    appendProperty(text, "sh:value", entry.value());
+    List<Node> messages =
+        entry.shape().messages.isEmpty()
+            ? List.of(NodeFactory.createLiteralString(entry.message()))
+            : entry.shape().messages;
+    messages.forEach(message -> appendProperty(text, "sh:resultMessage", message));
+    appendProperty(text, "sh:resultSeverity", entry.shape().severity);
+    appendProperty(text, "sh:sourceConstraintComponent", entry.component());
+    appendProperty(text, "sh:sourceShape", entry.shape().node);
     return text.toString();
   }
 
@@ -158,9 +158,9 @@ public final class ShapeReport {
     }
   }
 
-  private static String formatTerm(Node node) {
+  static String formatTerm(Node node) {
     if (node.isBlank()) {
-      return NodeFmtLib.strNT(node);
+      return TermNodes.formatNode(node);
     }
     String text = node.isURI() ? node.getURI() : node.getLiteralLexicalForm();
     if (text.codePointCount(0, text.length()) > TEXT_LENGTH_LIMIT) {

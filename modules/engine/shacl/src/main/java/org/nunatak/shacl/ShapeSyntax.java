@@ -1,30 +1,35 @@
 package org.nunatak.shacl;
 
 import com.google.common.base.Splitter;
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Sets;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.jena.graph.Graph;
 import org.apache.jena.graph.Node;
 import org.apache.jena.graph.Triple;
 import org.apache.jena.riot.out.NodeFmtLib;
-import org.apache.jena.shacl.Shapes;
 import org.apache.jena.shacl.vocabulary.SHACL;
 import org.apache.jena.system.G;
 import org.apache.jena.vocabulary.OWL;
 import org.apache.jena.vocabulary.RDF;
+import org.apache.jena.vocabulary.XSD;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.StoreException;
 
-/** Refuses the shapes that Jena would ignore in part, or could not evaluate. */
+/**
+ * Checks a shapes graph. It throws for shapes that cannot be evaluated, and lists the parts that
+ * would be ignored. Those must not be bound, but a binding of an earlier release may have them.
+ */
 final class ShapeSyntax {
   private static final int NESTING_LIMIT = 64;
 
   /** The nested shapes of all targeted shapes, counted once for each way to reach them. */
   private static final int REFERENCE_LIMIT = 100_000;
+
+  private static final int PATH_PART_LIMIT = 1_000_000;
 
   private static final Set<String> PROPERTY_SHAPE_PARAMETERS =
       splitNames("minCount maxCount uniqueLang lessThan lessThanOrEquals qualifiedValueShape");
@@ -50,56 +55,41 @@ final class ShapeSyntax {
               + "suggestedShapesGraph conforms result focusNode resultPath value sourceShape "
               + "sourceConstraintComponent resultSeverity resultMessage detail");
 
+  private static final Set<String> SINGLE_VALUE_PARAMETERS =
+      splitNames("severity flags qualifiedValueShape deactivated");
+  private static final Set<String> NODE_KINDS =
+      splitNames("IRI BlankNode Literal BlankNodeOrIRI BlankNodeOrLiteral IRIOrLiteral");
+
+  private final ShapeGraph shapes;
   private final Graph graph;
+  private final Set<Node> declaredShapes;
+  private final Set<Node> checkedShapes = new HashSet<>();
   private final Set<Node> enclosingShapes = new HashSet<>();
+  private final List<String> defects = new ArrayList<>();
   private int referenceCount;
+  private int pathPartCount;
 
-  private ShapeSyntax(Graph graph) {
-    this.graph = graph;
-  }
-
-  /** Parses {@code graph}, or throws {@code INVALID_INPUT}. */
-  static Shapes parseShapes(Graph graph) {
-    graph.find().forEach(triple -> checkStatement(graph, triple));
-    Shapes shapes;
-    try {
-      shapes = Shapes.parse(graph);
-    } catch (RuntimeException | StackOverflowError failure) {
-      // Jena reports an ill-formed parameter with exceptions of several unrelated types.
-      throw createRefusal(
-          "a shape is ill-formed: "
-              + Objects.requireNonNullElse(failure.getMessage(), "it is nested too deeply"));
-    }
-    ShapeSyntax syntax = new ShapeSyntax(graph);
-    shapes.getTargetShapes().forEach(shape -> syntax.checkNesting(shape.getShapeNode()));
-    return shapes;
+  private ShapeSyntax(ShapeGraph shapes) {
+    this.shapes = shapes;
+    graph = shapes.statements();
+    declaredShapes = shapes.listDeclaredShapes();
   }
 
   /**
-   * Returns the shapes, other than by sh:property, against which {@code shape} checks its values.
+   * Describes each part of {@code shapes} that would be ignored, or throws {@code INVALID_INPUT}.
    */
-  static ListMultimap<Node, Node> listOperandsByParameter(Graph graph, Node shape) {
-    ListMultimap<Node, Node> operands = ArrayListMultimap.create();
-    for (Node parameter : List.of(SHACL.node, SHACL.not, SHACL.qualifiedValueShape)) {
-      operands.putAll(parameter, G.listSP(graph, shape, parameter));
+  static List<String> checkShapes(ShapeGraph shapes) {
+    ShapeSyntax syntax = new ShapeSyntax(shapes);
+    shapes.statements().find().forEach(syntax::checkStatement);
+    shapes.listTargetsByShape().keySet().forEach(syntax::checkNesting);
+    for (Node shape : Sets.difference(shapes.listOwlClassShapes(), syntax.checkedShapes)) {
+      syntax.defects.add(
+          describeShape(shape) + " has no target; owl:Class implies none, so add sh:targetClass");
     }
-    for (Node parameter : List.of(SHACL.and, SHACL.or, SHACL.xone)) {
-      G.listSP(graph, shape, parameter)
-          .forEach(list -> operands.putAll(parameter, G.listMembers(graph, list)));
-    }
-    if (graph.contains(shape, SHACL.qualifiedValueShapesDisjoint, Node.ANY)) {
-      for (Node parent : G.listPO(graph, SHACL.property, shape)) {
-        for (Node sibling : G.listSP(graph, parent, SHACL.property)) {
-          operands.putAll(
-              SHACL.qualifiedValueShapesDisjoint,
-              G.listSP(graph, sibling, SHACL.qualifiedValueShape));
-        }
-      }
-    }
-    return operands;
+    return syntax.defects;
   }
 
-  private static void checkStatement(Graph graph, Triple triple) {
+  private void checkStatement(Triple triple) {
     String predicateIri = triple.getPredicate().getURI();
     if (triple.getPredicate().equals(RDF.Nodes.rest)) {
       checkListEnds(graph, triple);
@@ -108,16 +98,16 @@ final class ShapeSyntax {
           "owl:imports is not supported; replace it by the statements of "
               + NodeFmtLib.strNT(triple.getObject()));
     } else if (predicateIri.startsWith(SHACL.getURI())) {
-      checkParameter(graph, triple, predicateIri.substring(SHACL.getURI().length()));
+      checkParameter(triple, predicateIri.substring(SHACL.getURI().length()));
     }
   }
 
-  private static void checkParameter(Graph graph, Triple triple, String name) {
+  private void checkParameter(Triple triple, String name) {
     String problem = null;
     if (Stream.of(PROPERTY_SHAPE_PARAMETERS, IRI_PARAMETERS, OTHER_PARAMETERS, ANNOTATIONS)
         .noneMatch(names -> names.contains(name))) {
       problem =
-          EXTENSION_PARAMETERS.contains(name) || mayDescribeShape(graph, triple)
+          EXTENSION_PARAMETERS.contains(name) || mayDescribeShape(triple)
               ? "is not part of SHACL Core"
               : null;
     } else if (PROPERTY_SHAPE_PARAMETERS.contains(name)
@@ -139,19 +129,18 @@ final class ShapeSyntax {
   }
 
   /** Returns false for a statement about plain data, which a shapes graph may also contain. */
-  private static boolean mayDescribeShape(Graph graph, Triple triple) {
+  private boolean mayDescribeShape(Triple triple) {
     Node subject = triple.getSubject();
     return graph.stream(subject, Node.ANY, Node.ANY)
             .anyMatch(other ->
                 !other.equals(triple) && other.getPredicate().getURI().startsWith(SHACL.getURI()))
-        || G.isOfType(graph, subject, SHACL.NodeShape)
-        || G.isOfType(graph, subject, SHACL.PropertyShape)
+        || declaredShapes.contains(subject)
         || Stream.of(
                 SHACL.node, SHACL.not, SHACL.property, SHACL.qualifiedValueShape, RDF.Nodes.first)
             .anyMatch(parameter -> graph.contains(Node.ANY, parameter, subject));
   }
 
-  /** Jena would follow a cyclic list until the heap is full. */
+  /** Later code follows lists to their ends. */
   private static void checkListEnds(Graph graph, Triple link) {
     Set<Node> cells = new HashSet<>();
     for (List<Node> next = List.of(link.getSubject());
@@ -172,9 +161,105 @@ final class ShapeSyntax {
           "they exceed %d levels of nesting or %d nested shapes"
               .formatted(NESTING_LIMIT, REFERENCE_LIMIT));
     }
-    G.listSP(graph, shape, SHACL.property).forEach(this::checkNesting);
-    listOperandsByParameter(graph, shape).values().forEach(this::checkNesting);
+    if (checkedShapes.add(shape)) {
+      shapes.listParameters(shape).forEach(this::checkArgument);
+    }
+    shapes.listValues(shape, SHACL.path).forEach(path -> checkPathSize(shape, path, 0));
+    shapes.listValues(shape, SHACL.property).forEach(this::checkNesting);
+    shapes.listOperandsByParameter(shape).values().forEach(this::checkNesting);
     enclosingShapes.remove(shape);
+  }
+
+  /** The parts of a path may be shared, so that a small graph can describe a huge one. */
+  private void checkPathSize(Node shape, Node path, int depth) {
+    if (depth > NESTING_LIMIT || ++pathPartCount > PATH_PART_LIMIT) {
+      throw createRefusal(
+          "sh:path of %s is ill-formed: it is recursive, or exceeds %d levels or %d parts"
+              .formatted(describeShape(shape), NESTING_LIMIT, PATH_PART_LIMIT));
+    }
+    if (path.isBlank()) {
+      List<Node> parts =
+          shapes.isList(path)
+              ? shapes.listMembers(path)
+              : shapes.listParameters(path).stream().map(Triple::getObject).toList();
+      parts.forEach(part -> checkPathSize(shape, part, depth + 1));
+    }
+  }
+
+  private void checkArgument(Triple parameter) {
+    Node shape = parameter.getSubject();
+    String name = parameter.getPredicate().getURI().substring(SHACL.getURI().length());
+    String prefix = "sh:%s of %s is ill-formed: it must ".formatted(name, describeShape(shape));
+    String requirement = findRequirement(shape, name, parameter.getObject());
+    if (requirement != null) {
+      throw createRefusal(prefix + requirement);
+    }
+    String ignoredRequirement =
+        SINGLE_VALUE_PARAMETERS.contains(name)
+                && shapes.listValues(shape, parameter.getPredicate()).size() > 1
+            ? "have one value"
+            : findIgnoredRequirement(name, parameter.getObject());
+    if (ignoredRequirement != null) {
+      defects.add(prefix + ignoredRequirement);
+    }
+  }
+
+  /** Returns what {@code argument} lacks to be evaluated, or null. */
+  private @Nullable String findRequirement(Node shape, String name, Node argument) {
+    return switch (name) {
+      case "minCount",
+          "maxCount",
+          "qualifiedMinCount",
+          "qualifiedMaxCount",
+          "minLength",
+          "maxLength" ->
+          ShapeGraph.parseCount(argument) >= 0 ? null : "be an integer";
+      case "pattern", "flags" -> argument.isLiteral() ? null : "be a string";
+      case "nodeKind" ->
+          NODE_KINDS.stream().anyMatch(kind -> argument.hasURI(SHACL.getURI() + kind))
+              ? null
+              : "be a node kind, such as sh:IRI";
+      case "languageIn" ->
+          shapes.isList(argument) && shapes.listMembers(argument).stream().allMatch(Node::isLiteral)
+              ? null
+              : "be a list of strings";
+      case "property" ->
+          graph.contains(argument, SHACL.path, Node.ANY) ? null : "be a shape with an sh:path";
+      case "path" -> hasValidPath(shape, argument) ? null : "be one SHACL path";
+      default -> null;
+    };
+  }
+
+  private boolean hasValidPath(Node shape, Node path) {
+    checkPathSize(shape, path, 0);
+    try {
+      return shapes.listValues(shape, SHACL.path).size() == 1 && shapes.findPath(shape).isPresent();
+    } catch (RuntimeException _) {
+      // Jena reports an ill-formed path with exceptions of several unrelated types.
+      return false;
+    }
+  }
+
+  /** Returns what {@code argument} lacks to have its intended effect, or null. */
+  private @Nullable String findIgnoredRequirement(String name, Node argument) {
+    return switch (name) {
+      case "deactivated" ->
+          ShapeGraph.isTrue(argument) || ShapeGraph.isBoolean(argument, "false")
+              ? null
+              : "be true or false";
+      case "uniqueLang", "closed", "qualifiedValueShapesDisjoint" ->
+          Constraints.hasDatatype(argument, XSD.xboolean.asNode()) ? null : "be an xsd:boolean";
+      case "minExclusive", "minInclusive", "maxExclusive", "maxInclusive" ->
+          argument.isLiteral() ? null : "be a literal";
+      case "node", "not", "qualifiedValueShape" -> argument.isLiteral() ? "be a shape" : null;
+      case "in" -> shapes.isList(argument) ? null : "be a list";
+      case "and", "or", "xone", "ignoredProperties" ->
+          shapes.isList(argument)
+                  && shapes.listMembers(argument).stream().noneMatch(Node::isLiteral)
+              ? null
+              : "be a list without literals";
+      default -> null;
+    };
   }
 
   private static String describeShape(Node shape) {

@@ -1,5 +1,5 @@
 /**
- * SHACL Core validation of commits, loads and stored graphs. Jena evaluates the constraints; this
- * package finds the affected focus nodes, and batches and records their reads (journal/shacl.md).
+ * SHACL Core validation of commits, loads and stored graphs. It finds the affected focus nodes,
+ * evaluates their shapes on term IDs, and batches and records the reads (journal/shacl.md).
  */
 package org.nunatak.shacl;

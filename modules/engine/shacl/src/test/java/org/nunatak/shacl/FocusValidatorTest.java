@@ -16,6 +16,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.jena.graph.Graph;
 import org.apache.jena.graph.Node;
+import org.apache.jena.shacl.Shapes;
 import org.apache.jena.shacl.engine.ValidationContext;
 import org.apache.jena.shacl.parser.Shape;
 import org.apache.jena.shacl.validation.VLib;
@@ -37,10 +38,11 @@ class FocusValidatorTest {
       MemoryData data = new MemoryData();
       String shapes = generateTargetedShape(":S1", random) + generateTargetedShape(":S2", random);
       ShapeModel model = data.createModel(shapes);
+      Shapes shapesGraph = JenaShapes.parseShapes(MemoryData.parseTriples(shapes));
       data.quads.addAll(generateQuads(data, 12, random));
       for (int step = 0; step < 15; step++) {
         String description = "seed=%d step=%d %s".formatted(seed, step, shapes);
-        Set<FocusValidator.Focus> before = validateFully(model, data);
+        Set<FocusValidator.Focus> before = validateFully(shapesGraph, data);
         List<Key> adds = generateQuads(data, random.nextInt(4), random);
         List<Key> retractions =
             data.quads.stream()
@@ -48,7 +50,7 @@ class FocusValidatorTest {
                 .toList();
         data.quads.addAll(adds);
         retractions.forEach(data.quads::remove);
-        Set<FocusValidator.Focus> after = validateFully(model, data);
+        Set<FocusValidator.Focus> after = validateFully(shapesGraph, data);
         PatternSet readSet = new PatternSet(Integer.MAX_VALUE);
 
         Set<FocusValidator.Focus> found = validateChanges(model, data, adds, retractions, readSet);
@@ -131,12 +133,12 @@ class FocusValidatorTest {
     return Set.copyOf(found);
   }
 
-  private static Set<FocusValidator.Focus> validateFully(ShapeModel model, MemoryData data) {
+  private static Set<FocusValidator.Focus> validateFully(Shapes shapes, MemoryData data) {
     Graph graph = data.copyGraph();
     Set<FocusValidator.Focus> invalid = new HashSet<>();
-    for (Shape shape : model.shapes.getTargetShapes()) {
+    for (Shape shape : shapes.getTargetShapes()) {
       for (Node node : VLib.focusNodes(graph, shape)) {
-        ValidationContext context = ValidationContext.create(model.shapes, graph);
+        ValidationContext context = ValidationContext.create(shapes, graph);
         VLib.validateShape(context, graph, shape, node);
         if (context.hasViolation()) {
           invalid.add(new FocusValidator.Focus(shape.getShapeNode(), data.internNode(node), 0));

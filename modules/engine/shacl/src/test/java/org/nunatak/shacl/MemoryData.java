@@ -2,6 +2,7 @@ package org.nunatak.shacl;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -12,13 +13,15 @@ import java.util.stream.IntStream;
 import org.apache.jena.graph.Graph;
 import org.apache.jena.graph.GraphMemFactory;
 import org.apache.jena.graph.Node;
-import org.apache.jena.riot.Lang;
-import org.apache.jena.riot.RDFParser;
+import org.apache.jena.graph.Triple;
 import org.apache.jena.shacl.vocabulary.SHACL;
 import org.apache.jena.vocabulary.OWL;
 import org.apache.jena.vocabulary.RDF;
 import org.apache.jena.vocabulary.RDFS;
 import org.apache.jena.vocabulary.XSD;
+import org.nunatak.protocol.GraphScope;
+import org.nunatak.protocol.PatternSet;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.memory.MemoryAccount;
 import org.nunatak.storage.key.Key;
 
@@ -28,19 +31,18 @@ final class MemoryData implements DataSource {
   int roundCount;
   private final List<Node> nodes = new ArrayList<>(List.of(Node.ANY));
 
-  static Graph parseTurtle(String text) {
-    return RDFParser.fromString(
-            "PREFIX : <urn:x:> PREFIX sh: <%s> PREFIX rdf: <%s> PREFIX rdfs: <%s> PREFIX owl: <%s> PREFIX xsd: <%s> "
-                    .formatted(
-                        SHACL.getURI(), RDF.getURI(), RDFS.getURI(), OWL.getURI(), XSD.getURI())
-                + text,
-            Lang.TURTLE)
-        .toGraph();
+  private final Map<Node, Long> idsByNode = new HashMap<>();
+
+  static List<Triple> parseTriples(String text) {
+    return ShapeTurtle.parseTriples(
+        "PREFIX : <urn:x:> PREFIX sh: <%s> PREFIX rdf: <%s> PREFIX rdfs: <%s> PREFIX owl: <%s> PREFIX xsd: <%s> "
+                .formatted(SHACL.getURI(), RDF.getURI(), RDFS.getURI(), OWL.getURI(), XSD.getURI())
+            + text);
   }
 
   ShapeModel createModel(String shapesText) {
     return new ShapeModel(
-        ShapeSyntax.parseShapes(parseTurtle(shapesText)),
+        parseTriples(shapesText),
         terms ->
             IntStream.range(0, terms.getCount())
                 .mapToLong(index -> internNode(terms.getNode(index)))
@@ -48,22 +50,48 @@ final class MemoryData implements DataSource {
   }
 
   long internNode(Node node) {
-    if (!nodes.contains(node)) {
-      nodes.add(node);
-    }
-    return nodes.indexOf(node);
+    return idsByNode.computeIfAbsent(
+        node,
+        _ -> {
+          nodes.add(node);
+          return nodes.size() - 1L;
+        });
   }
 
   List<Key> parseQuads(String text) {
-    return parseTurtle(text)
-        .find()
-        .mapWith(triple ->
+    return parseTriples(text).stream()
+        .map(triple ->
             new Key(
                 internNode(triple.getSubject()),
                 internNode(triple.getPredicate()),
                 internNode(triple.getObject()),
                 0))
         .toList();
+  }
+
+  /** Returns the report of a write that adds all {@link #quads}, with at most 100 results. */
+  ShapeReport validateQuads(ShapeModel model) {
+    ShapeReport report = ShapeReport.createForWrite(GraphScope.ALL);
+    Deadline deadline = Deadline.createUnlimited();
+    try (MemoryAccount _ = deadline.getMemory();
+        FocusValidator validator = new FocusValidator(model, deadline)) {
+      quads.forEach(quad -> validator.addChange(quad, false));
+      validator.addTargetNodes(0);
+      validator.validateNodes(
+          this,
+          Map.of(),
+          PatternSet.createScope(),
+          (focus, results) -> report.addResults("urn:shapes", null, focus, results));
+    }
+    return report;
+  }
+
+  static ShapeReport validateText(String shapesText, String dataText) {
+    MemoryData data = new MemoryData();
+    ShapeModel model = data.createModel(shapesText);
+    model.checkWellFormed();
+    data.quads.addAll(data.parseQuads(dataText));
+    return data.validateQuads(model);
   }
 
   Graph copyGraph() {

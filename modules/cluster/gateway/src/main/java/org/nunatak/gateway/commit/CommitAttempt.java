@@ -10,7 +10,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.apache.jena.riot.out.NodeFmtLib;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.context.GatewayContext;
 import org.nunatak.gateway.context.SubmissionAttempts;
@@ -25,6 +24,7 @@ import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
 import org.nunatak.storage.read.GraphReplacement;
 import org.nunatak.term.TermBatch;
+import org.nunatak.term.TermNodes;
 
 /**
  * One request's attempt at a small commit or at the publication of a load. It submits the record
@@ -415,7 +415,7 @@ public final class CommitAttempt {
   private static String formatStatement(TermBatch terms, int termCount) {
     return IntStream.range(0, termCount)
         .mapToObj(
-            index -> index < terms.getCount() ? NodeFmtLib.strNT(terms.getNode(index)) : "...")
+            index -> index < terms.getCount() ? TermNodes.formatNode(terms.getNode(index)) : "...")
         .map(term -> Ascii.truncate(term, TERM_LENGTH_IN_MESSAGE, "..."))
         .collect(Collectors.joining(" "));
   }

@@ -1,0 +1,39 @@
+package org.nunatak.shacl;
+
+import java.util.List;
+import org.apache.jena.graph.Node;
+import org.apache.jena.shacl.vocabulary.SHACL;
+import org.jspecify.annotations.Nullable;
+
+/** A node shape or, with a path, a property shape. Immutable, and equal only to itself. */
+final class Shape {
+  /** A constraint of a shape. Thread-safe. */
+  interface Constraint {
+    /** Reports the results for the value nodes of {@code focus}. */
+    void evaluateValues(ShapeEvaluator.FocusValues focus);
+  }
+
+  final Node node;
+  final @Nullable PathAutomaton path;
+  final Node severity;
+  final List<Node> messages;
+  final List<Constraint> constraints;
+
+  Shape(
+      Node node,
+      @Nullable PathAutomaton path,
+      Node severity,
+      List<Node> messages,
+      List<Constraint> constraints) {
+    this.node = node;
+    this.path = path;
+    this.severity = severity;
+    this.messages = messages;
+    this.constraints = constraints;
+  }
+
+  /** Returns whether the results of this shape's own constraints refuse a write. */
+  boolean refusesWrites() {
+    return !severity.equals(SHACL.Warning) && !severity.equals(SHACL.Info);
+  }
+}
