@@ -21,8 +21,16 @@ import org.nunatak.runtime.StoreException;
  *
  * @param separator that of GROUP_CONCAT; null for its default and for other kinds
  * @param ignoresRowOrder whether the result must depend only on the multiset of the values
+ * @param addsPartialSums whether the values of a SUM are results of a SUM that {@code
+ *     returnsPartialSums}
+ * @param returnsPartialSums whether a SUM is not rounded, so that only another SUM can read it
  */
-public record Aggregate(Kind kind, @Nullable String separator, boolean ignoresRowOrder) {
+public record Aggregate(
+    Kind kind,
+    @Nullable String separator,
+    boolean ignoresRowOrder,
+    boolean addsPartialSums,
+    boolean returnsPartialSums) {
   public static final Aggregate SUM = new Aggregate(Kind.SUM, null);
 
   /** The functions. */
@@ -36,7 +44,16 @@ public record Aggregate(Kind kind, @Nullable String separator, boolean ignoresRo
   }
 
   private Aggregate(Kind kind, @Nullable String separator) {
-    this(kind, separator, false);
+    this(kind, separator, false, false, false);
+  }
+
+  public static Aggregate createSum(boolean addsPartialSums, boolean returnsPartialSums) {
+    return new Aggregate(Kind.SUM, null, false, addsPartialSums, returnsPartialSums);
+  }
+
+  /** Returns this function with a result that depends only on the multiset of the values. */
+  public Aggregate ignoreRowOrder() {
+    return new Aggregate(kind, separator, true, addsPartialSums, returnsPartialSums);
   }
 
   /** Compiles {@code aggregator}, which must not be COUNT. */
@@ -60,18 +77,9 @@ public record Aggregate(Kind kind, @Nullable String separator, boolean ignoresRo
     return !ignoresRowOrder || kind != Kind.GROUP_CONCAT;
   }
 
-  /** Returns whether the final results of parts of the rows may be aggregated in their place. */
-  public boolean acceptsOwnResults() {
-    return switch (kind) {
-      case MIN, MAX, SAMPLE -> true;
-      case SUM, AVG -> !ignoresRowOrder;
-      case GROUP_CONCAT -> false;
-    };
-  }
-
   public Accumulator newAccumulator(QueryTerms terms) {
     return switch (kind) {
-      case SUM, AVG -> new SumAccumulator(terms, kind == Kind.AVG, ignoresRowOrder);
+      case SUM, AVG -> new SumAccumulator(terms, this);
       case MIN, MAX -> new ExtremumAccumulator(terms, kind);
       case SAMPLE ->
           ignoresRowOrder ? new ExtremumAccumulator(terms, kind) : new SampleAccumulator(terms);

@@ -236,6 +236,7 @@ final class EvaluatorCompiler {
                   StringFunctions::translateCharacters);
           case SCOPED_BLANK_NODE -> compileBinary(operands, TermFunctions::createNamedBlankNode);
           case EQUALITY_KEY -> compileUnary(operands, TermFunctions::computeEqualityKey);
+          case PARTIAL_PRODUCT -> compileBinary(operands, PartialSum::multiplyValue);
         };
       }
     };

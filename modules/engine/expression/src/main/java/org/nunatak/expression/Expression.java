@@ -53,6 +53,12 @@ public final class Expression {
   /** The IRI of a function whose result, an integer, is the same for any two equal values. */
   public static final String EQUALITY_KEY_IRI = "equality-key";
 
+  /**
+   * The IRI of the unrounded product of a number or partial sum and a count. The result is a
+   * partial sum; see {@link Aggregate#addsPartialSums}.
+   */
+  public static final String PARTIAL_PRODUCT_IRI = "partial-product";
+
   private final Expr expr;
   private final Map<Var, Integer> columns = new HashMap<>();
 

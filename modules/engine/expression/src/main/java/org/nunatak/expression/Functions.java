@@ -55,7 +55,8 @@ public final class Functions {
     REPLACE,
     TRANSLATE,
     SCOPED_BLANK_NODE,
-    EQUALITY_KEY
+    EQUALITY_KEY,
+    PARTIAL_PRODUCT
   }
 
   private record Signature(String iri, int argumentCount) {}
@@ -65,6 +66,7 @@ public final class Functions {
   static {
     define(Expression.SCOPED_BLANK_NODE_IRI, 2, Builtin.SCOPED_BLANK_NODE);
     define(Expression.EQUALITY_KEY_IRI, 1, Builtin.EQUALITY_KEY);
+    define(Expression.PARTIAL_PRODUCT_IRI, 2, Builtin.PARTIAL_PRODUCT);
     defineWordFunctions();
     defineNumericFunctions();
     defineStringFunctions();

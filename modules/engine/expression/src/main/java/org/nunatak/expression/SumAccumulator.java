@@ -5,55 +5,53 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.math.BigDecimal;
 import java.util.Arrays;
-import org.apache.jena.datatypes.BaseDatatype;
-import org.apache.jena.graph.Node;
-import org.apache.jena.graph.NodeFactory;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.term.InlineDecimals;
 import org.nunatak.term.InlineIntegers;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBatchBuilder;
 import org.nunatak.term.TermIds;
-import org.nunatak.term.TermKind;
 
-/** SUM and AVG. Each numeric type has its own subtotal, so integers and decimals stay exact. */
+/**
+ * SUM and AVG. Each numeric type has its own exact subtotal, and a floating-point result is rounded
+ * once, so it depends neither on the order of the rows nor on how they were divided.
+ */
 final class SumAccumulator implements Accumulator {
   // The fields of a group in the states array.
   private static final int COUNT = 0;
   private static final int FLAGS = 1;
   private static final int INTEGER_SUM = 2;
   private static final int DECIMAL_SUM = 3;
-  private static final int DOUBLE_SUM = 4;
-  private static final int FIELD_COUNT = 5;
+  private static final int FIELD_COUNT = 4;
 
   private static final long HAS_DECIMAL = 1;
   private static final long HAS_FLOAT = 2;
   private static final long HAS_DOUBLE = 4;
   private static final long FAILED = 8;
+  private static final long HAS_POSITIVE_INFINITY = 16;
+  private static final long HAS_NEGATIVE_INFINITY = 32;
+
+  /** Both flags together make the result NaN. */
+  private static final long NOT_FINITE = HAS_POSITIVE_INFINITY | HAS_NEGATIVE_INFINITY;
 
   /** A subtotal beyond this moves to {@link #bigSums}, so that adding two cannot overflow. */
   private static final long SUBTOTAL_LIMIT = 1L << 61;
 
-  /** A product is rounded differently from repeated additions, which small sums would show. */
-  private static final int MAX_REPEATED_ADDITION_COUNT = 256;
-
-  /** The datatype of a partial result that consists of the flags and the unrounded sum. */
-  private static final String PARTIAL_DATATYPE = "urn:nunatak:partialSum";
-
   private final QueryTerms terms;
   private final boolean averages;
-  private final boolean isExact;
+  private final boolean returnsPartialSums;
   private boolean addsPartialResults;
   private final EvaluationFrame frame = new EvaluationFrame();
   private final Evaluator argument = new ColumnEvaluator(frame, 0);
   private final Int2ObjectOpenHashMap<BigDecimal> bigSums = new Int2ObjectOpenHashMap<>();
+  private final DoubleSums doubleSums = new DoubleSums();
   private long[] states = new long[0];
 
-  /** With {@code isExact}, a floating-point sum is rounded once, at the end. */
-  SumAccumulator(QueryTerms terms, boolean averages, boolean isExact) {
-    this.isExact = isExact;
+  SumAccumulator(QueryTerms terms, Aggregate function) {
     this.terms = terms;
-    this.averages = averages;
+    this.averages = function.kind() == Aggregate.Kind.AVG;
+    this.addsPartialResults = function.addsPartialSums();
+    this.returnsPartialSums = function.returnsPartialSums();
   }
 
   @Override
@@ -99,7 +97,8 @@ final class SumAccumulator implements Accumulator {
     } else {
       frame.moveTo(row);
       Value value = argument.evaluate();
-      states[offset + FLAGS] |= value == null ? FAILED : addValue(group, value, weight);
+      long flags = value == null ? FAILED : addValue(group, value, weight);
+      states[offset + FLAGS] |= flags;
     }
   }
 
@@ -114,11 +113,9 @@ final class SumAccumulator implements Accumulator {
         states[offset + FLAGS] |= source.states[from + FLAGS];
         addExact(group, INTEGER_SUM, source.states[from + INTEGER_SUM]);
         addExact(group, DECIMAL_SUM, source.states[from + DECIMAL_SUM]);
-        if (source.states[from + DOUBLE_SUM] != 0) {
-          addDouble(group, Double.longBitsToDouble(source.states[from + DOUBLE_SUM]), 1);
-        }
       }
     }
+    doubleSums.mergeSums(source.doubleSums, groupMap);
     source
         .bigSums
         .int2ObjectEntrySet()
@@ -127,44 +124,22 @@ final class SumAccumulator implements Accumulator {
 
   @Override
   public long[] getResults(int groupCount, boolean needsStoreIds) {
-    return computeResults(groupCount, averages, needsStoreIds);
+    return computeResults(groupCount, returnsPartialSums, needsStoreIds && !returnsPartialSums);
   }
 
   @Override
   public long[] getPartialResults(int groupCount) {
-    long[] ids = computeResults(groupCount, false, false);
-    int[] exactGroups = bigSums.keySet().intStream().filter(this::hasUnroundedSum).toArray();
-    long[] exactIds =
-        terms.registerTerms(
-            TermBatch.fromNodes(
-                Arrays.stream(exactGroups).mapToObj(this::formatPartialSum).toList()));
-    for (int index = 0; index < exactGroups.length; index++) {
-      ids[exactGroups[index]] = exactIds[index];
+    return computeResults(groupCount, true, false);
+  }
+
+  /** Adds {@code sum} to {@code group}, and returns the flags that it sets. */
+  private long addPartialSum(int group, PartialSum sum, long weight) {
+    doubleSums.addProduct(group, sum.high(), weight);
+    doubleSums.addProduct(group, sum.low(), weight);
+    if (sum.remainder().signum() != 0) {
+      addBig(group, sum.remainder().multiply(BigDecimal.valueOf(weight)));
     }
-    return ids;
-  }
-
-  private boolean hasUnroundedSum(int group) {
-    long flags = states[group * FIELD_COUNT + FLAGS];
-    return isExact
-        && (flags & (HAS_FLOAT | HAS_DOUBLE)) != 0
-        && (flags & FAILED) == 0
-        && states[group * FIELD_COUNT + DOUBLE_SUM] == 0;
-  }
-
-  private Node formatPartialSum(int group) {
-    return NodeFactory.createLiteralDT(
-        states[group * FIELD_COUNT + FLAGS] + " " + getExactSum(group),
-        new BaseDatatype(PARTIAL_DATATYPE));
-  }
-
-  /** Adds a result of {@link #formatPartialSum} to {@code group}, and returns its flags. */
-  private long addPartialSum(int group, String text, long weight) {
-    int separatorIndex = text.indexOf(' ');
-    addBig(
-        group,
-        new BigDecimal(text.substring(separatorIndex + 1)).multiply(BigDecimal.valueOf(weight)));
-    return Long.parseLong(text.substring(0, separatorIndex));
+    return sum.type() == NumberType.FLOAT ? HAS_FLOAT : HAS_DOUBLE;
   }
 
   @Override
@@ -178,7 +153,7 @@ final class SumAccumulator implements Accumulator {
     states[offset + COUNT] = rowCount;
   }
 
-  private long[] computeResults(int groupCount, boolean isAverage, boolean needsStoreIds) {
+  private long[] computeResults(int groupCount, boolean isPartial, boolean needsStoreIds) {
     long[] ids = new long[groupCount];
     TermBatchBuilder otherResults = new TermBatchBuilder();
     IntArrayList otherGroups = new IntArrayList();
@@ -186,7 +161,7 @@ final class SumAccumulator implements Accumulator {
     for (int group = 0; group < groupCount; group++) {
       int offset = reserveGroup(group);
       if ((states[offset + FLAGS] & FAILED) == 0) {
-        ids[group] = computeResult(group, isAverage, result).getId();
+        ids[group] = computeResult(group, isPartial, result).getId();
         if (needsStoreIds ? !QueryTerms.isCanonical(ids[group]) : ids[group] == TermIds.UNBOUND) {
           result.addTo(otherResults);
           otherGroups.add(group);
@@ -202,10 +177,13 @@ final class SumAccumulator implements Accumulator {
   }
 
   /** Groups whose values have one numeric type need no {@link BigDecimal}. */
-  private Value computeResult(int group, boolean isAverage, Value result) {
+  private Value computeResult(int group, boolean isPartial, Value result) {
     int offset = group * FIELD_COUNT;
     long flags = states[offset + FLAGS];
-    long divisor = isAverage ? states[offset + COUNT] : 0;
+    long divisor = averages && !isPartial ? states[offset + COUNT] : 0;
+    if ((flags & (HAS_FLOAT | HAS_DOUBLE)) != 0) {
+      return computeFloatingPointResult(group, isPartial, divisor, result);
+    }
     long integerSum = states[offset + INTEGER_SUM];
     long decimalSum = states[offset + DECIMAL_SUM];
     if (!bigSums.containsKey(group)) {
@@ -217,23 +195,23 @@ final class SumAccumulator implements Accumulator {
       if (flags == HAS_DECIMAL && integerSum == 0 && divisor < Integer.MAX_VALUE) {
         return result.setQuotient(decimalSum, Math.max(1, divisor) * InlineDecimals.ONE);
       }
-      if ((flags & (HAS_FLOAT | HAS_DOUBLE)) != 0 && integerSum == 0 && decimalSum == 0) {
-        double sum = Double.longBitsToDouble(states[offset + DOUBLE_SUM]);
-        return divideFloatingPointSum(flags, sum, divisor, result);
-      }
     }
-    return computeMixedResult(group, divisor, result);
+    BigDecimal exactSum = getExactSum(group);
+    if (divisor != 0) {
+      return result.setDecimal(Arithmetic.divideDecimals(exactSum, BigDecimal.valueOf(divisor)));
+    }
+    return flags == 0 ? result.setInteger(exactSum) : result.setDecimal(exactSum);
   }
 
   @Override
   public long getSizeInBytes() {
-    return (long) Long.BYTES * states.length + 128L * bigSums.size();
+    return (long) Long.BYTES * states.length + 128L * bigSums.size() + doubleSums.getSizeInBytes();
   }
 
   /** Adds {@code value} to {@code group} and returns the flags that it sets. */
   private long addValue(int group, Value value, long weight) {
-    if (addsPartialResults && value.getKind() == TermKind.OTHER) {
-      return addPartialSum(group, value.getText().toString(), weight);
+    if (addsPartialResults && PartialSum.isPartialSum(value)) {
+      return addPartialSum(group, PartialSum.parseValue(value), weight);
     }
     NumberType type = value.isOversized() ? NumberType.NONE : value.getNumberType();
     switch (type) {
@@ -254,21 +232,31 @@ final class SumAccumulator implements Accumulator {
   }
 
   /** {@code divisor} is 0 for a sum. */
-  private Value computeMixedResult(int group, long divisor, Value result) {
-    int offset = group * FIELD_COUNT;
-    long flags = states[offset + FLAGS];
-    BigDecimal exactSum = getExactSum(group);
-    if ((flags & (HAS_FLOAT | HAS_DOUBLE)) == 0) {
-      if (divisor != 0) {
-        return result.setDecimal(Arithmetic.divideDecimals(exactSum, BigDecimal.valueOf(divisor)));
-      }
-      return flags == 0 ? result.setInteger(exactSum) : result.setDecimal(exactSum);
+  private Value computeFloatingPointResult(
+      int group, boolean isPartial, long divisor, Value result) {
+    long flags = states[group * FIELD_COUNT + FLAGS];
+    NumberType type = (flags & HAS_DOUBLE) != 0 ? NumberType.DOUBLE : NumberType.FLOAT;
+    if ((flags & NOT_FINITE) != 0) {
+      return result.setFloatingPoint(
+          type,
+          ((flags & HAS_POSITIVE_INFINITY) == 0 ? 0 : Double.POSITIVE_INFINITY)
+              + ((flags & HAS_NEGATIVE_INFINITY) == 0 ? 0 : Double.NEGATIVE_INFINITY));
     }
-    return divideFloatingPointSum(
-        flags,
-        Double.longBitsToDouble(states[offset + DOUBLE_SUM]) + exactSum.doubleValue(),
-        divisor,
-        result);
+    PartialSum sum =
+        new PartialSum(
+            type,
+            doubleSums.getHigh(group),
+            doubleSums.getLow(group),
+            doubleSums.getRemainder(group).add(getExactSum(group)));
+    if (isPartial) {
+      return sum.storeValue(result);
+    }
+    double rounded = sum.roundValue();
+    return result.setFloatingPoint(
+        type,
+        type == NumberType.DOUBLE
+            ? rounded / Math.max(1, divisor)
+            : (float) rounded / (float) Math.max(1, divisor));
   }
 
   private BigDecimal getExactSum(int group) {
@@ -277,12 +265,6 @@ final class SumAccumulator implements Accumulator {
         .getOrDefault(group, BigDecimal.ZERO)
         .add(BigDecimal.valueOf(states[offset + INTEGER_SUM]))
         .add(BigDecimal.valueOf(states[offset + DECIMAL_SUM], InlineDecimals.SCALE));
-  }
-
-  private static Value divideFloatingPointSum(long flags, double sum, long divisor, Value result) {
-    return (flags & HAS_DOUBLE) != 0
-        ? result.setFloatingPoint(NumberType.DOUBLE, sum / Math.max(1, divisor))
-        : result.setFloatingPoint(NumberType.FLOAT, (float) sum / (float) Math.max(1, divisor));
   }
 
   private void addExact(int group, int field, long value) {
@@ -308,20 +290,14 @@ final class SumAccumulator implements Accumulator {
   }
 
   private void addDouble(int group, double value, long weight) {
-    if (isExact && Double.isFinite(value)) {
-      addBig(group, new BigDecimal(value).multiply(BigDecimal.valueOf(weight)));
-      return;
-    }
-    int index = group * FIELD_COUNT + DOUBLE_SUM;
-    double sum = Double.longBitsToDouble(states[index]);
-    if (weight > MAX_REPEATED_ADDITION_COUNT) {
-      sum += value * (double) weight;
+    if (Double.isFinite(value)) {
+      doubleSums.addProduct(group, value, weight);
     } else {
-      for (int addition = 0; addition < weight; addition++) {
-        sum += value;
-      }
+      states[group * FIELD_COUNT + FLAGS] |=
+          Double.isNaN(value)
+              ? NOT_FINITE
+              : value > 0 ? HAS_POSITIVE_INFINITY : HAS_NEGATIVE_INFINITY;
     }
-    states[index] = Double.doubleToRawLongBits(sum);
   }
 
   private void addBig(int group, BigDecimal value) {

@@ -14,12 +14,15 @@ import java.util.stream.IntStream;
 import org.apache.jena.sparql.expr.E_Bound;
 import org.apache.jena.sparql.expr.E_Divide;
 import org.apache.jena.sparql.expr.E_Equals;
+import org.apache.jena.sparql.expr.E_Function;
 import org.apache.jena.sparql.expr.E_If;
-import org.apache.jena.sparql.expr.E_Multiply;
+import org.apache.jena.sparql.expr.E_UnaryPlus;
 import org.apache.jena.sparql.expr.Expr;
+import org.apache.jena.sparql.expr.ExprList;
 import org.apache.jena.sparql.expr.NodeValue;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.Aggregate;
+import org.nunatak.expression.Expression;
 import org.nunatak.query.algebra.Pattern.AggregateCall;
 import org.nunatak.query.table.SlotSet;
 
@@ -113,8 +116,7 @@ public final class EagerAggregation {
         || join.items().size() < 2
         || !join.conditions().stream().allMatch(Condition::isDeterministic)
         || group.calls().stream().allMatch(AggregateCall::isDistinct)
-        || group.calls().stream()
-            .anyMatch(call -> call.function() != null && !call.function().acceptsOwnResults())) {
+        || group.calls().stream().anyMatch(AggregateCall::isConcatenation)) {
       return null;
     }
     boolean[] hasService = {false};
@@ -178,12 +180,15 @@ public final class EagerAggregation {
       return;
     }
     int partialSlot = newSlots.getAsInt();
-    boolean isAverage = hasKind(call, Aggregate.Kind.AVG);
-    partialCalls.add(
-        createCall(partialSlot, isAverage ? Aggregate.SUM : function, call.argumentSlots()[0]));
-    if (isAverage) {
-      addAverage(call.resultSlot(), partialSlot);
+    if (function != null && call.sumsAllRows()) {
+      partialCalls.add(
+          createCall(
+              partialSlot,
+              Aggregate.createSum(function.addsPartialSums(), true),
+              call.argumentSlots()[0]));
+      addFinalSum(call.resultSlot(), function, partialSlot);
     } else {
+      partialCalls.add(createCall(partialSlot, function, call.argumentSlots()[0]));
       finalCalls.add(
           createCall(call.resultSlot(), function == null ? Aggregate.SUM : function, partialSlot));
     }
@@ -191,32 +196,42 @@ public final class EagerAggregation {
 
   /** Adds an aggregate of other values, each of which stands for as many rows as the part had. */
   private void addWeightedCall(AggregateCall call) {
-    boolean isAverage = hasKind(call, Aggregate.Kind.AVG);
-    if (call.isDistinct()
-        || !(call.function() == null || isAverage || hasKind(call, Aggregate.Kind.SUM))) {
+    Aggregate function = call.function();
+    if (call.ignoresDuplicates()) {
       finalCalls.add(call);
       return;
     }
     Expr argument = createVariable(call.argumentSlots()[0]);
     Expr count = createVariable(getCountSlot());
     int weightedSlot = newSlots.getAsInt();
+    if (function == null) {
+      argumentBinds.add(
+          createBind(weightedSlot, new E_If(new E_Bound(argument), count, NodeValue.nvZERO)));
+      finalCalls.add(createCall(call.resultSlot(), Aggregate.SUM, weightedSlot));
+      return;
+    }
+    // The unary plus makes every term of the data other than a number an error.
+    Expr factor = function.addsPartialSums() ? argument : new E_UnaryPlus(argument);
     argumentBinds.add(
         createBind(
             weightedSlot,
-            call.function() == null
-                ? new E_If(new E_Bound(argument), count, NodeValue.nvZERO)
-                : new E_Multiply(argument, count)));
-    if (isAverage) {
-      addAverage(call.resultSlot(), weightedSlot);
-    } else {
-      finalCalls.add(createCall(call.resultSlot(), Aggregate.SUM, weightedSlot));
-    }
+            new E_Function(Expression.PARTIAL_PRODUCT_IRI, new ExprList(List.of(factor, count)))));
+    addFinalSum(call.resultSlot(), function, weightedSlot);
   }
 
-  private void addAverage(int resultSlot, int partialSumSlot) {
+  /** Adds the SUM or AVG {@code function} of unrounded partial sums. */
+  private void addFinalSum(int resultSlot, Aggregate function, int partialSumSlot) {
+    if (function.kind() == Aggregate.Kind.SUM) {
+      finalCalls.add(
+          createCall(
+              resultSlot,
+              Aggregate.createSum(true, function.returnsPartialSums()),
+              partialSumSlot));
+      return;
+    }
     int sumSlot = newSlots.getAsInt();
     int totalSlot = newSlots.getAsInt();
-    finalCalls.add(createCall(sumSlot, Aggregate.SUM, partialSumSlot));
+    finalCalls.add(createCall(sumSlot, Aggregate.createSum(true, false), partialSumSlot));
     finalCalls.add(createCall(totalSlot, Aggregate.SUM, getCountSlot()));
     Expr total = createVariable(totalSlot);
     resultBinds.add(
@@ -244,10 +259,6 @@ public final class EagerAggregation {
   private static AggregateCall createCall(
       int resultSlot, @Nullable Aggregate function, int argumentSlot) {
     return new AggregateCall(resultSlot, function, new int[] {argumentSlot}, false, false);
-  }
-
-  private static boolean hasKind(AggregateCall call, Aggregate.Kind kind) {
-    return call.function() != null && call.function().kind() == kind;
   }
 
   private static List<Pattern.Extend> getBinds(Pattern input) {

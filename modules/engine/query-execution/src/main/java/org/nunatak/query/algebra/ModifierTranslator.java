@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.apache.jena.query.Query;
 import org.apache.jena.query.SortCondition;
 import org.apache.jena.sparql.algebra.Op;
@@ -75,10 +76,13 @@ final class ModifierTranslator {
       op = project.getSubOp();
     }
     List<SortCondition> order = op instanceof OpOrder sort ? sort.getConditions() : List.of();
+    boolean isSliced = offset > 0 || limit < Long.MAX_VALUE;
+    boolean wasInPagedQuery = names.symbols().isInPagedQuery();
+    names.symbols().setInPagedQuery(wasInPagedQuery || (isSliced && !order.isEmpty()));
     pattern =
         new PatternTranslator(names)
             .translateInGraph(op instanceof OpOrder sort ? sort.getSubOp() : op);
-    boolean isSliced = offset > 0 || limit < Long.MAX_VALUE;
+    names.symbols().setInPagedQuery(wasInPagedQuery);
     needsTotalOrder |= names.symbols().isDeterministic() && (isSliced || !order.isEmpty());
     if (isDistinct) {
       SlotSet slots = projectedSlots == null ? names.getVisibleSlots(pattern) : projectedSlots;
@@ -117,11 +121,7 @@ final class ModifierTranslator {
     if (!keySlots.isEmpty()) {
       Arrays.stream(names.graphSlots().toArray()).forEach(keySlots::add);
     }
-    boolean hasSortedInput = names.symbols().isDeterministic() && sortConcatenatedRows(calls);
-    if (names.symbols().isDeterministic()) {
-      calls.replaceAll(
-          call -> hasSortedInput && call.isConcatenation() ? call : call.ignoreRowOrder());
-    }
+    boolean hasSortedInput = makeCallsDeterministic(calls);
     Pattern.Group result = Patterns.createGroup(pattern, keySlots.toIntArray(), calls);
     if (EagerAggregation.findJoin(result) != null) {
       names.symbols().addSpareSlots(2 * EagerAggregation.countNewSlots(result));
@@ -132,17 +132,29 @@ final class ModifierTranslator {
     return keySlots.isEmpty() ? repeatPerGraph(output) : output;
   }
 
-  /** Gives a GROUP_CONCAT over a sorted subquery that order, and returns whether there is one. */
-  private boolean sortConcatenatedRows(List<AggregateCall> calls) {
-    List<SortKey> keys = TotalOrder.findInheritedKeys(pattern);
-    int[] argumentSlots =
-        calls.stream()
-            .filter(AggregateCall::isConcatenation)
-            .mapToInt(call -> call.argumentSlots()[0])
-            .toArray();
-    if (keys.isEmpty() || argumentSlots.length == 0) {
+  /**
+   * Makes SAMPLE and GROUP_CONCAT independent of the plan, for a restricted user and for the pages
+   * of a sorted result. Returns whether that takes a sort of the input.
+   */
+  private boolean makeCallsDeterministic(List<AggregateCall> calls) {
+    boolean isRestricted = names.symbols().isDeterministic();
+    if (!isRestricted && !names.symbols().isInPagedQuery()) {
       return false;
     }
+    Predicate<AggregateCall> followsSort =
+        isRestricted ? AggregateCall::isConcatenation : AggregateCall::readsRowOrder;
+    List<AggregateCall> sortedCalls = calls.stream().filter(followsSort).toList();
+    List<SortKey> keys = TotalOrder.findInheritedKeys(pattern);
+    // Queries rely on the order of a sorted subquery, and on several calls seeing one order.
+    boolean needsSort =
+        keys.isEmpty()
+            ? !isRestricted && sortedCalls.stream().filter(call -> !call.isDistinct()).count() > 1
+            : !sortedCalls.isEmpty();
+    calls.replaceAll(call -> needsSort && followsSort.test(call) ? call : call.ignoreRowOrder());
+    if (!needsSort) {
+      return false;
+    }
+    int[] argumentSlots = sortedCalls.stream().mapToInt(call -> call.argumentSlots()[0]).toArray();
     pattern =
         Patterns.createSlice(
             pattern,

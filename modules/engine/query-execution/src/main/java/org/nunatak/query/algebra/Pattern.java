@@ -174,16 +174,17 @@ public sealed interface Pattern {
       return function != null && function.kind() == Aggregate.Kind.GROUP_CONCAT;
     }
 
+    /** Returns whether this is a SAMPLE or a GROUP_CONCAT. */
+    boolean readsRowOrder() {
+      return isConcatenation() || (function != null && function.kind() == Aggregate.Kind.SAMPLE);
+    }
+
     /** Returns this call with a result that does not depend on the order of the rows. */
     AggregateCall ignoreRowOrder() {
       return function == null
           ? this
           : new AggregateCall(
-              resultSlot,
-              new Aggregate(function.kind(), function.separator(), true),
-              argumentSlots,
-              isDistinct,
-              countsRows);
+              resultSlot, function.ignoreRowOrder(), argumentSlots, isDistinct, countsRows);
     }
 
     /** Returns whether the number of copies of a row has no effect on the result. */

@@ -48,8 +48,7 @@ public final class Repeatability {
 
   /**
    * Returns whether {@code pattern} has a solution either in all evaluations or in none. That does
-   * not depend on which rows a final LIMIT keeps. The rounding of floating-point sums is
-   * disregarded: it decides only a comparison with a value within its error.
+   * not depend on which rows a final LIMIT keeps. Sums do not depend on the order of their rows.
    */
   static boolean hasRepeatableExistence(Pattern pattern) {
     if (pattern instanceof Pattern.Slice slice && slice.offset() == 0) {
@@ -59,15 +58,8 @@ public final class Repeatability {
         pattern,
         inner ->
             inner instanceof Pattern.Group group
-                ? group.calls().stream().anyMatch(Repeatability::dependsOnChoice)
+                ? group.calls().stream().anyMatch(Pattern.AggregateCall::readsRowOrder)
                 : !isOperatorRepeatable(inner));
-  }
-
-  private static boolean dependsOnChoice(Pattern.AggregateCall call) {
-    Aggregate function = call.function();
-    return function != null
-        && (function.kind() == Aggregate.Kind.SAMPLE
-            || function.kind() == Aggregate.Kind.GROUP_CONCAT);
   }
 
   /** Returns whether the results of {@code calls} are independent of the order of the rows. */
@@ -121,7 +113,10 @@ public final class Repeatability {
     };
   }
 
-  /** Null is COUNT. The rounding of a floating-point sum depends on the order of its operands. */
+  /**
+   * Null is COUNT. Another endpoint may round a floating-point sum by the order of its operands.
+   * Local sums are exact, but are planned by the same rule.
+   */
   private static boolean isOrderIndependent(@Nullable Aggregate function) {
     return function == null
         || switch (function.kind()) {

@@ -37,6 +37,7 @@ public final class Symbols {
   private int triplePatternCount;
   private int textRestrictionCount;
   private boolean hasService;
+  private boolean isInPagedQuery;
 
   Symbols(List<Var> parameters, @Nullable SchemaSource schema, Determinism determinism) {
     this.determinism = determinism;
@@ -71,6 +72,15 @@ public final class Symbols {
   /** Returns whether the solutions must not depend on the order in which rows are produced. */
   boolean isDeterministic() {
     return determinism != Determinism.NONE;
+  }
+
+  /** Returns whether a query with ORDER BY and a LIMIT or OFFSET encloses the current pattern. */
+  boolean isInPagedQuery() {
+    return isInPagedQuery;
+  }
+
+  void setInPagedQuery(boolean isPaged) {
+    isInPagedQuery = isPaged;
   }
 
   public int getTriplePatternCount() {

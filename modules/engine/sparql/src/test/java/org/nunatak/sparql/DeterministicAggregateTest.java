@@ -1,0 +1,141 @@
+package org.nunatak.sparql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.jena.sparql.expr.NodeValue;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.nunatak.query.distributed.DistributionMode;
+
+/** An aggregate has one value at a snapshot, whatever the plan and the order of its rows. */
+class DeterministicAggregateTest {
+  private static final int SAMPLE_COUNT = 600;
+  private static final int PANEL_COUNT = 40;
+  private static final double CONSTANT_DOSE = 0.1;
+  private static final String PAGE = " ORDER BY ?panel LIMIT 2";
+
+  private static TestCluster cluster;
+  private static BigDecimal doubleSum = BigDecimal.ZERO;
+
+  @BeforeAll
+  static void loadSamples(@TempDir Path directory) {
+    cluster = new TestCluster(directory, 3);
+    Random random = new Random(1);
+    String panels =
+        IntStream.range(0, PANEL_COUNT)
+            .mapToObj(index -> ":panel" + index)
+            .collect(Collectors.joining(","));
+    StringBuilder triples = new StringBuilder();
+    for (int index = 0; index < SAMPLE_COUNT; index++) {
+      double value =
+          Math.scalb(random.nextGaussian(), random.nextInt(index % 50 == 0 ? -300 : -9, 9));
+      doubleSum = doubleSum.add(new BigDecimal(value)).add(new BigDecimal(CONSTANT_DOSE));
+      triples.append(
+          """
+          :sample%d :panel %s; :double '%s'^^xsd:double, 0.1e0; :float '1'^^xsd:float, '%s1e8'^^xsd:float;
+            :name 'n%03d'; :code 'c%03d'; :other 'DOUBLE 0 0 1'^^<urn:nunatak:partialSum> .
+          """
+              .formatted(
+                  index,
+                  panels,
+                  value,
+                  index % 2 == 0 ? "" : "-",
+                  (index + 300) % SAMPLE_COUNT,
+                  SAMPLE_COUNT - 1 - (index + 300) % SAMPLE_COUNT));
+    }
+    cluster.runUpdate("INSERT DATA { %s }".formatted(triples));
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NEVER", "ALWAYS"})
+  void floatingPointSumsAreRoundedOnce(DistributionMode mode) {
+    DifferentialTest.setMode(cluster, mode);
+    double sum = doubleSum.doubleValue();
+    checkResults("SUM", "?s :float ?v", SAMPLE_COUNT);
+    checkResults("AVG", "?s :float ?v", 0.5);
+    checkResults("SUM", "?s :double ?v", sum);
+    checkResults("AVG", "?s :double ?v", sum / (2 * SAMPLE_COUNT));
+    assertThat(cluster.explainQuery(createQuery("SUM", "?s :float ?v")))
+        .matches("(?s).*Group by.*Group by.*");
+  }
+
+  /** Eager aggregation counts the panels of each sample, and multiplies its values by that. */
+  @ParameterizedTest
+  @EnumSource(names = {"NEVER", "ALWAYS"})
+  void weightedSumsAreRoundedOnce(DistributionMode mode) {
+    DifferentialTest.setMode(cluster, mode);
+    String query =
+        "SELECT (SUM(?v) AS ?value) (MAX(?panel) AS ?last) { ?s :panel ?panel, ?other; %s ?v FILTER(?panel != ?other) }";
+    BigDecimal weight = BigDecimal.valueOf(PANEL_COUNT * (PANEL_COUNT - 1));
+
+    assertThat(selectValues(query.formatted(":double")))
+        .containsExactly(doubleSum.multiply(weight).doubleValue());
+    assertThat(cluster.selectLines(query.formatted(":other"))).containsExactly(" :panel9");
+  }
+
+  @Test
+  void infinitiesAndOverflowsDoNotDependOnTheOrder() {
+    String query = "SELECT (SUM(xsd:double(?v)) AS ?value) { VALUES ?v { %s } }";
+
+    assertThat(selectValues(query.formatted("1.7e308 1.6e308 -1.7e308"))).containsExactly(1.6e308);
+    assertThat(selectValues(query.formatted("1.7e308 1.6e308 '-INF'")))
+        .containsExactly(Double.NEGATIVE_INFINITY);
+    assertThat(selectValues(query.formatted("'INF' 1 '-INF'"))).containsExactly(Double.NaN);
+    assertThat(selectValues(query.formatted("1e300 4.9e-324 1 -1e300 -1")))
+        .containsExactly(Double.MIN_VALUE);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NEVER", "ALWAYS"})
+  void pagesHaveTheSameSamplesAndConcatenations(DistributionMode mode) {
+    DifferentialTest.setMode(cluster, mode);
+    String query = "SELECT %s { ?s :panel ?panel; :name ?n; :code ?c } GROUP BY ?panel" + PAGE;
+
+    assertThat(cluster.selectLines(query.formatted("(SAMPLE(?n) AS ?x)"))).containsOnly("\"n000\"");
+    assertThat(cluster.selectLines(query.formatted("(SUBSTR(GROUP_CONCAT(?n), 1, 9) AS ?x)")))
+        .containsOnly("\"n000 n001\"");
+    assertThat(
+            cluster.selectLines(
+                query.formatted("(SAMPLE(?n) AS ?x) (SUBSTR(GROUP_CONCAT(?c), 1, 9) AS ?y)")))
+        .as("several aggregates read the rows in one order")
+        .containsOnly("\"n000\" \"c599 c598\"");
+    assertThat(
+            cluster.selectLines(
+                "SELECT (SAMPLE(?n) AS ?x) { { SELECT * { ?s :panel ?panel; :name ?n } ORDER BY DESC(?n) } } GROUP BY ?panel"
+                    + PAGE))
+        .containsOnly("\"n599\"");
+  }
+
+  private static String createQuery(String function, String pattern) {
+    return "SELECT (%s(?v) AS ?value) { %s; :panel ?panel } GROUP BY ?panel"
+        .formatted(function, pattern);
+  }
+
+  private static void checkResults(String function, String pattern, double expected) {
+    String query = createQuery(function, pattern);
+    assertThat(selectValues(query)).as(query).hasSize(PANEL_COUNT).containsOnly(expected);
+    assertThat(selectValues("SELECT (%s(?v) AS ?value) { %s }".formatted(function, pattern)))
+        .containsExactly(expected);
+  }
+
+  private static List<Double> selectValues(String query) {
+    return cluster.selectRows(query, TestCluster.createOptions()).stream()
+        .map(row -> NodeValue.makeNode(row.get("value")).getDouble())
+        .toList();
+  }
+}
