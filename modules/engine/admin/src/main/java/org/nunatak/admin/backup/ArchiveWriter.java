@@ -43,6 +43,7 @@ final class ArchiveWriter {
   ArchiveWriter(
       RunningJob job,
       JobRequest.Archive request,
+      SharedLocation location,
       StorageRoots roots,
       BackupWriter backupWriter,
       ChangeCollector collector) {
@@ -55,7 +56,7 @@ final class ArchiveWriter {
         (JobCheckpoint.Archive) requireNonNull(job.getState().checkpoint());
     backupNumber = checkpoint.backupNumber();
     recordCount = checkpoint.recordCount();
-    location = new SharedLocation(request.location(), BackupChain.getManifestName(backupNumber));
+    this.location = location;
     ObjectStore store = roots.openStore(location);
     Manifest backup = new BackupChain(store).readManifest(backupNumber);
     archiveId = backup.snapshot();
@@ -80,7 +81,8 @@ final class ArchiveWriter {
     backupWriter.checkHistory(last);
     while (true) {
       Stopwatch stopwatch = Stopwatch.createStarted();
-      long startMillis = System.currentTimeMillis();
+      // A round that is repeated keeps its start time, as it keeps its window.
+      long startMillis = job.retainValue("round start", Long.class, System::currentTimeMillis);
       long position = runRound();
       job.saveCheckpoint(
           new JobCheckpoint.Archive(
@@ -118,7 +120,10 @@ final class ArchiveWriter {
   private ArchiveRecord createRecord(long afterPosition) {
     try (Snapshot snapshot = reads.openSnapshot(OptionalLong.empty())) {
       ChangeCollector.Window window =
-          new ChangeCollector.Window(afterPosition, snapshot.getTimestamp());
+          job.retainValue(
+              afterPosition,
+              ChangeCollector.Window.class,
+              () -> new ChangeCollector.Window(afterPosition, snapshot.getTimestamp()));
       ChangeCollector.Changes changes =
           collector.collectChanges(job, location, window, last.termDigests());
       ClusterCatalog catalog = new ClusterCatalog(reads.getGateway(), Deadline.createUnlimited());

@@ -10,6 +10,7 @@ import org.nunatak.admin.storage.ObjectStore;
 import org.nunatak.admin.storage.SharedLocation;
 import org.nunatak.admin.storage.StorageRoots;
 import org.nunatak.rpc.RpcMethod;
+import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.WorkAccount;
 
 /** Writes and verifies backups on the nodes. Methods block. */
@@ -29,7 +30,10 @@ final class BackupJobs {
   private static final RpcMethod<VerifyTask, Long> VERIFY_OBJECT =
       RpcMethod.ofBulk("admin.verifyObject", VerifyTask.class, Long.class);
 
+  private static final String JOB_DIRECTORY = "jobs/";
+
   private final StorageRoots roots;
+  private final JobMarkers markers;
   private final TaskDispatcher dispatcher;
   private final BackupWriter writer;
 
@@ -38,6 +42,7 @@ final class BackupJobs {
     this.roots = roots;
     this.dispatcher = dispatcher;
     this.writer = writer;
+    markers = new JobMarkers(writer.reads().getGateway(), roots);
     dispatcher.registerTask(
         WRITE_INDEX,
         request -> indexWriter.writeIndex(roots.openStore(request.location()), request.task()));
@@ -52,13 +57,26 @@ final class BackupJobs {
     dispatcher.registerTask(VERIFY_OBJECT, this::verifyObject);
   }
 
-  JobResult writeBackup(RunningJob job, String location, long position) {
-    ObjectStore store = roots.openStore(location);
-    SharedLocation shared = new SharedLocation(location, "jobs/" + job.getId() + ".plan");
+  void createMarker(String location, long jobId) {
+    markers.createMarker(location, JOB_DIRECTORY, jobId);
+  }
+
+  /** Returns the location of a backup or an archive. */
+  SharedLocation findLocation(RunningJob job) {
+    return markers.findLocation(job, JOB_DIRECTORY, getPlanName(job));
+  }
+
+  private static String getPlanName(RunningJob job) {
+    return JOB_DIRECTORY + job.getId() + ".plan";
+  }
+
+  JobResult writeBackup(RunningJob job, long position) {
+    SharedLocation shared = findLocation(job);
+    ObjectStore store = roots.openStore(shared);
     BackupWriter.Plan plan =
         BackupWriter.Plan.FORMAT.computeIfAbsent(
             store,
-            shared.markerName(),
+            getPlanName(job),
             () -> {
               // A restore orders the backups and records by timestamp, so they must be of one
               // history.
@@ -86,14 +104,33 @@ final class BackupJobs {
                     job,
                     WRITE_INDEX,
                     tasks.stream().map(task -> new WriteTask(shared, task)).toList(),
-                    request -> workers.listReplicas(request.task().span())));
+                    request -> workers.listReplicas(request.task().span())),
+            contents -> job.beginCompletion(createResult(plan, contents)));
+    return createResult(plan, manifest);
+  }
+
+  private static JobResult createResult(BackupWriter.Plan plan, Manifest manifest) {
     return new JobResult(
         plan.number(), manifest.snapshot(), manifest.getStatementCount(), manifest.byteCount());
   }
 
+  /** Opens {@code location} with its last manifest as the marker, if it has one. */
+  ObjectStore openBackups(String location) {
+    ObjectStore store = roots.openStore(location);
+    int number = new BackupChain(store).getBackupCount();
+    return number == 0
+        ? store
+        : roots.openStore(new SharedLocation(location, BackupChain.getManifestName(number)));
+  }
+
   JobResult verifyLocation(RunningJob job, String location) {
-    BackupChain chain = new BackupChain(roots.openStore(location));
+    BackupChain chain = new BackupChain(openBackups(location));
     int number = chain.getBackupCount();
+    if (number == 0 && job.getState().tasks().plannedCount() > 0) {
+      throw new StoreException(
+          StoreException.Code.UNAVAILABLE,
+          "%s lacks the backups that an earlier attempt found".formatted(chain.store()));
+    }
     Manifest manifest = chain.readManifest(number);
     SharedLocation shared = new SharedLocation(location, BackupChain.getManifestName(number));
     ArchiveReader archive = new ArchiveReader(chain.store());

@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.List;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
@@ -15,12 +14,14 @@ import org.nunatak.admin.AdminReads;
 import org.nunatak.admin.AdminService;
 import org.nunatak.admin.GraphSelection;
 import org.nunatak.admin.job.JobCheckpoint;
+import org.nunatak.admin.job.JobLoads;
 import org.nunatak.admin.job.JobRequest;
 import org.nunatak.admin.job.JobResult;
 import org.nunatak.admin.job.JobService;
 import org.nunatak.admin.job.RunningJob;
 import org.nunatak.admin.job.TaskDispatcher;
 import org.nunatak.admin.storage.ObjectStore;
+import org.nunatak.admin.storage.SharedLocation;
 import org.nunatak.admin.storage.StorageRoots;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.snapshot.Snapshot;
@@ -29,7 +30,6 @@ import org.nunatak.load.write.BulkWriters;
 import org.nunatak.load.write.GraphScanner;
 import org.nunatak.protocol.Attribution;
 import org.nunatak.protocol.ClusterJob;
-import org.nunatak.protocol.Futures;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.WorkClass;
@@ -72,13 +72,14 @@ public final class BackupService implements AutoCloseable {
             admin.getStatementReader(),
             admin.getTermReader(),
             gateway.getBackgroundScheduler().getAccount(WorkClass.BACKUP),
-            Deadline.createUnlimited());
+            Deadline.createUnlimited(),
+            () -> {});
     backupWriter = new BackupWriter(reads, admin.getTermReader(), Deadline.createUnlimited());
     backupJobs = new BackupJobs(roots, dispatcher, backupWriter, indexWriter);
     exportJobs = new ExportJobs(admin, roots, dispatcher);
     changeCollector = new ChangeCollector(reads, roots, dispatcher, indexWriter);
     restoreLoader = new RestoreLoader(reads, bulkWriters, roots, dispatcher);
-    jobs = new JobService(gateway, this::runJob, restoreLoader::discardRows);
+    jobs = new JobService(gateway, this::createMarker, this::runJob, restoreLoader::discardRows);
   }
 
   public JobService getJobs() {
@@ -87,7 +88,7 @@ public final class BackupService implements AutoCloseable {
 
   /** Returns the backups in {@code location}, but for those of releases before 0.4.0. */
   public List<BackupSummary> listBackups(String location) {
-    BackupChain chain = new BackupChain(roots.openStore(location));
+    BackupChain chain = new BackupChain(backupJobs.openBackups(location));
     return IntStream.rangeClosed(1, chain.getBackupCount())
         .filter(number -> chain.findManifest(number) != null)
         .mapToObj(chain::readSummary)
@@ -102,7 +103,7 @@ public final class BackupService implements AutoCloseable {
   /** Plans the restore of a backup, by default the last one. A null {@code graphs} selects all. */
   public JobRequest planRestore(
       String location, OptionalLong backupNumber, @Nullable GraphSelection graphs) {
-    BackupChain chain = new BackupChain(roots.openStore(location));
+    BackupChain chain = new BackupChain(backupJobs.openBackups(location));
     int number = Ints.saturatedCast(backupNumber.orElseGet(chain::getBackupCount));
     var _ = chain.readManifest(number);
     return graphs == null
@@ -112,14 +113,14 @@ public final class BackupService implements AutoCloseable {
 
   /** Plans a restore from the archive, to its end if {@code timestamp} is empty. */
   public JobRequest planRestoreToTimestamp(String location, OptionalLong timestamp) {
-    ArchiveReader archive = new ArchiveReader(roots.openStore(location));
+    ArchiveReader archive = new ArchiveReader(backupJobs.openBackups(location));
     return timestamp.isEmpty()
         ? archive.planLatest(location)
         : archive.planTimestamp(location, timestamp.getAsLong());
   }
 
   public JobRequest planRestoreToTime(String location, long epochMillis) {
-    return new ArchiveReader(roots.openStore(location))
+    return new ArchiveReader(backupJobs.openBackups(location))
         .planTime(location, epochMillis, System.currentTimeMillis());
   }
 
@@ -154,10 +155,13 @@ public final class BackupService implements AutoCloseable {
                     deadline.checkActive();
                     snapshot.renewPin();
                     results[index] =
-                        indexWriter.withDeadline(deadline).writeIndex(store, tasks.get(index));
+                        indexWriter
+                            .withRequest(deadline, snapshot::renewPin)
+                            .writeIndex(store, tasks.get(index));
                   });
               return List.of(results);
-            });
+            },
+            _ -> {});
     store.endResponse();
     return manifest.byteCount();
   }
@@ -212,68 +216,66 @@ public final class BackupService implements AutoCloseable {
     roots.close();
   }
 
+  private void createMarker(JobRequest request, long jobId) {
+    switch (request) {
+      case JobRequest.Backup _, JobRequest.Archive _ ->
+          backupJobs.createMarker(request.location(), jobId);
+      case JobRequest.Export _ -> exportJobs.createMarker(request.location(), jobId);
+      default -> {} // The marker of a job that only reads is a manifest.
+    }
+  }
+
   private JobResult runJob(RunningJob job) {
     return switch (job.getState().request()) {
-      case JobRequest.Backup(String location, long position) ->
-          backupJobs.writeBackup(job, location, position);
+      case JobRequest.Backup request -> backupJobs.writeBackup(job, request.position());
       case JobRequest.Verify(String location) -> backupJobs.verifyLocation(job, location);
       case JobRequest.Export request -> exportJobs.exportStatements(job, request);
       case JobRequest.Archive request -> runArchive(job, request);
       case JobRequest.Restore request ->
           new RestoreAttempt(job, request, admin, roots, restoreLoader).restoreBackup();
       case JobRequest.RestoreGraphs request ->
-          findEarlierResult(job, request).orElseGet(() -> restoreGraphs(job, request));
+          new JobLoads(reads.getGateway())
+              .resolveGraphRestore(job.getState())
+              .orElseGet(() -> restoreGraphs(job, request));
     };
   }
 
   private JobResult runArchive(RunningJob job, JobRequest.Archive request) {
     if (job.getState().checkpoint() == null) {
-      JobResult backup = backupJobs.writeBackup(job, request.location(), request.position());
+      JobResult backup = backupJobs.writeBackup(job, request.position());
       job.saveCheckpoint(
           new JobCheckpoint.Archive(
               backup.backupNumber(), 0, backup.timestamp(), request.epochMillis()),
           request.position());
     }
-    return new ArchiveWriter(job, request, roots, backupWriter, changeCollector).archiveChanges();
-  }
-
-  /** Returns the result of an earlier attempt that has committed, or else aborts its load. */
-  private Optional<JobResult> findEarlierResult(RunningJob job, JobRequest.RestoreGraphs request) {
-    if (job.getState().checkpoint()
-            instanceof JobCheckpoint.RestoreGraphs(long loadId, long statementCount)
-        && loadId != 0) {
-      try {
-        long position =
-            Futures.await(
-                reads
-                    .getGateway()
-                    .getBulkCommits()
-                    .resumeLoad(loadId)
-                    .abortLoad(
-                        new StoreException(
-                            StoreException.Code.CANCELLED, "a later attempt has begun")));
-        return Optional.of(
-            new JobResult(request.backupNumber(), reads.toTimestamp(position), statementCount, 0));
-      } catch (StoreException failure) {
-        if (failure.getCode() != StoreException.Code.CANCELLED) {
-          throw failure;
-        }
-      }
-      job.saveCheckpoint(new JobCheckpoint.RestoreGraphs(0, 0), ClusterJob.NO_HOLD);
-    }
-    return Optional.empty();
+    return new ArchiveWriter(
+            job, request, backupJobs.findLocation(job), roots, backupWriter, changeCollector)
+        .archiveChanges();
   }
 
   private JobResult restoreGraphs(RunningJob job, JobRequest.RestoreGraphs request) {
-    ObjectStore store = roots.openStore(request.location());
+    if (job.getState().checkpoint() != null) {
+      // The load of the earlier attempt is aborted, so the job can be cancelled again.
+      job.saveCheckpoint(new JobCheckpoint.RestoreGraphs(0, 0), ClusterJob.NO_HOLD);
+    }
+    ObjectStore store =
+        roots.openStore(
+            new SharedLocation(
+                request.location(), BackupChain.getManifestName(request.backupNumber())));
     Manifest manifest = new BackupChain(store).readManifest(request.backupNumber());
     try (BulkWriter writer = bulkWriters.createWriter()) {
       GraphRestorer restorer = createGraphRestorer(request.graphs(), writer);
+      job.watchWork(() -> writer.getSortedRowCount() + writer.getStagedRowCount());
       for (IndexReference index : manifest.statementIndexes()) {
         new FrameReader(store)
-            .readFrames(index.readFrames(store), BackupStream.FRAME_BYTE_LIMIT, restorer::addFrame);
-        job.recordProgress();
-        job.checkOwned();
+            .readFrames(
+                index.readFrames(store),
+                BackupStream.FRAME_BYTE_LIMIT,
+                frame -> {
+                  restorer.addFrame(frame);
+                  job.recordWork(1);
+                  job.saveProgress();
+                });
       }
       // The checkpoint fails after a cancellation, and if another node has taken the job over.
       writer.setPublicationGuard(loadId ->

@@ -3,6 +3,7 @@ package org.nunatak.admin.backup;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -98,14 +99,22 @@ record BackupWriter(AdminReads reads, TermReader termReader, Deadline deadline) 
     }
   }
 
-  Manifest writeBackup(ObjectStore store, Plan plan, TaskRunner runner) {
+  /**
+   * {@code completionGuard} sees the manifest before it is stored, and prevents that by throwing.
+   */
+  Manifest writeBackup(
+      ObjectStore store, Plan plan, TaskRunner runner, Consumer<Manifest> completionGuard) {
     Manifest manifest =
         Manifest.FORMAT.computeIfAbsent(
             store,
             BackupChain.getManifestName(plan.number()),
-            () ->
-                new Attempt(plan, new BackupChain(store).findManifest(plan.number() - 1), runner)
-                    .writeIndexes());
+            () -> {
+              Manifest contents =
+                  new Attempt(plan, new BackupChain(store).findManifest(plan.number() - 1), runner)
+                      .writeIndexes();
+              completionGuard.accept(contents);
+              return contents;
+            });
     if (manifest.jobId() != plan.jobId()) {
       throw new StoreException(
           StoreException.Code.CONFLICT,

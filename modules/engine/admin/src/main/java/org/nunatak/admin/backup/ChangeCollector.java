@@ -1,11 +1,11 @@
 package org.nunatak.admin.backup;
 
 import com.google.common.collect.Streams;
+import com.google.common.hash.Hashing;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.UUID;
 import java.util.function.Function;
 import org.nunatak.admin.AdminReads;
 import org.nunatak.admin.StatementReader;
@@ -51,6 +51,8 @@ final class ChangeCollector {
   record Changes(
       List<byte[]> frames, List<IndexReference> indexes, List<ShardDigest> termDigests) {}
 
+  private record Plan(List<Task> tasks) {}
+
   private static final RpcMethod<Task, Changes> COLLECT_CHANGES =
       RpcMethod.ofBulk("admin.collectChanges", Task.class, Changes.class);
 
@@ -86,6 +88,27 @@ final class ChangeCollector {
    */
   Changes collectChanges(
       RunningJob job, SharedLocation location, Window window, List<ShardDigest> startDigests) {
+    // An attempt that repeats a window needs the same tasks, to reuse what they have stored.
+    List<Task> tasks =
+        job.retainValue(
+                List.of(window, startDigests),
+                Plan.class,
+                () -> planTasks(location, window, startDigests))
+            .tasks();
+    List<Changes> results =
+        dispatcher.runTasks(job, COLLECT_CHANGES, tasks, task -> List.of(task.nodeId()));
+    List<ShardDigest> digests = new ArrayList<>(startDigests);
+    Streams.forEachPair(
+        tasks.stream().flatMap(task -> task.termIntervals().stream()),
+        results.stream().flatMap(result -> result.termDigests().stream()),
+        (interval, digest) -> digests.set(interval.shard(), digest));
+    return new Changes(
+        results.stream().flatMap(result -> result.frames().stream()).toList(),
+        results.stream().flatMap(result -> result.indexes().stream()).toList(),
+        digests);
+  }
+
+  private Plan planTasks(SharedLocation location, Window window, List<ShardDigest> startDigests) {
     RangeMap rangeMap = reads.getGateway().getClusterState().getRangeMap();
     int inlineByteLimit = FrameWriter.OBJECT_BYTE_LIMIT / Math.max(2, reads.getNodeCount());
     Map<Long, Task> tasksByNode = new TreeMap<>();
@@ -118,23 +141,17 @@ final class ChangeCollector {
             .add(new IndexWriter.TermInterval(shard, startDigests.get(shard), termCounts[shard]));
       }
     }
-    List<Task> tasks = List.copyOf(tasksByNode.values());
-    List<Changes> results =
-        dispatcher.runTasks(job, COLLECT_CHANGES, tasks, task -> List.of(task.nodeId()));
-    List<ShardDigest> digests = new ArrayList<>(startDigests);
-    Streams.forEachPair(
-        tasks.stream().flatMap(task -> task.termIntervals().stream()),
-        results.stream().flatMap(result -> result.termDigests().stream()),
-        (interval, digest) -> digests.set(interval.shard(), digest));
-    return new Changes(
-        results.stream().flatMap(result -> result.frames().stream()).toList(),
-        results.stream().flatMap(result -> result.indexes().stream()).toList(),
-        digests);
+    return new Plan(List.copyOf(tasksByNode.values()));
   }
 
   private Changes runTask(Task task) {
     ObjectStore store = roots.openStore(task.location());
-    FrameWriter writer = new FrameWriter(store, DATA_DIRECTORY);
+    String indexName =
+        FrameWriter.formatName(
+            DATA_DIRECTORY,
+            Hashing.sha256().hashBytes(COLLECT_CHANGES.requestCodec().encode(task)),
+            ".index");
+    FrameWriter writer = new FrameWriter(store, indexName);
     List<FrameReference> frames = new ArrayList<>();
     List<ShardDigest> digests =
         task.termIntervals().stream()
@@ -167,10 +184,11 @@ final class ChangeCollector {
         && writer.getPendingFrames().size() == frames.size()) {
       return new Changes(writer.getPendingFrames(), List.of(), digests);
     }
-    writer.flushObject();
-    String indexName = DATA_DIRECTORY + UUID.randomUUID() + ".index";
-    FrameIndex index = new FrameIndex(frames, digests, writer.getByteCount());
-    FrameIndex.FORMAT.createValue(store, indexName, index);
+    FrameIndex index = new FrameIndex(writer.storeFrames(frames), digests, writer.getByteCount());
+    if (!FrameIndex.FORMAT.createValue(store, indexName, index)) {
+      // Another attempt has stored the same changes, perhaps in other frames.
+      index = FrameIndex.FORMAT.readValue(store, indexName);
+    }
     return new Changes(
         List.of(), List.of(index.createReference(Span.ofAll(Keyspace.SPO), indexName)), digests);
   }

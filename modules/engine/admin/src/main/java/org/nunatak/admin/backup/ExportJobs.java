@@ -1,16 +1,12 @@
 package org.nunatak.admin.backup;
 
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
-import java.util.zip.Deflater;
-import java.util.zip.GZIPOutputStream;
-import org.jspecify.annotations.Nullable;
 import org.nunatak.admin.AdminService;
 import org.nunatak.admin.GraphSelection;
 import org.nunatak.admin.QuadWriter;
@@ -31,18 +27,17 @@ import org.nunatak.rpc.RpcMethod;
 import org.nunatak.runtime.Codecs;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.FileFormat;
+import org.nunatak.runtime.Since;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.WorkClass;
 import org.nunatak.storage.key.IndexOrder;
 
 /** Exports each range from one of its replicas, as compressed N-Quads. Methods block. */
 final class ExportJobs {
-  private static final String PLAN_NAME = "_job/plan";
+  private static final String JOB_DIRECTORY = "_job/";
+  private static final String PLAN_NAME = JOB_DIRECTORY + "plan";
   private static final String SUCCESS_NAME = "_SUCCESS";
   private static final int WIDTH = IndexOrder.COLUMN_COUNT;
-
-  /** The same on all nodes, because two attempts at a task must cut equal files. */
-  private static final int FILE_TEXT_BYTES = 32 << 20;
 
   /** The approximate CPU time of resolving, formatting and compressing. */
   private static final long NANOS_PER_ROW = 2000;
@@ -52,8 +47,13 @@ final class ExportJobs {
   /** Empty {@code graphIds} select all graphs. */
   record Task(SharedLocation location, int number, long position, Span span, long[] graphIds) {}
 
-  /** Has the statements of each selected graph, or one count for all graphs. */
-  record Result(long[] statementCounts, long byteCount) {}
+  /**
+   * What a task has stored.
+   *
+   * @param statementCounts those of each selected graph, or one count for all graphs
+   * @param fileCount 0 before cluster version 5
+   */
+  record Result(long[] statementCounts, long byteCount, @Since(5) int fileCount) {}
 
   private static final ObjectFormat<Plan> PLAN_FORMAT =
       new ObjectFormat<>(new FileFormat("export-plan", 1), Codecs.of(Plan.class));
@@ -66,45 +66,53 @@ final class ExportJobs {
   private final Gateway gateway;
   private final StorageRoots roots;
   private final TaskDispatcher dispatcher;
+  private final JobMarkers markers;
 
   ExportJobs(AdminService admin, StorageRoots roots, TaskDispatcher dispatcher) {
     this.admin = admin;
     this.roots = roots;
     this.dispatcher = dispatcher;
     gateway = admin.getReads().getGateway();
+    markers = new JobMarkers(gateway, roots);
     dispatcher.registerTask(
         EXPORT_SPAN,
         task -> {
           ObjectStore store = roots.openStore(task.location());
           return RESULT_FORMAT.computeIfAbsent(
-              store, "_job/" + task.number(), () -> exportSpan(store, task));
+              store,
+              task.location().markerName() + "-" + task.number(),
+              () -> exportSpan(store, task));
         });
   }
 
+  /** Leaves a location that is in use unchanged. The job then fails. */
+  void createMarker(String location, long jobId) {
+    if (!isUsed(roots.openStore(location))) {
+      markers.createMarker(location, JOB_DIRECTORY, jobId);
+    }
+  }
+
   JobResult exportStatements(RunningJob job, JobRequest.Export request) {
-    ObjectStore store = roots.openStore(request.location());
+    SharedLocation location = findLocation(job, request);
+    ObjectStore store = roots.openStore(location);
     GraphSelection graphs = request.graphs();
     long[] graphIds =
         graphs == null
             ? new long[0]
             : graphs.findGraphIds(gateway.getDictionary(), request.position());
-    StoreException refusal =
-        new StoreException(
-            StoreException.Code.INVALID_INPUT, store + " is not empty; export to a new location");
     Plan plan =
         PLAN_FORMAT.computeIfAbsent(
             store,
             PLAN_NAME,
             () -> {
-              if (store.listNames("").stream().anyMatch(name -> !name.equals("_job"))) {
-                throw refusal;
+              if (isUsed(store)) {
+                throw createRefusal(store);
               }
               return new Plan(job.getId(), admin.getReads().getRangeSpans(Keyspace.SPO));
             });
     if (plan.jobId() != job.getId()) {
-      throw refusal;
+      throw createRefusal(store);
     }
-    SharedLocation location = new SharedLocation(request.location(), PLAN_NAME);
     List<Task> tasks =
         IntStream.range(0, plan.spans().size())
             .mapToObj(number ->
@@ -122,16 +130,68 @@ final class ExportJobs {
         throw graphs.createEmptyGraphError(index, "");
       }
     }
+    checkFileNames(store, results);
+    JobResult result =
+        new JobResult(
+            0,
+            gateway.getTimelines().toTimestamp(request.position()),
+            Arrays.stream(statementCounts).sum(),
+            results.stream().mapToLong(Result::byteCount).sum());
+    job.beginCompletion(result);
     store.createObject(SUCCESS_NAME, new byte[0]);
-    return new JobResult(
-        0,
-        gateway.getTimelines().toTimestamp(request.position()),
-        Arrays.stream(statementCounts).sum(),
-        results.stream().mapToLong(Result::byteCount).sum());
+    return result;
+  }
+
+  private SharedLocation findLocation(RunningJob job, JobRequest.Export request) {
+    try {
+      return markers.findLocation(job, JOB_DIRECTORY, PLAN_NAME);
+    } catch (StoreException failure) {
+      // A job that has no marker, because its location was in use, has planned no task.
+      if (failure.isTransient() && job.getState().tasks().plannedCount() == 0) {
+        ObjectStore store = roots.openStore(request.location());
+        if (isUsed(store) && !store.hasObject(PLAN_NAME)) {
+          throw createRefusal(store);
+        }
+      }
+      throw failure;
+    }
+  }
+
+  private static boolean isUsed(ObjectStore store) {
+    return store.listNames("").stream().anyMatch(name -> !JOB_DIRECTORY.equals(name + "/"));
+  }
+
+  private static StoreException createRefusal(ObjectStore store) {
+    return new StoreException(
+        StoreException.Code.INVALID_INPUT, store + " is not empty; export to a new location");
+  }
+
+  /** Fails unless the location has exactly the files of {@code results}. */
+  private static void checkFileNames(ObjectStore store, List<Result> results) {
+    Set<String> names = new TreeSet<>(store.listNames(""));
+    names.removeIf(name -> !name.endsWith(ExportFiles.EXTENSION));
+    for (int taskNumber = 0; taskNumber < results.size(); taskNumber++) {
+      Result result = results.get(taskNumber);
+      boolean hasCount = result.fileCount() > 0 || result.byteCount() == 0;
+      int fileCount = 0;
+      while ((!hasCount || fileCount < result.fileCount())
+          && names.remove(ExportFiles.formatName(taskNumber, fileCount))) {
+        fileCount++;
+      }
+      if (fileCount < (hasCount ? result.fileCount() : 1)) {
+        throw new StoreException(
+            StoreException.Code.UNAVAILABLE,
+            "%s lacks %s, which the job has stored"
+                .formatted(store, ExportFiles.formatName(taskNumber, fileCount)));
+      }
+    }
+    if (!names.isEmpty()) {
+      throw ExportFiles.createForeignFileError(store, names.iterator().next());
+    }
   }
 
   private Result exportSpan(ObjectStore store, Task task) {
-    FileSequence files = new FileSequence(store, task.number());
+    ExportFiles files = new ExportFiles(store, task.number());
     QuadWriter writer =
         new QuadWriter(gateway, files, /* bracketsBlankNodes= */ false, Deadline.createUnlimited());
     long[] statementCounts = new long[Math.max(1, task.graphIds().length)];
@@ -159,70 +219,8 @@ final class ExportJobs {
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
-    return new Result(statementCounts, files.byteCount);
-  }
-
-  /**
-   * Ends a file at the first line end after {@link #FILE_TEXT_BYTES}, however the text is split
-   * into writes.
-   */
-  private static final class FileSequence extends OutputStream {
-    private final ObjectStore store;
-    private final int taskNumber;
-    private final ByteArrayOutputStream contents = new ByteArrayOutputStream();
-    private @Nullable OutputStream compressor;
-    private int textByteCount;
-    private int fileCount;
-    long byteCount;
-
-    FileSequence(ObjectStore store, int taskNumber) {
-      this.store = store;
-      this.taskNumber = taskNumber;
-    }
-
-    @Override
-    public void write(int value) throws IOException {
-      write(new byte[] {(byte) value}, 0, 1);
-    }
-
-    @Override
-    public void write(byte[] bytes, int offset, int length) throws IOException {
-      for (int start = offset, end = offset + length; start < end; ) {
-        int lineEnd = start + Math.max(0, FILE_TEXT_BYTES - textByteCount);
-        while (lineEnd < end && bytes[lineEnd] != '\n') {
-          lineEnd++;
-        }
-        int count = Math.min(lineEnd + 1, end) - start;
-        if (compressor == null) {
-          compressor =
-              new GZIPOutputStream(contents, 1 << 16) {
-                {
-                  def.setLevel(Deflater.BEST_SPEED);
-                }
-              };
-        }
-        compressor.write(bytes, start, count);
-        textByteCount += count;
-        start += count;
-        if (lineEnd < end) {
-          close();
-        }
-      }
-    }
-
-    /** Stores the current file. */
-    @Override
-    public void close() throws IOException {
-      if (compressor != null) {
-        compressor.close();
-        store.createObject(
-            String.format(Locale.ROOT, "%05d-%05d.nq.gz", taskNumber, fileCount++),
-            contents.toByteArray());
-        byteCount += contents.size();
-        contents.reset();
-        compressor = null;
-        textByteCount = 0;
-      }
-    }
+    boolean countsFiles = gateway.getTransport().getClusterVersion().getActiveVersion() >= 5;
+    return new Result(
+        statementCounts, files.getByteCount(), countsFiles ? files.getFileCount() : 0);
   }
 }

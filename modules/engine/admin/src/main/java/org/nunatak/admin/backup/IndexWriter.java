@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.nunatak.admin.StatementReader;
@@ -15,12 +16,17 @@ import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.WorkAccount;
 import org.nunatak.term.TermBatch;
 
-/** Backs up one span: the unit of work that one node does. Methods block and are thread-safe. */
+/**
+ * Backs up one span: the unit of work that one node does. Methods block and are thread-safe.
+ *
+ * @param frameListener runs after each frame that a task has read
+ */
 record IndexWriter(
     StatementReader statementReader,
     TermReader termReader,
     WorkAccount workAccount,
-    Deadline deadline) {
+    Deadline deadline,
+    Runnable frameListener) {
   // The approximate CPU time of scanning, encoding and hashing.
   private static final long NANOS_PER_ROW = 100;
   private static final long NANOS_PER_TERM_BYTE = 20;
@@ -42,24 +48,24 @@ record IndexWriter(
   /** A term may take 1/32 of the heap, so only one thread at a time holds a long one. */
   private static final Semaphore LONG_TERM_LOCK = new Semaphore(1);
 
-  IndexWriter withDeadline(Deadline newDeadline) {
-    return new IndexWriter(statementReader, termReader, workAccount, newDeadline);
+  IndexWriter withRequest(Deadline requestDeadline, Runnable requestListener) {
+    return new IndexWriter(
+        statementReader, termReader, workAccount, requestDeadline, requestListener);
   }
 
   /** Returns the stored result if an earlier attempt has completed the task. */
   Result writeIndex(ObjectStore store, Task task) {
-    if (store.getSize(task.indexName()) != ObjectStore.ABSENT) {
-      return createResult(task, FrameIndex.FORMAT.readValue(store, task.indexName()));
+    Optional<FrameIndex> storedIndex = FrameIndex.FORMAT.adoptValue(store, task.indexName());
+    if (storedIndex.isPresent()) {
+      return createResult(task, storedIndex.get());
     }
     List<FrameReference> baseFrames =
         task.bases().stream().flatMap(base -> base.readFrames(store).stream()).toList();
-    FrameWriter writer =
-        new FrameWriter(store, task.indexName().substring(0, task.indexName().indexOf('/') + 1));
+    FrameWriter writer = new FrameWriter(store, task.indexName());
     FrameIndex index =
         task.span().isLexicon()
             ? writeShards(task, baseFrames, writer)
             : writeSegments(task, baseFrames, writer);
-    writer.flushObject();
     if (task.bases().size() == 1 && index.frames().equals(baseFrames)) {
       return new Result(
           index.createReference(task.span(), task.bases().getFirst().objectName()), 0);
@@ -135,10 +141,11 @@ record IndexWriter(
               writer,
               frame -> {
                 frames.add(frame);
+                frameListener.run();
                 workAccount.acquireNanos(frame.contentSize() * NANOS_PER_TERM_BYTE, deadline);
               }));
     }
-    return new FrameIndex(frames, digests, writer.getByteCount());
+    return new FrameIndex(writer.storeFrames(frames), digests, writer.getByteCount());
   }
 
   private FrameIndex writeSegments(Task task, List<FrameReference> baseFrames, FrameWriter writer) {
@@ -158,8 +165,9 @@ record IndexWriter(
                   ? stored
                   : writer.addFrame(
                       encoded, hash, FrameReference.NO_SHARD, StatementReader.countRows(segment)));
+          frameListener.run();
           workAccount.acquireNanos(frames.getLast().contentSize() * NANOS_PER_ROW, deadline);
         });
-    return new FrameIndex(frames, List.of(), writer.getByteCount());
+    return new FrameIndex(writer.storeFrames(frames), List.of(), writer.getByteCount());
   }
 }

@@ -92,6 +92,7 @@ final class RestoreLoader {
     this.bulkWriters = bulkWriters;
     this.roots = roots;
     this.dispatcher = dispatcher;
+    dispatcher.registerWorkCounter(this::countRows);
     dispatcher.registerTask(MINT_TERMS, this::runTermTask);
     dispatcher.registerTask(SORT_ROWS, this::sortRows);
     dispatcher.registerTask(SAMPLE_ROWS, task -> new Samples(getWriter(task).finishSorting()));
@@ -180,6 +181,11 @@ final class RestoreLoader {
     if (open != null) {
       open.writer().close();
     }
+  }
+
+  private synchronized long countRows(long jobId) {
+    OpenWriter open = writersByJob.get(jobId);
+    return open == null ? 0 : open.writer().getSortedRowCount() + open.writer().getStagedRowCount();
   }
 
   private <R> List<R> callWriters(

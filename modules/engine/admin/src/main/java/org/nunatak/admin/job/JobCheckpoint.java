@@ -1,9 +1,32 @@
 package org.nunatak.admin.job;
 
+import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.Tag;
 
 /** The point from which another node continues a job. */
 public sealed interface JobCheckpoint {
+  /** Returns whether an attempt that starts here has less to do than after {@code previous}. */
+  default boolean isAfter(@Nullable JobCheckpoint previous) {
+    return switch (this) {
+      case Archive _ -> true;
+      case RestoreGraphs _ -> false;
+      case Restore restore ->
+          !(previous instanceof Restore earlier)
+              || restore.snapshotCount() != earlier.snapshotCount()
+              || restore.sequence() != earlier.sequence()
+              || restore.position() != earlier.position();
+    };
+  }
+
+  /** Returns the load that the job may have asked to publish, or 0. */
+  default long getLoadId() {
+    return switch (this) {
+      case Archive _ -> 0;
+      case RestoreGraphs graphs -> graphs.loadId();
+      case Restore restore -> restore.loadId();
+    };
+  }
+
   /**
    * A restore whose backup's terms are minted.
    *

@@ -45,7 +45,7 @@ public record JobReport(
         state.problem(),
         state.tasks().completedCount(),
         state.tasks().plannedCount(),
-        state.result(),
+        state.status() == JobState.Status.SUCCEEDED ? state.result() : null,
         archive == null ? null : archive.timestamp(),
         hasLag ? Math.max(0, lagMillis) / 1e3 : null);
   }

@@ -3,26 +3,21 @@ package org.nunatak.admin.job;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
-import org.nunatak.admin.AdminReads;
 import org.nunatak.admin.AdminService;
+import org.nunatak.admin.storage.StorageRoots;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.protocol.Attribution;
 import org.nunatak.protocol.ClusterJob;
-import org.nunatak.protocol.Futures;
-import org.nunatak.protocol.Heartbeat;
-import org.nunatak.protocol.LeaderMethods;
-import org.nunatak.runtime.AuditLog;
 import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.ThreadClass;
@@ -38,10 +33,6 @@ public final class JobService implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(JobService.class);
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
   private static final Duration TAKEOVER_TIMEOUT = Duration.ofSeconds(3);
-  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
-
-  /** Replaces the outage timeout of a job that holds a snapshot while a disk is nearly full. */
-  private static final Duration LOW_DISK_OUTAGE_TIMEOUT = Duration.ofMinutes(10);
 
   private static final int RUNNING_JOB_LIMIT = 8;
   private static final int ENDED_JOB_LIMIT = 10;
@@ -52,25 +43,30 @@ public final class JobService implements AutoCloseable {
   private final Gateway gateway;
   private final JobTable table;
   private final Workers workers;
-  private final Function<RunningJob, JobResult> runner;
+  private final ObjLongConsumer<JobRequest> startListener;
   private final LongConsumer endListener;
-  private final Map<Long, RunningJob> runningJobsById = new ConcurrentHashMap<>();
   private final ThreadFactory threads = ThreadClass.BACKGROUND.createDaemonFactory("admin-job-");
-  private final ExecutorService executor = Executors.newCachedThreadPool(threads);
+  private final JobExecutor executor;
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(threads);
 
   /**
    * Starts to watch the jobs.
    *
+   * @param startListener receives a new job and its ID before any node can run it, and may refuse
+   *     it
    * @param runner continues a job from its checkpoint, and is called again after a transient
    *     failure
    * @param endListener receives the IDs of the ended jobs, repeatedly
    */
   public JobService(
-      Gateway gateway, Function<RunningJob, JobResult> runner, LongConsumer endListener) {
+      Gateway gateway,
+      ObjLongConsumer<JobRequest> startListener,
+      Function<RunningJob, JobResult> runner,
+      LongConsumer endListener) {
     this.gateway = gateway;
-    this.runner = runner;
+    this.startListener = startListener;
+    executor = new JobExecutor(gateway, runner, threads);
     this.endListener = endListener;
     table = new JobTable(gateway);
     workers = new Workers(gateway);
@@ -86,8 +82,17 @@ public final class JobService implements AutoCloseable {
    *
    * @param heldPosition an open snapshot, or {@link ClusterJob#NO_HOLD}
    */
-  public synchronized JobReport startJob(
+  public JobReport startJob(
       JobRequest request, long heldPosition, String user, Duration outageTimeout) {
+    checkAdmissible(request);
+    long jobId = ThreadLocalRandom.current().nextLong(1, ID_LIMIT);
+    // The storage may block this call, so it holds no lock.
+    startListener.accept(request, jobId);
+    return createJob(jobId, request, heldPosition, user, outageTimeout);
+  }
+
+  private synchronized JobReport createJob(
+      long jobId, JobRequest request, long heldPosition, String user, Duration outageTimeout) {
     checkAdmissible(request);
     removeOldJobs();
     JobState state =
@@ -100,10 +105,7 @@ public final class JobService implements AutoCloseable {
             new JobState.TaskCounts(0, 0),
             null,
             null);
-    long jobId =
-        table
-            .putJob(ThreadLocalRandom.current().nextLong(1, ID_LIMIT), 1, heldPosition, state)
-            .id();
+    table.putJob(jobId, 1, heldPosition, state);
     ClusterJob job = table.awaitVersion(jobId, 1);
     timer.execute(() -> checkJob(job));
     return JobReport.describeJob(job);
@@ -116,7 +118,7 @@ public final class JobService implements AutoCloseable {
 
   /**
    * Ends the job unless it has ended, after which it commits nothing. Returns null if it is
-   * unknown. Fails with {@code CONFLICT} if it has begun its only commit.
+   * unknown. Fails with {@code CONFLICT} if it has begun its only commit or its last write.
    */
   public @Nullable JobReport cancelJob(long jobId) {
     ClusterJob job = table.findJob(jobId);
@@ -145,7 +147,7 @@ public final class JobService implements AutoCloseable {
   @Override
   public void close() {
     timer.shutdownNow();
-    executor.shutdownNow();
+    executor.close();
   }
 
   /** Treats damaged objects as bad input, and not as a defect. */
@@ -169,20 +171,17 @@ public final class JobService implements AutoCloseable {
     return JobState.decodeState(job).status() == JobState.Status.RUNNING;
   }
 
-  /** A later load needs the next version of {@code job}, which a cancellation takes. */
+  /** A later load or completion needs the next version of the job, which a cancellation takes. */
   private void preventCommit(ClusterJob job) {
-    JobCheckpoint checkpoint = JobState.decodeState(job).checkpoint();
-    if (checkpoint instanceof JobCheckpoint.RestoreGraphs graphs && graphs.loadId() != 0) {
+    JobState state = JobState.decodeState(job);
+    if (state.result() != null
+        || (state.checkpoint() instanceof JobCheckpoint.RestoreGraphs graphs
+            && graphs.loadId() != 0)) {
       throw new StoreException(
           StoreException.Code.CONFLICT,
           "job %d has begun to commit, and cannot be cancelled".formatted(job.id()));
     }
-    if (checkpoint instanceof JobCheckpoint.Restore restore && restore.loadId() != 0) {
-      Futures.await(
-          gateway
-              .getLeaderClient()
-              .call(LeaderMethods.ABORT_LOAD, restore.loadId(), AdminReads.READ_TIMEOUT));
-    }
+    new JobLoads(gateway).abortLoad(state);
   }
 
   private void checkAdmissible(JobRequest request) {
@@ -192,7 +191,7 @@ public final class JobService implements AutoCloseable {
     for (ClusterJob job : runningJobs) {
       JobRequest other = JobState.decodeState(job).request();
       if (other.getKind().equals(request.getKind())
-          && (isExclusive || other.location().equals(request.location()))) {
+          && (isExclusive || StorageRoots.isSameLocation(other.location(), request.location()))) {
         throw new StoreException(
             StoreException.Code.CONFLICT,
             "%s job %d is running on %s; see 'nunatak jobs'"
@@ -221,22 +220,22 @@ public final class JobService implements AutoCloseable {
 
   private void checkJob(ClusterJob job) {
     try {
-      RunningJob running = runningJobsById.get(job.id());
       if (!isRunning(job)) {
         endListener.accept(job.id());
-      } else if (running != null) {
-        checkOutage(running);
-      } else if (gateway.getLeaderTracker().hasServingLeader() && isResponsible(job)) {
-        RunningJob claimed =
+      } else if (!executor.checkOutage(job.id())
+          && gateway.getLeaderTracker().hasServingLeader()
+          && isResponsible(job)) {
+        executor.startJob(
             new RunningJob(
                 table,
                 table.putJob(
-                    job.id(), job.version() + 1, job.heldPosition(), JobState.decodeState(job)));
-        runningJobsById.put(job.id(), claimed);
-        executor.execute(() -> runJob(claimed));
+                    job.id(), job.version() + 1, job.heldPosition(), JobState.decodeState(job))));
       }
-    } catch (StoreException failure) {
-      LOGGER.debug("could not claim or end job {}: {}", job.id(), failure.getMessage());
+    } catch (StoreException | RejectedExecutionException failure) {
+      LOGGER.debug("could not claim job {}: {}", job.id(), failure.getMessage());
+    } catch (RuntimeException failure) {
+      // An exception would end the timer's checks of all jobs.
+      LOGGER.error("could not check job {}", job.id(), failure);
     }
   }
 
@@ -244,81 +243,5 @@ public final class JobService implements AutoCloseable {
     return job.ownerNodeId() == gateway.getNodeId()
         || (workers.hasFailed(job.ownerNodeId(), TAKEOVER_TIMEOUT)
             && workers.listAvailableNodeIds().indexOf(gateway.getNodeId()) == 0);
-  }
-
-  /** Runs on the timer's thread, since the storage may block the job's thread for good. */
-  private void checkOutage(RunningJob job) {
-    Heartbeat heartbeat = gateway.getLeaderTracker().getLastHeartbeat();
-    boolean fillsDisks =
-        job.getHeldPosition() != ClusterJob.NO_HOLD
-            && heartbeat != null
-            && !heartbeat.lowDiskSpaceNodeIds().isEmpty();
-    Duration outage = job.getTimeWithoutProgress();
-    if (outage.toMillis() > job.getState().outageTimeoutMillis()
-        || (fillsDisks && outage.compareTo(LOW_DISK_OUTAGE_TIMEOUT) > 0)) {
-      failJob(
-          job,
-          "no progress for %d s%s. %s"
-              .formatted(
-                  outage.toSeconds(),
-                  fillsDisks ? ", and a disk is nearly full" : "",
-                  job.getState().problem())
-              .strip());
-    }
-  }
-
-  private void runJob(RunningJob job) {
-    try {
-      while (!job.isLost()) {
-        runAttempt(job);
-      }
-    } catch (StoreException failure) {
-      LOGGER.info("left job {}: {}", job.getId(), failure.getMessage());
-    } finally {
-      runningJobsById.remove(job.getId());
-    }
-  }
-
-  private void runAttempt(RunningJob job) {
-    JobResult result;
-    try {
-      job.beginAttempt();
-      result = runner.apply(job);
-    } catch (RuntimeException error) {
-      if (executor.isShutdown()) {
-        throw new StoreException(StoreException.Code.CANCELLED, "the node is stopping");
-      }
-      handleFailure(job, classifyFailure(error));
-      return;
-    }
-    job.saveStatus(JobState.Status.SUCCEEDED, "", result);
-    AuditLog.startEvent(job.getState().request().getKind(), job.getState().start().user())
-        .addKeyValue("snapshot", result.timestamp())
-        .addKeyValue("job", job.getId())
-        .addKeyValue("statements", result.statementCount())
-        .addKeyValue("bytes", result.byteCount())
-        .log();
-  }
-
-  private static void handleFailure(RunningJob job, StoreException failure) {
-    job.checkOwned();
-    String problem = String.valueOf(failure.getMessage());
-    if (!isRetryable(failure)) {
-      failJob(job, problem);
-      return;
-    }
-    if (job.getState().problem().isEmpty()) {
-      LOGGER
-          .atWarn()
-          .setCause(failure.getCode() == StoreException.Code.INTERNAL ? failure : null)
-          .log("job {} is retrying: {}", job.getId(), problem);
-      job.saveStatus(JobState.Status.RUNNING, problem, null);
-    }
-    job.sleepFor(RETRY_DELAY);
-  }
-
-  private static void failJob(RunningJob job, String problem) {
-    job.saveStatus(JobState.Status.FAILED, problem, null);
-    LOGGER.error("{} job {} failed: {}", job.getState().request().getKind(), job.getId(), problem);
   }
 }

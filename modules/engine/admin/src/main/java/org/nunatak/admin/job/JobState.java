@@ -13,6 +13,7 @@ import org.nunatak.runtime.Codecs;
  * @param start when the job was started, and by whom
  * @param outageTimeoutMillis the time without progress after which the job fails
  * @param problem the failure that ended the job, or that it is retrying; else empty
+ * @param result a running job has one once it may have stored the object that completes its output
  */
 public record JobState(
     JobRequest request,
@@ -56,6 +57,6 @@ public record JobState(
 
   JobState withProgress(TaskCounts newTasks, @Nullable JobCheckpoint newCheckpoint) {
     return new JobState(
-        request, start, outageTimeoutMillis, status, "", newTasks, newCheckpoint, result);
+        request, start, outageTimeoutMillis, status, problem, newTasks, newCheckpoint, result);
   }
 }

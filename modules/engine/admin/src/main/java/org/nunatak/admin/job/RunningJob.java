@@ -1,6 +1,11 @@
 package org.nunatak.admin.job;
 
 import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.ClusterJob;
 import org.nunatak.runtime.StoreException;
@@ -15,20 +20,27 @@ public final class RunningJob {
   private final JobTable table;
   private volatile ClusterJob stored;
   private volatile JobState state;
-  private volatile long lastProgressNanos;
   private volatile boolean isLost;
+  private final ProgressTracker progress = new ProgressTracker(System::nanoTime);
+
+  /** The work of the current attempt that no task reports; see {@link #watchWork}. */
+  private volatile LongSupplier workCounter = () -> 0;
+
+  private final AtomicLong sampledWorkCount = new AtomicLong();
+  private volatile boolean isPublishing;
+  private volatile boolean hasUnsavedProgress;
+
+  /** What the attempts since the last checkpoint have computed. */
+  private final Map<Object, Object> retainedValues = new ConcurrentHashMap<>();
+
   private long lastSaveNanos = System.nanoTime();
   private long completedTaskCount;
   private long plannedTaskCount;
-
-  /** Tasks that an attempt only repeats are no progress. */
-  private long highestCompletedTaskCount;
 
   RunningJob(JobTable table, ClusterJob stored) {
     this.table = table;
     this.stored = stored;
     state = JobState.decodeState(stored);
-    lastProgressNanos = System.nanoTime();
   }
 
   public long getId() {
@@ -50,13 +62,45 @@ public final class RunningJob {
 
   /** Returns once the checkpoint is committed, which proves that the job was still this node's. */
   public synchronized void saveCheckpoint(JobCheckpoint checkpoint, long heldPosition) {
-    saveState(state.withProgress(getTaskCounts(), checkpoint), heldPosition);
-    recordProgress();
+    boolean isProgress = checkpoint.isAfter(state.checkpoint());
+    saveState(
+        state
+            .withProgress(getTaskCounts(), checkpoint)
+            .withStatus(JobState.Status.RUNNING, isProgress ? "" : state.problem(), null),
+        heldPosition);
+    isPublishing = checkpoint.getLoadId() != 0;
+    if (isProgress) {
+      progress.recordCheckpoint();
+      retainedValues.clear();
+    }
   }
 
-  /** Restarts the outage timeout. */
-  public void recordProgress() {
-    lastProgressNanos = System.nanoTime();
+  /**
+   * Precedes the object that completes a backup or an export. Either this call or a cancellation
+   * fails.
+   */
+  public synchronized void beginCompletion(JobResult result) {
+    if (state.result() == null) {
+      saveStatus(JobState.Status.RUNNING, "", result);
+    }
+  }
+
+  /** Counts each increase of {@code counter}, which starts at 0, as work of the current attempt. */
+  public void watchWork(LongSupplier counter) {
+    workCounter = counter;
+  }
+
+  /**
+   * Returns the value that an attempt of this owner has computed for {@code key} since the last
+   * checkpoint, or else that of {@code supplier}.
+   */
+  public <T> T retainValue(Object key, Class<T> type, Supplier<T> supplier) {
+    Object value = retainedValues.get(key);
+    if (value == null) {
+      value = supplier.get();
+      retainedValues.put(key, value);
+    }
+    return type.cast(value);
   }
 
   /** Throws {@code CANCELLED} if this node knows that it has lost the job. */
@@ -85,29 +129,65 @@ public final class RunningJob {
     return isLost;
   }
 
-  Duration getTimeWithoutProgress() {
-    return Duration.ofNanos(System.nanoTime() - lastProgressNanos);
+  /** Samples the work that the attempt does not report itself. Does not block. */
+  Duration measureOutage() {
+    long count = workCounter.getAsLong();
+    // A publication has its own timeout, does not use the storage, and may validate for long.
+    recordWork(Math.max(0, count - sampledWorkCount.getAndSet(count)) + (isPublishing ? 1 : 0));
+    return progress.getOutage();
   }
 
   synchronized void beginAttempt() {
     completedTaskCount = 0;
     plannedTaskCount = 0;
+    progress.beginAttempt();
+  }
+
+  void endAttempt() {
+    isPublishing = false;
+    workCounter = () -> 0;
   }
 
   synchronized void addPlannedTasks(int count) {
     plannedTaskCount += count;
   }
 
-  synchronized void recordCompletedTask() {
-    if (++completedTaskCount > highestCompletedTaskCount) {
-      highestCompletedTaskCount = completedTaskCount;
-      recordProgress();
-      // An archive saves a checkpoint after each round anyway.
-      if (System.nanoTime() - lastSaveNanos > PROGRESS_INTERVAL.toNanos()
-          && !(state.checkpoint() instanceof JobCheckpoint.Archive)) {
-        saveState(state.withProgress(getTaskCounts(), state.checkpoint()), getHeldPosition());
-      }
+  /** Counts units of work of the current attempt, such as rows. Does not block. */
+  public void recordWork(long count) {
+    if (progress.recordWork(count)) {
+      hasUnsavedProgress = true;
     }
+  }
+
+  synchronized void recordReusedTask() {
+    completedTaskCount++;
+    progress.recordReusedTask();
+  }
+
+  synchronized void recordCompletedTask() {
+    completedTaskCount++;
+    recordWork(1);
+  }
+
+  /** Like {@link #checkOwned}, and shows recent progress to clients, which ends the problem. */
+  public synchronized void saveProgress() {
+    checkOwned();
+    // An archive saves a checkpoint after each round anyway.
+    if (hasUnsavedProgress
+        && System.nanoTime() - lastSaveNanos > PROGRESS_INTERVAL.toNanos()
+        && !(state.checkpoint() instanceof JobCheckpoint.Archive)) {
+      saveStatus(JobState.Status.RUNNING, "", state.result());
+    }
+  }
+
+  /** Returns whether {@code problem} differs from the one that the job shows. */
+  synchronized boolean saveProblem(String problem) {
+    boolean isNew = !state.withStatus(state.status(), problem, state.result()).equals(state);
+    if (isNew) {
+      saveStatus(JobState.Status.RUNNING, problem, state.result());
+    }
+    hasUnsavedProgress = false;
+    return isNew;
   }
 
   synchronized void saveStatus(JobState.Status status, String problem, @Nullable JobResult result) {
@@ -116,8 +196,11 @@ public final class RunningJob {
         getHeldPosition());
   }
 
+  /** Keeps the counts of the last attempt until this one has planned tasks. */
   private JobState.TaskCounts getTaskCounts() {
-    return new JobState.TaskCounts(completedTaskCount, plannedTaskCount);
+    return plannedTaskCount == 0
+        ? state.tasks()
+        : new JobState.TaskCounts(completedTaskCount, plannedTaskCount);
   }
 
   private void saveState(JobState newState, long heldPosition) {
@@ -127,6 +210,7 @@ public final class RunningJob {
     stored = table.putJob(getId(), stored.version() + 1, heldPosition, newState);
     isLost = newState.status() != JobState.Status.RUNNING;
     state = newState;
+    hasUnsavedProgress = false;
     lastSaveNanos = System.nanoTime();
   }
 }

@@ -2,10 +2,13 @@ package org.nunatak.admin.job;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -14,12 +17,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.protocol.NodeInfo;
@@ -35,6 +40,11 @@ import org.nunatak.runtime.memory.NodeMemory;
  */
 public final class TaskDispatcher implements AutoCloseable {
   private static final Duration TASK_TIMEOUT = Duration.ofHours(1);
+
+  /** A stateful task may have all of a node's rows, so only the job's outage timeout limits it. */
+  private static final Duration NO_TIMEOUT = Duration.ofNanos(Long.MAX_VALUE);
+
+  private static final Duration WORK_SAMPLE_INTERVAL = Duration.ofMillis(250);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
   /** The silence after which a node's repeatable tasks go to other nodes. */
@@ -49,6 +59,10 @@ public final class TaskDispatcher implements AutoCloseable {
 
   /** The tasks of all jobs hold at most this part of a node's heap. Further ones are queued. */
   private static final int TASK_HEAP_DIVISOR = 10;
+
+  /** See {@link #registerWorkCounter}. Needs cluster version 5. */
+  private static final RpcMethod<Long, Long> COUNT_WORK =
+      RpcMethod.of("admin.countWork", Long.class, Long.class);
 
   /** A result, and the node that computed it. */
   public record Completion<R>(long nodeId, R result) {}
@@ -82,6 +96,19 @@ public final class TaskDispatcher implements AutoCloseable {
     registerHandler(method, handler, urgentExecutor);
   }
 
+  /**
+   * Registers the function that maps a job's ID to a number that grows while its stateful tasks
+   * work on this node.
+   */
+  public void registerWorkCounter(LongUnaryOperator counter) {
+    gateway
+        .getTransport()
+        .register(
+            COUNT_WORK,
+            urgentExecutor,
+            jobId -> CompletableFuture.completedFuture(counter.applyAsLong(jobId)));
+  }
+
   private <Q, R> void registerHandler(
       RpcMethod<Q, R> method, Function<Q, R> handler, Executor taskExecutor) {
     gateway
@@ -101,7 +128,8 @@ public final class TaskDispatcher implements AutoCloseable {
   }
 
   /**
-   * Runs tasks that are harmless to repeat, and returns their results in order.
+   * Runs tasks that are harmless to repeat, and returns their results in order. It reuses the
+   * results and running calls of equal tasks of earlier attempts since the last checkpoint.
    *
    * @param preferredNodes the nodes of which one runs a task, if any of them is available
    */
@@ -129,7 +157,22 @@ public final class TaskDispatcher implements AutoCloseable {
     urgentExecutor.shutdown();
   }
 
+  private <Q, R> CompletableFuture<R> callNode(
+      long nodeId, RpcMethod<Q, R> method, Q request, Duration timeout) {
+    NodeInfo node = gateway.getClusterState().findNode(nodeId);
+    return node == null
+        ? CompletableFuture.failedFuture(
+            new StoreException(StoreException.Code.WRONG_NODE, "it has left"))
+        : gateway.getTransport().call(node.peer(), method, request, timeout);
+  }
+
   private record Call<R>(int taskIndex, long nodeId, CompletableFuture<R> response) {}
+
+  /** The repeatable tasks that a job has started. Only the job's thread uses it. */
+  private static final class TaskHistory {
+    final Map<HashCode, Call<?>> callsByTaskHash = new HashMap<>();
+    final Set<HashCode> completedTaskHashes = new HashSet<>();
+  }
 
   private final class Batch<Q, R> {
     private final RunningJob job;
@@ -143,6 +186,10 @@ public final class TaskDispatcher implements AutoCloseable {
     private final Set<Long> failedNodeIds = new HashSet<>();
     private final Map<Integer, Completion<R>> completionsByIndex = new TreeMap<>();
     private final Thread thread = Thread.currentThread();
+    private final Map<Long, Long> workCountsByNode = new ConcurrentHashMap<>();
+    private final TaskHistory history;
+    private final List<HashCode> taskHashes;
+    private long lastSampleNanos = System.nanoTime() - WORK_SAMPLE_INTERVAL.toNanos();
     private String lastProblem = "";
 
     Batch(
@@ -156,20 +203,62 @@ public final class TaskDispatcher implements AutoCloseable {
       this.tasks = tasks;
       this.preferredNodes = preferredNodes;
       this.isRepeatable = isRepeatable;
+      history = job.retainValue(TaskHistory.class, TaskHistory.class, TaskHistory::new);
+      taskHashes = isRepeatable ? tasks.stream().map(this::hashTask).toList() : List.of();
     }
 
     List<Completion<R>> runTasks() {
       job.addPlannedTasks(tasks.size());
-      IntStream.range(0, tasks.size()).forEach(pendingIndexes::add);
+      IntStream.range(0, tasks.size()).forEach(this::enqueueTask);
       while (completionsByIndex.size() < tasks.size()) {
-        job.checkOwned();
+        job.saveProgress();
         startCalls();
+        sampleWork();
         if (calls.stream().noneMatch(call -> call.response().isDone())) {
           LockSupport.parkNanos(POLL_INTERVAL.toNanos());
         }
         calls.removeIf(this::tryEndCall);
       }
       return List.copyOf(completionsByIndex.values());
+    }
+
+    private HashCode hashTask(Q task) {
+      return Hashing.sha256()
+          .newHasher()
+          .putInt(method.getId())
+          .putBytes(method.requestCodec().encode(task))
+          .hash();
+    }
+
+    private void enqueueTask(int taskIndex) {
+      @SuppressWarnings("unchecked") // The hash covers the method, which determines the type.
+      Call<R> earlier =
+          isRepeatable ? (Call<R>) history.callsByTaskHash.get(taskHashes.get(taskIndex)) : null;
+      if (earlier == null || earlier.response().isCompletedExceptionally()) {
+        pendingIndexes.add(taskIndex);
+      } else if (history.completedTaskHashes.contains(taskHashes.get(taskIndex))) {
+        completionsByIndex.put(
+            taskIndex, new Completion<>(earlier.nodeId(), earlier.response().resultNow()));
+        job.recordReusedTask();
+      } else {
+        addCall(new Call<>(taskIndex, earlier.nodeId(), earlier.response()));
+      }
+    }
+
+    private void sampleWork() {
+      if (isRepeatable
+          || System.nanoTime() - lastSampleNanos < WORK_SAMPLE_INTERVAL.toNanos()
+          || gateway.getTransport().getClusterVersion().getActiveVersion() < 5) {
+        return;
+      }
+      lastSampleNanos = System.nanoTime();
+      for (long nodeId : runningCounts.elementSet()) {
+        callNode(nodeId, COUNT_WORK, job.getId(), STATEFUL_TIMEOUT)
+            .thenAccept(count -> {
+              Long previousCount = workCountsByNode.put(nodeId, count);
+              job.recordWork(previousCount == null ? 0 : count - previousCount);
+            });
+      }
     }
 
     private void startCalls() {
@@ -200,17 +289,19 @@ public final class TaskDispatcher implements AutoCloseable {
     }
 
     private void startCall(int taskIndex, long nodeId) {
-      NodeInfo node = gateway.getClusterState().findNode(nodeId);
-      CompletableFuture<R> response =
-          node == null
-              ? CompletableFuture.failedFuture(
-                  new StoreException(StoreException.Code.WRONG_NODE, "it has left"))
-              : gateway
-                  .getTransport()
-                  .call(node.peer(), method, tasks.get(taskIndex), TASK_TIMEOUT);
-      response.whenComplete((_, _) -> LockSupport.unpark(thread));
-      calls.add(new Call<>(taskIndex, nodeId, response));
-      runningCounts.add(nodeId);
+      Duration timeout = isRepeatable ? TASK_TIMEOUT : NO_TIMEOUT;
+      addCall(
+          new Call<>(taskIndex, nodeId, callNode(nodeId, method, tasks.get(taskIndex), timeout)));
+    }
+
+    private void addCall(Call<R> call) {
+      call.response().whenComplete((_, _) -> LockSupport.unpark(thread));
+      calls.add(call);
+      runningCounts.add(call.nodeId());
+      if (isRepeatable) {
+        history.callsByTaskHash.put(taskHashes.get(call.taskIndex()), call);
+        history.completedTaskHashes.remove(taskHashes.get(call.taskIndex()));
+      }
     }
 
     private boolean tryEndCall(Call<R> call) {
@@ -219,6 +310,10 @@ public final class TaskDispatcher implements AutoCloseable {
       } else if (call.response().isDone()) {
         completionsByIndex.put(
             call.taskIndex(), new Completion<>(call.nodeId(), call.response().resultNow()));
+        if (isRepeatable) {
+          history.callsByTaskHash.put(taskHashes.get(call.taskIndex()), call);
+          history.completedTaskHashes.add(taskHashes.get(call.taskIndex()));
+        }
         job.recordCompletedTask();
       } else if (workers.hasFailed(
           call.nodeId(), isRepeatable ? FAILOVER_TIMEOUT : STATEFUL_TIMEOUT)) {

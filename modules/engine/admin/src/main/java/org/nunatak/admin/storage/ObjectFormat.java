@@ -28,13 +28,22 @@ public record ObjectFormat<T>(FileFormat format, Codec<T> codec) {
     }
   }
 
-  /** Returns the stored value, which is that of {@code supplier} if there was none. */
+  /** Returns the durably stored value, which is that of {@code supplier} if there was none. */
   public T computeIfAbsent(ObjectStore store, String name, Supplier<T> supplier) {
-    return findValue(store, name)
+    return adoptValue(store, name)
         .orElseGet(() -> {
           T value = supplier.get();
           return createValue(store, name, value) ? value : readValue(store, name);
         });
+  }
+
+  /** Returns the value that an earlier attempt has stored, once it is durable. */
+  public Optional<T> adoptValue(ObjectStore store, String name) {
+    Optional<T> value = findValue(store, name);
+    if (value.isPresent()) {
+      store.syncObject(name);
+    }
+    return value;
   }
 
   public T readValue(ObjectStore store, String name) {
@@ -43,7 +52,7 @@ public record ObjectFormat<T>(FileFormat format, Codec<T> codec) {
             () -> new CorruptDataException("%s is missing from %s".formatted(name, store)));
   }
 
-  private Optional<T> findValue(ObjectStore store, String name) {
+  public Optional<T> findValue(ObjectStore store, String name) {
     return Optional.ofNullable(store.readObject(name)).map(contents -> decodeValue(contents, name));
   }
 

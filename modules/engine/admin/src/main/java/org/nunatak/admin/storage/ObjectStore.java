@@ -12,8 +12,17 @@ import org.nunatak.runtime.StoreException;
 public interface ObjectStore {
   long ABSENT = -1;
 
-  /** Stores an object atomically and durably. Returns false, without effect, if it exists. */
+  /**
+   * Stores an object atomically, or returns false if it exists. Either way it is durable
+   * afterwards.
+   */
   boolean createObject(String name, byte[] contents);
+
+  /**
+   * Makes an existing object durable, since its writer may have died before doing so. The default
+   * suits storage that shows only durable objects.
+   */
+  default void syncObject(String name) {}
 
   /** Returns null if the object is absent. */
   byte @Nullable [] readObject(String name);
@@ -24,9 +33,13 @@ public interface ObjectStore {
   /** Returns the object's size, or {@link #ABSENT}. */
   long getSize(String name);
 
+  default boolean hasObject(String name) {
+    return getSize(name) != ABSENT;
+  }
+
   /**
-   * Lists the last components of the objects directly in {@code directory}, which is empty or ends
-   * in {@code /}.
+   * Lists the last components of the objects and directories directly in {@code directory}, which
+   * is empty or ends in {@code /}.
    */
   List<String> listNames(String directory);
 

@@ -15,7 +15,7 @@ import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
-import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -27,7 +27,9 @@ import software.amazon.awssdk.services.s3.S3Client;
  *     token
  */
 public record S3Settings(URI endpoint, String region, Path credentialsFile) {
-  S3Client createClient() {
+  static final Duration CALL_TIMEOUT = Duration.ofMinutes(2);
+
+  S3Client createClient(Duration callTimeout) {
     return S3Client.builder()
         .endpointOverride(endpoint)
         .region(Region.of(region))
@@ -36,12 +38,14 @@ public record S3Settings(URI endpoint, String region, Path credentialsFile) {
         .overrideConfiguration(configuration ->
             configuration
                 .defaultProfileFile(ProfileFile.aggregator().build())
-                .apiCallTimeout(Duration.ofMinutes(2)))
+                .addExecutionInterceptor(new ResponseFramingCheck())
+                .apiCallTimeout(callTimeout))
         .forcePathStyle(true)
         // Not every compatible server has the newer checksums, and all contents have their own.
         .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
         .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
-        .httpClientBuilder(UrlConnectionHttpClient.builder())
+        // Its abort closes the TCP socket, which also ends a TLS write that the server never reads.
+        .httpClientBuilder(Apache5HttpClient.builder())
         .build();
   }
 

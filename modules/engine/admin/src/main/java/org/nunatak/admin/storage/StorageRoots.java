@@ -36,7 +36,32 @@ public final class StorageRoots implements AutoCloseable {
     this.s3Settings = s3Settings;
   }
 
+  /** Opens whatever storage is at {@code location} during each operation. */
   public ObjectStore openStore(String location) {
+    return openStore(location, null);
+  }
+
+  /**
+   * Opens the storage that has the marker. This method and each operation fail with {@code
+   * UNAVAILABLE} rather than write to another storage, or take its lack of an object for an
+   * absence.
+   */
+  public ObjectStore openStore(SharedLocation shared) {
+    ObjectStore store;
+    try {
+      store = openStore(shared.location(), shared.markerName());
+    } catch (StoreException refusal) {
+      // Another node has accepted the location, so the settings of this one are at fault.
+      throw new StoreException(
+          StoreException.Code.UNAVAILABLE, String.valueOf(refusal.getMessage()));
+    }
+    if (!store.hasObject(shared.markerName())) {
+      throw SharedLocation.createMarkerFailure(store, shared.markerName());
+    }
+    return store;
+  }
+
+  private ObjectStore openStore(String location, @Nullable String markerName) {
     String path = appendSlash(location);
     String root =
         roots.stream()
@@ -49,7 +74,8 @@ public final class StorageRoots implements AutoCloseable {
       return new S3Store(
           getS3Client(),
           path.substring(S3_SCHEME.length(), bucketEnd),
-          path.substring(bucketEnd + 1));
+          path.substring(bucketEnd + 1),
+          markerName);
     }
     Path ancestor = Path.of(path);
     while (!Files.exists(ancestor, LinkOption.NOFOLLOW_LINKS)) {
@@ -63,19 +89,7 @@ public final class StorageRoots implements AutoCloseable {
       throw new StoreException(
           StoreException.Code.UNAVAILABLE, "cannot access %s: %s".formatted(location, failure));
     }
-    return new DirectoryStore(Path.of(path), /* isShared= */ true);
-  }
-
-  /** Fails with {@code UNAVAILABLE} unless this node sees the marker. */
-  public ObjectStore openStore(SharedLocation shared) {
-    ObjectStore store = openStore(shared.location());
-    if (store.getSize(shared.markerName()) == ObjectStore.ABSENT) {
-      throw new StoreException(
-          StoreException.Code.UNAVAILABLE,
-          "%s lacks %s; every node must have the same storage there"
-              .formatted(store, shared.markerName()));
-    }
-    return store;
+    return new DirectoryStore(Path.of(path), /* isShared= */ true, markerName);
   }
 
   @Override
@@ -87,7 +101,7 @@ public final class StorageRoots implements AutoCloseable {
 
   private synchronized S3Client getS3Client() {
     if (s3Client == null) {
-      s3Client = requireNonNull(s3Settings).createClient();
+      s3Client = requireNonNull(s3Settings).createClient(S3Settings.CALL_TIMEOUT);
     }
     return s3Client;
   }
@@ -96,6 +110,11 @@ public final class StorageRoots implements AutoCloseable {
     return new StoreException(
         StoreException.Code.INVALID_INPUT,
         "%s is not within the node's backup-roots %s".formatted(location, roots));
+  }
+
+  /** Returns whether two locations are equal but for a trailing slash. */
+  public static boolean isSameLocation(String first, String second) {
+    return appendSlash(first).equals(appendSlash(second));
   }
 
   private static String appendSlash(String path) {

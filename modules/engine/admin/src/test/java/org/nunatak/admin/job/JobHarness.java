@@ -28,7 +28,7 @@ final class JobHarness implements AutoCloseable {
       dispatchers.add(new TaskDispatcher(nodes.getGateway(index), 1));
       dispatchers.getLast().registerTask(TASK, number -> number);
     }
-    jobs = new JobService(nodes.getGateway(0), job -> runner.apply(job), _ -> {});
+    jobs = new JobService(nodes.getGateway(0), (_, _) -> {}, job -> runner.apply(job), _ -> {});
   }
 
   long startJob(Duration outageTimeout, Function<RunningJob, JobResult> attempt) {

@@ -1,0 +1,121 @@
+package org.nunatak.admin.backup;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.Locale;
+import java.util.zip.Deflater;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+import org.apache.commons.io.IOUtils;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.admin.storage.ObjectStore;
+import org.nunatak.runtime.StoreException;
+
+/**
+ * The files of one export task. Each ends at the first line end after {@link #FILE_TEXT_BYTES},
+ * however the text is split into writes.
+ */
+final class ExportFiles extends OutputStream {
+  static final String EXTENSION = ".nq.gz";
+
+  /** The same on all nodes, because two attempts at a task must cut equal files. */
+  private static final int FILE_TEXT_BYTES = 32 << 20;
+
+  private final ObjectStore store;
+  private final int taskNumber;
+  private final ByteArrayOutputStream contents = new ByteArrayOutputStream();
+  private @Nullable OutputStream compressor;
+  private int textByteCount;
+  private int fileCount;
+  private long byteCount;
+
+  ExportFiles(ObjectStore store, int taskNumber) {
+    this.store = store;
+    this.taskNumber = taskNumber;
+  }
+
+  static String formatName(int taskNumber, int fileNumber) {
+    return String.format(Locale.ROOT, "%05d-%05d%s", taskNumber, fileNumber, EXTENSION);
+  }
+
+  static StoreException createForeignFileError(ObjectStore store, String name) {
+    return new StoreException(
+        StoreException.Code.INVALID_INPUT,
+        "%s in %s is not a file of this export; export to a new location".formatted(name, store));
+  }
+
+  long getByteCount() {
+    return byteCount;
+  }
+
+  int getFileCount() {
+    return fileCount;
+  }
+
+  @Override
+  public void write(int value) throws IOException {
+    write(new byte[] {(byte) value}, 0, 1);
+  }
+
+  @Override
+  public void write(byte[] bytes, int offset, int length) throws IOException {
+    for (int start = offset, end = offset + length; start < end; ) {
+      int lineEnd = start + Math.max(0, FILE_TEXT_BYTES - textByteCount);
+      while (lineEnd < end && bytes[lineEnd] != '\n') {
+        lineEnd++;
+      }
+      int count = Math.min(lineEnd + 1, end) - start;
+      if (compressor == null) {
+        compressor =
+            new GZIPOutputStream(contents, 1 << 16) {
+              {
+                def.setLevel(Deflater.BEST_SPEED);
+              }
+            };
+      }
+      compressor.write(bytes, start, count);
+      textByteCount += count;
+      start += count;
+      if (lineEnd < end) {
+        close();
+      }
+    }
+  }
+
+  /** Stores the current file. */
+  @Override
+  public void close() throws IOException {
+    if (compressor != null) {
+      compressor.close();
+      byteCount += storeFile(formatName(taskNumber, fileCount++), contents.toByteArray());
+      contents.reset();
+      compressor = null;
+      textByteCount = 0;
+    }
+  }
+
+  /** Returns the file's size. An existing file counts only if it has the same text. */
+  private long storeFile(String name, byte[] file) {
+    if (store.createObject(name, file)) {
+      return file.length;
+    }
+    byte[] storedFile = store.readObject(name);
+    if (storedFile == null || !hasEqualText(file, storedFile)) {
+      throw createForeignFileError(store, name);
+    }
+    return storedFile.length;
+  }
+
+  /** Two nodes may compress one text differently. */
+  private static boolean hasEqualText(byte[] file, byte[] storedFile) {
+    try (InputStream text = new GZIPInputStream(new ByteArrayInputStream(file));
+        InputStream storedText = new GZIPInputStream(new ByteArrayInputStream(storedFile))) {
+      return IOUtils.contentEquals(text, storedText);
+    } catch (IOException _) {
+      return false;
+    }
+  }
+}
