@@ -181,7 +181,10 @@ final class ShapeCompiler {
     return createValueConstraint(
         component,
         message,
-        (focus, id) -> focus.findConstant(id) instanceof Node value && members.contains(value));
+        (focus, id) -> {
+          Node value = focus.findConstant(id);
+          return value != null && members.contains(value);
+        });
   }
 
   private Constraint compileProperty(Node node) {
