@@ -17,6 +17,8 @@ import org.nunatak.runtime.StoreException;
  * conjunction  operand (AND operand)*
  * operand      (+ | - | NOT)? (word | "phrase" | '(' group ')')
  * </pre>
+ *
+ * <p>A sign is an operator only directly before its operand. Before whitespace it is punctuation.
  */
 final class WordQueryParser {
   private static final int MAX_LENGTH = 2048;
@@ -25,6 +27,11 @@ final class WordQueryParser {
 
   /** Lucene's fuzzy, boost, range and wildcard operators. */
   private static final String UNSUPPORTED_OPERATORS = "~^[]{}?";
+
+  private static final String SIGNS = "+-!";
+
+  /** The ASCII quotation mark and the typographic double ones. */
+  private static final String QUOTES = "\"\u201C\u201D\u201E";
 
   private final String text;
   private final boolean isVirtuoso;
@@ -48,6 +55,7 @@ final class WordQueryParser {
   private Group parseGroup(int depth) {
     checkLimit(depth, MAX_DEPTH, "nested parentheses");
     Group group = createGroup();
+    boolean followsOr = false;
     do {
       Group conjunction = createGroup();
       int operandCount = 0;
@@ -58,7 +66,11 @@ final class WordQueryParser {
           || acceptOperator("&&")
           || (isVirtuoso && !isAtGroupEnd() && !isAtOperator("OR") && !isAtOperator("||")));
 
+      boolean precedesOr = acceptOperator("OR") || acceptOperator("||");
       if (operandCount == 1) {
+        if ((followsOr || precedesOr) && conjunction.optional().isEmpty()) {
+          throw createError("an operand of OR cannot have NOT, '-' or '+'; use AND or parentheses");
+        }
         group.required().addAll(conjunction.required());
         group.optional().addAll(conjunction.optional());
         group.excluded().addAll(conjunction.excluded());
@@ -67,7 +79,8 @@ final class WordQueryParser {
         conjunction.optional().clear();
         group.optional().add(checkPositiveClause(conjunction));
       }
-    } while (acceptOperator("OR") || acceptOperator("||") || !isAtGroupEnd());
+      followsOr = precedesOr;
+    } while (followsOr || !isAtGroupEnd());
     return checkPositiveClause(group);
   }
 
@@ -78,6 +91,9 @@ final class WordQueryParser {
             : acceptCharacter('+') ? target.required() : target.optional();
     if (isAtGroupEnd() || isAtOperator("AND") || isAtOperator("OR") || isAtOperator("NOT")) {
       throw createError("expected a word");
+    }
+    if (SIGNS.indexOf(text.charAt(position)) >= 0) {
+      throw createError("an operand has only one of NOT, '-', '!' and '+'");
     }
     if (text.charAt(position) == '/' || (isVirtuoso && isAtOperator("NEAR"))) {
       throw createError("regular expressions and NEAR are not supported");
@@ -94,13 +110,13 @@ final class WordQueryParser {
 
   /** A word with punctuation, such as IL-6, is the phrase of its parts. */
   private Phrase parsePhrase() {
-    char quote = text.charAt(position);
-    boolean isQuoted = acceptCharacter('"') || (isVirtuoso && acceptCharacter('\''));
+    String quotes = isVirtuoso && text.charAt(position) == '\'' ? "'" : QUOTES;
+    boolean isQuoted = acceptQuote(quotes);
     StringBuilder phrase = new StringBuilder();
     boolean isPrefix = false;
     for (;
         position < text.length()
-            && (isQuoted ? text.charAt(position) != quote : !isWordEnd(position));
+            && (isQuoted ? quotes.indexOf(text.charAt(position)) < 0 : !isWordEnd(position));
         position++) {
       char character = text.charAt(position);
       if (isPrefix) {
@@ -115,7 +131,7 @@ final class WordQueryParser {
         phrase.append(character);
       }
     }
-    if (isQuoted && !acceptCharacter(quote)) {
+    if (isQuoted && !acceptQuote(quotes)) {
       throw createError("expected a closing quote");
     }
 
@@ -123,9 +139,17 @@ final class WordQueryParser {
     if (words.isBlank()) {
       throw createError("expected a letter or digit");
     }
-    phrases.add(isPrefix ? words.stripTrailing() : words);
+    // In IL-*, the punctuation has ended the word.
+    boolean endsInWord = TextFolding.isWordCharacter(phrase.codePointBefore(phrase.length()));
+    phrases.add(isPrefix && endsInWord ? words.stripTrailing() : words);
     checkLimit(phrases.size(), MAX_PHRASE_COUNT, "words and phrases");
     return new Phrase(phrases.size() - 1);
+  }
+
+  private boolean acceptQuote(String quotes) {
+    boolean isPresent = position < text.length() && quotes.indexOf(text.charAt(position)) >= 0;
+    position += isPresent ? 1 : 0;
+    return isPresent;
   }
 
   private boolean acceptOperator(String name) {
@@ -135,34 +159,45 @@ final class WordQueryParser {
   }
 
   private boolean isAtOperator(String name) {
-    skipWhitespace();
+    skipSeparators();
     int end = Math.min(text.length(), position + name.length());
     String word = text.substring(position, end);
     return name.equals(isVirtuoso ? Ascii.toUpperCase(word) : word) && isWordEnd(end);
   }
 
   private boolean acceptCharacter(char expected) {
-    skipWhitespace();
+    skipSeparators();
     boolean isPresent = position < text.length() && text.charAt(position) == expected;
     position += isPresent ? 1 : 0;
     return isPresent;
   }
 
   private boolean isAtGroupEnd() {
-    skipWhitespace();
+    skipSeparators();
     return position == text.length() || text.charAt(position) == ')';
   }
 
   private boolean isWordEnd(int index) {
     return index == text.length()
-        || Character.isWhitespace(text.charAt(index))
-        || "()\"".indexOf(text.charAt(index)) >= 0;
+        || isSpace(index)
+        || "()".indexOf(text.charAt(index)) >= 0
+        || QUOTES.indexOf(text.charAt(index)) >= 0;
   }
 
-  private void skipWhitespace() {
-    while (position < text.length() && Character.isWhitespace(text.charAt(position))) {
-      position++;
+  /** Includes the no-break spaces. */
+  private boolean isSpace(int index) {
+    return Character.isWhitespace(text.charAt(index)) || Character.isSpaceChar(text.charAt(index));
+  }
+
+  /** Skips whitespace, and the signs that no operand follows directly. */
+  private void skipSeparators() {
+    int index = position;
+    for (;
+        index < text.length() && (isSpace(index) || SIGNS.indexOf(text.charAt(index)) >= 0);
+        index++) {
+      position = isSpace(index) ? index + 1 : position;
     }
+    position = index == text.length() || text.charAt(index) == ')' ? index : position;
   }
 
   private static Group createGroup() {

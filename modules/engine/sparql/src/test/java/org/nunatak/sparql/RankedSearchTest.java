@@ -116,6 +116,17 @@ class RankedSearchTest {
           ?s :label ?l . ?l bif:contains 'kinase and not tyrosine' | a
           GRAPH ?g { ?s ?p ?l } ?l bif:contains 'receptor' | g h
           ?s :label ?l FILTER(bif:contains(?l, '"IL-6"')) | c
+          ?s :label ?l FILTER(bif:contains(?l, 'orphan') > 0) | h
+          ?s :label ?l . ?l bif:contains 'tyrosine - kinase' | b c
+          ?s text:query '(orphan + sjogren !) -- ' | e h
+          ?s text:query 'orphan\u00a0sjogren' | e h
+          ?s text:query '\u201ctyrosine kinase\u201d' | b
+          ?s text:query 'sjo-* orphan' | h
+          ?s text:query 'orphan OR kinase -tyrosine' | a f h
+          GRAPH ?s { ?l bif:contains 'orphan' } | two
+          GRAPH ?s { FILTER EXISTS { ?l bif:contains 'orphan' } } | two
+          ?s :title ?x BIND(UCASE(?x) AS ?l) ?l bif:contains 'kinase' | f
+          VALUES ?s { :a :f } OPTIONAL { ?s :title ?l } ?l bif:contains 'kinase' | f
           ?s ?p ?l FILTER(REGEX(STR(?l), '\\u0301.*nie')) | f
           """)
   void findsExpectedSubjects(String pattern, String expectedNames) {
@@ -177,6 +188,16 @@ class RankedSearchTest {
   }
 
   @Test
+  void searchWithAlternativesAndNoLimitBindsItsScores() {
+    String query =
+        PREFIXES + "SELECT ?s ?score { (?s ?score) text:query (:label 'kinase orphan') }";
+
+    assertThat(cluster.selectLines(query))
+        .hasSize(4)
+        .containsExactlyInAnyOrderElementsOf(cluster.selectLines(query + " ORDER BY ?score"));
+  }
+
+  @Test
   void usesTextIndex() {
     assertThat(cluster.explainQuery(PREFIXES + "SELECT * { ?s text:query (:label 'sjogren' 5) }"))
         .contains("[key range]");
@@ -210,6 +231,12 @@ class RankedSearchTest {
           ?s text:query '"a' | closing quote
           ?s text:query '' | expected a word
           ?s text:query '-a' | not excluded
+          ?s text:query 'a OR NOT b' | an operand of OR
+          ?s text:query '-a OR b' | an operand of OR
+          ?s text:query '+a OR b' | an operand of OR
+          ?s ?p ?o . ?o bif:contains 'a or not b' | an operand of OR
+          ?s text:query 'a NOT -b' | only one of
+          ?s text:query ('a' 'lang:en*') | lang:en*
           ?s text:query '*ase' | only at the end
           ?s text:query 'a~2' | '~' is not supported
           ?s text:query (:label) | no search string

@@ -35,6 +35,7 @@ public record RankedSearch(
     int graph,
     int[] weights) {
   private static final int FIRST_PROPERTY_INDEX = 5;
+  private static final String WEIGHT_PREFIX = ".weight";
 
   /** Returns the filter that {@code string} matches the search with the given number. */
   public static Expr createCondition(
@@ -61,8 +62,13 @@ public record RankedSearch(
   public static List<Var> listWeightVariables(int number, String text) {
     WordQuery query = WordQuery.parseQuery(text, Dialect.JENA);
     return IntStream.range(0, query.hasAlternatives() ? query.phrases().size() : 0)
-        .mapToObj(index -> Var.alloc(".weight%d_%d".formatted(number, index)))
+        .mapToObj(index -> Var.alloc(WEIGHT_PREFIX + number + "_" + index))
         .toList();
+  }
+
+  /** Returns whether {@code variable} is a weight, whose value only the query engine knows. */
+  public static boolean isWeightVariable(Var variable) {
+    return variable.getName().startsWith(WEIGHT_PREFIX);
   }
 
   /** Returns whether {@code expression} has the form of a result of {@link #createCondition}. */

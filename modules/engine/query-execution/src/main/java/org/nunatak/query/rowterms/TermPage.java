@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * The compressed terms of consecutive rows.
  *
  * <pre>
- * CRC-32C of the rest (4) | count (2) | sorted IDs (8 each) | end offsets (2 each) | terms
+ * CRC-32C of the rest XOR the page ID (4) | count (2) | sorted IDs (8 each) | end offsets (2 each) | terms
  * </pre>
  */
 final class TermPage {
@@ -37,13 +37,18 @@ final class TermPage {
       offset += term.length;
       page.putChar((char) offset);
     }
-    return page.putInt(0, computeChecksum(page)).clear();
+    return page.clear();
   }
 
-  /** Copies the page at {@code offset}. A damaged one reads as empty. */
-  void copyFrom(MemorySegment memory, long offset) {
+  /** Adds the checksum to a result of {@link #encodeTerms}. It is valid only for {@code pageId}. */
+  static void writeChecksum(ByteBuffer page, int pageId) {
+    page.putInt(0, computeChecksum(page) ^ pageId);
+  }
+
+  /** Copies the page at {@code offset}. One that is damaged or has another ID reads as empty. */
+  void copyFrom(MemorySegment memory, long offset, int pageId) {
     MemorySegment.copy(memory, ValueLayout.JAVA_BYTE, offset, buffer.array(), 0, PAGE_BYTES);
-    if (buffer.getInt(0) != computeChecksum(buffer)) {
+    if (buffer.getInt(0) != (computeChecksum(buffer) ^ pageId)) {
       removeTerms();
     }
   }

@@ -24,7 +24,12 @@ import org.apache.lucene.util.BytesRef;
  *
  * <pre>
  * block  124 bytes, or fewer at the end of the file; int32 CRC32C of them XOR the block's index
+ *        and, after the first block, XOR the checksum of the first block
  * </pre>
+ *
+ * <p>The first block has Lucene's header, with the kind of the file and the random ID of its
+ * segment or commit. So a block of another file fails its checksum, and Lucene refuses another
+ * header.
  */
 final class CheckedDirectory extends FilterDirectory {
   /** A random read then touches two cache lines. */
@@ -68,8 +73,9 @@ final class CheckedDirectory extends FilterDirectory {
   @Override
   public IndexInput openInput(String name, IOContext context) throws IOException {
     IndexInput file = in.openInput(name, context);
-    return new BlockInput(
-        name, file, file.randomAccessSlice(0, file.length()), 0, getPayloadLength(file.length()));
+    RandomAccessInput mapping = file.randomAccessSlice(0, file.length());
+    int fileId = file.length() < STORED_BLOCK_BYTES ? 0 : mapping.readInt(BLOCK_BYTES);
+    return new BlockInput(name, file, mapping, fileId, 0, getPayloadLength(file.length()));
   }
 
   private IndexOutput wrapOutput(IndexOutput file) {
@@ -81,16 +87,17 @@ final class CheckedDirectory extends FilterDirectory {
     return Math.max(0, fileLength - Integer.BYTES * Math.ceilDiv(fileLength, STORED_BLOCK_BYTES));
   }
 
-  private static int computeChecksum(byte[] block, int length, long blockIndex) {
+  private static int computeChecksum(byte[] block, int length, long blockIndex, int fileId) {
     CRC32C checksum = new CRC32C();
     checksum.update(block, 0, length);
-    return (int) (checksum.getValue() ^ blockIndex);
+    return (int) (checksum.getValue() ^ blockIndex ^ (blockIndex == 0 ? 0 : fileId));
   }
 
   private final class BlockOutput extends OutputStream {
     private final IndexOutput file;
     private final ByteBuffer block = ByteBuffer.allocate(BLOCK_BYTES);
     private long blockIndex;
+    private int fileId;
 
     BlockOutput(IndexOutput file) {
       this.file = file;
@@ -118,7 +125,9 @@ final class CheckedDirectory extends FilterDirectory {
 
     private void writeBlock() throws IOException {
       file.writeBytes(block.array(), block.position());
-      file.writeInt(computeChecksum(block.array(), block.position(), blockIndex++));
+      int checksum = computeChecksum(block.array(), block.position(), blockIndex, fileId);
+      file.writeInt(checksum);
+      fileId = blockIndex++ == 0 ? checksum : fileId;
       block.clear();
     }
 
@@ -136,6 +145,7 @@ final class CheckedDirectory extends FilterDirectory {
   private static final class BlockInput extends IndexInput implements RandomAccessInput {
     private final Closeable file;
     private final RandomAccessInput mapping;
+    private final int fileId;
     private final long sliceOffset;
     private final long sliceLength;
     private byte[] block = BytesRef.EMPTY_BYTES;
@@ -150,11 +160,13 @@ final class CheckedDirectory extends FilterDirectory {
         String name,
         Closeable file,
         RandomAccessInput mapping,
+        int fileId,
         long sliceOffset,
         long sliceLength) {
       super(name);
       this.file = file;
       this.mapping = mapping;
+      this.fileId = fileId;
       this.sliceOffset = sliceOffset;
       this.sliceLength = sliceLength;
     }
@@ -181,7 +193,7 @@ final class CheckedDirectory extends FilterDirectory {
       }
       mapping.readBytes(storedOffset, block, 0, length + Integer.BYTES);
       if ((int) BitUtil.VH_LE_INT.get(block, length)
-          != computeChecksum(block, length, blockIndex)) {
+          != computeChecksum(block, length, blockIndex, fileId)) {
         throw new CorruptIndexException("checksum mismatch at offset " + storedOffset, this);
       }
       blockLength = length;
@@ -252,7 +264,7 @@ final class CheckedDirectory extends FilterDirectory {
     @Override
     public BlockInput slice(String name, long offset, long length) {
       Objects.checkFromIndexSize(offset, length, sliceLength);
-      return new BlockInput(toString(), () -> {}, mapping, sliceOffset + offset, length);
+      return new BlockInput(toString(), () -> {}, mapping, fileId, sliceOffset + offset, length);
     }
 
     @Override

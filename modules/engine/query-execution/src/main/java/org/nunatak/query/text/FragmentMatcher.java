@@ -9,6 +9,8 @@ import org.apache.lucene.search.ScoreMode;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBatchBuilder;
+import org.nunatak.term.TermIds;
+import org.nunatak.term.TermKind;
 
 /** One search for a {@link TextQuery} in some lexicon shards of this node. Not thread-safe. */
 final class FragmentMatcher {
@@ -42,8 +44,9 @@ final class FragmentMatcher {
     FragmentTranslator translator = new FragmentTranslator(reader.getFrequentWords());
     ShardReader terms = reader.selectShards(shard -> shard != TEMPLATE_SHARD);
     LongArrayList bounds = new LongArrayList();
-    if (!new FragmentMatcher(terms, query, matchLimit)
-        .addMatches(translator, Tokens.STRING_FIELD, bounds)) {
+    if (!query.skipsLiterals()
+        && !new FragmentMatcher(terms, query, matchLimit)
+            .addMatches(translator, Tokens.STRING_FIELD, bounds)) {
       return null;
     }
     if (query.appliesToAllTerms()) {
@@ -89,10 +92,18 @@ final class FragmentMatcher {
   }
 
   private void verifyTerm(long id, @Nullable TermBatch terms, int index) {
+    if (isSkipped(id)) {
+      return;
+    }
     // A term with an ID is absent only if its shard was just dropped, which fails the read.
     if (terms == null || (!terms.isUnbound(index) && query.matchesTerm(terms, index, buffer))) {
       ShardReader.addBounds(id, bounds);
     }
+  }
+
+  private boolean isSkipped(long id) {
+    TermKind kind = TermIds.getKind(id);
+    return query.skipsLiterals() && kind != TermKind.IRI && kind != TermKind.TEMPLATE;
   }
 
   /** The order of a segment is random, so its first candidates show whether there are too many. */
@@ -107,7 +118,11 @@ final class FragmentMatcher {
 
     @Override
     public void collect(int document) throws IOException {
-      ids.add(readId(document));
+      long id = readId(document);
+      if (isSkipped(id)) {
+        return;
+      }
+      ids.add(id);
       if (ids.size() == DECODED_TERM_COUNT) {
         verifyCandidates(reader.estimateProgress(readHash(document)));
         if (exceedsLimit) {
@@ -122,6 +137,7 @@ final class FragmentMatcher {
     }
 
     private void verifyCandidates(double progress) {
+      reader.checkDeadline();
       reader
           .getLexicon()
           .visitTerms(ids.elements(), ids.size(), READ_BYTES, FragmentMatcher.this::verifyTerm);

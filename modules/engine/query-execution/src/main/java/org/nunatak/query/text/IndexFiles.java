@@ -31,7 +31,7 @@ import org.nunatak.runtime.UnsupportedFormatException;
  */
 final class IndexFiles implements Closeable {
   /** The version also covers {@link FoldedText} and {@link Tokens}. */
-  private static final FileFormat FORMAT = new FileFormat("text-index", 2);
+  private static final FileFormat FORMAT = new FileFormat("text-index", 3);
 
   private static final Codec<Description> CODEC = Codecs.of(Description.class);
   private static final String DESCRIPTION_KEY = "description";

@@ -22,6 +22,7 @@ import org.apache.lucene.search.ScoreMode;
 import org.apache.lucene.search.Weight;
 import org.apache.lucene.util.IOFunction;
 import org.nunatak.lexicon.Lexicon;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.term.IriTemplates;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBytes;
@@ -65,6 +66,7 @@ final class ShardReader {
   private final Lexicon lexicon;
   private final IndexVersion version;
   private final BitSet shards;
+  private final Deadline deadline;
   private final List<LeafReaderContext> segments;
   private final IndexSearcher searcher;
 
@@ -73,12 +75,17 @@ final class ShardReader {
 
   private final Map<LeafReaderContext, List<DocumentRange>> rangesBySegment = new HashMap<>();
 
-  ShardReader(Lexicon lexicon, IndexVersion version, BitSet shards) {
-    this(lexicon, version, shards, version.reader().leaves());
+  ShardReader(Lexicon lexicon, IndexVersion version, BitSet shards, Deadline deadline) {
+    this(lexicon, version, shards, deadline, version.reader().leaves());
   }
 
   private ShardReader(
-      Lexicon lexicon, IndexVersion version, BitSet shards, List<LeafReaderContext> segments) {
+      Lexicon lexicon,
+      IndexVersion version,
+      BitSet shards,
+      Deadline deadline,
+      List<LeafReaderContext> segments) {
+    this.deadline = deadline;
     this.segments = segments;
     this.lexicon = lexicon;
     this.version = version;
@@ -95,7 +102,7 @@ final class ShardReader {
   ShardReader selectShards(IntPredicate test) {
     BitSet selection = new BitSet();
     shards.stream().filter(test).forEach(selection::set);
-    return new ShardReader(lexicon, version, selection, segments);
+    return new ShardReader(lexicon, version, selection, deadline, segments);
   }
 
   /** Divides the segments among one or more readers of about {@code documentCount} documents. */
@@ -104,12 +111,14 @@ final class ShardReader {
     int start = 0;
     for (int index = 0; index < segments.size(); index++) {
       if (segments.get(index).docBase - segments.get(start).docBase >= documentCount) {
-        readers.add(new ShardReader(lexicon, version, shards, segments.subList(start, index)));
+        readers.add(
+            new ShardReader(lexicon, version, shards, deadline, segments.subList(start, index)));
         start = index;
       }
     }
     readers.add(
-        new ShardReader(lexicon, version, shards, segments.subList(start, segments.size())));
+        new ShardReader(
+            lexicon, version, shards, deadline, segments.subList(start, segments.size())));
     return readers;
   }
 
@@ -117,6 +126,11 @@ final class ShardReader {
   double getDocumentShare() {
     int documentCount = segments.stream().mapToInt(segment -> segment.reader().maxDoc()).sum();
     return (1.0 + documentCount) / (1.0 + version.reader().maxDoc());
+  }
+
+  /** Throws if the request of this search has timed out. */
+  void checkDeadline() {
+    deadline.checkActive();
   }
 
   Lexicon getLexicon() {
@@ -146,6 +160,7 @@ final class ShardReader {
     }
     Weight weight = searcher.createWeight(searcher.rewrite(query), mode, 1);
     for (LeafReaderContext segment : segments) {
+      checkDeadline();
       List<DocumentRange> ranges = rangesBySegment.get(segment);
       if (ranges == null) {
         ranges = findRanges(segment.reader());
@@ -255,8 +270,7 @@ final class ShardReader {
         continue;
       }
       if (kind == TermKind.TEMPLATE) {
-        bounds.add(IriTemplates.getFirstId(firstCounter));
-        bounds.add(IriTemplates.getFirstId(IriTemplates.MAX_TEMPLATE_COUNT));
+        addTemplates(firstCounter, IriTemplates.MAX_TEMPLATE_COUNT, bounds);
       } else {
         bounds.add(TermIds.createMintedId(kind, firstCounter, 0));
         bounds.add(TermIds.createId(TermIds.getMintedTag(kind) + 1, 0));
@@ -274,6 +288,7 @@ final class ShardReader {
       int shard, String field, LongArrayList bounds, UnindexedTermVisitor visitor) {
     long endCounter = lexicon.getTermCount(shard);
     for (long counter = version.prefixes().termCounts()[shard]; counter < endCounter; ) {
+      checkDeadline();
       TermBatch terms = lexicon.readTerms(shard, counter, READ_BYTES);
       if (terms.getCount() == 0) {
         return;
@@ -294,8 +309,21 @@ final class ShardReader {
 
   /** Adds the [start, end) pair of {@code id}, or for a template that of all its IRIs. */
   static void addBounds(long id, LongArrayList bounds) {
-    boolean isTemplate = TermIds.getKind(id) == TermKind.TEMPLATE;
-    bounds.add(isTemplate ? IriTemplates.getFirstId(TermIds.getCounter(id)) : id);
-    bounds.add(isTemplate ? IriTemplates.getFirstId(TermIds.getCounter(id) + 1) : id + 1);
+    if (TermIds.getKind(id) == TermKind.TEMPLATE) {
+      addTemplates(TermIds.getCounter(id), TermIds.getCounter(id) + 1, bounds);
+    } else {
+      bounds.add(id);
+      bounds.add(id + 1);
+    }
+  }
+
+  /**
+   * A template from {@code MAX_TEMPLATE_COUNT} on has no IDs, because its IRIs are minted whole.
+   */
+  private static void addTemplates(long firstCounter, long endCounter, LongArrayList bounds) {
+    if (firstCounter < IriTemplates.MAX_TEMPLATE_COUNT) {
+      bounds.add(IriTemplates.getFirstId(firstCounter));
+      bounds.add(IriTemplates.getFirstId(endCounter));
+    }
   }
 }

@@ -10,6 +10,7 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.TextPredicate.Fragment;
 import org.nunatak.query.algebra.TextRestriction;
+import org.nunatak.runtime.Since;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBatchBuilder;
 import org.nunatak.term.TermBytes;
@@ -21,8 +22,12 @@ import org.nunatak.term.Words;
  *
  * @param alternatives each passes {@link FragmentTranslator#isSelective}
  * @param appliesToAllTerms whether IRIs and typed literals count, besides strings
+ * @param skipsLiterals whether only IRIs are needed
  */
-record TextQuery(List<List<byte[]>> alternatives, boolean appliesToAllTerms) {
+record TextQuery(
+    List<List<byte[]>> alternatives,
+    boolean appliesToAllTerms,
+    @Since(value = 5, ignorable = true) boolean skipsLiterals) {
   // Dropping a fragment, or a part of one, only adds candidates. These limits bound the work.
   private static final int MAX_FRAGMENT_COUNT = 8;
   private static final int MAX_FRAGMENT_LENGTH = 256;
@@ -38,7 +43,7 @@ record TextQuery(List<List<byte[]>> alternatives, boolean appliesToAllTerms) {
 
   /** Returns null if an index cannot narrow the search for {@code alternatives}. */
   static @Nullable TextQuery createQuery(
-      List<List<Fragment>> alternatives, boolean appliesToAllTerms) {
+      List<List<Fragment>> alternatives, TextSearch.Scope scope) {
     if (alternatives.size() > TextRestriction.MAX_ALTERNATIVE_COUNT) {
       return null;
     }
@@ -57,7 +62,7 @@ record TextQuery(List<List<byte[]>> alternatives, boolean appliesToAllTerms) {
       }
       folded.add(longest);
     }
-    return new TextQuery(folded, appliesToAllTerms);
+    return new TextQuery(folded, scope != TextSearch.Scope.STRINGS, scope == TextSearch.Scope.IRIS);
   }
 
   /** Returns the parts of the alternatives that the template of a matching IRI contains. */
@@ -90,9 +95,16 @@ record TextQuery(List<List<byte[]>> alternatives, boolean appliesToAllTerms) {
 
   /** Returns [start, end) pairs of IDs that include each inline literal that passes. */
   long[] findInlineBounds() {
+    return findInlineBounds(characters ->
+        appliesToAllTerms
+            && !skipsLiterals
+            && testFragments(fragment -> usesOnly(characters, fragment)));
+  }
+
+  /** Returns the pairs of the inline literals whose possible characters pass {@code test}. */
+  static long[] findInlineBounds(Predicate<String> test) {
     return INLINE_ALPHABETS.stream()
-        .filter(alphabet ->
-            appliesToAllTerms && testFragments(fragment -> usesOnly(alphabet.characters, fragment)))
+        .filter(alphabet -> test.test(alphabet.characters))
         .flatMapToLong(alphabet ->
             LongStream.of(
                 TermIds.createId(alphabet.firstTag, 0), TermIds.createId(alphabet.lastTag + 1, 0)))

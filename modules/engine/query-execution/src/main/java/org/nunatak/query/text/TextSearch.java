@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.TextPredicate.Fragment;
 import org.nunatak.expression.WordQuery;
@@ -26,6 +27,7 @@ import org.nunatak.protocol.Span;
 import org.nunatak.replica.LocalRead;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.runtime.Deadline;
+import org.nunatak.runtime.Since;
 import org.nunatak.runtime.ThreadClass;
 import org.nunatak.runtime.ThreadPools;
 import org.nunatak.runtime.memory.MemoryAccount;
@@ -43,17 +45,32 @@ public final class TextSearch implements AutoCloseable {
   /** A common word takes about a millisecond in this many. */
   private static final int DOCUMENTS_PER_TASK = 2_000_000;
 
+  /** When the search that runs on this thread was queued. */
+  private static final ScopedValue<Long> ARRIVAL_NANOS = ScopedValue.newInstance();
+
+  /** The terms that a search tests. */
+  public enum Scope {
+    STRINGS,
+    IRIS,
+    /** Strings, and the lexical forms of IRIs and typed literals. */
+    ALL_TERMS
+  }
+
   interface Answer {
     /** Returns whether the node's index covers nearly all terms of the searched shards. */
     boolean isIndexed();
   }
 
-  record Request(TextQuery query, int matchLimit) {}
+  record Request(
+      TextQuery query,
+      int matchLimit,
+      @Since(value = 5, ignorable = true) @Nullable Duration timeout) {}
 
   /** {@code bounds} is null if there are too many matches, or if the index is unusable. */
   record Matches(long @Nullable [] bounds, boolean isIndexed) implements Answer {}
 
-  record WordRequest(List<WordSearch> searches) {}
+  record WordRequest(
+      List<WordSearch> searches, @Since(value = 5, ignorable = true) @Nullable Duration timeout) {}
 
   /** {@code hits} is null if the index is unusable. */
   record WordResponse(@Nullable List<WordHits> hits, boolean isIndexed) implements Answer {}
@@ -82,13 +99,26 @@ public final class TextSearch implements AutoCloseable {
     fragmentOperation =
         reader.register(
             RpcMethod.ofBulk("lexicon.searchText", Request.class, Matches.class),
-            searchExecutor,
+            this::enqueueSearch,
             this::matchFragments);
     wordOperation =
         reader.register(
             RpcMethod.ofBulk("lexicon.searchWords", WordRequest.class, WordResponse.class),
-            searchExecutor,
+            this::enqueueSearch,
             this::rankWords);
+  }
+
+  private void enqueueSearch(Runnable search) {
+    long arrivalNanos = System.nanoTime();
+    searchExecutor.execute(() -> ScopedValue.where(ARRIVAL_NANOS, arrivalNanos).run(search));
+  }
+
+  /** The time in the queue counts. A request before cluster version 5 has no {@code timeout}. */
+  private static Deadline createDeadline(@Nullable Duration timeout) {
+    long nowNanos = System.nanoTime();
+    return timeout == null
+        ? Deadline.createUnlimited()
+        : new Deadline(timeout.minusNanos(nowNanos - ARRIVAL_NANOS.orElse(nowNanos)));
   }
 
   /** Sets whether this node extends its index, and whether its queries search. */
@@ -100,33 +130,47 @@ public final class TextSearch implements AutoCloseable {
    * Returns unsorted [start, end) pairs of IDs that include every term at {@code snapshot} that has
    * all fragments of one of the {@code alternatives}. Returns null if the fragments are too short,
    * or if there are more than about {@code matchLimit} such terms.
-   *
-   * @param appliesToAllTerms whether IRIs and typed literals count, besides strings
    */
   public long @Nullable [] findTerms(
       List<List<Fragment>> alternatives,
-      boolean appliesToAllTerms,
+      Scope scope,
       int matchLimit,
       long snapshot,
       Deadline deadline) {
-    TextQuery query = TextQuery.createQuery(alternatives, appliesToAllTerms);
+    TextQuery query = TextQuery.createQuery(alternatives, scope);
     if (query == null || !maintainer.isEnabled()) {
       return null;
     }
     LongArrayList bounds = new LongArrayList(query.findInlineBounds());
     for (Matches part :
-        readAllShards(fragmentOperation, new Request(query, matchLimit), snapshot, deadline)) {
+        readAllShards(
+            fragmentOperation,
+            timeout -> new Request(query, matchLimit, timeout),
+            snapshot,
+            deadline)) {
       if (part.bounds == null) {
         return null;
       }
-      bounds.addElements(bounds.size(), part.bounds);
+      for (int index = 0; index < part.bounds.length; index += 2) {
+        // A node of release 0.4.0 can send a reversed pair for templates that have no IDs.
+        if (part.bounds[index] < part.bounds[index + 1]) {
+          bounds.addElements(bounds.size(), part.bounds, index, 2);
+        }
+      }
     }
     return bounds.toLongArray();
   }
 
-  /** Like {@link #findTerms}, for the strings that match one of {@code sources}. */
-  public long @Nullable [] findStrings(
-      List<WordQuery.Source> sources, int matchLimit, long snapshot, Deadline deadline) {
+  /**
+   * Like {@link #findTerms}, for the terms that match one of {@code sources}. The index ranks only
+   * strings, so all other terms of the {@code scope} are candidates.
+   */
+  public long @Nullable [] findWordMatches(
+      List<WordQuery.Source> sources,
+      Scope scope,
+      int matchLimit,
+      long snapshot,
+      Deadline deadline) {
     List<WordSearch> searches =
         sources.stream()
             .map(source ->
@@ -144,6 +188,11 @@ public final class TextSearch implements AutoCloseable {
       return null;
     }
     LongArrayList bounds = new LongArrayList();
+    if (scope != Scope.STRINGS) {
+      ShardReader.addNewestTerms(Tokens.OTHER_FIELD, 0, bounds);
+      ShardReader.addNewestTerms(Tokens.TEMPLATE_FIELD, 0, bounds);
+      bounds.addElements(bounds.size(), TextQuery.findInlineBounds(_ -> true));
+    }
     for (WordHits hits : results) {
       Arrays.stream(hits.ids()).forEach(id -> ShardReader.addBounds(id, bounds));
       bounds.addElements(bounds.size(), hits.unrankedBounds());
@@ -162,7 +211,8 @@ public final class TextSearch implements AutoCloseable {
     }
     List<List<WordHits>> parts = new ArrayList<>();
     for (WordResponse part :
-        readAllShards(wordOperation, new WordRequest(searches), snapshot, deadline)) {
+        readAllShards(
+            wordOperation, timeout -> new WordRequest(searches, timeout), snapshot, deadline)) {
       if (part.hits == null) {
         return null;
       }
@@ -192,7 +242,11 @@ public final class TextSearch implements AutoCloseable {
 
   /** Asks the primaries, and in a second round the standbys of those that are still indexing. */
   private <Q, R extends Answer> List<R> readAllShards(
-      RangeReader.Operation<Q, R> operation, Q request, long snapshot, Deadline deadline) {
+      RangeReader.Operation<Q, R> operation,
+      Function<Duration, Q> requestFactory,
+      long snapshot,
+      Deadline deadline) {
+    Function<List<Span>, Q> createRequest = _ -> requestFactory.apply(deadline.getRemaining());
     searchCount.increment();
     IndexAssignment assignment = maintainer.getAssignment();
     var primaries = operation.withPreferredReplicas(assignment::listIndexers);
@@ -202,13 +256,14 @@ public final class TextSearch implements AutoCloseable {
     List<R> answers = new ArrayList<>();
     List<CompletableFuture<List<R>>> retries = new ArrayList<>();
     for (RangeReader.Part<R> part :
-        Futures.await(primaries.read(snapshot, spans, _ -> request, deadline.getRemaining()))) {
+        Futures.await(
+            primaries.read(snapshot, spans, createRequest, deadline.getRemaining()), deadline)) {
       if (part.response().isIndexed() || !assignment.hasStandbys()) {
         answers.add(part.response());
       } else {
         retries.add(
             standbys
-                .read(snapshot, part.spans(), _ -> request, deadline.getRemaining())
+                .read(snapshot, part.spans(), createRequest, deadline.getRemaining())
                 .thenApply(parts -> Lists.transform(parts, RangeReader.Part::response))
                 .thenApply(others ->
                     others.stream().allMatch(Answer::isIndexed)
@@ -216,7 +271,7 @@ public final class TextSearch implements AutoCloseable {
                         : List.of(part.response())));
       }
     }
-    retries.forEach(retry -> answers.addAll(Futures.await(retry)));
+    retries.forEach(retry -> answers.addAll(Futures.await(retry, deadline)));
     return answers;
   }
 
@@ -232,6 +287,7 @@ public final class TextSearch implements AutoCloseable {
         searchShards(
             read.getLexicon(),
             shards,
+            createDeadline(request.timeout),
             reader -> FragmentMatcher.findMatches(reader, request.query, matchLimit)),
         isIndexed(shards));
   }
@@ -247,6 +303,7 @@ public final class TextSearch implements AutoCloseable {
           searchShards(
               read.getLexicon(),
               shards,
+              createDeadline(request.timeout),
               reader ->
                   WordRanker.findHits(
                       reader.splitSegments(DOCUMENTS_PER_TASK),
@@ -263,11 +320,12 @@ public final class TextSearch implements AutoCloseable {
   }
 
   /** Returns null if the index is stale or damaged, so that the query scans. */
-  private <R> @Nullable R searchShards(Lexicon lexicon, BitSet shards, ShardSearch<R> search) {
+  private <R> @Nullable R searchShards(
+      Lexicon lexicon, BitSet shards, Deadline deadline, ShardSearch<R> search) {
     try (IndexVersion version = maintainer.getIndex().acquireVersion()) {
       BitSet invalidShards = version.findInvalidShards(lexicon, shards);
       if (invalidShards.isEmpty()) {
-        return search.searchShards(new ShardReader(lexicon, version, shards));
+        return search.searchShards(new ShardReader(lexicon, version, shards, deadline));
       }
       maintainer.reportInvalidShards(invalidShards);
     } catch (IOException | RuntimeException | InternalError failure) {

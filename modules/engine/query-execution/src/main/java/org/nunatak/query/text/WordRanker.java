@@ -186,6 +186,7 @@ final class WordRanker {
 
     /** A term with an ID is absent only if its shard was just dropped, which fails the read. */
     private float verifyScore(long id) {
+      reader.checkDeadline();
       TermBatch term = reader.getLexicon().getTerms(new long[] {id}, 1);
       return term.isUnbound(0) ? 0 : computeScore(extractWords(term, 0));
     }

@@ -40,15 +40,27 @@ class PageFileTest {
   @Test
   void aPageWithAnyDamagedByteReadsAsEmpty() {
     ByteBuffer bytes = TermPage.encodeTerms(generateTerms(new Random(2)));
+    TermPage.writeChecksum(bytes, 7);
     TermPage page = new TermPage();
     for (int offset = 0; offset < TermPage.PAGE_BYTES; offset++) {
       bytes.put(offset, (byte) ~bytes.get(offset));
-      page.copyFrom(MemorySegment.ofBuffer(bytes), 0);
+      page.copyFrom(MemorySegment.ofBuffer(bytes), 0, 7);
       assertThat(page.getCount()).as("offset %d", offset).isZero();
       bytes.put(offset, (byte) ~bytes.get(offset));
     }
-    page.copyFrom(MemorySegment.ofBuffer(bytes), 0);
+    page.copyFrom(MemorySegment.ofBuffer(bytes), 0, 7);
     assertThat(page.getCount()).isPositive();
+  }
+
+  @Test
+  void aPageOfAnotherFileOrPositionReadsAsEmpty() {
+    ByteBuffer bytes = TermPage.encodeTerms(generateTerms(new Random(2)));
+    TermPage.writeChecksum(bytes, 7);
+    TermPage page = new TermPage();
+
+    page.copyFrom(MemorySegment.ofBuffer(bytes), 0, 8);
+
+    assertThat(page.getCount()).isZero();
   }
 
   /** Returns terms that fill a page to within one entry. */

@@ -16,6 +16,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -29,8 +30,17 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.apache.jena.datatypes.xsd.XSDDatatype;
 import org.apache.jena.graph.Node;
 import org.apache.jena.graph.NodeFactory;
+import org.apache.lucene.codecs.CodecUtil;
+import org.apache.lucene.index.CorruptIndexException;
+import org.apache.lucene.store.Directory;
+import org.apache.lucene.store.IOContext;
+import org.apache.lucene.store.IndexInput;
+import org.apache.lucene.store.IndexOutput;
+import org.apache.lucene.store.MMapDirectory;
+import org.apache.lucene.util.StringHelper;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -40,6 +50,8 @@ import org.nunatak.expression.TextPredicate.Fragment;
 import org.nunatak.expression.WordQuery;
 import org.nunatak.lexicon.Lexicon;
 import org.nunatak.lexicon.LexiconStore;
+import org.nunatak.runtime.Deadline;
+import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.SystemEnvironment;
 import org.nunatak.runtime.memory.MemoryAccount;
 import org.nunatak.runtime.memory.NodeMemory;
@@ -48,6 +60,7 @@ import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBatchBuilder;
 import org.nunatak.term.TermBytes;
 import org.nunatak.term.TermIds;
+import org.nunatak.term.TermKind;
 import org.nunatak.term.TermNodes;
 
 /** Compares searches with a scan of a list, at every stage of building the index. */
@@ -313,6 +326,87 @@ class TextIndexTest {
   }
 
   @Test
+  void searchStopsAtItsDeadline() throws IOException {
+    buildCommittedIndex(1500);
+    WordSearch search =
+        new WordSearch(
+            new WordQuery.Source("ab", "JENA"),
+            WordSearch.ALL_PHRASES,
+            "",
+            new int[0],
+            Long.MAX_VALUE,
+            100,
+            1);
+    try (IndexVersion version = index.acquireVersion()) {
+      ShardReader reader =
+          new ShardReader(
+              lexicon, version, selectAllShards(), new Deadline(Duration.ofSeconds(-1)));
+
+      assertThatThrownBy(
+              () -> WordRanker.findHits(List.of(reader), List.of(search), 1, Runnable::run))
+          .isInstanceOfSatisfying(
+              StoreException.class,
+              failure -> assertThat(failure.getCode()).isEqualTo(StoreException.Code.TIMEOUT));
+    }
+  }
+
+  @Test
+  void blockOfAnotherFileFailsItsChecksum() throws IOException {
+    Path path = directory.resolve("checked");
+    try (Directory files = new CheckedDirectory(new MMapDirectory(path), () -> {})) {
+      for (String name : List.of("first", "second")) {
+        try (IndexOutput output = files.createOutput(name, IOContext.DEFAULT)) {
+          CodecUtil.writeIndexHeader(output, "test", 1, StringHelper.randomId(), "");
+          byte[] contents = new byte[1024];
+          random.nextBytes(contents);
+          output.writeBytes(contents, contents.length);
+        }
+      }
+      byte[] mixed = Files.readAllBytes(path.resolve("first"));
+      System.arraycopy(Files.readAllBytes(path.resolve("second")), 512, mixed, 512, 512);
+      Files.write(path.resolve("first"), mixed);
+
+      try (IndexInput input = files.openInput("first", IOContext.DEFAULT)) {
+        assertThatThrownBy(() -> input.readBytes(new byte[1024], 0, 1024))
+            .isInstanceOf(CorruptIndexException.class);
+      }
+    }
+  }
+
+  @Test
+  void templatesBeyondTheLimitHaveNoIds() {
+    long counter = IriTemplates.MAX_TEMPLATE_COUNT + 5;
+    LongArrayList bounds = new LongArrayList();
+
+    ShardReader.addNewestTerms(Tokens.TEMPLATE_FIELD, counter, bounds);
+    ShardReader.addBounds(TermIds.createMintedId(TermKind.TEMPLATE, counter, 0), bounds);
+
+    assertThat(bounds.toLongArray()).isEmpty();
+  }
+
+  @Test
+  void searchForIrisIsNotLimitedByLiterals() throws IOException {
+    Node iri = NodeFactory.createURI("urn:ProteinKinase");
+    long id = lexicon.intern(TermBatch.fromNodes(List.of(iri)))[0];
+    for (XSDDatatype type : List.of(XSDDatatype.XSDstring, XSDDatatype.XSDtoken)) {
+      addNodes(
+          IntStream.range(0, 500)
+              .mapToObj(number -> NodeFactory.createLiteralDT("kinase " + number, type))
+              .toList());
+    }
+    TextQuery query =
+        TextQuery.createQuery(
+            List.of(List.of(new Fragment("kinase", false, false))), TextSearch.Scope.IRIS);
+    do {
+      try (IndexVersion version = index.acquireVersion()) {
+        ShardReader reader =
+            new ShardReader(lexicon, version, selectAllShards(), Deadline.createUnlimited());
+        assertThat(FragmentMatcher.findMatches(reader, query, 10)).containsExactly(id, id + 1);
+      }
+    } while (index.addSegment(selectAllShards()));
+  }
+
+  @Test
   void overlongTermIsAlwaysCandidate() throws IOException {
     Node overlong = NodeFactory.createLiteralString("z".repeat(1 << 20));
     long id = lexicon.intern(TermBatch.fromNodes(List.of(overlong)))[0];
@@ -447,7 +541,8 @@ class TextIndexTest {
     WordSearch search =
         new WordSearch(source, WordSearch.ALL_PHRASES, "", new int[] {8}, Long.MAX_VALUE, 100, 1);
     try (IndexVersion version = index.acquireVersion()) {
-      List<ShardReader> readers = List.of(new ShardReader(lexicon, version, selectAllShards()));
+      List<ShardReader> readers =
+          List.of(new ShardReader(lexicon, version, selectAllShards(), Deadline.createUnlimited()));
       WordHits hits = WordRanker.findHits(readers, List.of(search), 1, Runnable::run).getFirst();
       return Arrays.stream(Longs.concat(bounds, hits.ids(), hits.ranks()))
           .sorted()
@@ -489,7 +584,7 @@ class TextIndexTest {
     WordSearch search =
         new WordSearch(source, WordSearch.ALL_PHRASES, "", weights, Long.MAX_VALUE, 3, 1);
     try (IndexVersion version = index.acquireVersion()) {
-      ShardReader reader = new ShardReader(lexicon, version, shards);
+      ShardReader reader = new ShardReader(lexicon, version, shards, Deadline.createUnlimited());
       while (search.rankCeiling() > 0) {
         WordHits page =
             WordRanker.findHits(reader.splitSegments(2000), List.of(search), 1, Runnable::run)
@@ -544,10 +639,11 @@ class TextIndexTest {
   }
 
   private long[] searchShards(Fragment fragment, BitSet shards, int matchLimit) throws IOException {
-    TextQuery query = new TextQuery(List.of(List.of(FoldedText.foldFragment(fragment))), true);
+    TextQuery query =
+        new TextQuery(List.of(List.of(FoldedText.foldFragment(fragment))), true, false);
     try (IndexVersion version = index.acquireVersion()) {
       return FragmentMatcher.findMatches(
-          new ShardReader(lexicon, version, shards), query, matchLimit);
+          new ShardReader(lexicon, version, shards, Deadline.createUnlimited()), query, matchLimit);
     }
   }
 

@@ -60,17 +60,18 @@ public final class TextPlanner {
       return;
     }
     Deadline deadline = bindings.terms().getDeadline();
+    TextSearch.Scope scope =
+        text.appliesToAllTerms() ? TextSearch.Scope.ALL_TERMS : TextSearch.Scope.STRINGS;
     long[] termBounds =
         searches.fragments().isEmpty()
             ? new long[0]
-            : search.findTerms(
-                searches.fragments(), text.appliesToAllTerms(), matchLimit, snapshot, deadline);
-    long[] stringBounds =
+            : search.findTerms(searches.fragments(), scope, matchLimit, snapshot, deadline);
+    long[] wordBounds =
         searches.words().isEmpty()
             ? new long[0]
-            : search.findStrings(searches.words(), matchLimit, snapshot, deadline);
-    if (termBounds != null && stringBounds != null) {
-      bindings.textCandidates().put(text.index(), Longs.concat(termBounds, stringBounds));
+            : search.findWordMatches(searches.words(), scope, matchLimit, snapshot, deadline);
+    if (termBounds != null && wordBounds != null) {
+      bindings.textCandidates().put(text.index(), Longs.concat(termBounds, wordBounds));
     }
   }
 

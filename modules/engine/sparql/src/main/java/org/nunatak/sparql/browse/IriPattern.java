@@ -131,7 +131,11 @@ public record IriPattern(String namespace, String text) {
     List<Fragment> fragments =
         List.of(new Fragment(namespace, true, false), new Fragment(text, false, false));
     return search.findTerms(
-        List.of(fragments), true, matchLimit, terms.timestamp(), terms.dictionary().deadline());
+        List.of(fragments),
+        TextSearch.Scope.IRIS,
+        matchLimit,
+        terms.timestamp(),
+        terms.dictionary().deadline());
   }
 
   /**

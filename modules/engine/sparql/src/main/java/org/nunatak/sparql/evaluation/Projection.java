@@ -20,6 +20,7 @@ import org.apache.jena.sparql.expr.ExprFunctionOp;
 import org.nunatak.expression.Expression;
 import org.nunatak.expression.QueryTerms;
 import org.nunatak.query.algebra.CompilationDeadline;
+import org.nunatak.query.algebra.RankedSearch;
 import org.nunatak.runtime.memory.HeapReservation;
 import org.nunatak.sparql.results.TermRows;
 import org.nunatak.term.TermBatch;
@@ -179,7 +180,8 @@ final class Projection {
     return assignments.size() == 1
         && !laterInputs.contains(variable)
         && expr.isFunction()
-        && !containsPattern(expr);
+        && !containsPattern(expr)
+        && expr.getVarsMentioned().stream().noneMatch(RankedSearch::isWeightVariable);
   }
 
   private static boolean containsPattern(Expr expr) {

@@ -2,6 +2,7 @@ package org.nunatak.sparql.syntax;
 
 import com.google.common.primitives.Longs;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.apache.jena.datatypes.xsd.XSDDatatype;
 import org.apache.jena.graph.Node;
 import org.apache.jena.sparql.util.NodeUtils;
@@ -25,6 +26,8 @@ record TextQueryCall(
   static final int PROPERTY_INDEX = 4;
 
   private static final String LANGUAGE_OPTION = "lang:";
+  private static final Pattern LANGUAGE_RANGE =
+      Pattern.compile("\\*|[a-zA-Z]++(?:-[a-zA-Z0-9]++)*+|");
 
   static TextQueryCall parseCall(List<Node> outputs, List<Node> arguments) {
     if (outputs.isEmpty()
@@ -49,6 +52,11 @@ record TextQueryCall(
       Long number = Longs.tryParse(value);
       if (value.startsWith(LANGUAGE_OPTION)) {
         language = value.substring(LANGUAGE_OPTION.length());
+        if (!LANGUAGE_RANGE.matcher(language).matches()) {
+          throw createError(
+              "text:query does not support '%.200s'; expected a language range such as 'lang:en', 'lang:*' or 'lang:none'"
+                  .formatted(value));
+        }
       } else if (limit == null
           && number != null
           && option.getLiteralDatatype().equals(XSDDatatype.XSDinteger)) {

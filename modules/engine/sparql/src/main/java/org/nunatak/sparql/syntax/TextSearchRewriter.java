@@ -3,17 +3,21 @@ package org.nunatak.sparql.syntax;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.apache.jena.datatypes.xsd.XSDDatatype;
 import org.apache.jena.graph.Node;
 import org.apache.jena.graph.Triple;
 import org.apache.jena.query.Query;
 import org.apache.jena.query.SortCondition;
 import org.apache.jena.sparql.ARQConstants;
 import org.apache.jena.sparql.algebra.Op;
+import org.apache.jena.sparql.algebra.OpVars;
+import org.apache.jena.sparql.algebra.Transform;
 import org.apache.jena.sparql.algebra.TransformCopy;
 import org.apache.jena.sparql.algebra.op.OpBGP;
 import org.apache.jena.sparql.algebra.op.OpDistinct;
@@ -30,8 +34,10 @@ import org.apache.jena.sparql.algebra.op.OpUnion;
 import org.apache.jena.sparql.core.BasicPattern;
 import org.apache.jena.sparql.core.Var;
 import org.apache.jena.sparql.expr.E_Function;
+import org.apache.jena.sparql.expr.E_If;
 import org.apache.jena.sparql.expr.E_OneOf;
 import org.apache.jena.sparql.expr.Expr;
+import org.apache.jena.sparql.expr.ExprFunction2;
 import org.apache.jena.sparql.expr.ExprFunctionN;
 import org.apache.jena.sparql.expr.ExprList;
 import org.apache.jena.sparql.expr.ExprTransformCopy;
@@ -63,6 +69,11 @@ import org.nunatak.runtime.StoreException;
 final class TextSearchRewriter extends TransformCopy {
   private static final int MAX_SEARCH_COUNT = 64;
 
+  /**
+   * The graph variables of the branches by which a search of all strings reads the named graphs.
+   */
+  private final Set<Node> namedGraphVariables = new HashSet<>();
+
   private int searchCount;
   private int rankedSearchCount;
   private int variableCount;
@@ -71,14 +82,14 @@ final class TextSearchRewriter extends TransformCopy {
 
   static Op rewriteSearches(Op pattern) {
     TextSearchRewriter rewriter = new TextSearchRewriter();
-    Op rewritten = LocalTransformer.transformPattern(rewriter, new CallChecker(), pattern);
-    return rewriter.searchCount == 0 ? pattern : rewritten;
+    CallChecker checker = new CallChecker();
+    Op rewritten = LocalTransformer.transformPattern(rewriter, checker, pattern);
+    return rewriter.searchCount == 0 && !checker.hasConvertedCall ? pattern : rewritten;
   }
 
   @Override
   public Op transform(OpBGP bgp) {
-    List<Triple> searches =
-        bgp.getPattern().getList().stream().filter(TextSearchRewriter::isSearch).toList();
+    List<Triple> searches = listSearches(bgp);
     if (searches.isEmpty()) {
       return bgp;
     }
@@ -89,9 +100,47 @@ final class TextSearchRewriter extends TransformCopy {
           "the query exceeds the limit of %d text searches".formatted(MAX_SEARCH_COUNT));
     }
 
+    return rewriteTriples(OpTable.unit(), bgp);
+  }
+
+  /** A {@code bif:contains} tests the variable that an earlier part of its group binds. */
+  @Override
+  public Op transform(OpJoin join, Op left, Op right) {
+    return join.getRight() instanceof OpBGP bgp && !listSearches(bgp).isEmpty()
+        ? rewriteTriples(left, bgp)
+        : super.transform(join, left, right);
+  }
+
+  /** Inside GRAPH, a search of all strings reads only the active graph. */
+  @Override
+  public Op transform(OpGraph graph, Op pattern) {
+    if (namedGraphVariables.isEmpty()) {
+      return super.transform(graph, pattern);
+    }
+    Transform branchRemover =
+        new TransformCopy() {
+          @Override
+          public Op transform(OpUnion union, Op left, Op right) {
+            return right instanceof OpGraph branch && namedGraphVariables.contains(branch.getNode())
+                ? left
+                : super.transform(union, left, right);
+          }
+        };
+    return super.transform(graph, LocalTransformer.transformPattern(branchRemover, pattern));
+  }
+
+  private static List<Triple> listSearches(OpBGP bgp) {
+    return bgp.getPattern().getList().stream().filter(TextSearchRewriter::isSearch).toList();
+  }
+
+  /** Returns the join of {@code precedingPattern} and {@code bgp}, which has searches. */
+  private Op rewriteTriples(Op precedingPattern, OpBGP bgp) {
+    List<Triple> searches = listSearches(bgp);
     Set<Triple> triples = new LinkedHashSet<>(bgp.getPattern().getList());
     searches.forEach(triples::remove);
-    Op result = OpTable.unit();
+    Set<Node> boundNodes = new HashSet<>(OpVars.visibleVars(precedingPattern));
+    triples.forEach(triple -> boundNodes.add(triple.getObject()));
+    Op result = precedingPattern;
     ExprList conditions = new ExprList();
     for (Triple search : searches) {
       CompilationDeadline.checkActive();
@@ -101,7 +150,7 @@ final class TextSearchRewriter extends TransformCopy {
                 extractList(search.getSubject(), bgp, triples),
                 extractList(search.getObject(), bgp, triples));
         result = OpJoin.createReduce(result, createRankedSearch(call));
-      } else if (triples.stream().map(Triple::getObject).anyMatch(search.getSubject()::equals)) {
+      } else if (boundNodes.contains(search.getSubject())) {
         conditions.add(createContainsCondition(search));
       } else {
         result = OpJoin.createReduce(result, createLiteralSearch(search));
@@ -166,12 +215,15 @@ final class TextSearchRewriter extends TransformCopy {
   }
 
   /**
-   * Binds the subject of {@code search} to each matching literal of the active or a named graph.
+   * Binds the subject of {@code search} to each matching literal of the active graph and, outside
+   * GRAPH, of the named graphs.
    */
   private Op createLiteralSearch(Triple search) {
     Op pattern = createTriplePattern(createVariable(), createVariable(), search.getSubject());
     Op graphMatches = OpFilter.filter(createContainsCondition(search), pattern);
-    Op matches = OpUnion.create(graphMatches, new OpGraph(createVariable(), graphMatches));
+    Var graph = createVariable();
+    namedGraphVariables.add(graph);
+    Op matches = OpUnion.create(graphMatches, new OpGraph(graph, graphMatches));
     return OpDistinct.create(new OpProject(matches, List.of(Var.alloc(search.getSubject()))));
   }
 
@@ -262,6 +314,39 @@ final class TextSearchRewriter extends TransformCopy {
    * strings.
    */
   private static final class CallChecker extends ExprTransformCopy {
+    private static final Set<String> NUMBER_DATATYPES =
+        Set.of(
+            XSDDatatype.XSDinteger.getURI(),
+            XSDDatatype.XSDdecimal.getURI(),
+            XSDDatatype.XSDdouble.getURI());
+
+    private boolean hasConvertedCall;
+
+    /** In Virtuoso, bif:contains returns a number, so queries compare it with 0 or 1. */
+    @Override
+    public Expr transform(ExprFunction2 function, Expr left, Expr right) {
+      return super.transform(
+          function, convertForOperand(left, right), convertForOperand(right, left));
+    }
+
+    private Expr convertForOperand(Expr expression, Expr otherOperand) {
+      if (!(expression instanceof E_Function call
+              && WordFunction.VIRTUOSO_IRIS.contains(call.getFunctionIRI()))
+          || !otherOperand.isConstant()) {
+        return expression;
+      }
+      Node constant = otherOperand.getConstant().asNode();
+      if (ParameterLifter.findMarker(constant) >= 0) {
+        // The request is then compiled with its constants.
+        throw TextQueryCall.createError("bif:contains cannot be compared with a parameter");
+      }
+      if (!constant.isLiteral() || !NUMBER_DATATYPES.contains(constant.getLiteralDatatypeURI())) {
+        return expression;
+      }
+      hasConvertedCall = true;
+      return new E_If(expression, NodeValue.nvONE, NodeValue.nvZERO);
+    }
+
     @Override
     public Expr transform(ExprFunctionN function, ExprList arguments) {
       if (function instanceof E_Function call && WordFunction.SEARCH.isCalledBy(call)) {
