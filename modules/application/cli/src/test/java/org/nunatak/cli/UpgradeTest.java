@@ -34,6 +34,11 @@ class UpgradeTest {
     }
   }
 
+  /** Lists the fixtures of the releases that have roles, bindings, names, jobs and archives. */
+  static List<Path> listFixturesWithMetadata() throws IOException {
+    return listFixtures().stream().filter(archive -> !isBeforeVersion4(archive)).toList();
+  }
+
   @ParameterizedTest
   @MethodSource("listFixtures")
   void opensTheDataDirectory(Path archive) throws Exception {
@@ -43,6 +48,12 @@ class UpgradeTest {
             + START_COMMAND
             + "$(ls -d my-cluster/node-*/ | wc -l)");
     assertExpectedStatements();
+    if (!isBeforeVersion4(archive)) {
+      assertExpectedMetadata();
+      assertThat(program.runSuccessfully("bin/nunatak jobs")).contains("succeeded", "cancelled");
+      program.runSuccessfully("bin/nunatak upgrade finalize");
+      assertExpectedMetadata();
+    }
     assertThat(program.runSuccessfully("cat my-cluster/node-*.log")).doesNotContain("level=ERROR");
 
     // If a term were encoded differently now, adding its statements again would duplicate them.
@@ -56,9 +67,27 @@ class UpgradeTest {
     extractFixture(archive);
     program.runSuccessfully(
         "rm -r my-cluster; " + START_COMMAND + "1; bin/nunatak backup --list backups");
-    assertThat(program.runFailing("bin/nunatak restore backups")).contains("--assume-no-rollback");
-    program.runSuccessfully("bin/nunatak restore backups --assume-no-rollback");
+    if (isBeforeVersion4(archive)) {
+      assertThat(program.runFailing("bin/nunatak restore backups"))
+          .contains("--assume-no-rollback");
+      program.runSuccessfully("bin/nunatak restore backups --assume-no-rollback");
+    } else {
+      program.runSuccessfully("bin/nunatak restore backups");
+      assertExpectedMetadata();
+    }
     assertExpectedStatements();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listFixturesWithMetadata")
+  void restoresTheArchive(Path archive) throws Exception {
+    extractFixture(archive);
+    program.runSuccessfully(
+        "rm -r my-cluster; " + START_COMMAND + "1 --backup-roots \"$PWD/shared\"");
+    program.runSuccessfully("bin/nunatak backup --shared \"$PWD/shared/main\" --verify");
+    program.runSuccessfully("bin/nunatak restore --shared \"$PWD/shared/main\" --to latest");
+    assertExpectedStatements();
+    assertExpectedMetadata();
   }
 
   @ParameterizedTest
@@ -79,9 +108,34 @@ class UpgradeTest {
     program.runSuccessfully("tar -xzf fixture.tar.gz");
   }
 
+  /** The manual says that the incremental backups of these releases are refused. */
+  private static boolean isBeforeVersion4(Path archive) {
+    return archive.getFileName().toString().matches("0\\.[123]\\..*");
+  }
+
+  private void assertExpectedMetadata() throws Exception {
+    for (int number = 1; number <= 2; number++) {
+      assertThat(program.runSuccessfully("bin/nunatak roles list"))
+          .contains("role-" + number, "group-" + number, "urn:graph:" + number);
+      assertThat(program.runSuccessfully("bin/nunatak shapes list"))
+          .contains("urn:shapes:" + number);
+      assertThat(
+              program.runFailing(
+                  "bin/nunatak update 'INSERT DATA { <urn:s> <urn:checked:%d> 1 }'"
+                      .formatted(number)))
+          .contains("422");
+      assertExportEquals("name-%d.nq".formatted(number), "--snapshot name-" + number);
+    }
+  }
+
   private void assertExpectedStatements() throws Exception {
-    String expectedText = Files.readString(program.getDirectory().resolve("expected.nq"));
-    String actualText = program.runSuccessfully("bin/nunatak export");
+    assertExportEquals("expected.nq", "");
+    program.runSuccessfully("bin/nunatak check");
+  }
+
+  private void assertExportEquals(String fileName, String exportOptions) throws Exception {
+    String expectedText = Files.readString(program.getDirectory().resolve(fileName));
+    String actualText = program.runSuccessfully("bin/nunatak export " + exportOptions);
     assertThat(actualText).hasLineCount(Math.toIntExact(expectedText.lines().count()));
     assertThat(parseQuads(actualText, false)).isEqualTo(parseQuads(expectedText, false));
     assertThat(
@@ -89,7 +143,6 @@ class UpgradeTest {
                 parseBlankNodeQuads(actualText), parseBlankNodeQuads(expectedText)))
         .as("the statements with blank nodes are isomorphic")
         .isTrue();
-    program.runSuccessfully("bin/nunatak check");
   }
 
   private static DatasetGraph parseBlankNodeQuads(String text) {
