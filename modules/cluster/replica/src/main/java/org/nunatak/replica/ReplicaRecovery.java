@@ -17,6 +17,7 @@ import org.nunatak.protocol.SpanSet;
 import org.nunatak.protocol.TermShards;
 import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.Disk;
+import org.nunatak.runtime.DivergenceException;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.lifecycle.NodeStateFile;
 import org.nunatak.runtime.lifecycle.NodeStateFile.Flag;
@@ -131,6 +132,7 @@ final class ReplicaRecovery {
       checkLexiconWithoutCounts(store, lexicon, applier.getState());
       saveTermCounts(store, lexicon, checkpoint);
     } else {
+      checkSameTerms(checkpoint, lexicon);
       reopenShortShards(applier, lexicon, lexiconDirectory, termCounts);
     }
 
@@ -283,6 +285,18 @@ final class ReplicaRecovery {
 
   private static boolean hasReplicationFactorOne(ClusterState cluster) {
     return !cluster.getNodes().isEmpty() && cluster.getReplicationFactor() == 1;
+  }
+
+  /** An only copy can start again once its directories are put back. */
+  private void checkSameTerms(SavedCheckpoint checkpoint, Lexicon lexicon) {
+    long shardCount = checkpoint.countForeignShards(lexicon);
+    if (shardCount > 0) {
+      String evidence =
+          "%d lexicon shards have other terms than the statements use".formatted(shardCount);
+      throw isReplicated && !hasSingleReplicas
+          ? new DivergenceException(evidence)
+          : new CorruptDataException(evidence);
+    }
   }
 
   /** A shard is a sequence, so whatever prefix remains is valid and the copy continues it. */

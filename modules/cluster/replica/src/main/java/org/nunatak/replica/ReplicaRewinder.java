@@ -139,7 +139,8 @@ final class ReplicaRewinder {
                     termCounts,
                     Lineage.UNKNOWN,
                     storage.nodeId,
-                    storage.lexiconGeneration)
+                    storage.lexiconGeneration,
+                    null)
                 .encode(),
             lexicon.checkpoint()));
   }

@@ -2,13 +2,17 @@ package org.nunatak.replica;
 
 import com.google.common.primitives.Bytes;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.lexicon.Lexicon;
 import org.nunatak.protocol.Lineage;
 import org.nunatak.runtime.Codec;
 import org.nunatak.runtime.Codecs;
+import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.FileFormat;
 import org.nunatak.runtime.Since;
+import org.nunatak.term.TermBatch;
+import org.nunatak.term.TermBytes;
 import org.nunatak.term.TermIds;
 
 /**
@@ -19,19 +23,24 @@ import org.nunatak.term.TermIds;
  * @param lineage see {@link AppliedState}
  * @param nodeId the node whose ranges the files hold, or 0 if a release before 0.4.0 wrote them
  * @param lexiconGeneration the generation whose terms the statements use; see {@link RemovedTerms}
+ * @param lastTermHashes for each shard, the hash of the last of those terms, or {@link #NO_HASH};
+ *     null before cluster version 5 and after a rewind
  */
 record SavedCheckpoint(
     ReplicaCheckpoint replica,
     long @Nullable [] termCounts,
     Lineage lineage,
     @Since(4) long nodeId,
-    @Since(4) long lexiconGeneration) {
+    @Since(4) long lexiconGeneration,
+    @Since(5) long @Nullable [] lastTermHashes) {
   /** The contents of version 1. */
   private record FirstVersion(ReplicaCheckpoint replica, long @Nullable [] termCounts) {}
 
+  private static final long NO_HASH = 0;
+
   static final SavedCheckpoint INITIAL =
       new SavedCheckpoint(
-          ReplicaCheckpoint.INITIAL, new long[TermIds.SHARD_COUNT], Lineage.EMPTY, 0, 0);
+          ReplicaCheckpoint.INITIAL, new long[TermIds.SHARD_COUNT], Lineage.EMPTY, 0, 0, null);
 
   private static final FileFormat FIRST_FORMAT = new FileFormat("replica-checkpoint", 1);
   private static final FileFormat FORMAT = new FileFormat("replica-checkpoint", 2);
@@ -45,21 +54,57 @@ record SavedCheckpoint(
       long lexiconGeneration) {
     long[] termCounts = new long[TermIds.SHARD_COUNT];
     Arrays.setAll(termCounts, lexicon::getTermCount);
-    return new SavedCheckpoint(replica, termCounts, lineage, nodeId, lexiconGeneration);
+    long[] lastTermHashes =
+        replica.metadata().getClusterVersion() < 5
+            ? null
+            : IntStream.range(0, TermIds.SHARD_COUNT)
+                .mapToLong(shard -> hashLastTerm(lexicon, shard, termCounts[shard]))
+                .toArray();
+    return new SavedCheckpoint(
+        replica, termCounts, lineage, nodeId, lexiconGeneration, lastTermHashes);
+  }
+
+  /** Returns the number of shards in which {@code lexicon} has another term under a saved ID. */
+  long countForeignShards(Lexicon lexicon) {
+    if (termCounts == null || lastTermHashes == null) {
+      return 0;
+    }
+    return IntStream.range(0, TermIds.SHARD_COUNT)
+        .filter(shard -> {
+          long hash = hashLastTerm(lexicon, shard, termCounts[shard]);
+          return hash != NO_HASH
+              && lastTermHashes[shard] != NO_HASH
+              && hash != lastTermHashes[shard];
+        })
+        .count();
+  }
+
+  private static long hashLastTerm(Lexicon lexicon, int shard, long termCount) {
+    if (termCount == 0 || termCount > lexicon.getTermCount(shard)) {
+      return NO_HASH;
+    }
+    try {
+      TermBatch terms = lexicon.readTerms(shard, termCount - 1, 1);
+      return TermBytes.computeHash(terms.data(), terms.getStart(0), terms.getEnd(0));
+    } catch (CorruptDataException _) {
+      // The lexicon has recorded the damage, and serves its other blocks.
+      return NO_HASH;
+    }
   }
 
   SavedCheckpoint withLexiconGeneration(long generation) {
-    return new SavedCheckpoint(replica, termCounts, lineage, nodeId, generation);
+    return new SavedCheckpoint(replica, termCounts, lineage, nodeId, generation, lastTermHashes);
   }
 
   static SavedCheckpoint decode(byte[] bytes) {
     if (!FORMAT.hasHeader(bytes)) {
-      return new SavedCheckpoint(ReplicaCheckpoint.CODEC.decode(bytes), null, Lineage.EMPTY, 0, 0);
+      return new SavedCheckpoint(
+          ReplicaCheckpoint.CODEC.decode(bytes), null, Lineage.EMPTY, 0, 0, null);
     }
     byte[] payload = Arrays.copyOfRange(bytes, FileFormat.HEADER_BYTES, bytes.length);
     if (Arrays.equals(FIRST_FORMAT.createHeader(), Arrays.copyOf(bytes, FileFormat.HEADER_BYTES))) {
       FirstVersion first = Codecs.of(FirstVersion.class).decode(payload);
-      return new SavedCheckpoint(first.replica(), first.termCounts(), Lineage.EMPTY, 0, 0);
+      return new SavedCheckpoint(first.replica(), first.termCounts(), Lineage.EMPTY, 0, 0, null);
     }
     FORMAT.checkHeader(bytes, "the checkpoint in the statement manifest");
     return CODEC.decode(payload);

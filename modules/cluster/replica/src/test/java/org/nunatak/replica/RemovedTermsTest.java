@@ -12,7 +12,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.lexicon.ShardDigest;
+import org.nunatak.protocol.ClusterMetadata;
+import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.Lineage;
+import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.TermShards;
 import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.Disk;
@@ -103,6 +106,20 @@ final class RemovedTermsTest {
   }
 
   @Test
+  void refusesTheTermsOfAnotherGenerationWithoutItsFile() {
+    assertRestartRestores(older);
+    internAndCheckpoint("fork", 5_000);
+    replaceManifest(newer);
+    disk.deletePath(REMOVED_TERMS_PATH);
+
+    machine.restart();
+
+    assertThatThrownBy(() -> openStorage(false))
+        .isInstanceOf(CorruptDataException.class)
+        .hasMessageContaining("other terms than the statements use");
+  }
+
+  @Test
   void aReplicatedNodeKeepsNoRemovedTerms() {
     replaceManifest(older);
     machine.restart();
@@ -140,9 +157,20 @@ final class RemovedTermsTest {
                 .mapToObj(index -> NodeFactory.createLiteralString(prefix + index))
                 .toList());
     storage.lexicon.intern(TermShards.filter(candidates, shard -> shard < USED_SHARD_COUNT));
+    ReplicaCheckpoint replica = storage.applier.createCheckpoint(storage.wal.roll());
+    ClusterMetadata metadata =
+        ClusterState.of(replica.metadata())
+            .apply(new LogRecord.SetClusterVersion(5), 1)
+            .getMetadata();
     SavedCheckpoint saved =
         SavedCheckpoint.of(
-            storage.applier.createCheckpoint(storage.wal.roll()),
+            new ReplicaCheckpoint(
+                replica.position(),
+                replica.hash(),
+                metadata,
+                replica.gaps(),
+                replica.stagedTerms(),
+                replica.walFileNumber()),
             storage.lexicon,
             Lineage.EMPTY,
             storage.nodeId,
