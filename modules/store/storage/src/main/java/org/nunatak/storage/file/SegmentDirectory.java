@@ -15,10 +15,13 @@ import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.MappedFile;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.storage.segment.Segment;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Creates, maps and deletes the segment files of a store, and runs its background tasks. */
 public final class SegmentDirectory {
 
+  private static final Logger LOGGER = LoggerFactory.getLogger(SegmentDirectory.class);
   private static final String TEMPORARY_SUFFIX = ".tmp";
 
   /** Bounds how long a commit's fsync queues behind that of a segment. */
@@ -74,7 +77,13 @@ public final class SegmentDirectory {
    * The caller owns one reference.
    */
   public SegmentFile writeSegment(String label, byte[] data) {
-    return DeletedFiles.retryWrite(() -> createSegment(label, data));
+    try {
+      return DeletedFiles.retryWrite(() -> createSegment(label, data));
+    } catch (CorruptDataException failure) {
+      // The data is still on the heap. A second failure means that the disk cannot store it.
+      LOGGER.error("writing a damaged new segment again: {}", failure.getMessage());
+      return DeletedFiles.retryWrite(() -> createSegment(label, data));
+    }
   }
 
   private SegmentFile createSegment(String label, byte[] data) {
@@ -88,7 +97,13 @@ public final class SegmentDirectory {
       }
     }
     getDisk().rename(name + TEMPORARY_SUFFIX, name);
-    SegmentFile file = openSegment(name);
+    SegmentFile file;
+    try {
+      file = openSegment(name);
+    } catch (CorruptDataException failure) {
+      getDisk().delete(name);
+      throw failure;
+    }
     // Otherwise the first scan for a predicate would read every zone in order to skip it.
     file.getSegment().getZoneMap().computeFilters(copy);
     return file;
