@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.memory.NodeMemory;
 import org.nunatak.server.ProcessThreads;
 import org.nunatak.server.Server;
+import org.nunatak.server.files.BallastFile;
 import org.nunatak.server.files.DataDirectory;
 import org.nunatak.server.monitoring.Logging;
 import org.nunatak.server.settings.ServerSettings;
@@ -55,6 +56,8 @@ final class ServerCommand implements Callable<Integer> {
         .addShutdownHook(new Thread(() -> stopServer(server, settings.shared), "shutdown"));
     try {
       try (DataDirectory directory = new DataDirectory(settings.getDataDirectory())) {
+        BallastFile.updateFile(
+            directory.getScratchPath("ballast"), directory.getDisk().getUsableBytes());
         warmUpProcess(settings.shared, directory);
       }
       server.start(ServerCommand::haltProcess).join();

@@ -159,6 +159,12 @@ public final class ClusterState {
         && metadata.nodes().stream().anyMatch(node -> node.getNodeId() == nodeId);
   }
 
+  /** Returns whether the node is no log voter and stores no range. */
+  public boolean isRemovable(long nodeId) {
+    return !getLogVoters().contains(nodeId)
+        && getRangeMap().getRanges().stream().noneMatch(range -> range.isStoredOn(nodeId));
+  }
+
   /** Returns the number of members on the host of {@code nodeId}, or 0 if that is no member. */
   public int countColocatedNodes(long nodeId) {
     NodeInfo self = findNode(nodeId);

@@ -86,8 +86,13 @@ final class StatisticsReporter {
       Peer leader,
       List<NodeStatistics.RangeStatistics> ranges,
       Map<Long, Long> retainedBytesBySnapshot) {
+    // The next checkpoint writes the data of the write-ahead log again, before it deletes that.
     long usableBytes =
-        context.environment().getDisk().getUsableBytes() + reclaimableBytes.getAsLong();
+        Math.max(
+            0,
+            context.environment().getDisk().getUsableBytes()
+                + reclaimableBytes.getAsLong()
+                - context.storage().wal.getBytesSinceRoll());
     context
         .transport()
         .send(

@@ -36,7 +36,7 @@ final class WriteAheadLog implements AutoCloseable {
 
   // Used by the caller's thread.
   private long fileNumber;
-  private long bytesSinceRoll;
+  private final AtomicLong bytesSinceRoll = new AtomicLong();
 
   // Used by the I/O task.
   private @Nullable RecordFile openFile;
@@ -62,7 +62,7 @@ final class WriteAheadLog implements AutoCloseable {
               getFileName(number),
               FORMAT,
               (_, payload) -> {
-                bytesSinceRoll += payload.length;
+                bytesSinceRoll.addAndGet(payload.length);
                 replay.accept(WalRecord.CODEC.decode(payload));
               })
           .close();
@@ -84,7 +84,7 @@ final class WriteAheadLog implements AutoCloseable {
   CompletableFuture<Void> append(WalRecord record) {
     Write write =
         new Write(fileNumber, WalRecord.CODEC.encodeChunks(record), new CompletableFuture<>());
-    bytesSinceRoll += write.payload().getByteCount();
+    bytesSinceRoll.addAndGet(write.payload().getByteCount());
     unsyncedBytes.addAndGet(write.payload().getByteCount());
     synchronized (this) {
       queue.add(write);
@@ -108,12 +108,13 @@ final class WriteAheadLog implements AutoCloseable {
   /** Directs later records to a new file, and returns its number. */
   long roll() {
     flush();
-    bytesSinceRoll = 0;
+    bytesSinceRoll.set(0);
     return ++fileNumber;
   }
 
+  /** Thread-safe. */
   long getBytesSinceRoll() {
-    return bytesSinceRoll;
+    return bytesSinceRoll.get();
   }
 
   long getUnsyncedBytes() {

@@ -1,10 +1,12 @@
 package org.nunatak.sequencer.admission;
 
+import java.util.List;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.Range;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.sequencer.leader.AcknowledgementTracker;
 import org.nunatak.sequencer.leader.LeaderContext;
+import org.nunatak.sequencer.leader.NodeTracker;
 
 /** Refuses a write, before it is ordered, that could not become durable soon. */
 record WriteGuard(LeaderContext context, AcknowledgementTracker acknowledgements) {
@@ -23,6 +25,11 @@ record WriteGuard(LeaderContext context, AcknowledgementTracker acknowledgements
       throw createRefusal(
           "the log is full because a majority of some range has not stored its records");
     }
+    if (context.nodes().hasFullDisks() && isAddingData(record)) {
+      checkDiskSpace(context.getState().getLogVoters());
+      TouchedRanges.find(record, context.getState().getRangeMap())
+          .forEach(range -> checkDiskSpace(range.voters()));
+    }
     if (!context.nodes().hasSilentNodes()) {
       return;
     }
@@ -32,6 +39,24 @@ record WriteGuard(LeaderContext context, AcknowledgementTracker acknowledgements
             "a majority of the replicas of a %s range is unreachable"
                 .formatted(range.span().keyspace()));
       }
+    }
+  }
+
+  /** The data of a publication is on the disks already. */
+  private static boolean isAddingData(LogRecord record) {
+    return switch (record) {
+      case LogRecord.Commit commit -> commit.adds().length > 0;
+      case LogRecord.Intern _, LogRecord.InternStaged _ -> true;
+      default -> false;
+    };
+  }
+
+  private void checkDiskSpace(List<Long> voterIds) {
+    List<Long> nodeIds = context.nodes().findRequiredFullDiskNodeIds(voterIds);
+    if (!nodeIds.isEmpty()) {
+      throw createRefusal(
+          "the nodes %s have less than %d bytes of free disk space, so the cluster accepts only deletions of stored statements"
+              .formatted(nodeIds, NodeTracker.MIN_DISK_BYTES_FOR_ADDS));
     }
   }
 

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -28,6 +29,10 @@ import org.slf4j.LoggerFactory;
 /** The reports that one leadership has received. */
 public final class NodeTracker implements ClusterObservation {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeTracker.class);
+
+  /** The free disk space that is left to deletions, and to the commits between two reports. */
+  public static final long MIN_DISK_BYTES_FOR_ADDS = 32 << 20;
+
   private static final Duration SUSPICION_TIMEOUT = Duration.ofMillis(350);
   private static final Duration REACHABILITY_TIMEOUT = Duration.ofSeconds(1);
 
@@ -45,6 +50,7 @@ public final class NodeTracker implements ClusterObservation {
   private final Map<Long, Long> reportNanosByNode = new HashMap<>();
   private final Map<Long, Long> earlierSilenceMillisByNode = new HashMap<>();
   private final Map<Long, NodeStatistics> statisticsByNode = new HashMap<>();
+  private final Set<Long> fullDiskNodeIds = new HashSet<>();
 
   /** The members that were silent at the last {@link #refresh}; checked for each commit. */
   private Set<Long> silentNodeIds = Set.of();
@@ -85,6 +91,11 @@ public final class NodeTracker implements ClusterObservation {
 
   public void addStatistics(NodeStatistics statistics) {
     statisticsByNode.put(statistics.nodeId(), statistics);
+    if (statistics.usableDiskBytes() < MIN_DISK_BYTES_FOR_ADDS) {
+      fullDiskNodeIds.add(statistics.nodeId());
+    } else {
+      fullDiskNodeIds.remove(statistics.nodeId());
+    }
   }
 
   /** Re-evaluates which nodes are silent or have a slow disk, and forgets those that have left. */
@@ -95,6 +106,7 @@ public final class NodeTracker implements ClusterObservation {
     for (Map<Long, ?> reports : List.of(progressByNode, reportNanosByNode, statisticsByNode)) {
       reports.keySet().removeIf(nodeId -> getState().findNode(nodeId) == null);
     }
+    fullDiskNodeIds.retainAll(statisticsByNode.keySet());
     updateSlowDiskNodes();
   }
 
@@ -110,6 +122,22 @@ public final class NodeTracker implements ClusterObservation {
         .map(NodeStatistics::nodeId)
         .sorted()
         .toList();
+  }
+
+  /** Returns whether a node has less than {@link #MIN_DISK_BYTES_FOR_ADDS}. */
+  public boolean hasFullDisks() {
+    return !fullDiskNodeIds.isEmpty();
+  }
+
+  /** Returns those of {@code voterIds} with a full disk, unless a majority without them remains. */
+  public List<Long> findRequiredFullDiskNodeIds(List<Long> voterIds) {
+    long usableCount =
+        voterIds.stream()
+            .filter(nodeId -> !fullDiskNodeIds.contains(nodeId) && !silentNodeIds.contains(nodeId))
+            .count();
+    return 2 * usableCount > voterIds.size()
+        ? List.of()
+        : voterIds.stream().filter(fullDiskNodeIds::contains).toList();
   }
 
   private void updateSlowDiskNodes() {
@@ -144,17 +172,23 @@ public final class NodeTracker implements ClusterObservation {
 
   /**
    * Returns whether more than half of all members satisfy {@code condition}. A member and its
-   * replacement at the same address count once, so that one machine is never two failures.
+   * replacement at the same address count once, so that one machine is never two failures. A member
+   * that only awaits the end of its decommission does not count.
    */
   public boolean isMajority(LongPredicate condition) {
     Map<Peer, Boolean> resultsByAddress = new HashMap<>();
     for (NodeInfo node : getState().getNodes()) {
-      if (node.state() != NodeInfo.State.LOST) {
+      if (node.state() != NodeInfo.State.LOST && !isAwaitingRemoval(node)) {
         resultsByAddress.merge(
             node.peer().withoutNodeId(), condition.test(node.getNodeId()), Boolean::logicalOr);
       }
     }
     return 2 * Collections.frequency(resultsByAddress.values(), true) > resultsByAddress.size();
+  }
+
+  private boolean isAwaitingRemoval(NodeInfo node) {
+    return node.state() == NodeInfo.State.DECOMMISSIONING
+        && getState().isRemovable(node.getNodeId());
   }
 
   public boolean isMajorityReachable() {

@@ -1,0 +1,77 @@
+package org.nunatak.clustersimulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.nunatak.gateway.commit.Transaction;
+import org.nunatak.protocol.ClusterSettings;
+import org.nunatak.simulatedruntime.SimulatedDisk;
+import org.nunatak.simulatedruntime.Simulation;
+import org.nunatak.term.TermBatch;
+
+/** Small commits must leave the nodes the disk space for deletions. */
+final class FullDiskTest {
+  private static final long[] NO_QUADS = new long[0];
+  private static final long[] QUAD = {1, 2, 3, 0};
+
+  /** The checkers identify a commit by an add, so a run with a pure deletion has none. */
+  private final RunContext context =
+      RunContext.create(Scenario.createLarge(1, 3, ClusterSettings.DEFAULTS), _ -> {});
+
+  private final Simulation simulation = context.simulation();
+  private List<Member> members;
+
+  @BeforeEach
+  void startCluster() {
+    context.cluster().start();
+    simulation.runFor(Duration.ofSeconds(30));
+    members = context.cluster().listMembers();
+  }
+
+  @Test
+  void aMajorityWithFullDisksAcceptsOnlyDeletions() {
+    long timestamp = commitQuads(0, QUAD, NO_QUADS);
+    setFreeBytes(members.subList(0, 2), 8 << 20);
+
+    assertThatThrownBy(() -> commitQuads(0, QUAD, NO_QUADS))
+        .hasMessageContaining("free disk space");
+    assertThat(commitQuads(timestamp, NO_QUADS, QUAD)).isGreaterThan(timestamp);
+
+    setFreeBytes(members, 1 << 30);
+    assertThat(commitQuads(0, QUAD, NO_QUADS)).isGreaterThan(timestamp);
+  }
+
+  @Test
+  void aFullDiskStopsAddsOnlyWhileTheMajorityNeedsIt() {
+    setFreeBytes(members.subList(1, 2), 8 << 20);
+    assertThat(commitQuads(0, QUAD, NO_QUADS)).isPositive();
+
+    members.getLast().getMachine().crash();
+    simulation.runFor(Duration.ofSeconds(5));
+
+    assertThatThrownBy(() -> commitQuads(0, QUAD, NO_QUADS))
+        .hasMessageContaining("free disk space");
+  }
+
+  private long commitQuads(long baseSnapshot, long[] adds, long[] retractions) {
+    Transaction transaction =
+        new Transaction(null, "user", baseSnapshot, adds, retractions, TermBatch.EMPTY);
+    return simulation.await(
+        members
+            .getFirst()
+            .getSession()
+            .call("commit", gateway -> gateway.commit(transaction, Readers.TIMEOUT)));
+  }
+
+  private void setFreeBytes(List<Member> changedMembers, long byteCount) {
+    for (Member member : changedMembers) {
+      SimulatedDisk disk = member.getMachine().getDisk();
+      disk.setCapacityBytes(disk.getUsedBytes() + byteCount);
+    }
+    simulation.runFor(Duration.ofSeconds(2));
+  }
+}
