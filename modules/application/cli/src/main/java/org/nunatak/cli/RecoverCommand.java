@@ -19,6 +19,7 @@ import org.nunatak.node.RecoveryPlan;
 import org.nunatak.node.SurvivorDirectory;
 import org.nunatak.node.SurvivorReport;
 import org.nunatak.protocol.NodeInfo;
+import org.nunatak.protocol.ShapeRules;
 import org.nunatak.protocol.Timeline;
 import org.nunatak.runtime.FileDisk;
 import org.nunatak.server.files.DataDirectory;
@@ -77,6 +78,11 @@ final class RecoverCommand implements Callable<Integer> {
         System.out.println("Continuing with the plan of an earlier run.");
       }
       printPlan(recovery.getPlan());
+      if (!recovery.getRemovedRoleNames().isEmpty()) {
+        System.out.printf(
+            "Removed roles: %s, which were set after the kept commits. Set them again once you have checked their graphs.%n",
+            String.join(", ", recovery.getRemovedRoleNames()));
+      }
       if (appliesPlan) {
         recovery.applyPlan(
             new SecureRandom(),
@@ -123,6 +129,15 @@ final class RecoverCommand implements Callable<Integer> {
     }
     System.out.println(
         "Lost: any later commit, even if acknowledged, and open loads. Their timestamps will be refused.");
+    if (plan.metadata().shapePosition() > plan.lastPosition()) {
+      System.out.printf(
+          "Later bindings: no survivor has those of the kept timestamp. Validate the data under the shapes %s.%n",
+          plan.metadata().shapeBindings().stream().map(ShapeRules.Binding::shapesIri).toList());
+    }
+    if (plan.hasUnknownKeys()) {
+      System.out.println(
+          "Unknown keys: no surviving log has the last commits, so writes with an idempotency key get 504 for one key-lifetime.");
+    }
     for (RecoveryPlan.Survivor survivor : plan.survivors()) {
       if (!survivor.isMember()) {
         System.out.printf(

@@ -5,13 +5,17 @@ import static com.google.common.base.Preconditions.checkArgument;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.nunatak.protocol.AccessRules;
 
 /** The recovery of the survivors on one machine. An interrupted one continues with its plan. */
 public final class ForcedRecovery {
   private final RecoveryPlan plan;
   private final boolean isResumed;
+  private final SortedSet<String> removedRoleNames = new TreeSet<>();
   private final List<SurvivorDirectory> members;
 
   /**
@@ -32,6 +36,14 @@ public final class ForcedRecovery {
       List<SurvivorReport> reports = new ArrayList<>(otherReports);
       directories.forEach(directory -> reports.add(directory.createReport()));
       plan = RecoveryPlanner.createPlan(reports);
+      List<AccessRules> knownRules =
+          reports.stream().flatMap(SurvivorReport::listAccessRules).toList();
+      long lastRevision = knownRules.stream().mapToLong(AccessRules::revision).max().orElse(0);
+      knownRules.stream()
+          .filter(rules -> rules.revision() == lastRevision)
+          .flatMap(rules -> rules.roles().stream())
+          .filter(role -> !plan.metadata().roles().contains(role))
+          .forEach(role -> removedRoleNames.add(role.name()));
     } else {
       plan = storedPlan;
       directories.forEach(this::checkCoveredByPlan);
@@ -41,6 +53,11 @@ public final class ForcedRecovery {
 
   public RecoveryPlan getPlan() {
     return plan;
+  }
+
+  /** Returns the roles that a new plan removes, because they changed after its last position. */
+  public SortedSet<String> getRemovedRoleNames() {
+    return removedRoleNames;
   }
 
   /** Returns whether the plan is that of an earlier run. */

@@ -5,6 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.log.LogEntry;
 import org.nunatak.log.OfflineLog;
+import org.nunatak.protocol.ClusterMetadata;
 import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.replica.ReplicaSummary;
@@ -69,7 +70,18 @@ final class LogScanner {
       return;
     }
     LogRecord record = LogRecord.decode(entry.payload());
+    ClusterMetadata previous = state.getMetadata();
     state = state.apply(record, position);
+    ClusterMetadata metadata = state.getMetadata();
+    if (metadata.shapePosition() != previous.shapePosition()
+        || metadata.accessRevision() != previous.accessRevision()) {
+      // The first checkpoint repeats the rules of released entries.
+      events.add(
+          new LogSummary.RuleChange(
+              previous.nodes().isEmpty() ? 1 : position,
+              metadata.getShapeRules(),
+              metadata.getAccessRules()));
+    }
     outcomes.applyRecord(record, position);
     replacements.applyRecord(record, position);
     // An entry before the replica's position is committed, or else the replica refutes it.

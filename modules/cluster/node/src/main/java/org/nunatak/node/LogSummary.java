@@ -2,11 +2,14 @@ package org.nunatak.node;
 
 import java.util.List;
 import java.util.OptionalLong;
+import org.nunatak.protocol.AccessRules;
 import org.nunatak.protocol.ClusterMetadata;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.Range;
+import org.nunatak.protocol.ShapeRules;
 import org.nunatak.protocol.Span;
 import org.nunatak.protocol.TransactionId;
+import org.nunatak.runtime.Since;
 import org.nunatak.runtime.Tag;
 
 /**
@@ -16,7 +19,8 @@ import org.nunatak.runtime.Tag;
  *     committed; a later leader may have replaced the others
  * @param lastHashes the log hashes at the last positions, up to {@code lastPosition}
  * @param metadata the state after the last entry
- * @param events in log order, the entries that not every replica can apply
+ * @param events in log order, the entries that not every replica can apply, and the changes of the
+ *     rules
  */
 public record LogSummary(
     long firstPosition,
@@ -58,6 +62,12 @@ public record LogSummary(
   /** A {@link LogRecord.SkipStagedTerms}. */
   @Tag(0xC82B)
   public record SkippedTerms(long position, TransactionId batchId, long[] fingerprints)
+      implements Event {}
+
+  /** The bindings of shapes and the roles from {@code position} on. */
+  @Since(5)
+  @Tag(0x5AC2)
+  public record RuleChange(long position, ShapeRules shapeRules, AccessRules accessRules)
       implements Event {}
 
   OptionalLong findHash(long position) {

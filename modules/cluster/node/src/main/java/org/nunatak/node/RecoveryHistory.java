@@ -5,12 +5,15 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.protocol.AccessRules;
 import org.nunatak.protocol.ClusterMetadata;
+import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.Gap;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.Range;
@@ -112,7 +115,53 @@ record RecoveryHistory(
                     expiredPosition,
                     Math.max(summary.firstPosition() - 1, log == null ? keptPosition : 0)))
         .forEach(keyHashes::add);
-    return OutcomeTable.createKeyRecords(new LongArrayList(keyHashes), keptPosition);
+    List<LogRecord.RetainKeys> records =
+        new ArrayList<>(OutcomeTable.createKeyRecords(new LongArrayList(keyHashes), keptPosition));
+    // Replicas get the commits without their keys.
+    if (log == null && listLogs().allMatch(summary -> summary.commitPosition() < keptPosition)) {
+      records.add(new LogRecord.RetainKeys(new long[0], keptPosition));
+    }
+    return records;
+  }
+
+  /** Returns the rules at {@code keptPosition}, or the next ones that a survivor has. */
+  LogSummary.RuleChange findRules(long keptPosition) {
+    if (log != null) {
+      return log.listEvents(0, keptPosition).stream()
+          .filter(LogSummary.RuleChange.class::isInstance)
+          .map(LogSummary.RuleChange.class::cast)
+          .reduce(getRules(0, ClusterState.EMPTY.getMetadata()), (_, later) -> later);
+    }
+    return survivors.stream()
+        .map(SurvivorReport::replica)
+        .filter(replica -> replica.position() >= keptPosition)
+        .map(replica -> getRules(replica.position(), replica.metadata()))
+        .min(Comparator.comparingLong(LogSummary.RuleChange::position))
+        .orElseThrow();
+  }
+
+  /**
+   * Returns the roles at {@code keptPosition} that no survivor knows to have changed since. A later
+   * grant may expose data that a lost commit retracted, and a later revocation must hold.
+   */
+  AccessRules findUnchangedRoles(long keptPosition) {
+    AccessRules kept = findRules(keptPosition).accessRules();
+    List<AccessRules> laterRules =
+        survivors.stream()
+            .flatMap(SurvivorReport::listAccessRules)
+            .filter(rules -> rules.revision() >= kept.revision() && !rules.equals(kept))
+            .toList();
+    return laterRules.isEmpty()
+        ? kept
+        : new AccessRules(
+            laterRules.stream().mapToLong(AccessRules::revision).max().orElseThrow() + 1,
+            kept.roles().stream()
+                .filter(role -> laterRules.stream().allMatch(rules -> rules.roles().contains(role)))
+                .toList());
+  }
+
+  private static LogSummary.RuleChange getRules(long position, ClusterMetadata metadata) {
+    return new LogSummary.RuleChange(position, metadata.getShapeRules(), metadata.getAccessRules());
   }
 
   /** Returns the replacements in (watermark, keptPosition], once for each log that has them. */
@@ -145,7 +194,7 @@ record RecoveryHistory(
               && selectOverlapping(change.ranges(), span).stream()
                   .allMatch(range -> range.isStoredOn(nodeId));
       case LogSummary.MetadataCheckpoint _ -> !isRewound;
-      case LogSummary.SkippedTerms _ -> true;
+      case LogSummary.SkippedTerms _, LogSummary.RuleChange _ -> true;
       case LogSummary.Interning interning ->
           !isRewound || !span.isLexicon() || interning.predictedIds().length > 0;
       case LogSummary.Publication publication ->

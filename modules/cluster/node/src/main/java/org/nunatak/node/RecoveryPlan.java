@@ -68,6 +68,11 @@ public record RecoveryPlan(
     return metadata.listMembers().stream().filter(node -> !isMember(node.getNodeId())).toList();
   }
 
+  /** Returns whether a kept commit may have an idempotency key that no survivor knows. */
+  public boolean hasUnknownKeys() {
+    return retainedKeys.stream().anyMatch(LogRecord.RetainKeys::coversAllKeys);
+  }
+
   boolean isMember(long nodeId) {
     return survivors.stream()
         .anyMatch(survivor -> survivor.nodeId() == nodeId && survivor.isMember());
@@ -85,7 +90,7 @@ public record RecoveryPlan(
     records.add(
         new LogRecord.SetTimeline(metadata.getTimeline().forkAt(commitPosition, randomBits)));
     records.add(new LogRecord.AbandonTimes(commitPosition));
-    // A survivor may have applied other rules or names, and replicas skip the checkpoint.
+    // Only these records give the rules and the names a position in the history.
     records.add(new LogRecord.SetAccessRules(metadata.getAccessRules()));
     records.add(new LogRecord.SetShapeBindings(metadata.shapeBindings()));
     records.add(new LogRecord.SetNamedSnapshots(metadata.namedSnapshots()));

@@ -18,11 +18,14 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.nunatak.lexicon.ShardDigest;
+import org.nunatak.protocol.AccessRules;
 import org.nunatak.protocol.ClusterMetadata;
 import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.NamedSnapshot;
+import org.nunatak.protocol.NodeInfo;
 import org.nunatak.protocol.Range;
+import org.nunatak.protocol.ShapeRules;
 import org.nunatak.protocol.Span;
 import org.nunatak.protocol.SpanSet;
 import org.nunatak.protocol.TermShards;
@@ -205,6 +208,8 @@ final class RecoveryPlanner {
                 replica -> Math.max(replica.oldestTimestamp(), replica.metadata().watermark()))
             .reduce(metadata.watermark(), Math::max);
     long sourceId = history.source().nodeId();
+    ShapeRules shapeRules = history.findRules(lastPosition).shapeRules();
+    AccessRules accessRules = history.findUnchangedRoles(lastPosition);
     List<Range> ranges =
         metadata.ranges().stream()
             .map(range -> Range.of(range.span(), lastPosition, selectVoters(range.span())))
@@ -219,7 +224,7 @@ final class RecoveryPlanner {
         lastPosition,
         new ClusterMetadata(
             metadata.replicationFactor(),
-            metadata.nodes(),
+            metadata.nodes().stream().map(RecoveryPlanner::cancelDecommission).toList(),
             List.of(sourceId),
             ranges,
             List.of(),
@@ -227,11 +232,11 @@ final class RecoveryPlanner {
             metadata.finalizedVersion(),
             metadata.forks(),
             metadata.jobs(),
-            metadata.accessRevision(),
-            metadata.roles(),
+            accessRules.revision(),
+            accessRules.roles(),
             listKeptSnapshots(),
-            metadata.shapePosition(),
-            metadata.shapeBindings(),
+            shapeRules.position(),
+            shapeRules.bindings(),
             metadata.droppedSnapshots()),
         reports.stream()
             .map(report ->
@@ -247,6 +252,13 @@ final class RecoveryPlanner {
         listReplayedLoadIds(),
         history.createKeyRecords(lastPosition),
         history.listReplacements(watermark, lastPosition));
+  }
+
+  /** The count of remaining nodes that permitted a decommission no longer holds. */
+  private static NodeInfo cancelDecommission(NodeInfo node) {
+    return node.state() == NodeInfo.State.DECOMMISSIONING
+        ? node.withState(NodeInfo.State.ACTIVE)
+        : node;
   }
 
   /** Omits the names of lost positions, and those that a member may have collected after a drop. */

@@ -2,7 +2,10 @@ package org.nunatak.node;
 
 import com.google.common.hash.Hashing;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.protocol.AccessRules;
+import org.nunatak.protocol.ClusterMetadata;
 import org.nunatak.replica.ReplicaSummary;
 import org.nunatak.runtime.Codec;
 import org.nunatak.runtime.Codecs;
@@ -22,7 +25,7 @@ public record SurvivorReport(
     ReplicaSummary replica,
     @Nullable LogSummary log) {
   private static final Codec<SurvivorReport> CODEC = Codecs.of(SurvivorReport.class);
-  private static final FileFormat FORMAT = new FileFormat("survivor-report", 3);
+  private static final FileFormat FORMAT = new FileFormat("survivor-report", 4);
 
   /** Returns the report in the file {@code name}, or null if that is absent. */
   public static @Nullable SurvivorReport readFile(Disk disk, String name) {
@@ -32,6 +35,13 @@ public record SurvivorReport(
 
   public void writeFile(Disk disk, String name) {
     FORMAT.writeFile(disk, name, CODEC.encode(this));
+  }
+
+  /** Returns the last roles of the replica and of the log. */
+  Stream<AccessRules> listAccessRules() {
+    return Stream.concat(
+            Stream.of(replica.metadata()), Stream.ofNullable(log).map(LogSummary::metadata))
+        .map(ClusterMetadata::getAccessRules);
   }
 
   /** Returns a hash of the contents. */

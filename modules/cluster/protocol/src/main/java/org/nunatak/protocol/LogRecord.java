@@ -95,11 +95,16 @@ public sealed interface LogRecord extends LogPayload {
   /**
    * Repeats that idempotency keys are used, before the log releases their previous records.
    *
-   * @param keyHashes the {@link TransactionId#low} of each key
+   * @param keyHashes the {@link TransactionId#low} of each key, or none if a recovery has lost
+   *     some, so that any key may be used
    * @param lastOutcomePosition a position at or after the outcome of each key
    */
   @Tag(0xCEAB)
-  record RetainKeys(long[] keyHashes, long lastOutcomePosition) implements VoterRecord {}
+  record RetainKeys(long[] keyHashes, long lastOutcomePosition) implements VoterRecord {
+    public boolean coversAllKeys() {
+      return keyHashes.length == 0;
+    }
+  }
 
   /** Says that the keys through {@code position} have expired, and are no longer repeated. */
   @Tag(0xC5BD)
@@ -222,5 +227,10 @@ public sealed interface LogRecord extends LogPayload {
    * @param firstRetainedPosition the checkpoint before which voters release the log
    */
   @Tag(0xE01C)
-  record Checkpoint(ClusterMetadata metadata, long firstRetainedPosition) implements LogRecord {}
+  record Checkpoint(ClusterMetadata metadata, long firstRetainedPosition) implements LogRecord {
+    /** The checkpoints that create or recover a cluster release no entries. */
+    public boolean mayChangeMetadata() {
+      return firstRetainedPosition == 0;
+    }
+  }
 }

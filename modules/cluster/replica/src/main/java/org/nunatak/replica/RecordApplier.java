@@ -281,6 +281,8 @@ final class RecordApplier {
       // A new cluster has no data, so its founder has nothing to copy.
       case LogRecord.Checkpoint _ when isFirstRecord ->
           publish(cluster, Coverage.of(getAssignedSpans(), List.of()));
+      // A recovery ends all loads. Its later records change the ranges and the names.
+      case LogRecord.Checkpoint _ -> discardEndedLoads(position);
       default -> {}
     }
   }

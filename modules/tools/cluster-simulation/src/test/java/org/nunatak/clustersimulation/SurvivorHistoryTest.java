@@ -16,6 +16,7 @@ import org.apache.jena.graph.NodeFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.nunatak.gateway.access.AccessService;
 import org.nunatak.gateway.bulk.BulkCommits;
 import org.nunatak.gateway.commit.Transaction;
 import org.nunatak.gateway.snapshot.CommitHistory;
@@ -25,11 +26,19 @@ import org.nunatak.node.ForcedRecovery;
 import org.nunatak.node.LogSummary;
 import org.nunatak.node.RecoveryPlan;
 import org.nunatak.node.SurvivorDirectory;
+import org.nunatak.protocol.AccessRules;
+import org.nunatak.protocol.ClusterMetadata;
 import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.ClusterStatus;
+import org.nunatak.protocol.GraphScope;
+import org.nunatak.protocol.IdempotencyKey;
 import org.nunatak.protocol.Keyspace;
+import org.nunatak.protocol.LeaderMethods;
+import org.nunatak.protocol.NodeInfo;
 import org.nunatak.protocol.Placeholders;
+import org.nunatak.protocol.ShapeRules;
 import org.nunatak.protocol.Span;
+import org.nunatak.protocol.Submission;
 import org.nunatak.protocol.Timeline;
 import org.nunatak.replica.ReplicaSummary;
 import org.nunatak.runtime.CorruptDataException;
@@ -199,6 +208,115 @@ final class SurvivorHistoryTest {
     assertThat(recoverCluster(zone).listMembers()).hasSize(2);
 
     checkStatements(expected);
+  }
+
+  @Test
+  void aRewindGivesEveryMemberTheRulesAndLoadsOfTheKeptPosition() {
+    startCluster(6);
+    Member nonVoter = findNonVoter();
+    List<Member> zone = listZoneMembers(nonVoter);
+    Member voter = zone.stream().filter(member -> member != nonVoter).findFirst().orElseThrow();
+    Change change = simulation.await(workload.getWriters().createChange(voter.getSession(), 1, 0));
+    simulation.await(workload.getLoaders().beginLoad(voter.getSession(), change));
+    simulation.runFor(Duration.ofSeconds(1));
+    nonVoter.getMachine().kill();
+    simulation.runFor(Duration.ofSeconds(2));
+    runLoad(voter);
+    bindShapes(voter, "urn:later");
+    simulation.await(
+        AccessRulesTest.getService(voter)
+            .commitRules(AccessRulesTest.createRules(1), AccessRulesTest.TIMEOUT));
+    simulation.runFor(Duration.ofSeconds(1));
+
+    recoverCluster(zone);
+
+    for (Member member : zone) {
+      ClusterMetadata metadata =
+          member.getSession().getNode().getGateway().getClusterState().getMetadata();
+      assertThat(metadata.shapeBindings()).isEmpty();
+      assertThat(metadata.loads()).isEmpty();
+      assertThat(metadata.roles()).isEmpty();
+    }
+  }
+
+  @Test
+  void aRevocationThatOnlyARewoundSurvivorHasStaysInForce() {
+    startCluster(6);
+    Member nonVoter = findNonVoter();
+    List<Member> zone = listZoneMembers(nonVoter);
+    AccessService access = AccessRulesTest.getService(nonVoter);
+    simulation.await(access.commitRules(AccessRulesTest.createRules(1), AccessRulesTest.TIMEOUT));
+    simulation.runFor(Duration.ofSeconds(1));
+    zone.stream().filter(member -> member != nonVoter).forEach(voter -> voter.getMachine().kill());
+    simulation.runFor(Duration.ofSeconds(2));
+    simulation.await(access.commitRules(new AccessRules(2, List.of()), AccessRulesTest.TIMEOUT));
+    simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(recoverCluster(zone).metadata().roles()).isEmpty();
+  }
+
+  @Test
+  void aRecoveryCancelsTheDecommissionOfASurvivor() {
+    startCluster(4);
+    Member survivor = findLeader();
+    Session session = survivor.getSession();
+    simulation.await(
+        session.call("decommission", _ -> session.getNode().decommission(survivor.getNodeId())));
+    List<Member> survivors = cluster.listMembers();
+    stopCluster(survivors);
+
+    assertThat(Survivors.openRecovery(survivors).getPlan().listMembers())
+        .hasSize(4)
+        .allMatch(node -> node.state() == NodeInfo.State.ACTIVE);
+  }
+
+  @Test
+  void aKeyThatNoSurvivingLogCoversIsUnknownUntilItsLifetimeHasPassed() {
+    startCluster(4);
+    Member survivor = findLeader();
+    Transaction transaction =
+        new Transaction(
+            new IdempotencyKey("key", 1),
+            "writer",
+            0,
+            new long[] {1, 2, 3, 0},
+            new long[0],
+            TermBatch.EMPTY);
+    simulation.await(commitTransaction(survivor, transaction));
+    simulation.runFor(Duration.ofSeconds(1));
+    List<Member> survivors = cluster.listMembers();
+    stopCluster(survivors);
+    survivors.forEach(
+        member -> member.getMachine().getDisk().openDirectory(member.getStorePath()).delete("log"));
+
+    assertThat(recoverCluster(survivors).hasUnknownKeys()).isTrue();
+
+    assertThatThrownBy(() -> simulation.await(commitTransaction(survivor, transaction)))
+        .satisfies(failure ->
+            assertThat(StoreException.from(failure).getCode())
+                .isEqualTo(StoreException.Code.TIMEOUT));
+    simulation.runFor(Duration.ofMinutes(11));
+    assertThat(simulation.await(commitTransaction(survivor, transaction))).isPositive();
+  }
+
+  private void bindShapes(Member member, String... shapesGraphs) {
+    List<ShapeRules.Binding> bindings =
+        Stream.of(shapesGraphs)
+            .map(iri -> new ShapeRules.Binding(iri, GraphScope.ALL, "# shapes"))
+            .toList();
+    simulation.await(
+        member
+            .getSession()
+            .getNode()
+            .getGateway()
+            .getLeaderClient()
+            .call(
+                LeaderMethods.SET_SHAPE_BINDINGS,
+                new LeaderMethods.BindingChange(
+                    bindings,
+                    Submission.ShapeCheck.createUnconditional(0),
+                    Submission.NO_RESERVATION),
+                Readers.TIMEOUT));
   }
 
   @Test

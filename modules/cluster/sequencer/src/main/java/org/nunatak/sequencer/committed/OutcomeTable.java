@@ -64,6 +64,7 @@ public final class OutcomeTable {
 
   private long watermark;
   private long lastKeyPosition;
+  private long lastUnknownKeyPosition;
 
   public OutcomeTable() {
     this(CLIENT_GENERATION_SIZE);
@@ -125,7 +126,11 @@ public final class OutcomeTable {
         id.isClientKey()
             && afterPosition < skippedPosition
             && (afterPosition < forgottenPosition || skippedKeys.get(id.low()) > afterPosition);
-    return position > afterPosition || afterPosition < window.getHorizon() || mayBeSkipped
+    boolean mayBeLost = id.isClientKey() && afterPosition < lastUnknownKeyPosition;
+    return position > afterPosition
+            || afterPosition < window.getHorizon()
+            || mayBeSkipped
+            || mayBeLost
         ? UNKNOWN
         : ABSENT;
   }
@@ -193,6 +198,9 @@ public final class OutcomeTable {
   private void applyRepetition(LogRecord.RetainKeys keys, long position) {
     repetitionsByPosition.put(position, keys);
     lastKeyPosition = Math.max(lastKeyPosition, keys.lastOutcomePosition());
+    if (keys.coversAllKeys()) {
+      lastUnknownKeyPosition = Math.max(lastUnknownKeyPosition, keys.lastOutcomePosition());
+    }
     if (forgottenPosition >= skippedPosition) {
       return;
     }

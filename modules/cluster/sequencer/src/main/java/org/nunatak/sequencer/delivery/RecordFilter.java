@@ -47,8 +47,9 @@ final class RecordFilter {
     LogRecord record = indexed.getRecord();
     return switch (record) {
       case LogRecord.Abort _, LogRecord.VoterRecord _ -> null;
-      // A node that follows the log already has the metadata that a later checkpoint repeats.
-      case LogRecord.Checkpoint checkpoint -> spans.getSpans().isEmpty() ? checkpoint : null;
+      // A node that follows the log already has the metadata that a periodic checkpoint repeats.
+      case LogRecord.Checkpoint checkpoint ->
+          spans.getSpans().isEmpty() || checkpoint.mayChangeMetadata() ? checkpoint : null;
       case LogRecord.Commit _, LogRecord.Intern _ when spans.getSpans().isEmpty() -> null;
       case LogRecord.Commit commit when !spans.isComplete() -> filterCommit(commit, indexed);
       case LogRecord.Intern intern when !spans.containsAll(Keyspace.LEXICON) ->
