@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param jumps the last forward jumps of the cluster's clock, in ascending order
  * @param isConfirmed whether the log's times have been compared with the median of three or more
  *     clocks; until then, they may come from one wrong clock, such as the founder's
- * @param isUnknown whether the following records repeat an earlier time, because two clocks
- *     disagree and nothing breaks the tie
+ * @param isUnknown whether the following records repeat an earlier time, because the clock is
+ *     behind the log, or two clocks disagree and nothing breaks the tie
  */
 public record ClockState(
     long closedMillis, List<Jump> jumps, boolean isConfirmed, boolean isUnknown) {

@@ -121,7 +121,8 @@ final class ClockCorrectionTest {
 
     long snapshot = findSnapshot(trueMillis).exceptionally(_ -> 0L).join();
 
-    KnownIssue.expectFailure(() -> assertThat(snapshot).isLessThan(laterTimestamp));
+    assertThat(snapshot).isLessThan(laterTimestamp);
+    assertThat(findSnapshot(getEpochMillis()).join()).isGreaterThanOrEqualTo(laterTimestamp);
   }
 
   private static void assertRefused(

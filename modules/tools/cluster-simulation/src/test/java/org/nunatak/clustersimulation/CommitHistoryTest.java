@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.within;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -215,9 +217,14 @@ final class CommitHistoryTest {
   @CsvSource({"1, false", "2, false", "3, false", "1, true", "2, true", "3, true"})
   void findsTheSnapshotBeforeTheFirstLaterRecord(long seed, boolean hasIdleLeaders) {
     startCluster(seed);
-    for (int count = 1; count <= COMMIT_COUNT; count++) {
+    Set<Long> repeatedTimes = new HashSet<>();
+    for (int count = 0; count <= COMMIT_COUNT; count++) {
       commitChange();
-      if (count % 25 == 0) {
+      long commitMillis = getTime(selectCommits(readEntries()).getLast());
+      if (commitMillis > getMedianMillis() + 1000) {
+        repeatedTimes.add(commitMillis);
+      }
+      if (count % 25 == 24) {
         // A closed time rules out a correction, so every recorded time stays valid. The request
         // fails if the clocks are behind the log, whose last time is then closed already.
         simulation.await(
@@ -238,8 +245,22 @@ final class CommitHistoryTest {
     simulation.runFor(Duration.ofSeconds(1));
 
     List<HistoryEntry> entries = readEntries();
-    assertThat(selectCommits(entries)).hasSize(COMMIT_COUNT);
-    checkSnapshots(entries);
+    assertThat(selectCommits(entries)).hasSize(COMMIT_COUNT + 1);
+    checkSnapshots(
+        entries.stream().filter(entry -> !repeatedTimes.contains(getTime(entry))).toList());
+    // The snapshot before the first later record has commits from after such a time.
+    assertThat(repeatedTimes)
+        .isNotEmpty()
+        .allSatisfy(epochMillis ->
+            assertThatThrownBy(() -> simulation.await(getHistory().findSnapshot(epochMillis)))
+                .hasMessageContaining("names no snapshot"));
+  }
+
+  private long getMedianMillis() {
+    return sessions.stream()
+        .mapToLong(session -> session.getMember().getMachine().getEnvironment().getEpochMillis())
+        .sorted()
+        .toArray()[1];
   }
 
   /** Checks that the time of each entry names the snapshot before the first later record. */

@@ -114,7 +114,7 @@ public final class HistoryServer {
           if (untimedSnapshots.contains(snapshot)) {
             throw new StoreException(
                 StoreException.Code.INVALID_INPUT,
-                ("the time %s names no snapshot, because the cluster's clocks disagreed then, or a"
+                ("the time %s names no snapshot, because the cluster's clocks disagreed or were behind then, or a"
                         + " recovery, a restore or a start from copied directories has abandoned that"
                         + " part of the history. Name an earlier time, or the snapshot's timestamp")
                     .formatted(Instant.ofEpochMilli(epochMillis)));

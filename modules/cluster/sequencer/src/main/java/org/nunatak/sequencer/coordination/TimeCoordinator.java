@@ -36,7 +36,7 @@ public final class TimeCoordinator {
 
   /** Records a jump of the voters' median, its correction, or the end of unknown times. */
   public void tick() {
-    boolean isKnown = clock.readTime().isPresent();
+    boolean isKnown = clock.readRecordTime().isPresent();
     clock.checkRecordedTime().ifPresent(this::correctTime);
     if (isKnown && context.committedLog().getTimes().hasOpenInterval()) {
       context.appender().appendClockState();
@@ -100,8 +100,7 @@ public final class TimeCoordinator {
     // Such a time is closed only because a later one is, and precedes commits that are now past.
     ClockState.Jump jump = clock.getState().findJump(epochMillis);
     boolean isInUncorrectedJump = jump != null && nowMillis < jump.toMillis();
-    if (clock.getLastRecordMillis() > nowMillis + SKEW_LIMIT_MILLIS
-        && (!isClosed || isInUncorrectedJump)) {
+    if (clock.isBehindLog(nowMillis) && (!isClosed || isInUncorrectedJump)) {
       throw new StoreException(
           StoreException.Code.INVALID_INPUT,
           "the cluster's clock went back from %s to %s. Name the snapshot by its timestamp"

@@ -49,7 +49,7 @@ public final class ClusterClock {
       if (lastRecordMillis != 0 && nowMillis - reachedMillis > MINIMUM_JUMP_MILLIS) {
         state = state.withJump(new ClockState.Jump(reachedMillis, nowMillis));
       }
-      if (state.isUnknown()) {
+      if (state.isUnknown() && !isBehindLog(nowMillis)) {
         state = state.withUnknownTime(false);
       }
       lastReadMillis = nowMillis;
@@ -73,9 +73,21 @@ public final class ClusterClock {
     return OptionalLong.of(medianMillis);
   }
 
+  /** Returns the cluster's time, if that is known and a new record can have it. */
+  public OptionalLong readRecordTime() {
+    return readTime().stream().filter(nowMillis -> !isBehindLog(nowMillis)).findFirst();
+  }
+
+  /**
+   * Returns whether the last record is later than {@code nowMillis} by more than the skew limit.
+   */
+  public boolean isBehindLog(long nowMillis) {
+    return lastRecordMillis - nowMillis > SKEW_LIMIT_MILLIS;
+  }
+
   /** Advances {@link #getLastRecordMillis} to the time of a new record, or marks that unknown. */
   public void assignTime() {
-    readTime()
+    readRecordTime()
         .ifPresentOrElse(
             nowMillis -> lastRecordMillis = Math.max(lastRecordMillis, nowMillis),
             () -> state = state.withUnknownTime(true));

@@ -78,8 +78,12 @@ public final class VoterClocks {
     }
     lastRequestNanos = requestNanos;
     voterCount = voters.size();
-    samplesByNodeId.keySet().retainAll(voters.stream().map(Peer::nodeId).toList());
-    hasSampledMajority |= isMajority(samplesByNodeId.size());
+    List<Long> voterIds = voters.stream().map(Peer::nodeId).toList();
+    // The samples of former voters stay until then, so that the local clock never decides alone.
+    if (isMajority((int) voterIds.stream().filter(samplesByNodeId::containsKey).count())) {
+      samplesByNodeId.keySet().retainAll(voterIds);
+      hasSampledMajority = true;
+    }
     long clusterMillis = hasSampledMajority ? clock.readTime().orElse(UNKNOWN_TIME) : UNKNOWN_TIME;
     for (Peer voter : voters) {
       if (voter.nodeId() != localNodeId) {
