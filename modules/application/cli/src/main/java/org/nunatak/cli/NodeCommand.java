@@ -135,6 +135,17 @@ final class NodeCommand {
         }
       }
     }
+    long addressCount =
+        status.nodes().stream()
+            .filter(node -> !node.state().equals("lost"))
+            .map(NodeReport::address)
+            .distinct()
+            .count();
+    if (2L * reachableAddresses.size() <= addressCount) {
+      return Optional.of(
+          "the leader hears from %d of %d nodes, and needs more than half"
+              .formatted(reachableAddresses.size(), addressCount));
+    }
     if (!hasWaitingRange
         || status.ranges().stream().anyMatch(range -> !range.learners().isEmpty())) {
       return Optional.empty();

@@ -16,7 +16,9 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.nunatak.node.SoleMemberFile;
 import org.nunatak.runtime.Deadline;
+import org.nunatak.runtime.FileDisk;
 import org.nunatak.runtime.memory.ProcessMemory;
 import org.nunatak.server.files.DataDirectory;
 import org.nunatak.server.files.InitializationRequest;
@@ -87,6 +89,13 @@ final class ProcessCluster {
       }
       if (isNew) {
         InitializationRequest.writeRequest(members.getFirst().getDataDirectory());
+      }
+      // The directory would show any other node that has joined.
+      if (!isNew
+          && listNodes(0).size() == 1
+          && baseSettings.joinAddresses.isEmpty()
+          && members.getFirst().findProcess().isEmpty()) {
+        SoleMemberFile.writeConfirmation(new FileDisk(members.getFirst().getDataDirectory()));
       }
       return starter.startNodes(requestedNodes.equals(members), timeout);
     }

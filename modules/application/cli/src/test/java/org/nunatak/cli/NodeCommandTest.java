@@ -27,6 +27,16 @@ class NodeCommandTest {
   }
 
   @Test
+  void findsThatTheLeaderLacksAMajorityOfTheNodes() {
+    List<NodeReport> nodes =
+        List.of(
+            createNode("leaving", "decommissioning", false),
+            createNode("remaining", "active", true));
+    assertThat(findBlocker(nodes, List.of("remaining"), List.of()))
+        .contains("the leader hears from 1 of 2 nodes, and needs more than half");
+  }
+
+  @Test
   void anAddressNamesTheNodeThatIsAlreadyLeavingIt() {
     NodeReport leaving = createNode("host:1", "decommissioning", false);
     List<NodeReport> members =
@@ -47,7 +57,12 @@ class NodeCommandTest {
         List.of(
             createNode("leaving", "decommissioning", isSourceReachable),
             createNode("remaining", "active", isTargetReachable));
-    RangeReport range = new RangeReport("spo", "", List.of("leaving"), List.of(), learners, 0, 0);
+    return findBlocker(nodes, List.of("leaving"), learners);
+  }
+
+  private static Optional<String> findBlocker(
+      List<NodeReport> nodes, List<String> voters, List<String> learners) {
+    RangeReport range = new RangeReport("spo", "", voters, List.of(), learners, 0, 0);
     return NodeCommand.findBlocker(
         new StatusReport(
             null,

@@ -18,6 +18,12 @@ public final class DivergenceException extends RuntimeException {
             .formatted(verb, reason));
   }
 
+  /** For a node that a recovery has removed, as {@code evidence} shows. */
+  public static DivergenceException createRemoved(String evidence) {
+    return new DivergenceException(
+        "may hold", "(%s), because 'nunatak recover' has removed this node".formatted(evidence));
+  }
+
   /** For a node whose last entry, at {@code position}, the cluster can no longer compare. */
   public static DivergenceException createUnverifiable(long position) {
     return new DivergenceException(

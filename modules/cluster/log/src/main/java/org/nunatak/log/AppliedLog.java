@@ -36,6 +36,11 @@ public interface AppliedLog {
   /** Returns all nodes that apply the log, voters or not. */
   List<Peer> listMembers();
 
+  /** Returns whether the files may be a copy from before other nodes joined. */
+  default boolean mayHaveUnknownMembers() {
+    return false;
+  }
+
   /** Returns whether this node has applied a history that excludes another node's end. */
   boolean isOverwritten(End other);
 }

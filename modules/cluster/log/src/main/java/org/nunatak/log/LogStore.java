@@ -36,6 +36,7 @@ final class LogStore {
   private long recoveredCommitPosition;
   private @Nullable String unverifiedReason;
   private boolean hasBeenUnverified;
+  private boolean hasUnverifiedPeer;
 
   /**
    * Recovers the log in {@code directory}, or creates one that starts with {@code initialVoters}.
@@ -103,6 +104,15 @@ final class LogStore {
   /** See {@link ReplicatedLog#hasBeenUnverified}. */
   boolean hasBeenUnverified() {
     return hasBeenUnverified;
+  }
+
+  /** See {@link ReplicatedLog#hasUnverifiedPeer}. */
+  boolean hasUnverifiedPeer() {
+    return hasUnverifiedPeer;
+  }
+
+  void recordUnverifiedPeer() {
+    hasUnverifiedPeer = true;
   }
 
   void clearUnverifiedHistory() {

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.rpc.Peer;
+import org.nunatak.runtime.Since;
 
 /** The one-way messages between members. Any of them may be lost, reordered or duplicated. */
 sealed interface Message {
@@ -98,6 +99,7 @@ sealed interface Message {
    * @param claimToken the token in the request's version, which the sender has durably recorded
    * @param isVerified whether the sender's log has all that the sender ever acknowledged
    * @param hasConflict whether the sender's committed entries rule out the request's commit ID
+   * @param hasBeenUnverified see {@link ReplicatedLog#hasBeenUnverified}
    */
   record Status(
       long incarnation,
@@ -109,7 +111,8 @@ sealed interface Message {
       EntryId lastId,
       Voters voters,
       EntryId commitId,
-      Voters committedVoters)
+      Voters committedVoters,
+      @Since(value = 5, ignorable = true) boolean hasBeenUnverified)
       implements Message {
     Status withoutEntryIds() {
       return new Status(
@@ -122,7 +125,8 @@ sealed interface Message {
           EntryId.NONE,
           voters,
           EntryId.NONE,
-          committedVoters);
+          committedVoters,
+          hasBeenUnverified);
     }
   }
 }

@@ -82,6 +82,7 @@ public final class RaftLog implements ReplicatedLog {
             random,
             hasVoterReports ->
                 new WitnessPoll(store, raftTransport, appliedLog, eventExecutor, hasVoterReports),
+            appliedLog.mayHaveUnknownMembers(),
             this::handleStepDown);
     delivery = new Delivery(store, loop, this::deliverEntries);
   }
@@ -190,6 +191,11 @@ public final class RaftLog implements ReplicatedLog {
   @Override
   public boolean hasBeenUnverified() {
     return store.hasBeenUnverified();
+  }
+
+  @Override
+  public boolean hasUnverifiedPeer() {
+    return store.hasUnverifiedPeer();
   }
 
   @Override

@@ -48,6 +48,7 @@ final class RaftMember implements Election.Listener {
       EventLoop loop,
       RandomGenerator random,
       Function<BooleanSupplier, WitnessPoll> pollFactory,
+      boolean mayHaveUnknownMembers,
       Runnable stepDownListener) {
     this.lifecycle = lifecycle;
     this.store = store;
@@ -67,7 +68,8 @@ final class RaftMember implements Election.Listener {
             versions,
             raftTransport,
             random,
-            incarnation);
+            incarnation,
+            mayHaveUnknownMembers);
     election = new Election(store, raftTransport, random, this);
   }
 
@@ -359,7 +361,8 @@ final class RaftMember implements Election.Listener {
             outline.getLastId(),
             outline.getVoters(),
             outline.getId(commitPosition),
-            outline.getVotersAt(commitPosition)));
+            outline.getVotersAt(commitPosition),
+            store.hasBeenUnverified()));
   }
 
   private void handleStatus(Peer sender, long term, Message.Status status) {

@@ -108,6 +108,9 @@ public interface ReplicatedLog extends AutoCloseable, VerifiableFiles {
    */
   boolean hasBeenUnverified();
 
+  /** Returns whether {@link #hasBeenUnverified} held for a voter that this run has polled. */
+  boolean hasUnverifiedPeer();
+
   /** Durably resets {@link #hasBeenUnverified}, unless the log is still unverified. */
   void clearUnverifiedHistory();
 

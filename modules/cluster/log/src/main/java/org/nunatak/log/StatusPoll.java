@@ -36,6 +36,7 @@ final class StatusPoll {
   private final RaftTransport raftTransport;
   private final RandomGenerator random;
   private final long selfNodeId;
+  private final boolean mayHaveUnknownMembers;
   private final Map<Long, Report> reports = new TreeMap<>();
   private Voters voters;
   private EntryId votersLastId;
@@ -51,7 +52,9 @@ final class StatusPoll {
       VersionTable versions,
       RaftTransport raftTransport,
       RandomGenerator random,
-      long incarnation) {
+      long incarnation,
+      boolean mayHaveUnknownMembers) {
+    this.mayHaveUnknownMembers = mayHaveUnknownMembers;
     this.lifecycle = lifecycle;
     this.isHistoryConfirmed = isHistoryConfirmed;
     this.store = store;
@@ -127,12 +130,23 @@ final class StatusPoll {
         reports.values().removeIf(report -> tickCount - report.tick() > Timing.STATUS_EXPIRY_TICKS);
       } else if (!lifecycle.hasReached(VoterPhase.CONFIRMING)
           && tickCount % Timing.WAIT_WARNING_TICKS == Timing.STATUS_GRACE_TICKS) {
-        LOGGER.warn(
-            "Not voting until the voters {} have answered: the log may be outdated, because {}",
-            voters.getPeers().stream().filter(peer -> !hasReported(peer.nodeId())).toList(),
-            store.getUnverifiedReason());
+        logWait();
       }
       requestStatuses();
+    }
+  }
+
+  private void logWait() {
+    if (isUnconfirmedCopy()) {
+      LOGGER.warn(
+          "Not serving until another member calls: the log names no other voter, but may be outdated, because {}."
+              + " If the cluster has not grown since, create the file 'confirm-copy' in the data directory and restart",
+          store.getUnverifiedReason());
+    } else {
+      LOGGER.warn(
+          "Not voting until the voters {} have answered: the log may be outdated, because {}",
+          voters.getPeers().stream().filter(peer -> !hasReported(peer.nodeId())).toList(),
+          store.getUnverifiedReason());
     }
   }
 
@@ -141,6 +155,9 @@ final class StatusPoll {
       return;
     }
     reports.put(nodeId, new Report(term, status, tickCount));
+    if (!status.isVerified() || status.hasBeenUnverified()) {
+      store.recordUnverifiedPeer();
+    }
     if (!lifecycle.hasReached(VoterPhase.CONFIRMING)
         && store.getOutline().getLastId().isBefore(status.commitId())) {
       store.raiseVoteFloor(status.commitId());
@@ -204,11 +221,18 @@ final class StatusPoll {
         classifyAnswers(),
         voters.containsNode(selfNodeId),
         tickCount >= Timing.STATUS_GRACE_TICKS,
-        voters.containsOnlyNode(selfNodeId) && votersLastId.isBefore(store.getState().voteFloor()),
+        isUnconfirmedCopy()
+            || (voters.containsOnlyNode(selfNodeId)
+                && votersLastId.isBefore(store.getState().voteFloor())),
         hasUnknownVoters(),
         isSuspended(),
         isHistoryConfirmed.getAsBoolean(),
         !store.getOutline().getLastId().isBefore(findUndecidedId()));
+  }
+
+  /** See {@link AppliedLog#mayHaveUnknownMembers}. */
+  private boolean isUnconfirmedCopy() {
+    return mayHaveUnknownMembers && !store.isVerified() && voters.containsOnlyNode(selfNodeId);
   }
 
   private Answers classifyAnswers() {

@@ -31,6 +31,7 @@ final class ClusterAnnouncer {
   private final Map<Peer, Long> nodeIdsBySeed = new HashMap<>();
   private final Set<Peer> pendingPeers = new HashSet<>();
   private int nextSeedIndex;
+  private boolean hasCalledAllPeers;
 
   ClusterAnnouncer(
       EventLoop loop,
@@ -68,6 +69,11 @@ final class ClusterAnnouncer {
     List<Peer> missingPeers =
         activePeers.stream().filter(peer -> leaderTracker.isSuspected(peer.nodeId())).toList();
     missingPeers.forEach(peer -> callPeer(peer, true));
+    // A voter that a recovery has removed must learn that before it can be part of a majority.
+    if (!hasCalledAllPeers) {
+      hasCalledAllPeers = true;
+      activePeers.forEach(peer -> callPeer(peer, false));
+    }
     // An entry of the join list stands for two seeds if it is unknown which kind of port it names.
     List<Peer> firstSeeds = seeds.stream().limit(2).filter(this::isFirstEntry).toList();
     if (firstSeeds.stream()

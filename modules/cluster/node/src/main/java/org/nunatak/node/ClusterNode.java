@@ -84,6 +84,12 @@ final class ClusterNode implements Node {
     boolean isNew =
         identity.isFounding() || !environment.getDisk().exists(identity.getStoreDirectoryName());
     boolean hasPeers = !identity.knownPeers().isEmpty();
+    // With known peers, a leader with a copied log waits for a majority of the nodes instead.
+    boolean mayHaveUnknownMembers =
+        !SoleMemberFile.checkSoleMember(environment.getDisk())
+            && !settings.isStandalone()
+            && !isNew
+            && !hasPeers;
     Disk directory = environment.getDisk().openDirectory(identity.getStoreDirectoryName());
     // Files are opened before any message is registered, so that a damaged disk can start over.
     storage =
@@ -119,7 +125,10 @@ final class ClusterNode implements Node {
                       peerHealth,
                       initialReplication,
                       new NodeJoinGuard(identity.clusterId(), settings, discovery),
-                      new ReplicaLog(storage::getAppliedHistory, storage::getClusterState),
+                      new ReplicaLog(
+                          storage::getAppliedHistory,
+                          storage::getClusterState,
+                          mayHaveUnknownMembers),
                       identity.isFounding()));
     } catch (RuntimeException failure) {
       storage.close();

@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -61,6 +62,7 @@ final class Discovery {
   private volatile Supplier<ClusterState> stateSupplier = () -> ClusterState.EMPTY;
 
   private volatile Consumer<Request> requestListener = _ -> {};
+  private volatile BiConsumer<Peer, Announcement> answerListener = (_, _) -> {};
 
   Discovery(RedirectingTransport transport) {
     this.transport = transport;
@@ -76,6 +78,11 @@ final class Discovery {
   /** Sets the listener for the requests of other nodes, which is called on any thread. */
   void setRequestListener(Consumer<Request> listener) {
     requestListener = listener;
+  }
+
+  /** Sets the listener for the address and the answer of each asked peer, called on any thread. */
+  void setAnswerListener(BiConsumer<Peer, Announcement> listener) {
+    answerListener = listener;
   }
 
   /**
@@ -97,6 +104,9 @@ final class Discovery {
               .call(peer.withoutNodeId(), DISCOVER, request, CALL_TIMEOUT)
               .thenApply(this::learnFrom)
               .handle((announcement, failure) -> {
+                if (failure == null) {
+                  answerListener.accept(peer.withoutNodeId(), announcement);
+                }
                 if (peer.nodeId() == Peer.ANY_NODE) {
                   resultsBySeed.put(
                       peer,
@@ -133,6 +143,27 @@ final class Discovery {
                     .formatted(formerAddress.nodeId(), formerAddress.host(), formerAddress.port()));
           }
           return null;
+        });
+  }
+
+  /** Fails with {@code FORBIDDEN} unless the node {@code joining} answers at its address. */
+  CompletableFuture<Void> checkReachable(Peer joining) {
+    Request request = new Request(announcementSupplier.get(), false, false);
+    return transport
+        .call(joining.withoutNodeId(), DISCOVER, request, CALL_TIMEOUT)
+        .handle((answer, failure) -> {
+          if (failure == null && joining.equals(answer.announcement().self())) {
+            return null;
+          }
+          throw new StoreException(
+              StoreException.Code.FORBIDDEN,
+              "it cannot reach this node at %s:%d (%s); check the firewall and 'advertised-host'"
+                  .formatted(
+                      joining.host(),
+                      joining.port(),
+                      failure == null
+                          ? "another node answers there"
+                          : StoreException.from(failure).getMessage()));
         });
   }
 

@@ -28,6 +28,7 @@ final class IdentityUpdater {
   private volatile NodeIdentity identity;
   private boolean areOldStoresDeleted;
   private boolean isMarkedUnreplicated;
+  private boolean isMarkedSoleMember;
 
   IdentityUpdater(
       Environment environment,
@@ -72,17 +73,23 @@ final class IdentityUpdater {
                 .noneMatch(id -> id != identity.nodeId() && state.findNode(id) != null);
     boolean isUnreplicated = isUnreplicated();
     boolean changesFlag = isUnreplicated != isMarkedUnreplicated;
-    if (!isChanged && !deletesOldStores && !changesFlag) {
+    boolean isSoleMember = isCurrent() && updated.knownPeers().isEmpty();
+    boolean changesSoleMember = isSoleMember && !isMarkedSoleMember;
+    if (!isChanged && !deletesOldStores && !changesFlag && !changesSoleMember) {
       return CompletableFuture.completedFuture(null);
     }
     identity = updated;
     areOldStoresDeleted |= deletesOldStores;
     isMarkedUnreplicated = isUnreplicated;
+    isMarkedSoleMember = isSoleMember;
     Disk disk = environment.getDisk();
     return CompletableFuture.runAsync(
             () -> {
               if (changesFlag) {
                 NodeStateFile.writeFlag(disk, Flag.UNREPLICATED, isUnreplicated);
+              }
+              if (isSoleMember || !updated.knownPeers().isEmpty()) {
+                SoleMemberFile.updateFile(disk, isSoleMember);
               }
               if (isChanged) {
                 updated.write(identityFile);

@@ -63,7 +63,9 @@ final class MembershipClient {
     this.waitReporter = waitReporter;
     leaderSearch = new LeaderSearch(discovery, seeds);
     joinRequest = new JoinRequest(self, identityUpdater.getDirectoryNodeIds());
-    discovery.setRequestListener(this::checkSender);
+    OtherClusterGuard guard = new OtherClusterGuard(environment, gateway);
+    discovery.setRequestListener(guard::checkSender);
+    discovery.setAnswerListener(guard::checkAnswer);
     loop.execute(
         new ClusterAnnouncer(
                 loop, discovery, leaderTracker, gateway::getClusterState, self.getNodeId(), seeds)
@@ -139,24 +141,9 @@ final class MembershipClient {
         && !message.equals(joinRefusal)) {
       joinRefusal = message;
       LOGGER.error("the leader refuses this node: {}", message);
-    }
-  }
-
-  /**
-   * Halts a node that has always been alone, and whose address is that of a member of another
-   * cluster: it was emptied, and then started standalone or initialized while cut off.
-   */
-  private void checkSender(Discovery.Request request) {
-    Discovery.Announcement sender = request.announcement();
-    if (request.isToMember()
-        && sender.clusterId() != gateway.getClusterId()
-        && gateway.getClusterState().getMetadata().nodes().size() == 1) {
-      environment.halt(
-          new IllegalStateException(
-              ("this node is the only member of cluster %x, but %s has its address on record as a"
-                      + " member of cluster %x. To rejoin that cluster, empty the data directory."
-                      + " To keep this node's data, start it on another port")
-                  .formatted(gateway.getClusterId(), sender.self(), sender.clusterId())));
+    } else if (failure.getCode() == StoreException.Code.FORBIDDEN) {
+      // One slow answer causes this too, so only a lasting refusal is logged.
+      joinRefusal = message;
     }
   }
 }

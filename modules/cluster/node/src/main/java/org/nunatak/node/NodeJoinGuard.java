@@ -7,7 +7,10 @@ import org.nunatak.rpc.Peer;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.sequencer.JoinGuard;
 
-/** Refuses a second process with a member's ID, and any peer of a standalone node. */
+/**
+ * Refuses a second process with a member's ID, a new node that this one cannot call, and any peer
+ * of a standalone node.
+ */
 record NodeJoinGuard(long clusterId, NodeSettings settings, Discovery discovery)
     implements JoinGuard {
   @Override
@@ -19,6 +22,7 @@ record NodeJoinGuard(long clusterId, NodeSettings settings, Discovery discovery)
     NodeInfo recorded = state.findNode(joining.nodeId());
     if (recorded == null) {
       settings.checkPeersAllowed();
+      return discovery.checkReachable(joining);
     } else if (!recorded.peer().equals(joining)) {
       return discovery.checkVacated(clusterId, recorded.peer(), state.getNodes().size() > 1);
     }

@@ -8,8 +8,9 @@ import org.nunatak.rpc.Peer;
 public interface JoinGuard {
   /**
    * Completes, on any thread, once {@code joining} may join the cluster in {@code state}. Fails
-   * with {@code CONFLICT} if another process has its node ID, and with {@code INVALID_INPUT} if the
-   * leader's settings allow no such member.
+   * with {@code CONFLICT} if another process has its node ID, with {@code FORBIDDEN} if it is new
+   * and does not answer at its address, and with {@code INVALID_INPUT} if the leader's settings
+   * allow no such member.
    */
   CompletableFuture<Void> checkJoin(Peer joining, ClusterState state);
 }

@@ -10,7 +10,8 @@ import org.nunatak.protocol.NodeInfo;
 import org.nunatak.rpc.Peer;
 
 /** Shows the log what the replica of this node has applied. */
-public record ReplicaLog(Supplier<AppliedHistory> history, Supplier<ClusterState> state)
+public record ReplicaLog(
+    Supplier<AppliedHistory> history, Supplier<ClusterState> state, boolean mayHaveUnknownMembers)
     implements AppliedLog {
   @Override
   public End getEnd() {

@@ -49,6 +49,8 @@ final class ForcedRecoveryTest {
     members.getFirst().getMachine().crash();
     cluster.retireMember(members.getLast());
     recoverSurvivors(List.of(members.get(1)));
+    // A removed node that reaches the survivor stops.
+    simulation.getNetwork().blockLink(members.getFirst().getMachine(), members.get(1).getMachine());
     cluster.startMember(members.getFirst());
     simulation.runFor(Duration.ofSeconds(5));
 

@@ -125,6 +125,36 @@ final class RestartedTimelineTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void refusesTheTimesThatCopiesOfTheOtherVotersAbandon(int seed) {
+    startCluster(Scenario.createLarge(seed, 4, ClusterSettings.DEFAULTS));
+    synchronizeClocks();
+    commitQuad();
+    simulation.runFor(Duration.ofSeconds(1));
+    Member original = cluster.findMember(status.leaderId());
+    List<Member> copied =
+        cluster.listMembers().stream().filter(member -> member != original).toList();
+    cluster.listMembers().forEach(member -> member.getMachine().kill());
+    Map<SimulatedDisk, SimulatedDisk> copiesByDisk =
+        Maps.toMap(
+            copied.stream().map(member -> member.getMachine().getDisk()).toList(),
+            SimulatedDisk::copy);
+    copied.forEach(cluster::startMember);
+    synchronizeClocks();
+    commitQuad();
+    long abandonedMillis = getTrueMillis();
+    findSnapshot(abandonedMillis);
+
+    copied.forEach(member -> member.getMachine().kill());
+    copiesByDisk.forEach(SimulatedDisk::restoreFrom);
+    cluster.listMembers().forEach(cluster::startMember);
+    synchronizeClocks();
+
+    assertThatThrownBy(() -> findSnapshot(abandonedMillis))
+        .hasMessageContaining("names no snapshot");
+  }
+
   @Test
   void keepsTheTimelineInAFailover() {
     Timeline timeline = getTimeline();

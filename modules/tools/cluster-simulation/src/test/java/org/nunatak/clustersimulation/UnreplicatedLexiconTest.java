@@ -13,6 +13,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.lexicon.Lexicon;
 import org.nunatak.lexicon.LexiconStore;
+import org.nunatak.node.SoleMemberFile;
 import org.nunatak.runtime.Disk;
 import org.nunatak.simulatedruntime.SimulatedNode;
 import org.nunatak.simulatedruntime.Simulation;
@@ -148,6 +149,7 @@ final class UnreplicatedLexiconTest {
       wal.listNames().forEach(wal::delete);
       wal.syncDirectory();
     }
+    SoleMemberFile.writeConfirmation(machine.getDisk());
     damaged.getMachine().getDisk().restoreFrom(machine.getDisk());
     cluster.listMembers().forEach(cluster::startMember);
   }

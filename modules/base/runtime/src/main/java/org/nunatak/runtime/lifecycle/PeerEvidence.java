@@ -7,7 +7,8 @@ package org.nunatak.runtime.lifecycle;
  * @param answers which voters have answered, this member included
  * @param isVoter whether the longest reported log names this member as a voter
  * @param hasGraceExpired whether the time for all voters to answer has passed
- * @param isPartialCopy whether the log names only this member, but ends before its vote floor
+ * @param isPartialCopy whether the log names only this member, but ends before its vote floor, or
+ *     is a copy that may precede other members
  * @param hasUnknownVoters whether the vote floor of a removed voter is after all reported logs
  * @param isSuspended whether the member awaits a write of its own, or yields to another process
  * @param isHistoryConfirmed whether a reachable voter has each committed entry that a node reports

@@ -36,14 +36,15 @@ public final class LineageCoordinator {
    * serves.
    *
    * @param isLogRestored whether the log may be an old copy. Another continuation may then have
-   *     resolved the times after its last entry that is known to be committed.
+   *     resolved the times after its last entry that is known to be committed. So may one on the
+   *     originals of other voters' copies.
    */
   public long forkTimeline(boolean isLogRestored) {
     ClusterMetadata metadata = context.getState().getMetadata();
     if (metadata.getClusterVersion() < 4) {
       return 0;
     }
-    if (isLogRestored) {
+    if (isLogRestored || context.log().hasUnverifiedPeer()) {
       context
           .appender()
           .append(new LogRecord.AbandonTimes(context.log().getRecoveredCommitPosition()));

@@ -131,9 +131,7 @@ public final class MembershipCoordinator {
   public void removeNode(long nodeId) {
     ClusterState state = context.getState();
     NodeInfo node = state.findNode(nodeId);
-    if (node != null
-        && !state.getLogVoters().contains(nodeId)
-        && state.getRangeMap().getRanges().stream().noneMatch(range -> range.isStoredOn(nodeId))) {
+    if (node != null && state.isRemovable(nodeId)) {
       LOGGER.info("removing node {}", nodeId);
       context
           .appender()

@@ -1,0 +1,142 @@
+package org.nunatak.clustersimulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Throwables;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.nunatak.node.SoleMemberFile;
+import org.nunatak.simulatedruntime.SimulatedDisk;
+import org.nunatak.simulatedruntime.Simulation;
+
+/** Two clusters that share addresses must not both serve once they reach each other. */
+final class SecondClusterTest {
+  private final Map<Member, String> messagesByHaltedMember = new HashMap<>();
+  private Simulation simulation;
+  private SimulatedCluster cluster;
+  private List<Member> members;
+
+  @Test
+  void removedNodesStopForGoodWhenTheyReachTheRecoveredCluster() {
+    List<Member> removedMembers = recoverFirstMember();
+    removedMembers.forEach(cluster::startMember);
+    simulation.runFor(Duration.ofMillis(500));
+
+    assertThat(messagesByHaltedMember).containsOnlyKeys(removedMembers);
+    assertThat(messagesByHaltedMember.values())
+        .allMatch(text -> text.contains("has removed this node"));
+
+    members.getFirst().getMachine().crash();
+    messagesByHaltedMember.clear();
+    removedMembers.forEach(cluster::startMember);
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(messagesByHaltedMember).containsOnlyKeys(removedMembers);
+  }
+
+  @Test
+  void removedNodesThatHaveElectedALeaderStopAfterThePartition() {
+    List<Member> removedMembers = recoverFirstMember();
+    simulation.getNetwork().partition(List.of(members.getFirst().getMachine()));
+    removedMembers.forEach(cluster::startMember);
+    simulation.runFor(Duration.ofSeconds(10));
+    assertThat(removedMembers.getFirst().getSession().getNode().isReady()).isTrue();
+
+    simulation.getNetwork().heal();
+    simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(messagesByHaltedMember).containsOnlyKeys(removedMembers);
+    assertThat(members.getFirst().getSession().getNode().isReady()).isTrue();
+  }
+
+  @Test
+  void aClusterOnEmptiedSeedsStopsAfterThePartition() {
+    startCluster(5, 5);
+    List<Member> seeds = members.subList(0, 2);
+    simulation.getNetwork().partition(seeds.stream().map(Member::getMachine).toList());
+    cluster.setSeedCount(seeds.size());
+    seeds.forEach(cluster::startWipedMember);
+    simulation.await(cluster.getStartingNode(seeds.getFirst()).initializeClusterWithRetries());
+    simulation.runFor(Duration.ofSeconds(10));
+    assertThat(seeds.getLast().getSession().getNode().isReady()).isTrue();
+
+    simulation.getNetwork().heal();
+    simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(messagesByHaltedMember).containsOnlyKeys(seeds);
+    assertThat(messagesByHaltedMember.values())
+        .allMatch(text -> text.contains("has its address on record"));
+  }
+
+  @Test
+  void aCopyOfTheOnlyMemberWaitsForTheNodesThatJoinedLater() {
+    startCluster(1, 3);
+    Member first = members.getFirst();
+    SimulatedDisk copy = first.getMachine().getDisk().copy();
+    cluster.addMember();
+    cluster.addMember();
+    simulation.runFor(Duration.ofSeconds(30));
+    simulation.getNetwork().partition(List.of(first.getMachine()));
+
+    restartFromCopy(first, copy);
+    assertThat(first.getSession().getNode().isReady()).isFalse();
+
+    simulation.getNetwork().heal();
+    simulation.runFor(Duration.ofSeconds(30));
+    assertThat(first.getSession().getNode().isReady()).isTrue();
+    assertThat(first.getSession().getNode().getGateway().getClusterState().getNodes()).hasSize(3);
+    assertThat(messagesByHaltedMember).isEmpty();
+  }
+
+  @Test
+  void aConfirmationLetsOneCopyOfTheOnlyMemberServe() {
+    startCluster(1, 3);
+    Member member = members.getFirst();
+    SimulatedDisk disk = member.getMachine().getDisk();
+    SimulatedDisk copy = disk.copy();
+    SoleMemberFile.writeConfirmation(copy);
+
+    restartFromCopy(member, copy);
+    assertThat(member.getSession().getNode().isReady()).isTrue();
+
+    restartFromCopy(member, disk.copy());
+    assertThat(member.getSession().getNode().isReady()).isFalse();
+  }
+
+  private void restartFromCopy(Member member, SimulatedDisk copy) {
+    member.getMachine().kill();
+    member.getMachine().getDisk().restoreFrom(copy);
+    cluster.startMember(member);
+    simulation.runFor(Duration.ofSeconds(30));
+  }
+
+  /** The checkers follow one log, so a run with two clusters has none. */
+  private void startCluster(int nodeCount, int replicationFactor) {
+    RunContext context =
+        RunContext.create(
+            Scenario.createLarge(1, nodeCount, SettledCluster.createSettings(replicationFactor)),
+            _ -> {});
+    simulation = context.simulation();
+    cluster = context.cluster();
+    cluster.setHaltListener((member, cause) ->
+        messagesByHaltedMember.put(member, Throwables.getRootCause(cause).getMessage()));
+    cluster.start();
+    simulation.runFor(Duration.ofSeconds(30));
+    members = cluster.listMembers();
+  }
+
+  /** Returns the removed members, which are stopped. */
+  private List<Member> recoverFirstMember() {
+    startCluster(3, 3);
+    members.forEach(member -> member.getMachine().kill());
+    Member survivor = members.getFirst();
+    survivor.getMachine().restart();
+    Survivors.openRecovery(List.of(survivor)).applyPlan(new SplittableRandom(0), _ -> {});
+    cluster.startMember(survivor);
+    simulation.runFor(Duration.ofSeconds(5));
+    return members.subList(1, 3);
+  }
+}
