@@ -8,6 +8,7 @@ import java.util.OptionalLong;
 import java.util.function.BiFunction;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.admin.AdminService;
 import org.nunatak.admin.GraphSelection;
 import org.nunatak.admin.backup.BackupService;
@@ -191,7 +192,7 @@ record BackupRoutes(AdminRoutes admin, BackupService service) {
       throw new HttpException(
           400, "a restore to a point in time takes no backup number and no graphs");
     }
-    service.checkRestorable(graphs);
+    checkRestorable(exchange, graphs);
     JobRequest request;
     if (target == null) {
       request = service.planRestore(location, backupNumber, graphs);
@@ -236,13 +237,21 @@ record BackupRoutes(AdminRoutes admin, BackupService service) {
   }
 
   private void checkRestorable(HttpExchange exchange) {
-    service.checkRestorable(AdminRoutes.findGraphSelection(exchange));
+    checkRestorable(exchange, AdminRoutes.findGraphSelection(exchange));
     exchange.setStatus(204);
+  }
+
+  private void checkRestorable(HttpExchange exchange, @Nullable GraphSelection graphs) {
+    service.checkRestorable(
+        graphs, exchange.getPrincipal().name(), exchange.getPrincipal().groups());
   }
 
   private void restoreBackup(HttpExchange exchange, Deadline deadline) throws IOException {
     GraphSelection graphs = AdminRoutes.findGraphSelection(exchange);
     AdminRoutes.refuseIdempotencyKey(exchange);
+    if (graphs == null) {
+      checkRestorable(exchange, null);
+    }
     RestoreReport report =
         service.restoreStream(
             exchange.openRequestBody(),

@@ -94,27 +94,6 @@ public final class AdminService implements AutoCloseable {
     writer.flush();
   }
 
-  /** Fails if the cluster has statements or named snapshots. */
-  public void checkRestorable() {
-    try (Snapshot snapshot = reads.openSnapshot(OptionalLong.empty())) {
-      statementReader.readSegments(
-          snapshot.getTimestamp(),
-          Span.ofAll(Keyspace.SPO),
-          _ -> {
-            throw new StoreException(
-                StoreException.Code.INVALID_INPUT,
-                "the cluster has statements; restore a whole backup into a new cluster, or single graphs with --graph");
-          });
-    }
-    if (!AdminReads.waitFor(
-            reads.getGateway().getNamedSnapshots().listSnapshots(AdminReads.READ_TIMEOUT))
-        .isEmpty()) {
-      throw new StoreException(
-          StoreException.Code.INVALID_INPUT,
-          "the cluster has named snapshots; restore a whole backup into a new cluster");
-    }
-  }
-
   public AdminReads getReads() {
     return reads;
   }

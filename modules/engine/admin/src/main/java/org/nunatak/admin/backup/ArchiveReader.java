@@ -6,19 +6,15 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.nunatak.admin.job.JobRequest;
 import org.nunatak.admin.storage.ObjectStore;
 import org.nunatak.lexicon.ShardDigest;
 import org.nunatak.protocol.ClockCorrection;
-import org.nunatak.protocol.Timeline;
 import org.nunatak.runtime.StoreException;
 
 /** Finds the backup and the archive records that restore a point in time. Methods block. */
 final class ArchiveReader {
-  private static final Pattern RECORD_NAME = Pattern.compile("([0-9]{16})-([0-9]{10})");
 
   /** The accepted difference between the source's clock and that of the restoring node. */
   private static final long CLOCK_TOLERANCE_MILLIS = 60_000;
@@ -35,15 +31,12 @@ final class ArchiveReader {
     ids =
         store.listNames(ArchiveRecord.DIRECTORY).stream()
             .sorted()
-            .map(RECORD_NAME::matcher)
-            .filter(Matcher::matches)
-            .map(name ->
-                new ArchiveRecord.Id(Long.parseLong(name.group(1)), Long.parseLong(name.group(2))))
+            .flatMap(name -> ArchiveRecord.Id.parseName(name).stream())
             .toList();
   }
 
-  List<String> listObjectNames() {
-    return ids.stream().map(ArchiveRecord.Id::getObjectName).toList();
+  List<ArchiveRecord.Id> listIds() {
+    return ids;
   }
 
   Optional<ArchiveRecord> findLastRecord() {
@@ -53,8 +46,7 @@ final class ArchiveReader {
   /** Fails if an archive lacks a record before its last one. */
   void checkComplete() {
     for (int index = 0; index < ids.size(); index++) {
-      ArchiveRecord.Id previous =
-          new ArchiveRecord.Id(ids.get(index).archiveId(), ids.get(index).sequence() - 1);
+      ArchiveRecord.Id previous = ids.get(index).getPrevious();
       if (previous.sequence() >= 0 && (index == 0 || !ids.get(index - 1).equals(previous))) {
         throw createGapError(index);
       }
@@ -63,19 +55,54 @@ final class ArchiveReader {
 
   /** Plans the restore of everything that the location holds. */
   JobRequest.Restore planLatest(String location) {
-    long backupTimestamp = chain.readManifest(chain.getBackupCount()).snapshot();
-    return planTimestamp(
-        location, Math.max(backupTimestamp, readLastRecord().getThroughTimestamp()));
+    int backupNumber = chain.getBackupCount();
+    long backupTimestamp = chain.readManifest(backupNumber).snapshot();
+    return backupTimestamp > readLastRecord().getThroughTimestamp()
+        ? new JobRequest.Restore(location, backupNumber, null)
+        : planEnd(location, ids.size() - 1);
+  }
+
+  /**
+   * Returns the first record that a restore to the end of {@code lastId} replays, or fails as that
+   * would.
+   */
+  long findFirstNeededSequence(ArchiveRecord.Id lastId) {
+    int lastIndex = ids.indexOf(lastId);
+    if (lastIndex < 0) {
+      throw createInputError("%s lacks %s".formatted(store, lastId.getObjectName()));
+    }
+    ArchivedSnapshots snapshots = createSnapshots(lastIndex);
+    int backupNumber = findBackup(snapshots, snapshots.last().throughPosition());
+    return ids.get(findReplayStart(snapshots, backupNumber, lastIndex)).sequence();
+  }
+
+  private JobRequest.Restore planEnd(String location, int index) {
+    long position = readRecord(index).throughPosition();
+    return planReplay(location, index, position, position);
   }
 
   JobRequest.Restore planTimestamp(String location, long timestamp) {
-    int backupNumber = findBackup(timestamp);
-    if (chain.readManifest(backupNumber).snapshot() == timestamp) {
-      return new JobRequest.Restore(location, backupNumber, null);
+    int index = -1;
+    if (!ids.isEmpty() && readLastRecord().getThroughTimestamp() >= timestamp) {
+      index = searchRecords(0, ids.size() - 1, record -> record.getThroughTimestamp() >= timestamp);
+      ArchiveRecord record = readRecord(index);
+      if (record.getAfterTimestamp() <= timestamp) {
+        long position = record.timeline().toPosition(timestamp);
+        return planReplay(location, index, position, position);
+      }
     }
-    int lastIndex = findFirstRecord(record -> record.getThroughTimestamp() >= timestamp);
-    long position = readRecord(lastIndex).timeline().toPosition(timestamp);
-    return planReplay(location, lastIndex, position, position);
+    int backupNumber = findBackup(manifest -> manifest.snapshot() <= timestamp, timestamp);
+    Manifest backup = chain.readManifest(backupNumber);
+    if (backup.snapshot() != timestamp) {
+      throw index < 0 ? createEndError(readLastRecord()) : createGapError(index);
+    }
+    if (backup.hasLaterCatalog()) {
+      throw createInputError(
+          ("no archive has timestamp %d, and backup %2$d of that snapshot may have later roles and"
+                  + " snapshot names. To restore it with those, use --backup %2$d")
+              .formatted(timestamp, backupNumber));
+    }
+    return new JobRequest.Restore(location, backupNumber, null);
   }
 
   /**
@@ -116,20 +143,50 @@ final class ArchiveReader {
     }
     long nextMillis = times.epochMillis()[earlierCount];
     // The archive has no correction if it ended first, or if a request had closed a wrong time.
-    if (epochMillis <= nowMillis && nextMillis > nowMillis + CLOCK_TOLERANCE_MILLIS) {
+    // Before cluster version 5, it has no jumps either.
+    if (end.times().jumps().stream()
+            .anyMatch(jump ->
+                jump.fromMillis() < epochMillis
+                    && epochMillis < jump.toMillis()
+                    && jump.toMillis() <= nextMillis)
+        || (epochMillis <= nowMillis && nextMillis > nowMillis + CLOCK_TOLERANCE_MILLIS)) {
       throw createInputError(
           ("the time %s names no snapshot, because the source's clock jumped over it after timestamp"
-                  + " %d, to %s, which is in the future. Restore to a timestamp")
+                  + " %d, to %s, or the source was down. Restore to a timestamp; if it was down, to that one")
               .formatted(
                   Instant.ofEpochMilli(epochMillis),
                   last.timeline().toTimestamp(position),
                   Instant.ofEpochMilli(nextMillis)));
     }
-    return planReplay(
-        location,
-        lastIndex,
-        position,
-        earlierCount == 0 ? findLastTimedPosition(lastIndex) : times.positions()[earlierCount - 1]);
+    long lastTimedPosition =
+        earlierCount == 0 ? findLastTimedPosition(lastIndex) : times.positions()[earlierCount - 1];
+    if (hasReleasedPositions(lastIndex, lastTimedPosition, position)) {
+      throw createInputError(
+          ("the archive lacks the times of the commits around %s, which the log had released. Restore"
+                  + " to a timestamp from %d to %d")
+              .formatted(
+                  Instant.ofEpochMilli(epochMillis),
+                  last.timeline().toTimestamp(lastTimedPosition),
+                  last.timeline().toTimestamp(position)));
+    }
+    return planReplay(location, lastIndex, position, lastTimedPosition);
+  }
+
+  /**
+   * Returns whether the log had released one of (afterPosition, throughPosition] before it was
+   * archived.
+   */
+  private boolean hasReleasedPositions(int lastIndex, long afterPosition, long throughPosition) {
+    for (int index = lastIndex; ; index--) {
+      ArchiveRecord record = readRecord(index);
+      if (Math.max(afterPosition, record.afterPosition())
+          < Math.min(throughPosition, record.getFirstRetainedPosition() - 1)) {
+        return true;
+      }
+      if (record.afterPosition() <= afterPosition || index == 0) {
+        return false;
+      }
+    }
   }
 
   /**
@@ -191,40 +248,54 @@ final class ArchiveReader {
 
   private JobRequest.Restore planReplay(
       String location, int lastIndex, long position, long lastTimedPosition) {
-    Timeline timeline = readRecord(lastIndex).timeline();
-    // A later backup may hold changes without a time, which only the replay detects.
-    int backupNumber = findBackup(timeline.toTimestamp(lastTimedPosition));
-    Manifest backup = chain.readManifest(backupNumber);
-    long backupTimestamp = backup.snapshot();
-    int firstIndex =
-        findFirstRecord(record ->
-            record.getThroughTimestamp() > backupTimestamp
-                || hasLaterTerms(record, backup.getTermDigests()));
-    // The last round of a cancelled archive may end after the next archive has started.
-    long archiveId = ids.get(lastIndex).archiveId();
-    while (archiveId <= backupTimestamp && ids.get(firstIndex).archiveId() < archiveId) {
-      firstIndex++;
-    }
-    if (readRecord(firstIndex).getAfterTimestamp() > backupTimestamp) {
-      throw createGapError(firstIndex);
-    }
-    ArchiveRecord.Id first = ids.get(firstIndex);
-    for (int index = firstIndex; index <= lastIndex; index++) {
-      if (!ids.get(index)
-          .equals(new ArchiveRecord.Id(first.archiveId(), first.sequence() + index - firstIndex))) {
-        throw createGapError(index);
-      }
+    ArchiveRecord.Id lastId = ids.get(lastIndex);
+    ArchivedSnapshots snapshots = createSnapshots(lastIndex);
+    // A later backup may hold changes without a time.
+    int latestBackupNumber = findBackup(snapshots, lastTimedPosition);
+    int firstIndex = findReplayStart(snapshots, latestBackupNumber, lastIndex);
+    ArchivedSnapshots.Sources sources =
+        snapshots.selectSources(
+            latestBackupNumber,
+            new CatalogReader(store).readCatalog(lastId, position, lastTimedPosition).names());
+    if (sources.backupNumber() != latestBackupNumber) {
+      firstIndex = findReplayStart(snapshots, sources.backupNumber(), lastIndex);
     }
     return new JobRequest.Restore(
         location,
-        backupNumber,
+        sources.backupNumber(),
         new JobRequest.Replay(
-            first.archiveId(),
-            first.sequence(),
-            ids.get(lastIndex).sequence(),
-            timeline.toPosition(backupTimestamp),
+            lastId.archiveId(),
+            ids.get(firstIndex).sequence(),
+            lastId.sequence(),
+            snapshots.findPosition(chain.readManifest(sources.backupNumber())),
             position,
-            lastTimedPosition));
+            lastTimedPosition,
+            sources.otherSnapshots()));
+  }
+
+  /**
+   * Returns the index of the first record that continues a backup. Fails if one up to {@code
+   * lastIndex} is missing.
+   */
+  private int findReplayStart(ArchivedSnapshots snapshots, int backupNumber, int lastIndex) {
+    Manifest backup = chain.readManifest(backupNumber);
+    long backupPosition = snapshots.findPosition(backup);
+    int firstIndex =
+        searchRecords(
+            findArchiveStart(lastIndex),
+            lastIndex,
+            record ->
+                record.throughPosition() > backupPosition
+                    || hasLaterTerms(record, backup.getTermDigests()));
+    if (readRecord(firstIndex).afterPosition() > backupPosition) {
+      throw createGapError(firstIndex);
+    }
+    for (int index = firstIndex + 1; index <= lastIndex; index++) {
+      if (!ids.get(index).getPrevious().equals(ids.get(index - 1))) {
+        throw createGapError(index);
+      }
+    }
+    return firstIndex;
   }
 
   /**
@@ -237,25 +308,28 @@ final class ArchiveReader {
             shard -> record.termDigests().get(shard).termCount() > digests.get(shard).termCount());
   }
 
-  /** Returns the last backup up to {@code timestamp}. */
-  private int findBackup(long timestamp) {
-    for (int number = chain.getBackupCount(); number > 0; number--) {
-      Manifest manifest = chain.findManifest(number);
-      if (manifest != null && manifest.snapshot() <= timestamp) {
-        return number;
-      }
-    }
-    throw createInputError(
-        "%s has no backup at or before timestamp %d".formatted(store, timestamp));
+  private ArchivedSnapshots createSnapshots(int lastIndex) {
+    int startIndex = findArchiveStart(lastIndex);
+    return new ArchivedSnapshots(
+        chain,
+        ids.get(lastIndex).archiveId(),
+        ids.get(startIndex).sequence() == 0 ? readRecord(startIndex) : null,
+        readRecord(lastIndex));
   }
 
-  /** Returns the index from which {@code isReached} holds, or fails if the archive ends before. */
-  private int findFirstRecord(Predicate<ArchiveRecord> isReached) {
-    ArchiveRecord last = readLastRecord();
-    if (!isReached.test(last)) {
-      throw createEndError(last);
-    }
-    return searchRecords(0, ids.size() - 1, isReached);
+  private int findBackup(ArchivedSnapshots snapshots, long position) {
+    return findBackup(
+        manifest -> snapshots.findPosition(manifest) <= position,
+        snapshots.last().timeline().toTimestamp(position));
+  }
+
+  /** Returns the last backup that {@code isUsable} for a restore to {@code timestamp}. */
+  private int findBackup(Predicate<Manifest> isUsable, long timestamp) {
+    return chain
+        .findLastBackup(isUsable)
+        .orElseThrow(() ->
+            createInputError(
+                "%s has no backup at or before timestamp %d".formatted(store, timestamp)));
   }
 
   /** Returns the index from which {@code isReached} holds. It must hold at {@code lastIndex}. */

@@ -1,15 +1,24 @@
 package org.nunatak.admin.backup;
 
+import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.admin.storage.ObjectFormat;
 import org.nunatak.admin.storage.ObjectStore;
 import org.nunatak.lexicon.ShardDigest;
 import org.nunatak.protocol.ClockCorrection;
+import org.nunatak.protocol.ClockState;
 import org.nunatak.protocol.RuleVersion;
 import org.nunatak.protocol.Timeline;
 import org.nunatak.runtime.Codecs;
 import org.nunatak.runtime.FileFormat;
+import org.nunatak.runtime.Since;
 
 /**
  * The changes at the source's positions (afterPosition, throughPosition]. An archive is a sequence
@@ -19,8 +28,10 @@ import org.nunatak.runtime.FileFormat;
  * @param termDigests those of all shards, through the last term of this record
  * @param frames the encoded terms and versions of the tasks that had few
  * @param indexes those of the other tasks
- * @param names all named snapshots up to {@code throughPosition}
- * @param ruleVersions ascending and not empty. The first also stands for all positions before it
+ * @param names the names at {@code throughPosition}; without {@code nameHistory}, those of shortly
+ *     after it
+ * @param ruleVersions ascending and not empty. The log had released the positions before the first
+ * @param nameHistory null before cluster version 5
  */
 record ArchiveRecord(
     long clusterId,
@@ -32,7 +43,8 @@ record ArchiveRecord(
     List<byte[]> frames,
     List<IndexReference> indexes,
     List<SnapshotName> names,
-    List<RuleVersion> ruleVersions) {
+    List<RuleVersion> ruleVersions,
+    @Since(5) @Nullable NameHistory nameHistory) {
   static final ObjectFormat<ArchiveRecord> FORMAT =
       new ObjectFormat<>(new FileFormat("archive-record", 1), Codecs.of(ArchiveRecord.class));
   static final String DIRECTORY = "archive/";
@@ -44,15 +56,25 @@ record ArchiveRecord(
    * @param untimedSnapshots the positions just before an entry that no time names
    * @param corrections all since the start of the archive, because they affect earlier records. The
    *     times decrease only for one of these
+   * @param jumps all since the start of the archive, because the log records one after its first
+   *     time
    */
   record Times(
       long startMillis,
       long[] positions,
       long[] epochMillis,
       long[] untimedSnapshots,
-      List<ClockCorrection> corrections) {
+      List<ClockCorrection> corrections,
+      @Since(5) List<ClockState.Jump> jumps) {
     static Times createEmpty(long startMillis) {
-      return new Times(startMillis, new long[0], new long[0], new long[0], List.of());
+      return new Times(startMillis, new long[0], new long[0], new long[0], List.of(), List.of());
+    }
+
+    /** Returns the time of the last entry up to {@code position}. */
+    long findLastTime(long position) {
+      int index = Arrays.binarySearch(positions, position);
+      int lastIndex = index >= 0 ? index : -index - 2;
+      return lastIndex < 0 ? startMillis : epochMillis[lastIndex];
     }
 
     long getEndMillis() {
@@ -61,14 +83,39 @@ record ArchiveRecord(
   }
 
   /**
+   * How the names changed within a record.
+   *
+   * @param changes latest first
+   * @param hasReleasedChange whether a name or a binding was changed at a position that the log had
+   *     released, which {@code changes} and the rule versions then lack
+   */
+  record NameHistory(List<NameChange> changes, boolean hasReleasedChange) {}
+
+  /** The creation or the drop of a name by the log record at {@code position}. */
+  record NameChange(long position, SnapshotName name, boolean isDrop) {}
+
+  /**
    * Names a record.
    *
    * @param archiveId the timestamp at which the archive starts
    * @param sequence counts from 0, so that a list of names shows a missing record
    */
   record Id(long archiveId, long sequence) {
+    private static final Pattern NAME_PATTERN = Pattern.compile("([0-9]{16})-([0-9]{10})");
+
+    /** Takes a name within {@link #DIRECTORY}. */
+    static Optional<Id> parseName(String name) {
+      return Optional.of(NAME_PATTERN.matcher(name))
+          .filter(Matcher::matches)
+          .map(match -> new Id(Long.parseLong(match.group(1)), Long.parseLong(match.group(2))));
+    }
+
     String getObjectName() {
       return String.format(Locale.ROOT, "%s%016d-%010d", DIRECTORY, archiveId, sequence);
+    }
+
+    Id getPrevious() {
+      return new Id(archiveId, sequence - 1);
     }
 
     ArchiveRecord readRecord(ObjectStore store) {
@@ -76,11 +123,33 @@ record ArchiveRecord(
     }
   }
 
-  RuleVersion getRules(long position) {
-    return ruleVersions.reversed().stream()
-        .filter(version -> version.position() <= position)
-        .findFirst()
-        .orElse(ruleVersions.getFirst());
+  /** Returns a position from which the log still had all entries when this record was written. */
+  long getFirstRetainedPosition() {
+    return ruleVersions.getFirst().position();
+  }
+
+  /** Returns the catalog at {@code position}, or the first one that the log still had. */
+  Catalog getCatalog(long position) {
+    RuleVersion rules =
+        ruleVersions.reversed().stream()
+            .filter(version -> version.position() <= position)
+            .findFirst()
+            .orElse(ruleVersions.getFirst());
+    Set<SnapshotName> namesAtPosition = new LinkedHashSet<>(names);
+    for (NameChange change : nameHistory == null ? List.<NameChange>of() : nameHistory.changes()) {
+      if (change.position() <= position) {
+        break;
+      } else if (change.isDrop()) {
+        namesAtPosition.add(change.name());
+      } else {
+        namesAtPosition.remove(change.name());
+      }
+    }
+    long timestamp = timeline.toTimestamp(position);
+    return new Catalog(
+        rules.accessRules(),
+        rules.shapeBindings(),
+        namesAtPosition.stream().filter(name -> name.timestamp() <= timestamp).toList());
   }
 
   long getAfterTimestamp() {

@@ -13,7 +13,6 @@ import java.util.stream.Collectors;
 import org.nunatak.admin.job.JobRequest;
 import org.nunatak.admin.storage.ObjectStore;
 import org.nunatak.gateway.Gateway;
-import org.nunatak.protocol.RuleVersion;
 import org.nunatak.protocol.Timeline;
 import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.memory.MemoryAccount;
@@ -47,7 +46,11 @@ final class ArchiveReplayer {
   private long termByteCount;
 
   ArchiveReplayer(
-      RestoreAttempt attempt, Gateway gateway, ObjectStore store, JobRequest.Replay replay) {
+      RestoreAttempt attempt,
+      Gateway gateway,
+      ObjectStore store,
+      JobRequest.Replay replay,
+      List<SnapshotName> names) {
     this.attempt = attempt;
     this.gateway = gateway;
     this.store = store;
@@ -56,7 +59,7 @@ final class ArchiveReplayer {
     lastRecord = readRecord(replay.lastSequence());
     Timeline timeline = lastRecord.timeline();
     TreeMap<Long, List<SnapshotName>> allNames =
-        lastRecord.names().stream()
+        names.stream()
             .collect(
                 Collectors.groupingBy(
                     name -> timeline.toPosition(name.timestamp()),
@@ -67,19 +70,6 @@ final class ArchiveReplayer {
 
   long getLastTimestamp() {
     return lastRecord.getThroughTimestamp();
-  }
-
-  /** Returns the rules at the end of the replay. */
-  RuleVersion getFinalRules() {
-    return lastRecord.getRules(replay.throughPosition());
-  }
-
-  /** Returns whether a name of the backup was dropped, and given to a replayed snapshot. */
-  boolean reusesName(SnapshotName name) {
-    return namesByPosition.values().stream()
-        .flatMap(List::stream)
-        .anyMatch(
-            other -> other.name().equals(name.name()) && other.timestamp() != name.timestamp());
   }
 
   /**

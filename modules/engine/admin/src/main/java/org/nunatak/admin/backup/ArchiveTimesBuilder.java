@@ -1,8 +1,10 @@
 package org.nunatak.admin.backup;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import org.nunatak.protocol.ClockCorrection;
 import org.nunatak.protocol.ClockState;
@@ -15,16 +17,19 @@ final class ArchiveTimesBuilder {
   private final LongArrayList epochMillis = new LongArrayList();
   private final LongArrayList untimedSnapshots = new LongArrayList();
   private final NavigableMap<Long, ClockCorrection> correctionsByPosition = new TreeMap<>();
+  private final Set<ClockState.Jump> jumps;
   private long lastMillis;
 
   ArchiveTimesBuilder(ArchiveRecord.Times previous) {
     startMillis = previous.getEndMillis();
     lastMillis = startMillis;
+    jumps = new LinkedHashSet<>(previous.jumps());
     previous.corrections().forEach(this::addCorrection);
   }
 
   void addPage(LeaderMethods.HistoryPage page) {
     page.corrections().forEach(this::addCorrection);
+    jumps.addAll(page.jumps());
     for (long position : page.untimedSnapshots()) {
       untimedSnapshots.add(position);
     }
@@ -43,13 +48,14 @@ final class ArchiveTimesBuilder {
     }
   }
 
-  ArchiveRecord.Times buildTimes() {
+  ArchiveRecord.Times buildTimes(boolean includesJumps) {
     return new ArchiveRecord.Times(
         startMillis,
         positions.toLongArray(),
         epochMillis.toLongArray(),
         untimedSnapshots.toLongArray(),
-        List.copyOf(correctionsByPosition.values()));
+        List.copyOf(correctionsByPosition.values()),
+        includesJumps ? List.copyOf(jumps) : List.of());
   }
 
   private void addCorrection(ClockCorrection correction) {

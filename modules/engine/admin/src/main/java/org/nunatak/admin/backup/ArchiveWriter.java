@@ -6,10 +6,12 @@ import com.google.common.base.Stopwatch;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import org.nunatak.admin.AdminReads;
 import org.nunatak.admin.job.JobCheckpoint;
 import org.nunatak.admin.job.JobRequest;
 import org.nunatak.admin.job.JobResult;
+import org.nunatak.admin.job.JobService;
 import org.nunatak.admin.job.RunningJob;
 import org.nunatak.admin.storage.ObjectStore;
 import org.nunatak.admin.storage.SharedLocation;
@@ -19,6 +21,7 @@ import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.protocol.RuleVersion;
 import org.nunatak.protocol.Timeline;
 import org.nunatak.runtime.Deadline;
+import org.nunatak.runtime.StoreException;
 
 /**
  * One attempt at an archive job: it appends an {@link ArchiveRecord} in each round that has
@@ -32,6 +35,8 @@ final class ArchiveWriter {
   private final StorageRoots roots;
   private final BackupWriter backupWriter;
   private final ChangeCollector collector;
+  private final NamedSnapshotBackups nameBackups;
+  private final ArchiveMonitor monitor;
   private final int backupNumber;
   private final long archiveId;
   private final SharedLocation location;
@@ -46,12 +51,14 @@ final class ArchiveWriter {
       SharedLocation location,
       StorageRoots roots,
       BackupWriter backupWriter,
-      ChangeCollector collector) {
+      ChangeCollector collector,
+      JobService jobs) {
     this.job = job;
     this.roots = roots;
     this.backupWriter = backupWriter;
     this.collector = collector;
     reads = backupWriter.reads();
+    nameBackups = new NamedSnapshotBackups(job, jobs, reads);
     JobCheckpoint.Archive checkpoint =
         (JobCheckpoint.Archive) requireNonNull(job.getState().checkpoint());
     backupNumber = checkpoint.backupNumber();
@@ -60,6 +67,13 @@ final class ArchiveWriter {
     ObjectStore store = roots.openStore(location);
     Manifest backup = new BackupChain(store).readManifest(backupNumber);
     archiveId = backup.snapshot();
+    if (recordCount == 0 && reads.toTimestamp(request.position()) != archiveId) {
+      throw new StoreException(
+          StoreException.Code.INVALID_INPUT,
+          "a restore has changed the cluster's timestamps since backup %d; start the archive again"
+              .formatted(backupNumber));
+    }
+    monitor = new ArchiveMonitor(store, archiveId, recordCount);
     last =
         recordCount > 0
             ? new ArchiveRecord.Id(archiveId, recordCount - 1).readRecord(store)
@@ -73,7 +87,8 @@ final class ArchiveWriter {
                 List.of(),
                 List.of(),
                 List.of(),
-                List.of(new RuleVersion(0, backup.accessRules(), backup.shapeBindings())));
+                List.of(new RuleVersion(0, backup.accessRules(), backup.shapeBindings())),
+                null);
   }
 
   /** Ends only by a failure. */
@@ -99,7 +114,9 @@ final class ArchiveWriter {
     ObjectStore store = roots.openStore(location);
     long position = job.getHeldPosition();
     while (true) {
-      ArchiveRecord record = createRecord(position);
+      ArchiveRecord record = createRecord(store, position);
+      backupWriter.checkTimeline(last);
+      monitor.checkRecords(store, recordCount);
       ArchiveRecord.Id id = new ArchiveRecord.Id(archiveId, recordCount);
       if (recordCount > 0 && !hasChanges(record)) {
         return record.throughPosition();
@@ -117,27 +134,41 @@ final class ArchiveWriter {
     }
   }
 
-  private ArchiveRecord createRecord(long afterPosition) {
+  private ArchiveRecord createRecord(ObjectStore store, long afterPosition) {
     try (Snapshot snapshot = reads.openSnapshot(OptionalLong.empty())) {
       ChangeCollector.Window window =
           job.retainValue(
               afterPosition,
               ChangeCollector.Window.class,
               () -> new ChangeCollector.Window(afterPosition, snapshot.getTimestamp()));
+      ClusterCatalog catalog = new ClusterCatalog(reads.getGateway(), Deadline.createUnlimited());
+      // The log may be released while the changes are collected. The history of the catalog is read
+      // after the times, because it shows which of them were released.
+      ArchiveRecord.Times times = readTimes(window, catalog.hasNameHistory());
+      ClusterCatalog.History history = catalog.readHistory(window, last.times().getEndMillis());
+      Set<SnapshotName> archivedNames =
+          last.nameHistory() == null && history.nameHistory() != null
+              ? Set.of()
+              : Set.copyOf(last.names());
+      nameBackups.storeSnapshots(
+          new BackupChain(store),
+          history.names().stream()
+              .filter(name -> name.timestamp() < archiveId && !archivedNames.contains(name))
+              .toList());
       ChangeCollector.Changes changes =
           collector.collectChanges(job, location, window, last.termDigests());
-      ClusterCatalog catalog = new ClusterCatalog(reads.getGateway(), Deadline.createUnlimited());
       return new ArchiveRecord(
           last.clusterId(),
           getTimeline(),
           last.throughPosition(),
           window.through(),
-          readTimes(window),
+          times,
           changes.termDigests(),
           changes.frames(),
           changes.indexes(),
-          catalog.listNames(window.through()),
-          catalog.listRuleVersions(window));
+          history.names(),
+          history.ruleVersions(),
+          history.nameHistory());
     }
   }
 
@@ -149,7 +180,7 @@ final class ArchiveWriter {
         || !record.ruleVersions().stream().allMatch(last.ruleVersions().getLast()::hasSameRules);
   }
 
-  private ArchiveRecord.Times readTimes(ChangeCollector.Window window) {
+  private ArchiveRecord.Times readTimes(ChangeCollector.Window window, boolean includesJumps) {
     ArchiveTimesBuilder times = new ArchiveTimesBuilder(last.times());
     for (long position = window.after(); position < window.through(); ) {
       LeaderMethods.HistoryPage page =
@@ -158,7 +189,7 @@ final class ArchiveWriter {
       times.addPage(page);
       position = page.lastPosition();
     }
-    return times.buildTimes();
+    return times.buildTimes(includesJumps);
   }
 
   private Timeline getTimeline() {

@@ -1,7 +1,11 @@
 package org.nunatak.admin.backup;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalInt;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.admin.storage.ObjectStore;
@@ -66,6 +70,30 @@ record BackupChain(ObjectStore store) {
         .flatMap(manifest -> manifest.listIndexNames().stream())
         .distinct()
         .toList();
+  }
+
+  OptionalInt findLastBackup(Predicate<Manifest> condition) {
+    for (int number = getBackupCount(); number > 0; number--) {
+      Manifest manifest = findManifest(number);
+      if (manifest != null && condition.test(manifest)) {
+        return OptionalInt.of(number);
+      }
+    }
+    return OptionalInt.empty();
+  }
+
+  /** Returns, for each snapshot whose statements a backup holds, the number of such a backup. */
+  Map<Long, Integer> getBackupNumbersByTimestamp() {
+    Map<Long, Integer> numbersByTimestamp = new HashMap<>();
+    for (int number = getBackupCount(); number > 0; number--) {
+      Manifest manifest = findManifest(number);
+      if (manifest != null) {
+        for (long timestamp : manifest.getContentsByTimestamp().keySet()) {
+          numbersByTimestamp.putIfAbsent(timestamp, number);
+        }
+      }
+    }
+    return numbersByTimestamp;
   }
 
   static CorruptDataException createExtensionError(CorruptDataException cause) {

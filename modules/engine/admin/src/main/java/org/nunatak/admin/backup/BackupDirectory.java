@@ -92,14 +92,15 @@ public final class BackupDirectory {
     }
   }
 
-  /** Reads all backups, and throws {@link CorruptDataException} if one could not be restored. */
+  /** Reads all backups and archives, and fails if one could not be restored. */
   public void verifyBackups() throws IOException {
     legacyChain.verifyChain(
         (int)
             IntStream.rangeClosed(1, getBackupCount())
                 .takeWhile(number -> chain.findManifest(number) == null)
                 .count());
-    chain.listIndexNames().forEach(frameReader::verifyIndex);
+    LocationVerifier verifier = new LocationVerifier(store);
+    verifier.verifyStructure().forEach(verifier::verifyObject);
   }
 
   /**
@@ -217,6 +218,10 @@ public final class BackupDirectory {
     }
     if (number > 0) {
       copyObject(BackupChain.getManifestName(number), request);
+    }
+    List<ArchiveRecord.Id> recordIds = new ArchiveReader(store).listIds();
+    if (!recordIds.isEmpty()) {
+      copyObject(recordIds.getLast().getObjectName(), request);
     }
     StreamedStore.writeEnd(request);
     return request.toByteArray();

@@ -1,14 +1,16 @@
 package org.nunatak.admin.backup;
 
 import java.util.List;
-import java.util.stream.Stream;
+import org.nunatak.admin.job.JobCheckpoint;
 import org.nunatak.admin.job.JobResult;
+import org.nunatak.admin.job.JobState;
 import org.nunatak.admin.job.RunningJob;
 import org.nunatak.admin.job.TaskDispatcher;
 import org.nunatak.admin.job.Workers;
 import org.nunatak.admin.storage.ObjectStore;
 import org.nunatak.admin.storage.SharedLocation;
 import org.nunatak.admin.storage.StorageRoots;
+import org.nunatak.protocol.ClusterJob;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.WorkAccount;
@@ -54,7 +56,10 @@ final class BackupJobs {
           indexWriter.workAccount().acquireNanos(byteCount * WorkAccount.NANOS_PER_BYTE);
           return byteCount;
         });
-    dispatcher.registerTask(VERIFY_OBJECT, this::verifyObject);
+    dispatcher.registerTask(
+        VERIFY_OBJECT,
+        task ->
+            new LocationVerifier(roots.openStore(task.location())).verifyObject(task.objectName()));
   }
 
   void createMarker(String location, long jobId) {
@@ -77,12 +82,7 @@ final class BackupJobs {
         BackupWriter.Plan.FORMAT.computeIfAbsent(
             store,
             getPlanName(job),
-            () -> {
-              // A restore orders the backups and records by timestamp, so they must be of one
-              // history.
-              new ArchiveReader(store).findLastRecord().ifPresent(writer::checkHistory);
-              return writer.planBackup(store, job.getId(), position, job.getState().start());
-            });
+            () -> writer.planBackup(store, job.getId(), position, job.getState().start()));
     Manifest base = new BackupChain(store).findManifest(plan.number() - 1);
     if (base != null) {
       var _ =
@@ -133,26 +133,18 @@ final class BackupJobs {
     }
     Manifest manifest = chain.readManifest(number);
     SharedLocation shared = new SharedLocation(location, BackupChain.getManifestName(number));
-    ArchiveReader archive = new ArchiveReader(chain.store());
-    archive.checkComplete();
+    LocationVerifier verifier = new LocationVerifier(chain.store());
+    for (ClusterJob other : writer.reads().getGateway().getClusterState().getMetadata().jobs()) {
+      if (JobState.decodeState(other).checkpoint() instanceof JobCheckpoint.Archive archive) {
+        verifier.verifyArchiveEnd(other.id(), archive);
+      }
+    }
     List<VerifyTask> tasks =
-        Stream.concat(chain.listIndexNames().stream(), archive.listObjectNames().stream())
-            .map(name -> new VerifyTask(shared, name))
-            .toList();
+        verifier.verifyStructure().stream().map(name -> new VerifyTask(shared, name)).toList();
     long byteCount =
         dispatcher.runTasks(job, VERIFY_OBJECT, tasks, _ -> List.of()).stream()
             .mapToLong(Long::longValue)
             .sum();
     return new JobResult(number, manifest.snapshot(), manifest.getStatementCount(), byteCount);
-  }
-
-  private long verifyObject(VerifyTask task) {
-    ObjectStore store = roots.openStore(task.location());
-    Stream<String> indexNames =
-        task.objectName().startsWith(ArchiveRecord.DIRECTORY)
-            ? ArchiveRecord.FORMAT.readValue(store, task.objectName()).indexes().stream()
-                .map(IndexReference::objectName)
-            : Stream.of(task.objectName());
-    return indexNames.mapToLong(new FrameReader(store)::verifyIndex).sum();
   }
 }

@@ -56,6 +56,7 @@ public final class BackupService implements AutoCloseable {
   private final ExportJobs exportJobs;
   private final ChangeCollector changeCollector;
   private final RestoreLoader restoreLoader;
+  private final StreamedRestoreJobs streamedRestores;
   private final JobService jobs;
 
   public BackupService(
@@ -79,6 +80,7 @@ public final class BackupService implements AutoCloseable {
     exportJobs = new ExportJobs(admin, roots, dispatcher);
     changeCollector = new ChangeCollector(reads, roots, dispatcher, indexWriter);
     restoreLoader = new RestoreLoader(reads, bulkWriters, roots, dispatcher);
+    streamedRestores = new StreamedRestoreJobs(gateway);
     jobs = new JobService(gateway, this::createMarker, this::runJob, restoreLoader::discardRows);
   }
 
@@ -114,14 +116,28 @@ public final class BackupService implements AutoCloseable {
   /** Plans a restore from the archive, to its end if {@code timestamp} is empty. */
   public JobRequest planRestoreToTimestamp(String location, OptionalLong timestamp) {
     ArchiveReader archive = new ArchiveReader(backupJobs.openBackups(location));
-    return timestamp.isEmpty()
-        ? archive.planLatest(location)
-        : archive.planTimestamp(location, timestamp.getAsLong());
+    return checkClusterVersion(
+        timestamp.isEmpty()
+            ? archive.planLatest(location)
+            : archive.planTimestamp(location, timestamp.getAsLong()));
   }
 
   public JobRequest planRestoreToTime(String location, long epochMillis) {
-    return new ArchiveReader(backupJobs.openBackups(location))
-        .planTime(location, epochMillis, System.currentTimeMillis());
+    return checkClusterVersion(
+        new ArchiveReader(backupJobs.openBackups(location))
+            .planTime(location, epochMillis, System.currentTimeMillis()));
+  }
+
+  private JobRequest checkClusterVersion(JobRequest.Restore request) {
+    JobRequest.Replay replay = request.replay();
+    if (replay != null
+        && !replay.otherSnapshots().isEmpty()
+        && reads.getGateway().getClusterState().getMetadata().getClusterVersion() < 5) {
+      throw new StoreException(
+          StoreException.Code.INVALID_INPUT,
+          "the named snapshots of this point are in several backups, which needs cluster version 5; run 'nunatak upgrade finalize'");
+    }
+    return request;
   }
 
   /**
@@ -167,12 +183,12 @@ public final class BackupService implements AutoCloseable {
   }
 
   /**
-   * Fails if the cluster has statements, or has never had one of {@code graphs}, as a restore
-   * would.
+   * Fails if the cluster cannot take a whole restore by {@code user}, or has never had one of
+   * {@code graphs}.
    */
-  public void checkRestorable(@Nullable GraphSelection graphs) {
+  public void checkRestorable(@Nullable GraphSelection graphs, String user, List<String> groups) {
     if (graphs == null) {
-      admin.checkRestorable();
+      new RestoreAdmission(admin).checkRequest(user, groups);
     } else {
       var _ = findGraphIds(graphs);
     }
@@ -191,9 +207,15 @@ public final class BackupService implements AutoCloseable {
       Deadline deadline)
       throws IOException {
     if (graphs == null) {
-      try (StreamRestorer restorer = new StreamRestorer(admin, bulkWriters, user, deadline)) {
-        return restorer.restoreBackup(input, backupTimestamp);
-      }
+      return streamedRestores.runRestore(
+          jobs,
+          user,
+          job -> {
+            try (StreamRestorer restorer =
+                new StreamRestorer(job, admin, bulkWriters, backupTimestamp, deadline)) {
+              return restorer.restoreBackup(input);
+            }
+          });
     }
     try (BulkWriter writer = bulkWriters.createWriter()) {
       GraphRestorer restorer = createGraphRestorer(graphs, writer);
@@ -231,6 +253,8 @@ public final class BackupService implements AutoCloseable {
       case JobRequest.Verify(String location) -> backupJobs.verifyLocation(job, location);
       case JobRequest.Export request -> exportJobs.exportStatements(job, request);
       case JobRequest.Archive request -> runArchive(job, request);
+      case JobRequest.Restore request when StreamedRestoreJobs.isStreamed(request) ->
+          streamedRestores.runJob(job);
       case JobRequest.Restore request ->
           new RestoreAttempt(job, request, admin, roots, restoreLoader).restoreBackup();
       case JobRequest.RestoreGraphs request ->
@@ -249,7 +273,7 @@ public final class BackupService implements AutoCloseable {
           request.position());
     }
     return new ArchiveWriter(
-            job, request, backupJobs.findLocation(job), roots, backupWriter, changeCollector)
+            job, request, backupJobs.findLocation(job), roots, backupWriter, changeCollector, jobs)
         .archiveChanges();
   }
 

@@ -20,6 +20,7 @@ import org.nunatak.protocol.Span;
 import org.nunatak.runtime.Codecs;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.FileFormat;
+import org.nunatak.runtime.Since;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.term.TermIds;
 
@@ -37,7 +38,8 @@ record BackupWriter(AdminReads reads, TermReader termReader, Deadline deadline) 
       List<Span> spans,
       List<SnapshotName> names,
       AccessRules accessRules,
-      List<ShapeRules.Binding> shapeBindings) {
+      List<ShapeRules.Binding> shapeBindings,
+      @Since(5) boolean hasLaterCatalog) {
     static final ObjectFormat<Plan> FORMAT =
         new ObjectFormat<>(new FileFormat("backup-plan", 1), Codecs.of(Plan.class));
   }
@@ -53,6 +55,8 @@ record BackupWriter(AdminReads reads, TermReader termReader, Deadline deadline) 
    * store}.
    */
   Plan planBackup(ObjectStore store, long jobId, long position, Attribution attribution) {
+    // A restore orders the backups and records by timestamp, so they must be of one history.
+    new ArchiveReader(store).findLastRecord().ifPresent(this::checkHistory);
     BackupChain chain = new BackupChain(store);
     int baseNumber = chain.getBackupCount();
     Manifest base = chain.findManifest(baseNumber);
@@ -63,6 +67,9 @@ record BackupWriter(AdminReads reads, TermReader termReader, Deadline deadline) 
       }
     }
     ClusterCatalog catalog = new ClusterCatalog(reads.getGateway(), deadline);
+    // The current roles also govern reads of earlier snapshots.
+    AccessRules accessRules = catalog.readAccessRules();
+    List<SnapshotName> names = catalog.listNames(position);
     return new Plan(
         baseNumber + 1,
         jobId,
@@ -70,18 +77,23 @@ record BackupWriter(AdminReads reads, TermReader termReader, Deadline deadline) 
         attribution,
         termReader.countTerms(position, deadline),
         reads.getRangeSpans(Keyspace.SPO),
-        catalog.listNames(position),
-        // The current roles also govern reads of earlier snapshots.
-        catalog.readAccessRules(),
-        catalog.readRules(position).shapeBindings());
+        names,
+        accessRules,
+        catalog.readRules(position).shapeBindings(),
+        catalog.hasChangedSince(position, accessRules, names));
   }
 
   /** Fails if the cluster has abandoned the history that {@code record} ends in. */
   void checkHistory(ArchiveRecord record) {
     checkHistory(record.clusterId(), record.termDigests());
+    checkTimeline(record);
+  }
+
+  /** Fails if the last position of {@code record} has another timestamp in this cluster. */
+  void checkTimeline(ArchiveRecord record) {
     if (reads.toTimestamp(record.throughPosition()) != record.getThroughTimestamp()) {
       throw createRefusal(
-          "the archive has commits that this cluster lacks, as after a start from older data directories");
+          "the archive has commits that this cluster lacks, as after a restore or a start from older data directories");
     }
   }
 
@@ -173,7 +185,10 @@ record BackupWriter(AdminReads reads, TermReader termReader, Deadline deadline) 
           statementIndexes,
           namedSnapshots,
           plan.accessRules(),
-          plan.shapeBindings());
+          plan.shapeBindings(),
+          plan.hasLaterCatalog()
+              || (new ClusterCatalog(reads.getGateway(), deadline).hasNameHistory()
+                  && namedSnapshots.size() < plan.names().size()));
     }
 
     /** Each snapshot shares the unchanged segments of the next later one. */

@@ -1,15 +1,22 @@
 package org.nunatak.admin.backup;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Sets;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.admin.AdminReads;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.snapshot.NamedSnapshotService;
 import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.protocol.AccessRules;
+import org.nunatak.protocol.CatalogVersion;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.NamedSnapshot;
 import org.nunatak.protocol.RuleVersion;
@@ -18,12 +25,27 @@ import org.nunatak.runtime.Deadline;
 
 /** Reads and restores what a backup holds besides terms and statements. Methods block. */
 record ClusterCatalog(Gateway gateway, Deadline deadline) {
-  /** Returns the named snapshots up to {@code position}, oldest first. */
+  /** The part of an {@link ArchiveRecord} that describes the catalog. */
+  record History(
+      List<SnapshotName> names,
+      List<RuleVersion> ruleVersions,
+      ArchiveRecord.@Nullable NameHistory nameHistory) {}
+
+  /** Returns whether the leader reports earlier names, and stored objects may have them. */
+  boolean hasNameHistory() {
+    return gateway.getClusterState().getMetadata().getClusterVersion() >= 5;
+  }
+
+  /** Returns the current names of the snapshots up to {@code position}, oldest first. */
   List<SnapshotName> listNames(long position) {
-    return Futures.await(
-            gateway.getNamedSnapshots().listSnapshots(AdminReads.READ_TIMEOUT), deadline)
-        .stream()
-        .filter(named -> named.position() <= position)
+    return convertNames(
+        Futures.await(gateway.getNamedSnapshots().listSnapshots(AdminReads.READ_TIMEOUT), deadline),
+        position);
+  }
+
+  private List<SnapshotName> convertNames(List<NamedSnapshot> names, long lastPosition) {
+    return names.stream()
+        .filter(named -> named.position() <= lastPosition)
         .sorted(Comparator.comparingLong(NamedSnapshot::position))
         .map(named ->
             new SnapshotName(
@@ -31,6 +53,20 @@ record ClusterCatalog(Gateway gateway, Deadline deadline) {
                 gateway.getTimelines().toTimestamp(named.position()),
                 named.createdEpochMillis()))
         .toList();
+  }
+
+  /**
+   * Returns whether {@code accessRules} or {@code names} may differ from those at {@code position}.
+   * Returns false before cluster version 5.
+   */
+  boolean hasChangedSince(long position, AccessRules accessRules, List<SnapshotName> names) {
+    if (!hasNameHistory()) {
+      return false;
+    }
+    CatalogVersion version = readVersion(position);
+    return version.position() > position
+        || !version.accessRules().equals(accessRules)
+        || !convertNames(version.names(), position).equals(names);
   }
 
   /** Gives {@code name} to the current snapshot, unless an earlier attempt has created it. */
@@ -52,42 +88,93 @@ record ClusterCatalog(Gateway gateway, Deadline deadline) {
         .fetchRules(Comparators.min(AdminReads.READ_TIMEOUT, deadline.getRemaining()));
   }
 
-  void restoreAccessRules(AccessRules accessRules) {
-    gateway.getAccess().restoreRules(accessRules, new Deadline(AdminReads.READ_TIMEOUT));
-  }
-
   /** Returns the rules at {@code position}, or the first that the log retains. */
   RuleVersion readRules(long position) {
     return AdminReads.waitFor(gateway.getCommitHistory().readRules(position), deadline);
   }
 
-  /** Returns the rules at the start of {@code window}, and then those after each change in it. */
-  List<RuleVersion> listRuleVersions(ChangeCollector.Window window) {
-    Deque<RuleVersion> versions = new ArrayDeque<>();
-    for (long position = window.through(); position >= window.after(); ) {
-      RuleVersion version = readRules(position);
-      boolean isReleased = version.position() > position;
+  /**
+   * Returns the catalog at the start of {@code window} and its changes in it, as far as the log
+   * retains them.
+   *
+   * @param startMillis the time of the last log record before the window
+   */
+  History readHistory(ChangeCollector.Window window, long startMillis) {
+    boolean hasNames = hasNameHistory();
+    LongFunction<CatalogVersion> reader =
+        hasNames ? this::readVersion : this::readVersionWithoutNames;
+    CatalogVersion version = reader.apply(window.through());
+    List<SnapshotName> names =
+        hasNames ? convertNames(version.names(), window.through()) : listNames(window.through());
+    Deque<RuleVersion> ruleVersions = new ArrayDeque<>(List.of(version.getRules()));
+    List<ArchiveRecord.NameChange> nameChanges = new ArrayList<>();
+    while (version.position() > window.after()) {
+      CatalogVersion previous = reader.apply(version.position() - 1);
+      boolean isReleased = previous.position() >= version.position();
       if (isReleased) {
-        return versions.isEmpty() ? List.of(version) : List.copyOf(versions);
+        break;
       }
-      // Each checkpoint of the log repeats the rules.
-      if (!versions.isEmpty() && versions.getFirst().hasSameRules(version)) {
-        versions.removeFirst();
+      // Each checkpoint of the log repeats the catalog.
+      if (ruleVersions.getFirst().hasSameRules(previous.getRules())) {
+        ruleVersions.removeFirst();
       }
-      versions.addFirst(version);
-      position = version.position() - 1;
+      ruleVersions.addFirst(previous.getRules());
+      nameChanges.addAll(
+          listNameChanges(
+              version.position(), version.names(), previous.names(), /* isDrop= */ false));
+      nameChanges.addAll(
+          listNameChanges(
+              version.position(), previous.names(), version.names(), /* isDrop= */ true));
+      version = previous;
     }
-    return List.copyOf(versions);
+    boolean hasReleasedChange =
+        version.position() > window.after()
+            && (version.shapeRules().position() > window.after()
+                || version.droppedCreationMillis() > startMillis);
+    return new History(
+        names,
+        List.copyOf(ruleVersions),
+        hasNames ? new ArchiveRecord.NameHistory(nameChanges, hasReleasedChange) : null);
   }
 
-  /** Must follow the last commit of a restore, whose earlier snapshots need not conform. */
-  void restoreShapeBindings(List<ShapeRules.Binding> bindings) {
+  private List<ArchiveRecord.NameChange> listNameChanges(
+      long position,
+      List<NamedSnapshot> names,
+      List<NamedSnapshot> unchangedNames,
+      boolean isDrop) {
+    return convertNames(
+            List.copyOf(Sets.difference(new LinkedHashSet<>(names), Set.copyOf(unchangedNames))),
+            position)
+        .stream()
+        .map(name -> new ArchiveRecord.NameChange(position, name, isDrop))
+        .toList();
+  }
+
+  private CatalogVersion readVersion(long position) {
+    return AdminReads.waitFor(gateway.getCommitHistory().readCatalog(position), deadline);
+  }
+
+  private CatalogVersion readVersionWithoutNames(long position) {
+    RuleVersion rules = readRules(position);
+    return new CatalogVersion(
+        rules.position(),
+        rules.accessRules(),
+        new ShapeRules(0, rules.shapeBindings()),
+        List.of(),
+        0);
+  }
+
+  /**
+   * Must follow the last commit of a restore: its earlier snapshots need not conform to the shapes,
+   * and one that fails before must leave no grant.
+   */
+  void restoreRules(AccessRules accessRules, List<ShapeRules.Binding> bindings) {
     gateway
         .getShapeRules()
         .changeBindings(
             bindingsByIri ->
-                bindings.forEach(
-                    binding -> bindingsByIri.putIfAbsent(binding.shapesIri(), binding)),
+                bindings.forEach(binding -> bindingsByIri.put(binding.shapesIri(), binding)),
             new Deadline(AdminReads.READ_TIMEOUT));
+    gateway.getAccess().restoreRules(accessRules, new Deadline(AdminReads.READ_TIMEOUT));
   }
 }

@@ -1,8 +1,10 @@
 package org.nunatak.admin.backup;
 
 import com.google.common.collect.Streams;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.nunatak.admin.storage.ObjectFormat;
@@ -12,6 +14,7 @@ import org.nunatak.protocol.Attribution;
 import org.nunatak.protocol.ShapeRules;
 import org.nunatak.runtime.Codecs;
 import org.nunatak.runtime.FileFormat;
+import org.nunatak.runtime.Since;
 
 /**
  * The root of one backup, which is written last.
@@ -21,6 +24,8 @@ import org.nunatak.runtime.FileFormat;
  * @param byteCount the size of the data that this backup added
  * @param termIndexes cover all lexicon shards in order
  * @param namedSnapshots oldest first
+ * @param hasLaterCatalog whether the roles or the names, which are those of the backup's start, may
+ *     differ from those at {@code snapshot}
  */
 record Manifest(
     long clusterId,
@@ -32,12 +37,27 @@ record Manifest(
     List<IndexReference> statementIndexes,
     List<NamedContents> namedSnapshots,
     AccessRules accessRules,
-    List<ShapeRules.Binding> shapeBindings) {
+    List<ShapeRules.Binding> shapeBindings,
+    @Since(5) boolean hasLaterCatalog) {
   static final ObjectFormat<Manifest> FORMAT =
       new ObjectFormat<>(new FileFormat("backup-manifest", 2), Codecs.of(Manifest.class));
 
   /** The statements of a named snapshot. */
   record NamedContents(SnapshotName name, List<IndexReference> statementIndexes) {}
+
+  Catalog getCatalog() {
+    return new Catalog(
+        accessRules, shapeBindings, namedSnapshots.stream().map(NamedContents::name).toList());
+  }
+
+  /** Returns the statements of this backup's snapshot and of its named ones. */
+  Map<Long, List<IndexReference>> getContentsByTimestamp() {
+    Map<Long, List<IndexReference>> contents = new HashMap<>();
+    namedSnapshots.forEach(
+        named -> contents.put(named.name().timestamp(), named.statementIndexes()));
+    contents.put(snapshot, statementIndexes);
+    return contents;
+  }
 
   List<ShardDigest> getTermDigests() {
     return termIndexes.stream().flatMap(index -> index.termDigests().stream()).toList();

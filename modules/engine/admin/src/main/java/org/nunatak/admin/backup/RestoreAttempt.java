@@ -1,10 +1,17 @@
 package org.nunatak.admin.backup;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.LongAdder;
 import org.nunatak.admin.AdminReads;
 import org.nunatak.admin.AdminService;
+import org.nunatak.admin.StatementReader;
 import org.nunatak.admin.job.JobCheckpoint;
+import org.nunatak.admin.job.JobLoads;
 import org.nunatak.admin.job.JobRequest;
 import org.nunatak.admin.job.JobResult;
 import org.nunatak.admin.job.RunningJob;
@@ -14,9 +21,7 @@ import org.nunatak.admin.storage.StorageRoots;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.protocol.ClusterJob;
-import org.nunatak.protocol.Futures;
-import org.nunatak.protocol.LeaderMethods;
-import org.nunatak.protocol.RuleVersion;
+import org.nunatak.protocol.Keyspace;
 import org.nunatak.runtime.Deadline;
 
 /**
@@ -24,6 +29,8 @@ import org.nunatak.runtime.Deadline;
  * archived changes. Each commit is harmless to repeat until the next one begins.
  */
 final class RestoreAttempt {
+  private record StoredContents(long timestamp, List<IndexReference> statementIndexes) {}
+
   private final RunningJob job;
   private final JobRequest.Restore request;
   private final AdminService admin;
@@ -62,57 +69,134 @@ final class RestoreAttempt {
 
   JobResult restoreBackup() {
     Manifest manifest = new BackupChain(store).readManifest(request.backupNumber());
+    JobRequest.Replay replay = request.replay();
+    Catalog target =
+        replay == null
+            ? manifest.getCatalog()
+            : new CatalogReader(store)
+                .readCatalog(
+                    new ArchiveRecord.Id(replay.archiveId(), replay.lastSequence()),
+                    replay.throughPosition(),
+                    replay.lastTimedPosition());
     ArchiveReplayer replayer =
-        request.replay() == null
-            ? null
-            : new ArchiveReplayer(this, gateway, store, request.replay());
-    RuleVersion rules =
-        replayer == null
-            ? new RuleVersion(0, manifest.accessRules(), manifest.shapeBindings())
-            : replayer.getFinalRules();
-    if (job.getState().checkpoint() == null) {
-      admin.checkRestorable();
-      AdminReads.waitFor(
-          gateway
-              .getTimelines()
-              .beginTimeline(replayer == null ? manifest.snapshot() : replayer.getLastTimestamp()));
-      loader.mintTerms(job, location, manifest.termIndexes());
-      admin.checkRestorable();
-      catalog.restoreAccessRules(rules.accessRules());
-      saveCheckpoint(checkpoint);
+        replay == null ? null : new ArchiveReplayer(this, gateway, store, replay, target.names());
+    List<StoredContents> snapshots = listSnapshots(manifest);
+    prepareCluster(manifest, replayer == null ? manifest.snapshot() : replayer.getLastTimestamp());
+    // An earlier owner could otherwise publish its load after a later commit of this attempt.
+    new JobLoads(gateway).abortLoad(job.getState());
+    commitSnapshots(snapshots, target.names());
+    if (replayer != null) {
+      replayer.replayRecords(checkpoint.sequence(), checkpoint.position());
     }
-    abortEarlierLoad();
-    List<Manifest.NamedContents> named = manifest.namedSnapshots();
-    for (int index = checkpoint.snapshotCount(); index <= named.size(); index++) {
-      List<RowSelection> difference =
-          RowSelection.listDifference(
-              index == 0 ? List.of() : named.get(index - 1).statementIndexes(),
-              index == named.size()
-                  ? manifest.statementIndexes()
-                  : named.get(index).statementIndexes());
+    JobResult result;
+    try (Snapshot snapshot = admin.openSnapshot(OptionalLong.empty())) {
+      result =
+          new JobResult(
+              request.backupNumber(),
+              gateway.getTimelines().toTimestamp(snapshot.getTimestamp()),
+              replay == null || replay.afterPosition() == replay.throughPosition()
+                  ? manifest.getStatementCount()
+                  : countStatements(snapshot),
+              0);
+    }
+    job.checkOwned();
+    catalog.restoreRules(target.accessRules(), target.shapeBindings());
+    return result;
+  }
+
+  /** Returns the snapshots to commit before the replay, oldest first. A checkpoint counts them. */
+  private List<StoredContents> listSnapshots(Manifest manifest) {
+    List<StoredContents> snapshots = new ArrayList<>();
+    manifest
+        .namedSnapshots()
+        .forEach(named ->
+            snapshots.add(new StoredContents(named.name().timestamp(), named.statementIndexes())));
+    JobRequest.Replay replay = request.replay();
+    for (JobRequest.StoredSnapshot other :
+        replay == null ? List.<JobRequest.StoredSnapshot>of() : replay.otherSnapshots()) {
+      Manifest otherManifest = new BackupChain(store).readManifest(other.backupNumber());
+      snapshots.add(
+          new StoredContents(
+              other.timestamp(),
+              requireNonNull(otherManifest.getContentsByTimestamp().get(other.timestamp()))));
+    }
+    snapshots.sort(Comparator.comparingLong(StoredContents::timestamp));
+    snapshots.add(new StoredContents(manifest.snapshot(), manifest.statementIndexes()));
+    return snapshots;
+  }
+
+  /** Checks the cluster, begins its timeline and mints the backup's terms, unless that is done. */
+  private void prepareCluster(Manifest manifest, long lastTimestamp) {
+    RestoreAdmission admission = new RestoreAdmission(admin);
+    boolean hasTimeline = job.getState().checkpoint() != null;
+    if (!hasTimeline) {
+      admission.checkJob(job);
+      new TermConflictCheck(admin, store).checkTerms(manifest, request.replay());
+      job.checkOwned();
+      AdminReads.waitFor(gateway.getTimelines().beginTimeline(lastTimestamp));
+      // Beginning the timeline again would wait for a node that has failed since.
+      if (gateway.getClusterState().getMetadata().getClusterVersion() >= 5) {
+        saveCheckpoint(
+            new JobCheckpoint.Restore(
+                0, checkpoint.sequence(), checkpoint.position(), 0, /* lacksTerms= */ true));
+      }
+    }
+    if (!hasTimeline || checkpoint.lacksTerms()) {
+      loader.mintTerms(job, location, manifest.termIndexes());
+      admission.checkEmpty();
+      saveCheckpoint(new JobCheckpoint.Restore(0, checkpoint.sequence(), checkpoint.position(), 0));
+    }
+  }
+
+  private void commitSnapshots(List<StoredContents> snapshots, List<SnapshotName> names) {
+    for (int index = checkpoint.snapshotCount(); index < snapshots.size(); index++) {
+      StoredContents snapshot = snapshots.get(index);
       commitRows(
-          difference.stream()
+          RowSelection.listDifference(
+                  index == 0 ? List.of() : snapshots.get(index - 1).statementIndexes(),
+                  snapshot.statementIndexes())
+              .stream()
               .<RestoreLoader.Rows>map(
                   selection -> new RestoreLoader.Rows.Stored(selection, ReplayWindow.EMPTY))
               .toList());
-      if (index < named.size()
-          && (replayer == null || !replayer.reusesName(named.get(index).name()))) {
-        catalog.restoreName(named.get(index).name());
+      if (index + 1 == snapshots.size()
+          || snapshots.get(index + 1).timestamp() != snapshot.timestamp()) {
+        restoreNames(
+            names.stream().filter(name -> name.timestamp() == snapshot.timestamp()).toList());
       }
       saveCheckpoint(
           new JobCheckpoint.Restore(index + 1, checkpoint.sequence(), checkpoint.position(), 0));
     }
-    if (replayer != null) {
-      replayer.replayRecords(checkpoint.sequence(), checkpoint.position());
+  }
+
+  private void restoreNames(List<SnapshotName> names) {
+    for (SnapshotName name : names) {
+      job.checkOwned();
+      catalog.restoreName(name);
+      job.recordWork(1);
     }
-    catalog.restoreShapeBindings(rules.shapeBindings());
-    try (Snapshot snapshot = admin.openSnapshot(OptionalLong.empty())) {
-      return new JobResult(
-          request.backupNumber(),
-          gateway.getTimelines().toTimestamp(snapshot.getTimestamp()),
-          manifest.getStatementCount(),
-          0);
-    }
+  }
+
+  private long countStatements(Snapshot snapshot) {
+    AdminReads reads = admin.getReads();
+    LongAdder statementCount = new LongAdder();
+    AdminReads.runInParallel(
+        reads.getRangeSpans(Keyspace.SPO),
+        reads.getParallelism(),
+        span -> {
+          job.checkOwned();
+          admin
+              .getStatementReader()
+              .readSegments(
+                  snapshot.getTimestamp(),
+                  span,
+                  segment -> {
+                    snapshot.renewPin();
+                    job.recordWork(1);
+                    statementCount.add(StatementReader.countRows(segment));
+                  });
+        });
+    return statementCount.sum();
   }
 
   void mintTerms(List<IndexReference> indexes) {
@@ -124,7 +208,7 @@ final class RestoreAttempt {
   void commitChanges(
       List<RestoreLoader.Rows> rows, List<SnapshotName> names, long sequence, long position) {
     commitRows(rows);
-    names.forEach(catalog::restoreName);
+    restoreNames(names);
     saveCheckpoint(new JobCheckpoint.Restore(checkpoint.snapshotCount(), sequence, position, 0));
   }
 
@@ -140,16 +224,6 @@ final class RestoreAttempt {
                     checkpoint.sequence(),
                     checkpoint.position(),
                     loadId)));
-  }
-
-  /** An earlier owner could otherwise publish its load after a later commit of this attempt. */
-  private void abortEarlierLoad() {
-    if (checkpoint.loadId() != 0) {
-      Futures.await(
-          gateway
-              .getLeaderClient()
-              .call(LeaderMethods.ABORT_LOAD, checkpoint.loadId(), AdminReads.READ_TIMEOUT));
-    }
   }
 
   private void saveCheckpoint(JobCheckpoint.Restore next) {

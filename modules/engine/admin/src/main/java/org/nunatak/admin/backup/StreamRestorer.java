@@ -2,6 +2,7 @@ package org.nunatak.admin.backup;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.ObjIntConsumer;
@@ -9,42 +10,58 @@ import org.apache.commons.io.input.ProxyInputStream;
 import org.nunatak.admin.AdminReads;
 import org.nunatak.admin.AdminService;
 import org.nunatak.admin.StatementReader;
+import org.nunatak.admin.job.JobCheckpoint;
+import org.nunatak.admin.job.RunningJob;
 import org.nunatak.gateway.snapshot.Snapshot;
-import org.nunatak.gateway.snapshot.TimelineService;
 import org.nunatak.load.write.BulkWriter;
 import org.nunatak.load.write.BulkWriters;
-import org.nunatak.protocol.ShapeRules;
+import org.nunatak.protocol.AccessRules;
+import org.nunatak.protocol.ClusterJob;
 import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.storage.key.IndexOrder;
 
 /** Restores one {@link RestoreStream} into an empty cluster, through this node. */
 final class StreamRestorer implements AutoCloseable {
+  private final RunningJob job;
   private final AdminService admin;
+  private final RestoreAdmission admission;
   private final BulkWriters bulkWriters;
-  private final String user;
+
   private final Deadline deadline;
   private final TermRestorer terms;
   private final ClusterCatalog catalog;
   private BulkWriter writer;
-  private List<ShapeRules.Binding> shapeBindings = List.of();
+  private BackupFrame.Rules rules = new BackupFrame.Rules(AccessRules.EMPTY, List.of());
+  private final long backupTimestamp;
+  private boolean hasTimeline;
   private long statementCount;
   private long lastCommitPosition;
 
-  StreamRestorer(AdminService admin, BulkWriters bulkWriters, String user, Deadline deadline) {
+  StreamRestorer(
+      RunningJob job,
+      AdminService admin,
+      BulkWriters bulkWriters,
+      long backupTimestamp,
+      Deadline deadline) {
+    this.job = job;
+    this.backupTimestamp = backupTimestamp;
+    admission = new RestoreAdmission(admin);
     this.admin = admin;
     this.bulkWriters = bulkWriters;
-    this.user = user;
+
     this.deadline = deadline;
     terms = new TermRestorer(bulkWriters.getGateway());
     catalog = new ClusterCatalog(bulkWriters.getGateway(), deadline);
     writer = bulkWriters.createWriter();
   }
 
-  RestoreReport restoreBackup(InputStream input, long backupTimestamp) throws IOException {
-    admin.checkRestorable();
-    TimelineService timelines = bulkWriters.getGateway().getTimelines();
-    AdminReads.waitFor(timelines.beginTimeline(backupTimestamp));
+  RestoreReport restoreBackup(InputStream input) throws IOException {
+    admission.checkJob(job);
+    // A cluster with terms keeps its timestamps until those of the backup prove not to conflict.
+    if (Arrays.stream(TermConflictCheck.countTerms(admin)).sum() == 0) {
+      beginTimeline();
+    }
     InputStream pacedInput =
         new ProxyInputStream(input) {
           // The next frame may be as large as a pending one.
@@ -56,9 +73,9 @@ final class StreamRestorer implements AutoCloseable {
     BackupFrame.EndRestore end =
         RestoreStream.readFrames(pacedInput, admin.getReads().getNodeCount(), this::applyFrame);
     commitStatements();
-    catalog.restoreShapeBindings(shapeBindings);
+    catalog.restoreRules(rules.accessRules(), rules.shapeBindings());
     return new RestoreReport(
-        timelines.toTimestamp(lastCommitPosition), statementCount, end.getTermCount());
+        admin.getReads().toTimestamp(lastCommitPosition), statementCount, end.getTermCount());
   }
 
   @Override
@@ -66,7 +83,17 @@ final class StreamRestorer implements AutoCloseable {
     writer.close();
   }
 
+  private void beginTimeline() {
+    if (!hasTimeline) {
+      job.checkOwned();
+      AdminReads.waitFor(bulkWriters.getGateway().getTimelines().beginTimeline(backupTimestamp));
+      hasTimeline = true;
+    }
+  }
+
   private void applyFrame(BackupFrame frame) {
+    job.checkOwned();
+
     switch (frame) {
       case BackupFrame.Terms shardTerms -> terms.mintTerms(shardTerms);
       case BackupFrame.Statements(byte[] segment) ->
@@ -79,10 +106,7 @@ final class StreamRestorer implements AutoCloseable {
         writer.close();
         writer = bulkWriters.createWriter();
       }
-      case BackupFrame.Rules rules -> {
-        catalog.restoreAccessRules(rules.accessRules());
-        shapeBindings = rules.shapeBindings();
-      }
+      case BackupFrame.Rules backupRules -> rules = backupRules;
       case BackupFrame.EndRestore _ -> {}
       case BackupFrame.End _, BackupFrame.Versions _ ->
           throw new CorruptDataException("the backup has an unexpected frame");
@@ -98,10 +122,15 @@ final class StreamRestorer implements AutoCloseable {
   private void commitStatements() {
     terms.awaitMints();
     if (lastCommitPosition == 0) {
-      admin.checkRestorable();
+      admission.checkEmpty();
+      beginTimeline();
     }
+    // The checkpoint fails after a cancellation, and if another node has ended the job.
+    writer.setPublicationGuard(loadId ->
+        job.saveCheckpoint(new JobCheckpoint.Restore(0, 0, 0, loadId), ClusterJob.NO_HOLD));
     try (Snapshot base = admin.openSnapshot(OptionalLong.empty())) {
-      lastCommitPosition = writer.commit(base.getTimestamp(), null, user, deadline);
+      lastCommitPosition =
+          writer.commit(base.getTimestamp(), null, job.getState().start().user(), deadline);
     }
   }
 }

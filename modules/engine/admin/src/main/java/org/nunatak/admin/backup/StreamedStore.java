@@ -24,7 +24,8 @@ import org.nunatak.runtime.FileFormat;
 
 /**
  * A {@link BackupDirectory} as the node at the other end of one request sees it. The request has
- * the last manifest and its indexes, and the response gets the new objects.
+ * the last manifest, its indexes and the last archive record, and the response gets the new
+ * objects.
  *
  * <p>Both are a {@link FileFormat} header and objects, each as its name, length, CRC-32C and
  * contents. An empty name ends them.

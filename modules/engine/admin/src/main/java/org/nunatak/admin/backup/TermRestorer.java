@@ -114,11 +114,15 @@ final class TermRestorer {
     for (int i = 0; i < ids.length; i++) {
       if (ids[i]
           != TermIds.createMintedId(terms.data()[terms.getStart(i)], firstIndex + i, shard)) {
-        throw new StoreException(
-            StoreException.Code.INVALID_INPUT,
-            "the cluster has already given term IDs of the backup to other terms; a backup can be"
-                + " restored only into a new cluster");
+        throw createConflictError();
       }
     }
+  }
+
+  static StoreException createConflictError() {
+    return new StoreException(
+        StoreException.Code.INVALID_INPUT,
+        "the cluster has already given term IDs of the backup to other terms; a backup can be"
+            + " restored only into a new cluster");
   }
 }

@@ -1,6 +1,7 @@
 package org.nunatak.admin.job;
 
 import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.Since;
 import org.nunatak.runtime.Tag;
 
 /** The point from which another node continues a job. */
@@ -13,6 +14,7 @@ public sealed interface JobCheckpoint {
       case Restore restore ->
           !(previous instanceof Restore earlier)
               || restore.snapshotCount() != earlier.snapshotCount()
+              || restore.lacksTerms() != earlier.lacksTerms()
               || restore.sequence() != earlier.sequence()
               || restore.position() != earlier.position();
     };
@@ -28,16 +30,22 @@ public sealed interface JobCheckpoint {
   }
 
   /**
-   * A restore whose backup's terms are minted.
+   * A restore whose timeline every member has confirmed.
    *
    * @param snapshotCount the number of the backup's snapshots that are committed
    * @param sequence the first archive record that may have changes after {@code position}
    * @param position the source's position through which changes are committed
    * @param loadId the last load that the job may have asked to publish, or 0
+   * @param lacksTerms whether the backup's terms have yet to be minted
    */
   @Tag(0xB111)
-  record Restore(int snapshotCount, long sequence, long position, long loadId)
-      implements JobCheckpoint {}
+  record Restore(
+      int snapshotCount, long sequence, long position, long loadId, @Since(5) boolean lacksTerms)
+      implements JobCheckpoint {
+    public Restore(int snapshotCount, long sequence, long position, long loadId) {
+      this(snapshotCount, sequence, position, loadId, false);
+    }
+  }
 
   /**
    * A restore of graphs.

@@ -10,7 +10,7 @@ import org.nunatak.runtime.StoreException;
 /** Ends the load that a restore's checkpoint names, whichever node drives it. Methods block. */
 public record JobLoads(Gateway gateway) {
   /** Once this returns, the job's last load is either published or never will be. */
-  void abortLoad(JobState state) {
+  public void abortLoad(JobState state) {
     JobCheckpoint checkpoint = state.checkpoint();
     if (checkpoint != null && checkpoint.getLoadId() != 0) {
       Futures.await(

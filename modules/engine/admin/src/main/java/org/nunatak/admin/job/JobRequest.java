@@ -1,7 +1,9 @@
 package org.nunatak.admin.job;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.admin.GraphSelection;
+import org.nunatak.runtime.Since;
 import org.nunatak.runtime.Tag;
 
 /** What a job does. Each {@code position} is that of a snapshot, which the job holds at first. */
@@ -52,6 +54,7 @@ public sealed interface JobRequest {
    * [firstSequence, lastSequence] of one archive hold.
    *
    * @param lastTimedPosition a change after this position has no time, and so fails the restore
+   * @param otherSnapshots the named snapshots before the backup that only other backups hold
    */
   record Replay(
       long archiveId,
@@ -59,5 +62,9 @@ public sealed interface JobRequest {
       long lastSequence,
       long afterPosition,
       long throughPosition,
-      long lastTimedPosition) {}
+      long lastTimedPosition,
+      @Since(5) List<StoredSnapshot> otherSnapshots) {}
+
+  /** The snapshot of a backup, or one of its named snapshots. */
+  record StoredSnapshot(int backupNumber, long timestamp) {}
 }

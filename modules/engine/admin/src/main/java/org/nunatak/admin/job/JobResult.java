@@ -5,7 +5,7 @@ package org.nunatak.admin.job;
  *
  * @param backupNumber the backup that was written or restored, or the last one verified; else 0
  * @param timestamp the snapshot that was read, or the last commit of a restore
- * @param statementCount that of the export or the backup, without replayed changes
+ * @param statementCount that of the snapshot, or of the restored graphs
  * @param byteCount the bytes that were written or verified
  */
 public record JobResult(int backupNumber, long timestamp, long statementCount, long byteCount) {}

@@ -39,7 +39,7 @@ public record JobState(
   /** The tasks that the job's current attempt has completed, and has planned so far. */
   public record TaskCounts(long completedCount, long plannedCount) {}
 
-  static JobState decodeState(ClusterJob job) {
+  public static JobState decodeState(ClusterJob job) {
     return CODEC.decode(job.state());
   }
 

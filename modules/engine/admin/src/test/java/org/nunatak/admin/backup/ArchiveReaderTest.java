@@ -27,6 +27,8 @@ final class ArchiveReaderTest {
 
   private ObjectStore store;
   private ArchiveRecord.Times lastTimes;
+  private Timeline timeline = new Timeline(List.of());
+  private List<SnapshotName> names = List.of();
 
   @BeforeEach
   void startArchive(@TempDir Path directory) {
@@ -40,7 +42,7 @@ final class ArchiveReaderTest {
     writeRecord(new ArchiveRecord.Id(10, 1), 20, 30, 1500);
     writeRecord(new ArchiveRecord.Id(10, 2), 30, 40, 1500, 35);
     assertThat(new ArchiveReader(store).planTime("", 2200, NOW_MILLIS).replay())
-        .isEqualTo(new JobRequest.Replay(10, 0, 2, 10, 34, 15));
+        .isEqualTo(new JobRequest.Replay(10, 0, 2, 10, 34, 15, List.of()));
   }
 
   @Test
@@ -49,7 +51,8 @@ final class ArchiveReaderTest {
     writeRecord(new ArchiveRecord.Id(10, 1), 20, 40, 1500, 35);
 
     assertThat(new ArchiveReader(store).planTime("", 2200, NOW_MILLIS))
-        .isEqualTo(new JobRequest.Restore("", 1, new JobRequest.Replay(10, 0, 1, 10, 34, 15)));
+        .isEqualTo(
+            new JobRequest.Restore("", 1, new JobRequest.Replay(10, 0, 1, 10, 34, 15, List.of())));
   }
 
   @Test
@@ -57,7 +60,7 @@ final class ArchiveReaderTest {
     writeBackup(2, 18);
     writeRecord(new ArchiveRecord.Id(18, 0), 18, 30, 1800, 25);
     assertThat(new ArchiveReader(store).planLatest("").replay())
-        .isEqualTo(new JobRequest.Replay(18, 0, 0, 18, 30, 30));
+        .isEqualTo(new JobRequest.Replay(18, 0, 0, 18, 30, 30, List.of()));
   }
 
   @Test
@@ -110,6 +113,57 @@ final class ArchiveReaderTest {
   }
 
   @Test
+  void refusesATimeWithinARecordedJumpAfterItsEndHasPassed() {
+    appendRecord(List.of(), List.of(), createEntry(25, 8000));
+    writePage(
+        new ArchiveRecord.Id(10, 2),
+        30,
+        new HistoryPage(
+            List.of(createEntry(32, 9000)),
+            40,
+            List.of(),
+            List.of(),
+            List.of(new ClockState.Jump(2000, 8000))));
+
+    assertRefused(2001, "clock jumped over it");
+    assertThat(LongStream.of(2000, 8000).map(this::findPosition)).containsExactly(24L, 31L);
+  }
+
+  @Test
+  void skipsABackupOfAnotherHistory() {
+    writeBackup(2, 500);
+    timeline = new Timeline(List.of(new Timeline.Fork(22, 1000)));
+    appendRecord(List.of(), List.of(), createEntry(25, 2500));
+
+    assertThat(new ArchiveReader(store).planLatest(""))
+        .isEqualTo(
+            new JobRequest.Restore("", 1, new JobRequest.Replay(10, 0, 1, 10, 30, 30, List.of())));
+  }
+
+  @Test
+  void continuesTheBackupOfAnArchiveWhoseTimelineARestoreHasReplaced() {
+    timeline = new Timeline(List.of(new Timeline.Fork(0, 1000)));
+    appendRecord(List.of(), List.of(), createEntry(25, 2500));
+
+    assertThat(new ArchiveReader(store).planTimestamp("", 1025).replay())
+        .isEqualTo(new JobRequest.Replay(10, 0, 1, 10, 25, 25, List.of()));
+  }
+
+  @Test
+  void withoutAHistoryOfNamesATimeGetsThoseOfTheRoundsAroundIt() {
+    SnapshotName dropped = new SnapshotName("dropped", 15, 1600);
+    SnapshotName original = new SnapshotName("moved", 12, 1300);
+    names = List.of(original, dropped);
+    appendRecord(List.of(), List.of(), createEntry(25, 2500));
+    names = List.of(new SnapshotName("moved", 25, 3400));
+    appendRecord(List.of(), List.of());
+    appendRecord(List.of(), List.of(), createEntry(45, 4500));
+
+    assertThat(new CatalogReader(store).readCatalog(new ArchiveRecord.Id(10, 3), 44, 25).names())
+        .containsExactlyInAnyOrder(original, dropped);
+  }
+
+  @Test
   void aLaterArchiveOverridesTheWrongTimesOfAnEarlierOne() {
     appendRecord(List.of(), List.of(), createEntry(25, 8000));
     writeBackup(2, 40);
@@ -132,7 +186,8 @@ final class ArchiveReaderTest {
             List.of(),
             List.of(),
             AccessRules.EMPTY,
-            List.of()));
+            List.of(),
+            false));
   }
 
   /** The time of each commit is 100 ms times its position. */
@@ -183,20 +238,21 @@ final class ArchiveReaderTest {
   private void writePage(ArchiveRecord.Id id, long afterPosition, HistoryPage page) {
     ArchiveTimesBuilder builder = new ArchiveTimesBuilder(lastTimes);
     builder.addPage(page);
-    lastTimes = builder.buildTimes();
+    lastTimes = builder.buildTimes(true);
     ArchiveRecord.FORMAT.createValue(
         store,
         id.getObjectName(),
         new ArchiveRecord(
             1,
-            new Timeline(List.of()),
+            timeline,
             afterPosition,
             page.lastPosition(),
             lastTimes,
             List.of(),
             List.of(),
             List.of(),
-            List.of(),
-            List.of(new RuleVersion(0, AccessRules.EMPTY, List.of()))));
+            names,
+            List.of(new RuleVersion(0, AccessRules.EMPTY, List.of())),
+            null));
   }
 }

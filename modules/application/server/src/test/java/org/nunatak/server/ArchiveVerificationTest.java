@@ -1,0 +1,106 @@
+package org.nunatak.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.io.MoreFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.apache.commons.io.FileUtils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.nunatak.admin.backup.BackupDirectory;
+
+/** An archive without a reported problem can be restored. */
+@Timeout(240)
+class ArchiveVerificationTest {
+  @TempDir Path directory;
+  @TempDir Path root;
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void theJobAndTheVerificationReportALostRecord(int indexFromEnd) throws Exception {
+    try (JobCluster source = startCluster()) {
+      long jobId = archiveCommits(source);
+      Path record = listRecords().reversed().get(indexFromEnd);
+      Path savedRecord = Files.move(record, root.resolve("saved"));
+
+      assertThat(source.awaitEnd(source.startJob("verify?location=" + root)).status())
+          .isEqualTo("failed");
+      assertThat(source.awaitJob(jobId, job -> !job.problem().isEmpty()).problem())
+          .contains("put the missing objects back");
+
+      Files.move(savedRecord, record);
+      source.awaitArchived(jobId, source.putGraph("urn:g", 5, 6));
+      source.runJob("verify?location=" + root);
+    }
+  }
+
+  @Test
+  void aLocalVerificationReadsTheArchive() throws Exception {
+    try (JobCluster source = startCluster()) {
+      archiveCommits(source);
+    }
+    BackupDirectory location = new BackupDirectory(root);
+    location.verifyBackups();
+    Path record = listRecords().reversed().get(1);
+    Files.write(record, Arrays.copyOf(Files.readAllBytes(record), 20));
+    assertThatThrownBy(location::verifyBackups)
+        .hasMessageContaining(record.getFileName().toString());
+  }
+
+  @Test
+  void aRolledBackClusterAddsNoLocalBackup() throws Exception {
+    try (JobCluster source = startCluster()) {
+      long jobId = archiveCommits(source);
+      source.nodes.stopNode(0);
+      FileUtils.copyDirectory(directory.toFile(), root.resolve("copy").toFile());
+      source.nodes.startNodes(0);
+      source.awaitArchived(jobId, source.commitUpdate("DROP ALL"));
+      source.nodes.stopNode(0);
+      FileUtils.cleanDirectory(directory.toFile());
+      FileUtils.copyDirectory(root.resolve("copy").toFile(), directory.toFile());
+      source.nodes.startNodes(0);
+
+      assertThatThrownBy(() ->
+              new BackupDirectory(root)
+                  .addBackup(
+                      request -> {
+                        throw new IOException(sendBackupRequest(source, request));
+                      },
+                      _ -> {}))
+          .hasMessageContaining("commits that this cluster lacks");
+    }
+  }
+
+  private static String sendBackupRequest(JobCluster source, byte[] request) {
+    try {
+      return source.getClient().sendRequest("POST", "/backup", request).body();
+    } catch (Exception failure) {
+      throw new IllegalStateException(failure);
+    }
+  }
+
+  private JobCluster startCluster() throws Exception {
+    return new JobCluster(directory, 1, Map.of("backup-roots", root.toString(), "retention", "1h"));
+  }
+
+  private long archiveCommits(JobCluster source) throws Exception {
+    long jobId = source.startJob("archive?location=" + root);
+    for (int index = 0; index < 2; index++) {
+      source.awaitArchived(jobId, source.putGraph("urn:g", index, index + 1));
+    }
+    return jobId;
+  }
+
+  private List<Path> listRecords() throws IOException {
+    return MoreFiles.listFiles(root.resolve("archive")).stream().sorted().toList();
+  }
+}
