@@ -75,6 +75,20 @@ they must then rest for a whole evaluation, which stalls the commits or starves 
 The leader checks the other, stable patterns like the reads of a small update. A large update beside hot commits now takes one validation more. In `ContendedUpdateTest`, one change of a guard beside
 2,000 commits/s costs a second evaluation, and no commit takes 100 ms; before, the update preceded the change. A large `PUT` cannot be repeated, and has no stable patterns.
 
+## Reordering is removed
+
+After 0.4.0 the anomaly was tried on real processes, with default settings. Curators locked 20 trials a second, and a report read each one. A large update with `FILTER NOT EXISTS { ?t :locked true }` then changed 29 of the 33
+trials that the report had seen locked. The locks counted as contended, so the rule of two intervals did not protect them. That is a wrong answer, and the section above shows that no reordering avoids it.
+
+So no update is reordered any more, and `ReorderWindow` and `ContendedReads` are deleted. A large update is evaluated again under a reservation, like a small one. The sections above describe 0.4.0.
+
+| Large update beside commits that change its reads | 0.4.0 | Now |
+|---|---|---|
+| Evaluation under 10 s | One evaluation; delays no commit | Two evaluations; matching commits wait for the second |
+| Evaluation over 10 s | The same | Repeats until the commits pause, or gets 409 near its timeout |
+
+An incremental evaluation of `DROP` and `CLEAR` would lift the second limit for them. It was not built.
+
 ## Measurements
 
 Four processes with `--memory 768m` on a shared, busy machine; one run each, so the times are rough.

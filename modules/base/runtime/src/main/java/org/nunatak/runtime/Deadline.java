@@ -161,6 +161,20 @@ public final class Deadline {
     }
   }
 
+  /**
+   * Undoes {@link #beginCommit} and {@link #preventShedding}, for a request that goes on after its
+   * commit was certainly not applied.
+   */
+  public void abandonCommit() {
+    if (parent != null) {
+      parent.abandonCommit();
+    }
+    synchronized (this) {
+      isCommitting = false;
+      isSheddingPrevented = false;
+    }
+  }
+
   public boolean isCancelled() {
     return isCancelled || (parent != null && parent.isCancelled());
   }

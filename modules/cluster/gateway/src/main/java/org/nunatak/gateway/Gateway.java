@@ -36,6 +36,7 @@ import org.nunatak.runtime.Cancellable;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.DerivedSpace;
 import org.nunatak.runtime.OverloadController;
+import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.memory.NodeMemory;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermDictionary;
@@ -116,6 +117,10 @@ public interface Gateway {
    */
   CompletableFuture<Optional<Submission.Committed>> findOutcome(
       IdempotencyKey idempotencyKey, Duration timeout);
+
+  /** See {@link org.nunatak.gateway.commit.Committer#refuseKey}. */
+  CompletableFuture<Submission.Committed> refuseKey(
+      IdempotencyKey key, StoreException failure, String user, Duration timeout);
 
   /**
    * Returns whether a statement in {@code graphs} matches one of {@code patterns}, which are as in

@@ -51,6 +51,7 @@ import org.nunatak.runtime.DerivedSpace;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.EventLoop;
 import org.nunatak.runtime.OverloadController;
+import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.memory.NodeMemory;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermDictionary;
@@ -221,6 +222,12 @@ public final class NodeGateway implements Gateway {
   }
 
   @Override
+  public CompletableFuture<Submission.Committed> refuseKey(
+      IdempotencyKey key, StoreException failure, String user, Duration timeout) {
+    return committer.refuseKey(key, failure, user, timeout);
+  }
+
+  @Override
   public CompletableFuture<Boolean> hasDifferences(
       long[] patterns,
       GraphScope graphs,
@@ -228,7 +235,7 @@ public final class NodeGateway implements Gateway {
       long newerTimestamp,
       Deadline deadline) {
     return committer.hasStaleReads(
-        new ReadSet(olderTimestamp, patterns, false, null, graphs), newerTimestamp, deadline);
+        new ReadSet(olderTimestamp, patterns, null, graphs), newerTimestamp, deadline);
   }
 
   @Override

@@ -73,7 +73,8 @@ public final class LeaderMethods {
 
   /**
    * Holds back the writes of others that match the patterns, and returns a committed position from
-   * which it does. Only progress depends on this, never safety.
+   * which it does. Only progress depends on this, never safety. Without patterns it ends the
+   * reservation, and answers once every new snapshot includes that position.
    */
   public static final RpcMethod<ReservationRequest, Submission.ValidationRequired>
       RESERVE_PATTERNS =

@@ -2,6 +2,7 @@ package org.nunatak.protocol;
 
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.Since;
 import org.nunatak.runtime.Tag;
 import org.nunatak.storage.read.GraphReplacement;
@@ -32,8 +33,16 @@ public sealed interface LogRecord extends LogPayload {
 
   /** Records that a transaction was aborted, so that a retry gets the same answer. */
   @Tag(0x1DC0)
-  record Abort(TransactionId id, String message, @Since(4) boolean isShapeViolation)
+  record Abort(
+      TransactionId id,
+      String message,
+      @Since(4) boolean isShapeViolation,
+      @Since(5) @Nullable Refusal refusal)
       implements Outcome {
+    public Abort(TransactionId id, String message, boolean isShapeViolation) {
+      this(id, message, isShapeViolation, null);
+    }
+
     /** Creates the record of a conflict. */
     public Abort(TransactionId id, String message) {
       this(id, message, false);

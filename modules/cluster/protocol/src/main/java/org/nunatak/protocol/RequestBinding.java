@@ -7,4 +7,7 @@ package org.nunatak.protocol;
  * @param graphExisted whether the graph of a Graph Store write had statements, which determines the
  *     status of the response
  */
-public record RequestBinding(long requestDigest, boolean graphExisted) {}
+public record RequestBinding(long requestDigest, boolean graphExisted) {
+  /** The digest in the refusal of a request whose body was not read. It matches every request. */
+  public static final long UNKNOWN_DIGEST = Long.MIN_VALUE;
+}

@@ -3,6 +3,7 @@ package org.nunatak.protocol;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.Since;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.storage.read.GraphReplacement;
 import org.nunatak.term.TermBatch;
@@ -35,6 +36,10 @@ public record Submission(
     long senderTerm,
     @Nullable ShapeCheck shapeCheck) {
   public static final long NO_RESERVATION = 0;
+
+  /** Like {@link #NO_RESERVATION}, from a sender that asks for {@link Held} instead of a wait. */
+  public static final long REPORT_HOLD = -1;
+
   public static final long ANY_TERM = Long.MAX_VALUE;
 
   /** Creates a submission that has read no statement. */
@@ -91,22 +96,20 @@ public record Submission(
    * The patterns, as in a {@link PatternSet}, whose matches determined a record.
    *
    * @param position a committed position at which they have the matches that the sender read
-   * @param stableReads present if the record may be serialized at {@code position}, before later
-   *     commits that have changed the matches of its other patterns
+   * @param stableReads ignored. With them, release 0.4.0 allows a leader to order the record before
+   *     commits that have changed its reads
    */
   public record Reads(long[] patterns, long position, @Nullable StableReads stableReads) {
+    public Reads(long[] patterns, long position) {
+      this(patterns, position, null);
+    }
+
     Reads resolvePlaceholders(long[] ids) {
-      return new Reads(
-          Placeholders.resolve(patterns, ids),
-          position,
-          stableReads == null
-              ? null
-              : new StableReads(
-                  Placeholders.resolve(stableReads.patterns, ids), stableReads.position));
+      return new Reads(Placeholders.resolve(patterns, ids), position);
     }
   }
 
-  /** The patterns of {@link Reads} whose matches at {@code position} must hold at the commit. */
+  /** Only release 0.4.0 sends this. */
   public record StableReads(long[] patterns, long position) {}
 
   /**
@@ -195,6 +198,7 @@ public record Submission(
       // Earlier releases logged no binding, so their outcomes answer any request with the key.
       if (expected != null
           && actual != null
+          && actual.requestDigest() != RequestBinding.UNKNOWN_DIGEST
           && expected.requestDigest() != actual.requestDigest()) {
         throw new StoreException(
             StoreException.Code.KEY_REUSED,
@@ -209,14 +213,29 @@ public record Submission(
 
   /** The first outcome for the ID is an abort. */
   public record Aborted(
-      long timestamp, @Nullable RequestBinding binding, String message, boolean isShapeViolation)
-      implements Outcome {}
+      long timestamp,
+      @Nullable RequestBinding binding,
+      String message,
+      boolean isShapeViolation,
+      @Since(5) @Nullable Refusal refusal)
+      implements Outcome {
+    public StoreException.Code getCode() {
+      if (refusal != null) {
+        return refusal.code;
+      }
+      return isShapeViolation ? StoreException.Code.SHAPE_VIOLATION : StoreException.Code.CONFLICT;
+    }
+  }
 
   /** There is no outcome for the ID up to {@code position}. Only a lookup gets this answer. */
   public record Absent(long position) implements Result {}
 
   /** The record was not ordered, because its key may have an outcome that the log has released. */
   public record Unknown() implements Result {}
+
+  /** The record was not ordered. Its next submission will wait for another sender's reservation. */
+  @Since(5)
+  public record Held() implements Result {}
 
   /** The record was not ordered. Its new terms must be looked up at the committed position. */
   public record LookupRequired(long position) implements Result {}
@@ -226,7 +245,7 @@ public record Submission(
    * first.
    *
    * @param replacements those after the validated position that may concern the record
-   * @param includesReads whether its {@link Reads} need the validation too
+   * @param includesReads whether the submission had {@link Reads}; only release 0.4.0 uses it
    */
   public record ValidationRequired(
       long position, List<GraphReplacement> replacements, boolean includesReads)

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.gateway.commit.Transaction;
 import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.gateway.snapshot.SnapshotService;
 import org.nunatak.protocol.Futures;
@@ -17,11 +18,13 @@ import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.PatternSet;
 import org.nunatak.protocol.ShapeRules;
 import org.nunatak.runtime.Deadline;
+import org.nunatak.runtime.memory.MemoryAccount;
 import org.nunatak.storage.key.Key;
 
 /**
- * The validation of a load or of a new binding, during which other commits go on. It validates
- * everything at one snapshot, and then only what later commits affect. Not thread-safe.
+ * The validation of a load, a new binding or a slow transaction, during which other commits go on.
+ * It validates everything at one snapshot, and then only what later commits affect. Not
+ * thread-safe.
  */
 final class LongValidation implements AutoCloseable {
   /** A step of this duration may run while the leader holds back commits. */
@@ -38,6 +41,7 @@ final class LongValidation implements AutoCloseable {
   private final GraphScope readableGraphs;
   private final Deadline deadline;
   private long[] graphPatterns = PatternSet.createUniversalPattern();
+  private @Nullable Transaction transaction;
   private @Nullable Snapshot validatedSnapshot;
 
   LongValidation(
@@ -51,6 +55,15 @@ final class LongValidation implements AutoCloseable {
     this.readableGraphs = readableGraphs;
     this.deadline = deadline;
     models = Maps.toMap(bindings, binding -> context.getModel(binding, deadline));
+  }
+
+  /**
+   * Continues the validation of a transaction that is valid at {@code position}. Its terms must
+   * have IDs at the positions of the later steps.
+   */
+  void resumeTransaction(Transaction validTransaction, long position) {
+    transaction = validTransaction;
+    validatedSnapshot = Futures.await(context.gateway.openPeerSnapshot(position));
   }
 
   /**
@@ -93,8 +106,8 @@ final class LongValidation implements AutoCloseable {
     return patterns.toArray();
   }
 
-  /** Returns the duration of the step. */
-  private Duration runStep(long position) {
+  /** Validates through {@code position} and no further. Returns the duration of the step. */
+  Duration runStep(long position) {
     Snapshot previous = validatedSnapshot;
     if (previous != null && position <= previous.getTimestamp()) {
       return Duration.ZERO;
@@ -114,24 +127,36 @@ final class LongValidation implements AutoCloseable {
 
   private void validateSnapshot(@Nullable Snapshot previous, Snapshot snapshot) {
     ShapeReport report = ShapeReport.createForWrite(readableGraphs);
-    ParallelScan scan =
-        new ParallelScan(
-            context,
-            models,
-            new ClusterData(context.gateway, snapshot.getTimestamp(), load, true, deadline),
-            report,
-            () ->
-                Stream.concat(Stream.ofNullable(previous), Stream.of(snapshot))
-                    .forEach(Snapshot::renewPin));
-    if (previous == null && load == null) {
-      scan.validateSnapshot();
-    } else if (previous == null) {
-      graphPatterns = scan.validateLoad(requireNonNull(load).loadId());
-    } else if (graphPatterns.length > 0) {
-      scan.validateDifference(previous.getTimestamp(), graphPatterns);
+    ClusterData data =
+        new ClusterData(context.gateway, snapshot.getTimestamp(), load, true, deadline);
+    try (MemoryAccount memory = deadline.getMemory().openChild("SHACL validation")) {
+      TransactionData changedData =
+          transaction == null
+              ? null
+              : new TransactionData(data, transaction, null, models.values(), memory);
+      if (changedData != null) {
+        graphPatterns = changedData.listGraphPatterns();
+      }
+      ParallelScan scan =
+          new ParallelScan(
+              context,
+              models,
+              data,
+              changedData,
+              report,
+              () ->
+                  Stream.concat(Stream.ofNullable(previous), Stream.of(snapshot))
+                      .forEach(Snapshot::renewPin));
+      if (previous == null && load == null) {
+        scan.validateSnapshot();
+      } else if (previous == null) {
+        graphPatterns = scan.validateLoad(requireNonNull(load).loadId());
+      } else if (graphPatterns.length > 0) {
+        scan.validateDifference(previous.getTimestamp(), graphPatterns);
+      }
     }
     report.checkConforming(
-        load == null
+        load == null && transaction == null
             ? "the stored data violates the shapes, so they were not bound"
             : "the changes violate the bound shapes");
   }

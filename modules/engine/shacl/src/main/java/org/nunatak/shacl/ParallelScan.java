@@ -50,6 +50,10 @@ final class ParallelScan {
   private final ShapeContext context;
   private final Map<ShapeRules.Binding, ShapeModel> models;
   private final ClusterData data;
+
+  /** If present, the state in which the focus nodes are validated, instead of {@link #data}. */
+  private final @Nullable TransactionData changedData;
+
   private final ShapeReport report;
   private final Deadline deadline;
   private final Runnable progressListener;
@@ -62,11 +66,13 @@ final class ParallelScan {
       ShapeContext context,
       Map<ShapeRules.Binding, ShapeModel> models,
       ClusterData data,
+      @Nullable TransactionData changedData,
       ShapeReport report,
       Runnable progressListener) {
     this.context = context;
     this.models = models;
     this.data = data;
+    this.changedData = changedData;
     this.report = report;
     this.progressListener = progressListener;
     deadline = data.deadline();
@@ -245,6 +251,12 @@ final class ParallelScan {
         : Optional.empty();
   }
 
+  private boolean isGraphEmpty(long graphId) {
+    return changedData != null
+        ? changedData.isGraphEmpty(graphId)
+        : data.isGraphEmpty(graphId, Set.of());
+  }
+
   private void validatePage(QuadPages.Source source, QuadPages.Page page) {
     List<Key> adds = DataSource.listQuads(page.adds());
     List<Key> retractions = DataSource.listQuads(page.retractions());
@@ -272,9 +284,8 @@ final class ParallelScan {
       changes.validateBinding(
           binding,
           model,
-          data,
-          graphId ->
-              emptinessByGraph.computeIfAbsent(graphId, id -> data.isGraphEmpty(id, Set.of())),
+          changedData != null ? changedData : data,
+          graphId -> emptinessByGraph.computeIfAbsent(graphId, this::isGraphEmpty),
           PatternSet.createScope(),
           report,
           deadline);

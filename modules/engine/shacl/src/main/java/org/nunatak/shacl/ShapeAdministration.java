@@ -118,6 +118,7 @@ public final class ShapeAdministration {
             context,
             Maps.toMap(bindings, binding -> getWellFormedModel(binding, deadline)),
             new ClusterData(gateway, snapshot.getTimestamp(), null, true, deadline),
+            null,
             report,
             snapshot::renewPin)
         .validateSnapshot();

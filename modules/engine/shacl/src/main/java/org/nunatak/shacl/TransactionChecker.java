@@ -1,8 +1,10 @@
 package org.nunatak.shacl;
 
 import com.google.common.collect.Sets;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
@@ -32,11 +34,19 @@ final class TransactionChecker implements ShapeChecker {
   private static final int WIDTH = IndexOrder.COLUMN_COUNT;
   private static final int READ_PATTERN_LIMIT = 1 << 13;
 
+  /** A longer validation is extended, which asks every range of its graphs, instead of repeated. */
+  private static final Duration SLOW_VALIDATION_TIME = Duration.ofSeconds(1);
+
+  /** States that the transaction satisfies {@code bindings} at {@code position}. */
+  private record SlowValidation(
+      long rulesPosition, List<ShapeRules.Binding> bindings, long position) {}
+
   private final ShapeContext context;
   private final Transaction transaction;
   private final GraphScope readableGraphs;
   private final Deadline deadline;
   private volatile Submission.ShapeCheck initialCheck = Submission.ShapeCheck.PENDING;
+  private volatile @Nullable SlowValidation slowValidation;
 
   TransactionChecker(
       ShapeContext context, Transaction transaction, GraphScope readableGraphs, Deadline deadline) {
@@ -62,9 +72,8 @@ final class TransactionChecker implements ShapeChecker {
   }
 
   /**
-   * Validates at a snapshot that needs no round trip. A violation there proves nothing: the
-   * snapshot, the rules or the update's reads may be outdated, or its idempotency key may have an
-   * outcome.
+   * Validates at a snapshot that needs no round trip. A failure there proves nothing: the snapshot,
+   * the rules or the update's reads may be outdated, or its idempotency key may have an outcome.
    */
   private void prepareInitialCheck(ShapeRules rules, @Nullable EarlyLookup lookup) {
     try {
@@ -74,8 +83,7 @@ final class TransactionChecker implements ShapeChecker {
               Math.max(context.gateway.getKnownTimestamp(), transaction.baseSnapshot()),
               lookup);
     } catch (StoreException failure) {
-      if (failure.getCode() != StoreException.Code.SHAPE_VIOLATION
-          && failure.getCode() != StoreException.Code.SNAPSHOT_COLLECTED) {
+      if (failure.isTransient() || failure.getCode() == StoreException.Code.CANCELLED) {
         throw failure;
       }
     }
@@ -99,10 +107,50 @@ final class TransactionChecker implements ShapeChecker {
             ShapeRules rules = context.gateway.getShapeRules().fetchRules(position, deadline);
             return rules.position() > position
                 ? Submission.ShapeCheck.PENDING
-                : validateAt(rules, position, null);
+                : validateThrough(rules, position);
           }
         },
         Thread::startVirtualThread);
+  }
+
+  private Submission.ShapeCheck validateThrough(ShapeRules rules, long position) {
+    SlowValidation earlier = slowValidation;
+    if (earlier != null && earlier.rulesPosition() == rules.position()) {
+      try {
+        return extendValidation(earlier, position);
+      } catch (StoreException failure) {
+        if (failure.getCode() != StoreException.Code.SNAPSHOT_COLLECTED) {
+          throw failure;
+        }
+      }
+    }
+    slowValidation = null;
+    Submission.ShapeCheck check = validateAt(rules, position, null);
+    SlowValidation current = slowValidation;
+    return current == null ? check : extendValidation(current, position);
+  }
+
+  /** Validates only what the commits after {@code earlier} affect, and catches up with the log. */
+  private Submission.ShapeCheck extendValidation(SlowValidation earlier, long position) {
+    try (LongValidation validation =
+        new LongValidation(context, earlier.bindings(), null, readableGraphs, deadline)) {
+      validation.resumeTransaction(transaction, earlier.position());
+      validation.runStep(position);
+      long validatedPosition;
+      try {
+        validatedPosition = validation.validateThrough(context.gateway.getKnownTimestamp());
+      } catch (StoreException failure) {
+        if (failure.getCode() != StoreException.Code.SHAPE_VIOLATION) {
+          throw failure;
+        }
+        // The update's reads may be outdated there, which the next validation checks first.
+        return Submission.ShapeCheck.PENDING;
+      }
+      slowValidation =
+          new SlowValidation(earlier.rulesPosition(), earlier.bindings(), validatedPosition);
+      return new Submission.ShapeCheck(
+          earlier.rulesPosition(), validation.listDependencies(), validatedPosition);
+    }
   }
 
   private LongStream streamGraphIds() {
@@ -125,6 +173,7 @@ final class TransactionChecker implements ShapeChecker {
 
   private Submission.ShapeCheck validateAt(
       ShapeRules rules, long position, @Nullable EarlyLookup lookup) {
+    Duration remainingAtStart = deadline.getRemaining();
     ClusterData base = new ClusterData(context.gateway, position, null, false, deadline);
     Map<Long, Node> graphNames = context.readGraphNames(streamGraphIds(), base);
     streamGraphIds()
@@ -155,13 +204,14 @@ final class TransactionChecker implements ShapeChecker {
       Changes changes = new Changes(data.adds, data.retractions, terms, false);
       Map<Long, Boolean> emptinessByGraph = new HashMap<>();
       LongPredicate isGraphEmpty =
-          graphId ->
-              emptinessByGraph.computeIfAbsent(
-                  graphId, id -> base.isGraphEmpty(id, data.retractions));
+          graphId -> emptinessByGraph.computeIfAbsent(graphId, data::isGraphEmpty);
       models.forEach((binding, model) ->
           changes.validateBinding(binding, model, data, isGraphEmpty, readSet, report, deadline));
     }
     report.checkConforming("nothing was applied");
+    if (remainingAtStart.minus(deadline.getRemaining()).compareTo(SLOW_VALIDATION_TIME) > 0) {
+      slowValidation = new SlowValidation(rules.position(), List.copyOf(models.keySet()), position);
+    }
     return new Submission.ShapeCheck(rules.position(), readSet.toArray(), position);
   }
 }

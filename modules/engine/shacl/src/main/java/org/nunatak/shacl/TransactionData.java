@@ -20,6 +20,7 @@ import org.nunatak.gateway.dictionary.NewTermFinder;
 import org.nunatak.gateway.dictionary.RequestDictionary;
 import org.nunatak.gateway.dictionary.TermResolver;
 import org.nunatak.protocol.Futures;
+import org.nunatak.protocol.PatternSet;
 import org.nunatak.protocol.Placeholders;
 import org.nunatak.runtime.memory.MemoryAccount;
 import org.nunatak.storage.key.IndexOrder;
@@ -123,6 +124,20 @@ final class TransactionData implements DataSource {
       }
     }
     return base.gateway().getTermResolver().findIds(terms, base.timestamp());
+  }
+
+  /** Returns whether a named graph has no statements. */
+  boolean isGraphEmpty(long graphId) {
+    return adds.stream().noneMatch(quad -> quad.fourth() == graphId)
+        && base.isGraphEmpty(graphId, retractions);
+  }
+
+  /** Returns patterns that cover the changed graphs. Requires that their names have IDs. */
+  long[] listGraphPatterns() {
+    PatternSet patterns = PatternSet.createScope();
+    Stream.concat(adds.stream(), retractions.stream())
+        .forEach(quad -> patterns.addPattern(DataSource.createGraphPattern(quad.fourth()), 0));
+    return patterns.toArray();
   }
 
   @Override

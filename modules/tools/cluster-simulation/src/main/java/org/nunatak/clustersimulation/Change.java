@@ -24,7 +24,6 @@ import org.nunatak.term.TermBatch;
  * @param terms the objects of further added quads, whose IDs only the log reveals
  * @param isReplacement whether it is a load whose retractions are all present at its base
  * @param reads the patterns that it read at its base
- * @param mayReorder whether it may be serialized at its base
  */
 record Change(
     long baseSnapshot,
@@ -33,8 +32,7 @@ record Change(
     boolean isBaseExact,
     TermBatch terms,
     boolean isReplacement,
-    List<Key> reads,
-    boolean mayReorder) {
+    List<Key> reads) {
   Change(
       long baseSnapshot,
       List<Key> adds,
@@ -42,29 +40,21 @@ record Change(
       boolean isBaseExact,
       TermBatch terms,
       boolean isReplacement) {
-    this(baseSnapshot, adds, retractions, isBaseExact, terms, isReplacement, List.of(), false);
+    this(baseSnapshot, adds, retractions, isBaseExact, terms, isReplacement, List.of());
   }
 
   Change(long baseSnapshot, List<Key> adds, List<Key> retractions) {
     this(baseSnapshot, adds, retractions, true, TermBatch.EMPTY, false);
   }
 
-  Change withReads(List<Key> newReads, boolean isReorderAllowed) {
-    return new Change(
-        baseSnapshot,
-        adds,
-        retractions,
-        isBaseExact,
-        terms,
-        isReplacement,
-        newReads,
-        isReorderAllowed);
+  Change withReads(List<Key> newReads) {
+    return new Change(baseSnapshot, adds, retractions, isBaseExact, terms, isReplacement, newReads);
   }
 
   @Nullable ReadSet createReadSet(@Nullable ConflictRetry retry) {
     return reads.isEmpty()
         ? null
-        : new ReadSet(baseSnapshot, Quads.flatten(reads), mayReorder, retry, GraphScope.ALL);
+        : new ReadSet(baseSnapshot, Quads.flatten(reads), retry, GraphScope.ALL);
   }
 
   /** Returns whether {@code quad} matches one of {@link #reads}. */

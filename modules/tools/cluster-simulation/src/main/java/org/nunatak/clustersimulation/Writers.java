@@ -116,7 +116,7 @@ final class Writers {
                             context.history().registerCommit(change);
                             context.recorder().countEvent("evaluation");
                             if (change.baseSnapshot() < seenTimestamp) {
-                              checkers.serializableUpdates().addOutdatedChange(change);
+                              context.recorder().countEvent("outdated evaluation");
                             }
                             Transaction transaction =
                                 new Transaction(
@@ -151,7 +151,7 @@ final class Writers {
                 PatternSet.projectPattern(
                     quad.toArray(), 0, random.nextInt(PatternSet.ALL_COLUMNS + 1)))
             .toList();
-    return change.withReads(reads, random.nextInt(3) == 0);
+    return change.withReads(reads);
   }
 
   /** Sends a keyed commit to two nodes, of which one may read it only after the key has expired. */

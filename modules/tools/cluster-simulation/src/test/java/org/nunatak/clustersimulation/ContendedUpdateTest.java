@@ -12,16 +12,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.gateway.commit.Transaction;
+import org.nunatak.gateway.snapshot.SnapshotService;
 import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.IdempotencyKey;
 import org.nunatak.protocol.PatternSet;
 import org.nunatak.protocol.TermProbe;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.simulatedruntime.Latency;
 import org.nunatak.simulatedruntime.Simulation;
 import org.nunatak.storage.key.Key;
 import org.nunatak.term.TermIds;
@@ -58,7 +62,7 @@ final class ContendedUpdateTest {
 
   @Test
   void aReservationHoldsBackOnlyMatchingCommitsForOneEvaluation() {
-    runCommitsDuring(startUpdate(List.of(createScan(READ_PREDICATE)), false), updater);
+    runCommitsDuring(startUpdate(List.of(createScan(READ_PREDICATE))), updater);
 
     assertThat(evaluationCount).isEqualTo(2);
     assertThat(longestLatencyByPredicate.get(OTHER_PREDICATE)).isLessThan(USUAL_LATENCY);
@@ -66,20 +70,14 @@ final class ContendedUpdateTest {
         .isBetween(EVALUATION_TIME, EVALUATION_TIME.plus(USUAL_LATENCY));
   }
 
-  @Test
-  void aReorderedUpdateHoldsBackNothing() {
-    runCommitsDuring(startUpdate(List.of(createScan(READ_PREDICATE)), true), updater);
-
-    assertThat(evaluationCount).isOne();
-    assertThat(Collections.max(longestLatencyByPredicate.values())).isLessThan(USUAL_LATENCY);
-  }
-
-  /** A query could see the single commit without the update, so the update must follow it. */
+  /**
+   * Otherwise a query could see that commit, such as a lock, and then an update that ignores it.
+   */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aLargeUpdateDoesNotPrecedeASingleChangeOfItsReads(boolean hasContendedReads) {
+  void anUpdateFollowsASingleChangeOfItsReads(boolean hasContendedReads) {
     CompletableFuture<Long> update =
-        startUpdate(List.of(createScan(READ_PREDICATE), createScan(GUARD_PREDICATE)), true);
+        startUpdate(List.of(createScan(READ_PREDICATE), createScan(GUARD_PREDICATE)));
     CompletableFuture<Long> guardCommit =
         context
             .delay(EVALUATION_TIME.dividedBy(2))
@@ -92,33 +90,87 @@ final class ContendedUpdateTest {
 
     assertThat(lastEvaluatedSnapshot).isGreaterThanOrEqualTo(simulation.await(guardCommit));
     assertThat(evaluationCount).isEqualTo(2);
-    assertThat(Collections.max(longestLatencyByPredicate.values())).isLessThan(USUAL_LATENCY);
   }
 
   @Test
-  void oneChangeDuringEachEvaluationDoesNotStarveALargeUpdate() {
-    CompletableFuture<Long> update = startUpdate(List.of(createScan(READ_PREDICATE)), true);
+  void oneChangeDuringEachEvaluationDoesNotStarveAnUpdate() {
+    CompletableFuture<Long> update = startUpdate(List.of(createScan(READ_PREDICATE)));
     simulation.runFor(EVALUATION_TIME.dividedBy(2));
     while (!update.isDone()) {
       simulation.await(startCommit(updater, READ_PREDICATE));
       simulation.runFor(EVALUATION_TIME);
     }
-    simulation.await(update);
 
+    simulation.await(update);
     assertThat(evaluationCount).isEqualTo(2);
-    assertThat(longestLatencyByPredicate.get(READ_PREDICATE)).isLessThan(USUAL_LATENCY);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void hashCollisionsOfManyPatternsCauseNoEvaluation(boolean mayReorder) {
+  @Test
+  void heldCommitsLeaveTheCommitWindowToOthers() {
+    CompletableFuture<Long> update = startUpdate(List.of(createScan(READ_PREDICATE)));
+    simulation.runFor(EVALUATION_TIME.dividedBy(2));
+    simulation.await(startCommit(updater, READ_PREDICATE));
+    simulation.runFor(EVALUATION_TIME.multipliedBy(3).dividedBy(4));
+    List<CompletableFuture<Long>> heldCommits =
+        Stream.generate(() -> startCommit(updater, READ_PREDICATE)).limit(600).toList();
+    simulation.runFor(USUAL_LATENCY);
+
+    simulation.await(startCommit(updater, OTHER_PREDICATE));
+
+    assertThat(longestLatencyByPredicate.get(OTHER_PREDICATE)).isLessThan(USUAL_LATENCY);
+    assertThat(heldCommits).noneMatch(CompletableFuture::isDone);
+    simulation.await(update);
+    heldCommits.forEach(simulation::await);
+    assertThat(evaluationCount).isEqualTo(2);
+  }
+
+  @Test
+  void theSnapshotAfterAConflictHasTheConflictingCommit() {
+    context
+        .cluster()
+        .listSessions()
+        .forEach(session ->
+            session.getMember().getMachine().setIoLatency(Latency.ofMicros(100, 30_000)));
+    for (int round = 0; round < 200; round++) {
+      checkSnapshotAfterConflict();
+    }
+  }
+
+  private void checkSnapshotAfterConflict() {
+    Session leader = context.cluster().findMember(settled.status().leaderId()).getSession();
+    long base = simulation.await(startCommit(updater, OTHER_PREDICATE));
+    Change first = createChange(base, READ_PREDICATE);
+    long[] quads = Quads.flatten(first.adds());
+    context.history().registerCommit(first);
+    CompletableFuture<Long> commit =
+        leader.call(
+            "commit",
+            gateway ->
+                gateway.commit(new Transaction(null, 0, quads, new long[0]), Readers.TIMEOUT));
+    CompletableFuture<Long> snapshot =
+        leader.call(
+            "retract",
+            gateway ->
+                gateway
+                    .commit(new Transaction(null, base, new long[0], quads), Readers.TIMEOUT)
+                    .handle((_, failure) -> StoreException.from(failure).getCode())
+                    .thenCompose(code -> {
+                      assertThat(code).isEqualTo(StoreException.Code.CONFLICT);
+                      return gateway.requestTimestamp(SnapshotService.NO_TICKET, Readers.TIMEOUT);
+                    }));
+
+    assertThat(simulation.await(snapshot)).isGreaterThanOrEqualTo(simulation.await(commit));
+  }
+
+  @Test
+  void hashCollisionsOfManyPatternsCauseNoEvaluation() {
     List<Key> reads =
         LongStream.range(0, 4_000)
             .mapToObj(number ->
                 new Key(createId(1_000_000 + number), READ_PREDICATE, PatternSet.WILDCARD, 0))
             .toList();
 
-    runCommitsDuring(startUpdate(reads, mayReorder), updater);
+    runCommitsDuring(startUpdate(reads), updater);
 
     assertThat(evaluationCount).isOne();
     assertThat(Collections.max(longestLatencyByPredicate.values())).isLessThan(USUAL_LATENCY);
@@ -129,7 +181,7 @@ final class ContendedUpdateTest {
     Session other =
         requireNonNull(
             requireNonNull(context.cluster().findMember(settled.status().leaderId())).getSession());
-    startUpdate(List.of(createScan(READ_PREDICATE)), false);
+    startUpdate(List.of(createScan(READ_PREDICATE)));
     simulation.runFor(EVALUATION_TIME.dividedBy(2));
     simulation.await(startCommit(other, READ_PREDICATE));
     simulation.runFor(EVALUATION_TIME);
@@ -152,11 +204,10 @@ final class ContendedUpdateTest {
         .isEqualTo(probeCount);
   }
 
-  /** A current evaluation would be reordered beside commits, and aborted with the short timeout. */
+  /** A current evaluation would be aborted with the short timeout. */
   @ParameterizedTest
   @CsvSource({"true, 60", "false, 3"})
-  void anOutdatedEvaluationIsNeitherReorderedNorAborted(
-      boolean hasContendedReads, int timeoutSeconds) {
+  void anOutdatedEvaluationIsNotAborted(boolean hasContendedReads, int timeoutSeconds) {
     Session leader = context.cluster().findMember(settled.status().leaderId()).getSession();
     simulation.getNetwork().partition(List.of(updater.getMember().getMachine()));
     long missedTimestamp = simulation.await(startCommit(leader, READ_PREDICATE));
@@ -172,8 +223,8 @@ final class ContendedUpdateTest {
 
     assertThat(firstSnapshot).isBetween(1L, missedTimestamp - 1);
     assertThat(lastEvaluatedSnapshot).isGreaterThanOrEqualTo(missedTimestamp);
-    assertThat(evaluationCount).isEqualTo(2);
-    assertThat(longestLatencyByPredicate.get(READ_PREDICATE)).isLessThan(USUAL_LATENCY);
+    // Only the conflict of a current evaluation leads to a reservation.
+    assertThat(evaluationCount).isEqualTo(hasContendedReads ? 3 : 2);
   }
 
   private CompletableFuture<Long> startSpeculativeUpdate(Duration timeout) {
@@ -184,23 +235,20 @@ final class ContendedUpdateTest {
         timeout,
         retry ->
             evaluateUpdate(
-                writers.requestBaseTimestamp(updater, retry),
-                List.of(createScan(READ_PREDICATE)),
-                true));
+                writers.requestBaseTimestamp(updater, retry), List.of(createScan(READ_PREDICATE))));
   }
 
-  private CompletableFuture<Change> evaluateUpdate(
-      CompletableFuture<Long> base, List<Key> reads, boolean mayReorder) {
+  private CompletableFuture<Change> evaluateUpdate(CompletableFuture<Long> base, List<Key> reads) {
     evaluationCount++;
     return base.thenCompose(snapshot -> {
       lastEvaluatedSnapshot = snapshot;
       return context
           .delay(EVALUATION_TIME)
-          .thenApply(_ -> createChange(snapshot, WRITTEN_PREDICATE).withReads(reads, mayReorder));
+          .thenApply(_ -> createChange(snapshot, WRITTEN_PREDICATE).withReads(reads));
     });
   }
 
-  private CompletableFuture<Long> startUpdate(List<Key> reads, boolean mayReorder) {
+  private CompletableFuture<Long> startUpdate(List<Key> reads) {
     return settled
         .workload()
         .getWriters()
@@ -208,9 +256,7 @@ final class ContendedUpdateTest {
             updater,
             new IdempotencyKey("update", 1),
             Duration.ofMinutes(1),
-            _ ->
-                evaluateUpdate(
-                    settled.workload().getReaders().requestTimestamp(updater), reads, mayReorder));
+            _ -> evaluateUpdate(settled.workload().getReaders().requestTimestamp(updater), reads));
   }
 
   /** Half of the commits change {@link #READ_PREDICATE}. */

@@ -14,7 +14,9 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.context.GatewayContext;
 import org.nunatak.gateway.context.SubmissionAttempts;
 import org.nunatak.gateway.dictionary.TermResolver;
+import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.protocol.LogRecord;
+import org.nunatak.protocol.Refusal;
 import org.nunatak.protocol.RequestBinding;
 import org.nunatak.protocol.Submission;
 import org.nunatak.protocol.TransactionId;
@@ -33,6 +35,7 @@ import org.nunatak.term.TermNodes;
  */
 public final class CommitAttempt {
   private static final int TERM_LENGTH_IN_MESSAGE = 500;
+  private static final int REFUSAL_MESSAGE_LENGTH = 2000;
   private static final int STATEMENT_READ_BYTES = 64 << 10;
 
   /** Looks for a retracted statement that a commit in an interval of timestamps has written. */
@@ -54,50 +57,34 @@ public final class CommitAttempt {
       @Nullable ReadSet reads,
       Validator validator) {
     /** Returns the patterns whose changes invalidate the record. */
-    long[] listDependencies(boolean isReordered) {
+    long[] listDependencies() {
       long[] retractions =
           scope != null ? scope.retractions() : ((LogRecord.Commit) record).retractions();
-      return reads == null
-          ? retractions
-          : Longs.concat(
-              isReordered ? reads.selectStablePatterns() : reads.patterns(), retractions);
+      return reads == null ? retractions : Longs.concat(reads.patterns(), retractions);
     }
   }
 
-  /** The positions up to which the retractions, all reads and the stable reads are validated. */
-  private record Progress(
-      long retractionPosition, long readPosition, long stablePosition, int validationCount) {
+  /** The positions up to which the retractions and the reads are validated. */
+  private record Progress(long retractionPosition, long readPosition, int validationCount) {
     static Progress createInitial(Request request) {
       return createInitial(request.baseSnapshot(), request.reads());
     }
 
     static Progress createInitial(long retractionPosition, @Nullable ReadSet reads) {
-      long snapshot = reads == null ? 0 : reads.snapshot();
-      return new Progress(retractionPosition, snapshot, snapshot, 0);
-    }
-
-    Submission.Reads describeReads(ReadSet reads) {
-      return new Submission.Reads(
-          reads.patterns(),
-          readPosition,
-          reads.mayReorder()
-              ? new Submission.StableReads(reads.selectStablePatterns(), stablePosition)
-              : null);
+      return new Progress(retractionPosition, reads == null ? 0 : reads.snapshot(), 0);
     }
 
     Progress addValidation(Submission.ValidationRequired validation) {
       return new Progress(
           Math.max(retractionPosition, validation.position()),
-          validation.includesReads() ? Math.max(readPosition, validation.position()) : readPosition,
-          Math.max(stablePosition, validation.position()),
+          Math.max(readPosition, validation.position()),
           validationCount + 1);
     }
   }
 
   private enum Conflict {
     RETRACTION,
-    READ,
-    STABLE_READ
+    READ
   }
 
   private final GatewayContext context;
@@ -118,6 +105,15 @@ public final class CommitAttempt {
 
   /** The latest result of {@link #shapeChecker}. */
   private volatile Submission.@Nullable ShapeCheck shapeCheck;
+
+  /** The duration of the validation that gave {@link #shapeCheck}. */
+  private volatile long shapeValidationNanos;
+
+  /** Runs when the leader reports that a reservation holds the record back. Null after that. */
+  private volatile @Nullable Runnable holdListener;
+
+  /** Whether the log has an abort for {@link #id}, so that no submission can commit. */
+  private volatile boolean isAborted;
 
   /** {@code watch} is present if {@code id} is a client key. */
   CommitAttempt(
@@ -140,6 +136,11 @@ public final class CommitAttempt {
     submissions =
         new SubmissionAttempts(
             deadline, binding == null ? null : requireNonNull(watch)::getAbsentPosition);
+  }
+
+  /** Must precede the first submission. */
+  void setHoldListener(Runnable listener) {
+    holdListener = listener;
   }
 
   /** Must precede the first submission. */
@@ -171,6 +172,25 @@ public final class CommitAttempt {
         .whenComplete((_, _) -> ownReservation.releasePatterns());
   }
 
+  /** See {@link Committer#refuseKey}. */
+  CompletableFuture<Submission.Committed> logRefusal(StoreException failure) {
+    String message =
+        Ascii.truncate(String.valueOf(failure.getMessage()), REFUSAL_MESSAGE_LENGTH, "...");
+    // Before version 5, a retry gets the message with the code of a conflict.
+    Refusal refusal =
+        context.transport().getClusterVersion().getActiveVersion() >= 5
+            ? Refusal.findByCode(failure.getCode())
+            : null;
+    return submitRecord(new LogRecord.Abort(id, message, false, refusal), 0, null, null)
+        .thenApply(result -> {
+          if (result instanceof Submission.Aborted aborted && aborted.message().equals(message)) {
+            aborted.checkBinding(binding);
+            throw failure;
+          }
+          return getCommit(result);
+        });
+  }
+
   /** Like {@link #commitRecord}, after the sequencer has asked for {@code validation}. */
   CompletableFuture<Long> validateAndCommit(
       Request request, Submission.ValidationRequired validation) {
@@ -193,6 +213,8 @@ public final class CommitAttempt {
       Submission.@Nullable Condition condition,
       @Nullable ReadSet reads,
       Progress progress) {
+    long reservationId = getReservation(reads).getId();
+    Runnable listener = holdListener;
     return context
         .leader()
         .submit(
@@ -203,11 +225,23 @@ public final class CommitAttempt {
                 0,
                 progress.retractionPosition(),
                 condition,
-                reads == null ? null : progress.describeReads(reads),
-                getReservation(reads).getId(),
+                reads == null
+                    ? null
+                    : new Submission.Reads(reads.patterns(), progress.readPosition()),
+                reservationId == Submission.NO_RESERVATION && listener != null
+                    ? Submission.REPORT_HOLD
+                    : reservationId,
                 Submission.ANY_TERM,
                 shapeCheck),
-            submissions);
+            submissions)
+        .thenCompose(result -> {
+          if (!(result instanceof Submission.Held)) {
+            return CompletableFuture.completedFuture(result);
+          }
+          holdListener = null;
+          requireNonNull(listener).run();
+          return submitValidatedRecord(record, condition, reads, progress);
+        });
   }
 
   private Reservation getReservation(@Nullable ReadSet reads) {
@@ -217,7 +251,7 @@ public final class CommitAttempt {
 
   /** See {@link SubmissionAttempts#interpretFailure}. */
   StoreException interpretFailure(StoreException failure) {
-    return submissions.interpretFailure(failure);
+    return isAborted ? failure : submissions.interpretFailure(failure);
   }
 
   Deadline getDeadline() {
@@ -232,12 +266,10 @@ public final class CommitAttempt {
             : (Submission.Outcome) result;
     outcome.checkBinding(binding);
     return switch (outcome) {
-      case Submission.Aborted aborted ->
-          throw new StoreException(
-              aborted.isShapeViolation()
-                  ? StoreException.Code.SHAPE_VIOLATION
-                  : StoreException.Code.CONFLICT,
-              aborted.message());
+      case Submission.Aborted aborted -> {
+        isAborted = true;
+        throw new StoreException(aborted.getCode(), aborted.message());
+      }
       case Submission.Committed commit -> {
         context.leaderTracker().observeSnapshot(commit.timestamp());
         yield commit;
@@ -260,18 +292,8 @@ public final class CommitAttempt {
           Duration elapsed = Duration.ofNanos(context.loop().getNanoTime() - startNanos);
           return getReservation(request.reads())
               .reservePatterns(
-                  listDependencies(request, !validation.includesReads()),
-                  progress.retractionPosition(),
-                  elapsed,
-                  getDeadline())
-              .thenCompose(reserved ->
-                  validateRecord(
-                      request,
-                      progress,
-                      new Submission.ValidationRequired(
-                          reserved.position(),
-                          reserved.replacements(),
-                          validation.includesReads())));
+                  listDependencies(request), progress.retractionPosition(), elapsed, getDeadline())
+              .thenCompose(reserved -> validateRecord(request, progress, reserved));
         });
   }
 
@@ -294,17 +316,17 @@ public final class CommitAttempt {
                             () ->
                                 submitUntilFinal(
                                     request, progress.addValidation(validation), startNanos))
-                        : handleConflict(
-                            request,
-                            differences.getFirst(),
-                            validation.includesReads() ? Conflict.READ : Conflict.STABLE_READ))
+                        : handleConflict(request, differences.getFirst(), Conflict.READ))
                 : handleConflict(request, collisions.getFirst(), Conflict.RETRACTION));
   }
 
-  private long[] listDependencies(Request request, boolean isReordered) {
+  /** Omits the patterns of a shape validation that would outlast the hold of their commits. */
+  private long[] listDependencies(Request request) {
     Submission.ShapeCheck check = shapeCheck;
-    return Longs.concat(
-        request.listDependencies(isReordered), check == null ? new long[0] : check.patterns());
+    return check == null
+            || shapeValidationNanos >= LeaderMethods.ReservationRequest.COMMIT_HOLD_LIMIT.toNanos()
+        ? request.listDependencies()
+        : Longs.concat(request.listDependencies(), check.patterns());
   }
 
   /**
@@ -315,9 +337,11 @@ public final class CommitAttempt {
     if (shapeChecker == null) {
       return nextSubmission.get();
     }
+    long startNanos = context.loop().getNanoTime();
     return shapeChecker
         .validateChanges(position)
         .handle((check, error) -> {
+          shapeValidationNanos = context.loop().getNanoTime() - startNanos;
           if (error != null) {
             return handleShapeFailure(StoreException.from(error));
           }
@@ -341,24 +365,10 @@ public final class CommitAttempt {
 
   private CompletableFuture<List<Key>> findStaleReads(
       @Nullable ReadSet reads, Progress progress, Submission.ValidationRequired validation) {
-    if (reads == null) {
-      return CompletableFuture.completedFuture(List.of());
-    }
-    ContendedReads.DifferenceFinder finder =
-        (patterns, after, through) ->
-            staleReadFinder.findDifferences(
-                reads.withPatterns(patterns), after, through, getDeadline());
-    if (validation.includesReads()) {
-      return finder.findDifferences(
-          reads.patterns(), progress.readPosition(), validation.position());
-    }
-    return reads.retry() == null
+    return reads == null
         ? CompletableFuture.completedFuture(List.of())
-        : reads
-            .retry()
-            .getContendedReads()
-            .findStableDifferences(
-                finder, reads.patterns(), progress.stablePosition(), validation.position());
+        : staleReadFinder.findDifferences(
+            reads, progress.readPosition(), validation.position(), getDeadline());
   }
 
   private CompletableFuture<Long> handleConflict(Request request, Key statement, Conflict cause) {
@@ -370,14 +380,10 @@ public final class CommitAttempt {
     CompletableFuture<Long> conflict =
         CompletableFuture.failedFuture(
             new StoreException(StoreException.Code.CONFLICT, "the update must be evaluated again"));
-    // A stable read that changes again becomes contended, so it needs no reservation.
-    return cause != Conflict.STABLE_READ && retry.isReservationUseful()
+    return retry.isReservationUseful()
         ? getReservation(reads)
             .reservePatterns(
-                listDependencies(request, false),
-                Long.MAX_VALUE,
-                retry.getElapsedTime(),
-                getDeadline())
+                listDependencies(request), Long.MAX_VALUE, retry.getElapsedTime(), getDeadline())
             .thenCompose(_ -> conflict)
         : conflict;
   }
@@ -386,8 +392,10 @@ public final class CommitAttempt {
       Request request, Key statement, boolean isRetracted) {
     long[] ids = statement.toArray();
     int termCount = statement.fourth() == IndexOrder.DEFAULT_GRAPH ? 3 : 4;
-    return resolver
-        .getTerms(ids, termCount, STATEMENT_READ_BYTES)
+    // A client that reads again must see the conflicting commit.
+    return new Reservation(context)
+        .endReservation(getDeadline().getRemaining())
+        .thenCompose(_ -> resolver.getTerms(ids, termCount, STATEMENT_READ_BYTES))
         .thenCompose(terms -> {
           String text = formatStatement(terms, termCount);
           String message =

@@ -61,6 +61,14 @@ final class CommitWindow {
     return permit;
   }
 
+  /** Returns a granted permit that is outside the window. */
+  Permit grantPermit() {
+    Permit permit = new Permit();
+    permit.grantNanos = clock.getAsLong();
+    permit.grant.complete(null);
+    return permit;
+  }
+
   void releasePermit(Permit permit, boolean hasSucceeded) {
     synchronized (this) {
       grantedPermits.remove(permit);

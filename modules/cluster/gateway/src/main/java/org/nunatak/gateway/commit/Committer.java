@@ -11,6 +11,7 @@ import org.nunatak.gateway.read.RangeReader;
 import org.nunatak.gateway.snapshot.SnapshotService;
 import org.nunatak.protocol.Attribution;
 import org.nunatak.protocol.IdempotencyKey;
+import org.nunatak.protocol.Refusal;
 import org.nunatak.protocol.RetryPolicy;
 import org.nunatak.protocol.Submission;
 import org.nunatak.protocol.TransactionId;
@@ -88,6 +89,20 @@ public final class Committer {
             result instanceof Submission.Absent
                 ? Optional.empty()
                 : Optional.of(attempt.getCommit(result)));
+  }
+
+  /**
+   * Makes {@code failure}, which has the code of a {@link Refusal}, the outcome of {@code key} and
+   * fails with it. If the key has an outcome already, it answers like {@link #findOutcome}.
+   */
+  public CompletableFuture<Submission.Committed> refuseKey(
+      IdempotencyKey key, StoreException failure, String user, Duration timeout) {
+    return runWithKeyWatch(
+        key,
+        () ->
+            startAttempt(
+                    context.createTransactionId(key), key, user, context.startDeadline(timeout))
+                .logRefusal(failure));
   }
 
   /** A deposed leader answers from its own log, so an absence must extend to a new snapshot. */

@@ -9,6 +9,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.context.GatewayContext;
 import org.nunatak.protocol.LeaderMethods;
+import org.nunatak.protocol.Submission;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
 
@@ -18,14 +19,13 @@ import org.nunatak.runtime.StoreException;
  * Thread-safe.
  *
  * <p>The first evaluation may be speculative: its snapshot may lack acknowledged commits. That is
- * safe because the leader validates its reads, provided that it neither aborts nor is reordered.
+ * safe because the leader validates its reads, provided that no failure of it is final.
  */
 public final class ConflictRetry {
   /** The time that remains, after the last evaluation, to log its conflict. */
   private static final Duration ABORT_MARGIN = Duration.ofMillis(100);
 
   private final Deadline deadline;
-  private final ContendedReads contendedReads = new ContendedReads();
   private @Nullable Reservation reservation;
   private Duration remainingAtStart = Duration.ZERO;
   private @Nullable Duration preparationTime;
@@ -69,7 +69,12 @@ public final class ConflictRetry {
     return result.exceptionallyCompose(failure ->
         isRetryDue(StoreException.from(failure))
             ? CompletableFuture.completedFuture(this)
-                .thenComposeAsync(_ -> evaluateUpdate(executor, evaluation), executor)
+                .thenComposeAsync(
+                    _ -> {
+                      deadline.abandonCommit();
+                      return evaluateUpdate(executor, evaluation);
+                    },
+                    executor)
             : CompletableFuture.failedFuture(failure));
   }
 
@@ -77,7 +82,7 @@ public final class ConflictRetry {
     return switch (failure.getCode()) {
       case CONFLICT -> isRetryGranted;
       // Outdated data may have caused these. After an unanswered submission, the code is TIMEOUT.
-      case FORBIDDEN, LIMIT_EXCEEDED, SNAPSHOT_COLLECTED -> isSpeculative;
+      case FORBIDDEN, LIMIT_EXCEEDED, SNAPSHOT_COLLECTED, INVALID_INPUT, INTERNAL -> isSpeculative;
       default -> false;
     };
   }
@@ -85,10 +90,6 @@ public final class ConflictRetry {
   /** Makes the current evaluation speculative, or returns false if it is not the first. */
   public synchronized boolean trySpeculate() {
     isSpeculative = evaluationCount == 1;
-    return isSpeculative;
-  }
-
-  public synchronized boolean isSpeculative() {
     return isSpeculative;
   }
 
@@ -127,8 +128,9 @@ public final class ConflictRetry {
             < 0;
   }
 
-  ContendedReads getContendedReads() {
-    return contendedReads;
+  /** Returns whether an earlier evaluation has reserved its reads. */
+  synchronized boolean hasReservation() {
+    return reservation != null && reservation.getId() != Submission.NO_RESERVATION;
   }
 
   /** Returns the time since the current evaluation began. */

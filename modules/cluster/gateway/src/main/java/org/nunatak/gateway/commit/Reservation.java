@@ -55,15 +55,20 @@ final class Reservation {
                 .call(LeaderMethods.RESERVE_PATTERNS, request, deadline.getRemaining()));
   }
 
+  /** Reserves nothing. Completes once every new snapshot has all writes that are ordered so far. */
+  CompletableFuture<?> endReservation(Duration timeout) {
+    return context
+        .leader()
+        .call(
+            LeaderMethods.RESERVE_PATTERNS,
+            new LeaderMethods.ReservationRequest(id, new long[0], 0, Long.MAX_VALUE),
+            timeout);
+  }
+
   /** Does not wait for the leader, where the lease ends the reservation in any case. */
   void releasePatterns() {
     if (id != Submission.NO_RESERVATION) {
-      context
-          .leader()
-          .call(
-              LeaderMethods.RESERVE_PATTERNS,
-              new LeaderMethods.ReservationRequest(id, new long[0], 0, Long.MAX_VALUE),
-              RELEASE_TIMEOUT);
+      endReservation(RELEASE_TIMEOUT);
       id = Submission.NO_RESERVATION;
     }
   }

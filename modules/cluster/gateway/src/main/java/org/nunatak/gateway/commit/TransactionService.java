@@ -72,7 +72,12 @@ public final class TransactionService {
         quadCount,
         Transaction.QUAD_LIMIT);
     long startNanos = context.loop().getNanoTime();
-    CommitWindow.Permit permit = window.requestPermit(deadline.getRemaining());
+    ReadSet reads = transaction.reads();
+    // Other commits wait for the owner of a reservation, so it must not queue behind them.
+    CommitWindow.Permit permit =
+        reads != null && reads.retry() != null && reads.retry().hasReservation()
+            ? window.grantPermit()
+            : window.requestPermit(deadline.getRemaining());
     // A later grant comes on the control thread, which must not read the lexicon.
     Executor executor =
         permit.grant.isDone() ? Runnable::run : context.environment().getIoExecutor();
@@ -81,7 +86,8 @@ public final class TransactionService {
             transaction.idempotencyKey(),
             () ->
                 permit.grant.thenComposeAsync(
-                    _ -> startCommit(transaction, earlyLookup, startNanos, deadline), executor))
+                    _ -> startCommit(transaction, earlyLookup, permit, startNanos, deadline),
+                    executor))
         .whenComplete((_, failure) -> window.releasePermit(permit, failure == null));
   }
 
@@ -101,15 +107,16 @@ public final class TransactionService {
   private CompletableFuture<Long> startCommit(
       Transaction transaction,
       @Nullable EarlyLookup earlyLookup,
+      CommitWindow.Permit permit,
       long startNanos,
       Deadline deadline) {
     if (earlyLookup != null && earlyLookup.terms().equals(transaction.terms())) {
-      return new RunningCommit(transaction, earlyLookup.encoding(), startNanos, deadline)
+      return new RunningCommit(transaction, earlyLookup.encoding(), permit, startNanos, deadline)
           .submitAfterLookup(earlyLookup.result());
     }
     return encodeTerms(transaction.terms(), deadline)
         .thenCompose(encoding ->
-            new RunningCommit(transaction, encoding, startNanos, deadline)
+            new RunningCommit(transaction, encoding, permit, startNanos, deadline)
                 .submitAfterLookup(newTermFinder.findCommitTerms(encoding.unknownTerms())));
   }
 
@@ -152,7 +159,11 @@ public final class TransactionService {
     private final CommitAttempt attempt;
 
     RunningCommit(
-        Transaction transaction, PartialEncoding encoding, long startNanos, Deadline deadline) {
+        Transaction transaction,
+        PartialEncoding encoding,
+        CommitWindow.Permit permit,
+        long startNanos,
+        Deadline deadline) {
       IdempotencyKey key = transaction.idempotencyKey();
       id = context.createTransactionId(key);
       baseSnapshot = transaction.baseSnapshot();
@@ -163,6 +174,7 @@ public final class TransactionService {
       this.startNanos = startNanos;
       knownIds = encoding.ids();
       attempt = committer.startAttempt(id, key, transaction.user(), deadline);
+      attempt.setHoldListener(() -> window.releasePermit(permit, false));
       attempt.setShapeChecker(transaction.shapeChecker());
     }
 

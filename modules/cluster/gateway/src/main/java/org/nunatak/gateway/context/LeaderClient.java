@@ -287,6 +287,7 @@ public final class LeaderClient {
         synchronized (LeaderClient.this) {
           calls.remove(this);
           if (response instanceof Submission.LookupRequired
+              || response instanceof Submission.Held
               || response instanceof Submission.ValidationRequired) {
             attempts.recordRefusal();
           }

@@ -28,7 +28,6 @@ final class CommitValidator {
   private final LeaderContext context;
   private final ReservationTable reservations;
   private final ConflictWindow changes = new ConflictWindow();
-  private final ReorderWindow reorders;
 
   /** Exists only while shapes are bound, so that other clusters do not pay for it. */
   private @Nullable EffectiveChangeWindow effectiveChanges;
@@ -38,25 +37,17 @@ final class CommitValidator {
     this.reservations = reservations;
     long startPosition = context.appender().getLastPosition();
     changes.addUnlistedChanges(PatternSet.createUniversalPattern(), startPosition);
-    reorders = new ReorderWindow(startPosition);
   }
 
   /** Returns the request for a validation, or null if {@code submission} needs none. */
   @Nullable CompletableFuture<Submission.Result> checkSubmission(Submission submission) {
-    WriteSet writes = WriteSet.of(submission);
-    Submission.Reads reads = submission.reads();
-    if (reads != null && mayHaveStaleReads(submission) && !reorders.canReorder(reads, writes)) {
-      return requireValidation(submission, true);
-    }
-    Submission.StableReads stableReads = reads == null ? null : reads.stableReads();
-    return needsShapeValidation(submission)
+    return mayHaveStaleReads(submission)
+            || needsShapeValidation(submission)
             || mayHaveChanged(
-                submission.reservationId(), writes.retractions(), submission.validatedPosition())
-            || (stableReads != null
-                && mayHaveChanged(
-                    submission.reservationId(), stableReads.patterns(), stableReads.position()))
-        // Reads that are not validated along with the retractions would be stale next.
-        ? requireValidation(submission, reads != null && !reorders.canReorder(reads, writes))
+                submission.reservationId(),
+                WriteSet.of(submission).retractions(),
+                submission.validatedPosition())
+        ? requireValidation(submission, submission.reads() != null)
         : null;
   }
 
@@ -64,7 +55,6 @@ final class CommitValidator {
    * Appends a submission that has just passed {@link #checkSubmission}, and returns its position.
    */
   long appendSubmission(Submission submission) {
-    boolean isReordered = mayHaveStaleReads(submission);
     if (submission.condition() instanceof Submission.LoadScope scope) {
       for (List<Long> graphIds :
           Lists.partition(Longs.asList(scope.replacedGraphIds()), GRAPHS_PER_RECORD)) {
@@ -83,7 +73,6 @@ final class CommitValidator {
       changes.addChanges(writes.adds(), position);
       changes.addChanges(writes.retractions(), position);
     }
-    reorders.addCommit(submission.reads(), writes, isReordered, position);
     reservations.recordWrite(submission, position);
     recordEffectiveChanges(submission, writes, position);
     return position;
@@ -123,7 +112,7 @@ final class CommitValidator {
         .thenApply(_ -> context.committedLog().getHead().position());
   }
 
-  /** A shape check must hold at the record's own position, even if its update is reordered. */
+  /** A shape check must hold at the record's own position. */
   private boolean needsShapeValidation(Submission submission) {
     if (!(submission.record() instanceof LogRecord.Commit
         || submission.record() instanceof LogRecord.Publish)) {

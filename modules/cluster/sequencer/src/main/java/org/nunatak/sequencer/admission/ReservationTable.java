@@ -115,8 +115,28 @@ final class ReservationTable {
     }
   }
 
+  /** Returns whether a first attempt at {@code submission} would have to wait. */
+  boolean isHeld(Submission submission) {
+    return findHolder(submission, false) != null;
+  }
+
   /** Returns the end of the wait of {@code submission}, or null if it need not wait (again). */
   @Nullable CompletableFuture<Void> holdSubmission(Submission submission, boolean hasWaited) {
+    Reservation holder = findHolder(submission, hasWaited);
+    if (holder == null) {
+      return null;
+    }
+    Reservation own = reservationsById.get(submission.reservationId());
+    Waiter waiter =
+        new Waiter(
+            own == null ? 0 : own.sequenceNumber,
+            submission.record() instanceof LogRecord.Publish,
+            new CompletableFuture<>());
+    holder.waiters.add(waiter);
+    return waiter.release();
+  }
+
+  private @Nullable Reservation findHolder(Submission submission, boolean hasWaited) {
     if (reservationsById.isEmpty()) {
       return null;
     }
@@ -125,19 +145,11 @@ final class ReservationTable {
       return null;
     }
     boolean isLoad = submission.record() instanceof LogRecord.Publish;
-    Reservation oldest =
-        findOverlapping(submission).stream()
-            .filter(other -> isLoad || other.holdsCommits)
-            .filter(other -> own == null || other.sequenceNumber < own.sequenceNumber)
-            .min(Comparator.comparingLong(other -> other.sequenceNumber))
-            .orElse(null);
-    if (oldest == null) {
-      return null;
-    }
-    Waiter waiter =
-        new Waiter(own == null ? 0 : own.sequenceNumber, isLoad, new CompletableFuture<>());
-    oldest.waiters.add(waiter);
-    return waiter.release();
+    return findOverlapping(submission).stream()
+        .filter(other -> isLoad || other.holdsCommits)
+        .filter(other -> own == null || other.sequenceNumber < own.sequenceNumber)
+        .min(Comparator.comparingLong(other -> other.sequenceNumber))
+        .orElse(null);
   }
 
   /** Records that {@code submission} was appended at {@code position}. */

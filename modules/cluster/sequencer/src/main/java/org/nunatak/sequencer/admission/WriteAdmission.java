@@ -87,6 +87,10 @@ public final class WriteAdmission {
     reservations.updateReservation(request, context.appender()::getLastPosition);
     return validator
         .waitForHead()
+        .thenCompose(position ->
+            request.patterns().length == 0
+                ? acknowledgements.waitForVisibility(position).thenApply(_ -> position)
+                : CompletableFuture.completedFuture(position))
         .thenApply(position -> {
           // The sender's next evaluation must see the writes that precede the reservation.
           acknowledgements.advanceSnapshot(position);
@@ -175,6 +179,12 @@ public final class WriteAdmission {
       checkPublishable(publish);
     }
 
+    if (submission.reservationId() == Submission.REPORT_HOLD
+        && context.getState().getMetadata().getClusterVersion() >= 5
+        && !hasWaited
+        && reservations.isHeld(submission)) {
+      return CompletableFuture.completedFuture(new Submission.Held());
+    }
     CompletableFuture<Void> release = reservations.holdSubmission(submission, hasWaited);
     if (release != null) {
       return release.thenCompose(_ -> submit(submission, true));
@@ -216,7 +226,8 @@ public final class WriteAdmission {
   private static Submission.Outcome createResult(
       LogRecord.Outcome record, @Nullable RequestBinding binding, long position) {
     return record instanceof LogRecord.Abort abort
-        ? new Submission.Aborted(position, binding, abort.message(), abort.isShapeViolation())
+        ? new Submission.Aborted(
+            position, binding, abort.message(), abort.isShapeViolation(), abort.refusal())
         : new Submission.Committed(position, binding);
   }
 

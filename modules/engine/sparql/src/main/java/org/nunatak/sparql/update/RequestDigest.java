@@ -29,6 +29,8 @@ final class RequestDigest {
   private final @Nullable String keyValue;
   private final Hasher hasher = HASH_FUNCTION.newHasher();
   private boolean graphExisted;
+  private int startedDocumentCount;
+  private int completedDocumentCount;
   private @Nullable HashCode hash;
 
   /** Starts the digest of {@code operation} on {@code operand}, an update text or a graph. */
@@ -52,6 +54,7 @@ final class RequestDigest {
       parser.accept(document.content());
       return;
     }
+    startedDocumentCount++;
     try (HashingInputStream content = new HashingInputStream(HASH_FUNCTION, document.content())) {
       // A parser may close its input before the end, after an amount that depends on buffering.
       parser.accept(
@@ -62,6 +65,7 @@ final class RequestDigest {
       ByteStreams.exhaust(content);
       addStrings(List.of(document.mediaType()));
       hasher.putBytes(content.hash().asBytes());
+      completedDocumentCount++;
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
@@ -76,6 +80,16 @@ final class RequestDigest {
       hash = hasher.hash();
     }
     return new IdempotencyKey(keyValue, new RequestBinding(hash.asLong(), graphExisted));
+  }
+
+  /** Returns whether a failure has left a document partly read, so that it cannot be hashed. */
+  boolean hasPartialDocument() {
+    return startedDocumentCount > completedDocumentCount;
+  }
+
+  /** Returns those of the request's {@code documents} that {@link #readDocument} has not had. */
+  List<RdfDocument> listUnreadDocuments(List<RdfDocument> documents) {
+    return documents.subList(startedDocumentCount, documents.size());
   }
 
   private void addStrings(List<String> strings) {

@@ -81,9 +81,12 @@ public final class UpdateRunner {
   /** Evaluates an update request, which blocks, and returns its future commit timestamp. */
   public CompletableFuture<Long> executeUpdate(String text, RequestOptions options) {
     RequestDigest digest = new RequestDigest("update", text, options);
-    return evaluateUntilFinal(options, retry -> startCommit(text, options, digest, retry))
-        .exceptionallyCompose(
-            failure -> findFirstOutcome(StoreException.from(failure), digest.getKey(), options));
+    AtomicBoolean isParsed = new AtomicBoolean();
+    return evaluateUntilFinal(options, retry -> startCommit(text, options, digest, retry, isParsed))
+        .exceptionallyCompose(failure ->
+            new RefusalHandler(runner.getGateway(), options)
+                .handleUpdateFailure(
+                    StoreException.from(failure), digest.getKey(), isParsed.get()));
   }
 
   /** See {@link ConflictRetry#runUpdate}. Each evaluation releases the memory of the one before. */
@@ -101,10 +104,14 @@ public final class UpdateRunner {
   }
 
   private CompletableFuture<Long> startCommit(
-      String text, RequestOptions options, RequestDigest digest, ConflictRetry retry) {
+      String text,
+      RequestOptions options,
+      RequestDigest digest,
+      ConflictRetry retry,
+      AtomicBoolean isParsed) {
     try (UpdateTransaction transaction =
         new UpdateTransaction(runner, bulkWriters, options, digest, false)) {
-      DataUpdate data = evaluateRequest(text, transaction, retry);
+      DataUpdate data = evaluateRequest(text, transaction, retry, () -> isParsed.set(true));
       return data != null ? transaction.commitData(data, retry) : transaction.commitChanges(retry);
     }
   }
@@ -119,13 +126,16 @@ public final class UpdateRunner {
                 options.withSnapshot(snapshot.getTimestamp(), options.deadline()),
                 new RequestDigest("update", text, options),
                 true)) {
-      return transaction.countChanges(evaluateRequest(text, transaction, null));
+      return transaction.countChanges(evaluateRequest(text, transaction, null, () -> {}));
     }
   }
 
   /** Returns the changes if {@code text} spells them out, or else applies them and returns null. */
   private @Nullable DataUpdate evaluateRequest(
-      String text, UpdateTransaction transaction, @Nullable ConflictRetry retry) {
+      String text,
+      UpdateTransaction transaction,
+      @Nullable ConflictRetry retry,
+      Runnable parseListener) {
     RequestOptions options = transaction.getOptions();
     if (options.usesInference()) {
       throw new StoreException(
@@ -138,16 +148,21 @@ public final class UpdateRunner {
       throw UpdateShape.createUnionDeletionFailure();
     }
     if (data != null && data.condition() == null) {
+      parseListener.run();
       return data;
     }
     ShapeCache.Match<PreparedQuery> condition = data == null ? null : findCondition(data, options);
     if (condition != null) {
-      transaction.prepareCondition(requireNonNull(data), retry);
+      parseListener.run();
+      // A call of a SERVICE with outdated data could not be taken back.
+      transaction.prepareCondition(
+          requireNonNull(data), condition.shape().hasService() ? null : retry);
       return transaction.hasSolution(condition.shape(), condition.parameters()) ? data : null;
     }
 
     ShapeCache.Match<UpdateShape> match =
         shapeCache.findShape(text, options.baseIri(), options.deadline());
+    parseListener.run();
     match.shape().applyOperations(transaction, match.parameters());
     return null;
   }
@@ -163,22 +178,6 @@ public final class UpdateRunner {
     } catch (StoreException syntaxError) {
       return null;
     }
-  }
-
-  /** A retried MOVE, CREATE or LOAD can fail although, or because, its first attempt committed. */
-  private CompletableFuture<Long> findFirstOutcome(
-      StoreException failure, @Nullable IdempotencyKey key, RequestOptions options) {
-    boolean failedBeforeCommit =
-        switch (failure.getCode()) {
-          case INVALID_INPUT, LIMIT_EXCEEDED, SNAPSHOT_COLLECTED -> true;
-          default -> false;
-        };
-    return key != null && failedBeforeCommit
-        ? runner
-            .getGateway()
-            .findOutcome(key, options.deadline().getRemaining())
-            .thenApply(outcome -> outcome.orElseThrow(() -> failure).timestamp())
-        : CompletableFuture.failedFuture(failure);
   }
 
   /** Adds {@code documents} to {@code graph}, which is cleared first if {@code replaces}. */
@@ -207,9 +206,15 @@ public final class UpdateRunner {
       return repeatGraphChange(documents, digest, options);
     }
     GraphChange change =
-        replaces
-            ? replaceGraph(graph, documents, digest, options)
-            : appendGraph(graph, write == GraphWrite.CREATE, documents, digest, options);
+        new RefusalHandler(runner.getGateway(), options)
+            .runDocumentWrite(
+                documents,
+                digest,
+                () ->
+                    replaces
+                        ? replaceGraph(graph, documents, digest, options)
+                        : appendGraph(
+                            graph, write == GraphWrite.CREATE, documents, digest, options));
     IdempotencyKey key = digest.getKey();
     return key == null
         ? change
@@ -231,6 +236,11 @@ public final class UpdateRunner {
     if (hasKeyOutcome(options)) {
       return repeatGraphChange(List.of(patch), digest, options).timestamp();
     }
+    return new RefusalHandler(runner.getGateway(), options)
+        .runDocumentWrite(List.of(patch), digest, () -> commitPatch(patch, digest, options));
+  }
+
+  private long commitPatch(RdfDocument patch, RequestDigest digest, RequestOptions options) {
     try (UpdateTransaction transaction =
         new UpdateTransaction(runner, bulkWriters, options, digest, false)) {
       digest.readDocument(patch, transaction::applyPatch);

@@ -62,6 +62,7 @@ final class UpdateTransaction implements AutoCloseable {
   private final ShapeService shapes;
   private final RequestOptions options;
   private final RequestDigest digest;
+  private final boolean isDryRun;
   private final ChangeSet changes;
   private final ReadRecorder readRecorder = new ReadRecorder();
   private final DocumentEncoder documentEncoder;
@@ -91,6 +92,7 @@ final class UpdateTransaction implements AutoCloseable {
       RequestDigest digest,
       boolean isDryRun) {
     this.digest = digest;
+    this.isDryRun = isDryRun;
     this.runner = runner;
     shapes = bulkWriters.getShapes();
     this.options = options;
@@ -380,8 +382,8 @@ final class UpdateTransaction implements AutoCloseable {
   void encodeDocument(InputStream content, RdfSource source, Consumer<long[]> addQuads) {
     ParseBudget budget = options.createParseBudget();
     try {
-      if (changes.retainsAdds()) {
-        // Later operations look up these terms in the dictionary of this transaction.
+      if (changes.retainsAdds() || isDryRun) {
+        // Only the dictionary of this transaction keeps terms for later operations, or mints none.
         QuadEncoder encoder = new QuadEncoder(dictionary);
         RdfParser.parseDocument(
             content, source, budget, batch -> addQuads.accept(encoder.encodeQuads(batch)));
@@ -443,7 +445,7 @@ final class UpdateTransaction implements AutoCloseable {
     options.access().confirmGrants();
     options.deadline().checkActive();
     ReadRecorder.Reads reads = readRecorder.getReads();
-    ReadSet readSet = createReadSet(reads.patterns(), options.deadline().isLongRequest(), retry);
+    ReadSet readSet = createReadSet(reads.patterns(), retry);
     return shapes.commitTransaction(
         readSet == null ? transaction : transaction.withReads(readSet, reads.terms()),
         earlyLookup,
@@ -456,22 +458,20 @@ final class UpdateTransaction implements AutoCloseable {
     options.deadline().checkActive();
     ReadRecorder.Reads reads = readRecorder.getReads();
     ReadSet readSet =
-        createReadSet(templateWriter.internTerms(reads.terms(), reads.patterns()), true, retry);
+        createReadSet(templateWriter.internTerms(reads.terms(), reads.patterns()), retry);
     return changes
         .finishBulkWriter(dictionary)
         .commit(getBaseSnapshot(), readSet, digest.getKey(), options.user(), options.deadline());
   }
 
   /** A request that names its snapshot asks for a conflict if anything that it read has changed. */
-  private @Nullable ReadSet createReadSet(
-      long[] patterns, boolean isLarge, @Nullable ConflictRetry retry) {
+  private @Nullable ReadSet createReadSet(long[] patterns, @Nullable ConflictRetry retry) {
     boolean isSnapshotFixed = options.snapshot().isPresent();
     return patterns.length == 0
         ? null
         : new ReadSet(
             getBaseSnapshot(),
             patterns,
-            isLarge && !isSnapshotFixed,
             isSnapshotFixed ? null : retry,
             options.access().readable());
   }
