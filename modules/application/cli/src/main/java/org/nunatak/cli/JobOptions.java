@@ -1,10 +1,13 @@
 package org.nunatak.cli;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import org.nunatak.admin.job.JobReport;
 import org.nunatak.admin.job.JobResult;
 import org.nunatak.admin.storage.StorageRoots;
@@ -98,10 +101,27 @@ final class JobOptions {
         Units.formatSize(result.byteCount()));
   }
 
+  /** A node answers 503 during an election, and while it is cut off or behind. */
+  private static List<JobReport> listJobsWithRetry(NodeClient client) throws IOException {
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    while (true) {
+      try {
+        return listJobs(client);
+      } catch (CommandException failure) {
+        if (failure.getHttpStatus() != HttpURLConnection.HTTP_UNAVAILABLE
+            || stopwatch.elapsed().compareTo(client.getStallTimeout()) > 0) {
+          throw failure;
+        }
+        Uninterruptibles.sleepUninterruptibly(
+            Objects.requireNonNullElse(failure.getRetryDelay(), POLL_INTERVAL));
+      }
+    }
+  }
+
   private static JobReport fetchJob(NodeClient client, long jobId) {
     List<JobReport> jobs;
     try {
-      jobs = listJobs(client);
+      jobs = listJobsWithRetry(client);
     } catch (IOException | CommandException failure) {
       throw new CommandException(
           "%s\nThe job does not depend on this node. Follow it with 'nunatak jobs --wait %d' on any node."

@@ -96,6 +96,10 @@ final class NodeClient {
     return new NodeClient(endpoint, token, socketFactory, timeout);
   }
 
+  Duration getStallTimeout() {
+    return stallTimeout;
+  }
+
   /** An overloaded node refuses the question, which shows that it is alive. */
   private boolean isRunning(String requestId) {
     Request probe = createRequest("GET", "/running").addParameter("id", requestId);

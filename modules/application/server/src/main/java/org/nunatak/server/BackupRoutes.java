@@ -70,7 +70,7 @@ record BackupRoutes(AdminRoutes admin, BackupService service) {
                 service.listBackups(exchange.getParameters().getRequired("location"))),
         "location");
     routes.add(
-        "GET", "/jobs", Role.ADMIN, exchange -> exchange.sendJson(service.getJobs().listJobs()));
+        "GET", "/jobs", Role.ADMIN, exchange -> exchange.sendJson(service.getJobs().fetchJobs()));
     routes.add("DELETE", "/jobs", Role.ADMIN, this::cancelJob, "id");
     addJobRoute(
         routes,

@@ -111,7 +111,16 @@ public final class JobService implements AutoCloseable {
     return JobReport.describeJob(job);
   }
 
-  /** Returns the running and the last ended jobs, oldest first. Does not block. */
+  /** Returns the current state of {@link #listJobs}, or fails with {@code UNAVAILABLE}. */
+  public List<JobReport> fetchJobs() {
+    table.catchUp();
+    return listJobs();
+  }
+
+  /**
+   * Returns the running and the last ended jobs as this node has applied them, oldest first. Does
+   * not block.
+   */
   public List<JobReport> listJobs() {
     return table.listJobs().stream().map(JobReport::describeJob).toList();
   }
@@ -121,6 +130,7 @@ public final class JobService implements AutoCloseable {
    * unknown. Fails with {@code CONFLICT} if it has begun its only commit or its last write.
    */
   public @Nullable JobReport cancelJob(long jobId) {
+    table.catchUp();
     ClusterJob job = table.findJob(jobId);
     if (job == null) {
       return null;

@@ -2,7 +2,9 @@ package org.nunatak.admin.job;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.protocol.ClusterJob;
@@ -14,10 +16,31 @@ import org.nunatak.runtime.StoreException;
 /** Reads and changes the jobs in the cluster's metadata. Methods block and are thread-safe. */
 record JobTable(Gateway gateway) {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(10);
 
   /** Returns the jobs that this node has applied, oldest first. */
   List<ClusterJob> listJobs() {
     return gateway.getClusterState().getMetadata().jobs();
+  }
+
+  /**
+   * Waits until this node has applied every acknowledged change, or fails with {@code UNAVAILABLE}.
+   */
+  void catchUp() {
+    try {
+      long position =
+          Futures.await(gateway.requestTimestamp(gateway.getSnapshotTicket(), CATCH_UP_TIMEOUT));
+      var _ =
+          waitFor(
+              () ->
+                  Optional.of(gateway.getAppliedPosition()).filter(applied -> applied >= position),
+              CATCH_UP_TIMEOUT,
+              "it has not applied position " + position);
+    } catch (StoreException failure) {
+      throw new StoreException(
+          StoreException.Code.UNAVAILABLE,
+          "this node does not know the current state of the jobs: " + failure.getMessage());
+    }
   }
 
   @Nullable ClusterJob findJob(long jobId) {
@@ -48,19 +71,24 @@ record JobTable(Gateway gateway) {
    * Waits until this node has applied {@code version} of the job, and returns that or a later one.
    */
   ClusterJob awaitVersion(long jobId, long version) {
+    return waitFor(
+        () -> Optional.ofNullable(findJob(jobId)).filter(job -> job.version() >= version),
+        TIMEOUT,
+        "this node has not applied the last change of job " + jobId);
+  }
+
+  /** Polls until {@code poll} has a value, or fails with {@code TIMEOUT} and {@code message}. */
+  private <T> T waitFor(Supplier<Optional<T>> poll, Duration timeout, String message) {
     return Futures.await(
         gateway
             .getRetrier()
             .retryAsync(
-                RetryPolicy.INTERACTIVE.withOutageTimeout(TIMEOUT),
-                () -> {
-                  ClusterJob job = findJob(jobId);
-                  return job != null && job.version() >= version
-                      ? CompletableFuture.completedFuture(job)
-                      : CompletableFuture.failedFuture(
-                          new StoreException(
-                              StoreException.Code.TIMEOUT,
-                              "this node has not applied the last change of job " + jobId));
-                }));
+                RetryPolicy.INTERACTIVE.withOutageTimeout(timeout),
+                () ->
+                    poll.get()
+                        .map(CompletableFuture::completedFuture)
+                        .orElseGet(() ->
+                            CompletableFuture.failedFuture(
+                                new StoreException(StoreException.Code.TIMEOUT, message)))));
   }
 }
