@@ -56,8 +56,8 @@ class InferenceDifferentialTest {
       [(?p owl:equivalentProperty ?q) -> (?q owl:equivalentProperty ?p) (?p rdfs:subPropertyOf ?q)]
       [(?c rdfs:subClassOf ?d) -> (?c rdfs:subClassOf ?c) (?d rdfs:subClassOf ?d)]
       [(?p rdfs:subPropertyOf ?q) -> (?p rdfs:subPropertyOf ?p) (?q rdfs:subPropertyOf ?q)]
-      [(?c rdf:type owl:Class) -> (?c rdfs:subClassOf ?c)]
-      [(?p rdf:type rdf:Property) -> (?p rdfs:subPropertyOf ?p)]
+      [(?c <stated:type> owl:Class) -> (?c rdfs:subClassOf ?c)]
+      [(?p <stated:type> rdf:Property) -> (?p rdfs:subPropertyOf ?p)]
       [-> (rdfs:subClassOf <schema:type> owl:TransitiveProperty)]
       [-> (rdfs:subPropertyOf <schema:type> owl:TransitiveProperty)]
       [-> (owl:equivalentClass <schema:type> owl:TransitiveProperty)]
@@ -69,14 +69,15 @@ class InferenceDifferentialTest {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @CsvSource({"1, NEVER, 0", "3, ALWAYS, 100000"})
-  void agreesWithTheRulesOnRandomSchemas(int nodeCount, DistributionMode mode, int seedOffset) {
+  @CsvSource({"1, NEVER, 0, false", "3, ALWAYS, 100000, false", "1, NEVER, 200000, true"})
+  void agreesWithTheRulesOnRandomSchemas(
+      int nodeCount, DistributionMode mode, int seedOffset, boolean describesVocabulary) {
     List<String> differences = new ArrayList<>();
     try (TestCluster cluster =
         new TestCluster(directory, nodeCount, DifferentialTest.createSettings(1024), _ -> false)) {
       DifferentialTest.setMode(cluster, mode);
       for (int seed : DifferentialTest.getSeeds(3)) {
-        RandomInference generator = new RandomInference(seedOffset + seed);
+        RandomInference generator = new RandomInference(seedOffset + seed, describesVocabulary);
         String update =
             PREFIXES + "DROP ALL; INSERT DATA { %s }".formatted(generator.createQuads());
         cluster.runUpdate(update);
@@ -203,9 +204,13 @@ class InferenceDifferentialTest {
       Graph premises = GraphFactory.createDefaultGraph();
       GraphUtil.add(premises, schema);
       GraphUtil.addInto(premises, graph);
+      graph.stream(Node.ANY, RDF.Nodes.type, Node.ANY)
+          .forEach(triple ->
+              premises.add(
+                  triple.getSubject(), NodeFactory.createURI("stated:type"), triple.getObject()));
       reasoner.bind(premises).stream()
           .filter(triple -> !triple.getSubject().isLiteral())
-          .filter(triple -> !triple.getPredicate().getURI().startsWith("schema:"))
+          .filter(triple -> !triple.getPredicate().getURI().matches("(schema|stated):.*"))
           .forEach(graph::add);
     }
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -12,6 +13,12 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.nunatak.runtime.Deadline;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.runtime.memory.NodeMemory;
+import org.nunatak.runtime.memory.RequestAccount;
 
 /** The schema that a query with inference uses, and how often a node reads it. */
 class InferenceTest {
@@ -194,6 +201,83 @@ class InferenceTest {
       assertThat(selectLines("SELECT ?s { %s }".formatted(pattern)))
           .as(pattern)
           .containsExactlyInAnyOrder(":x", ":y");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          :A owl:equivalentClass '' . :B owl:equivalentClass '' | :x a :B
+          :A owl:equivalentClass '' . :B owl:equivalentClass '' | :x a ?c FILTER(?c = :B)
+          :p rdfs:domain :C . :C owl:equivalentClass '' . :B owl:equivalentClass '' | :y a :B
+          :p owl:equivalentProperty '' . :q owl:equivalentProperty '' | :x :q :y
+          :p owl:inverseOf '' . :q owl:inverseOf '' | :x :q :y
+          :A rdfs:subClassOf '' | GRAPH ?g { ?c rdfs:subClassOf ?d } FILTER(isLiteral(?c))
+          """)
+  void aLiteralIsNeverASubject(String axioms, String pattern) {
+    changeSchema("INSERT", axioms);
+
+    assertThat(selectLines(PREFIXES + "SELECT (COUNT(*) AS ?n) { %s }".formatted(pattern)))
+        .containsExactly("0");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          rdfs:subClassOf rdfs:domain :K . :A rdfs:subClassOf :B | :B a :K
+          rdf:type rdfs:subPropertyOf :in . :in rdfs:range :K . :A rdfs:subClassOf :B | :B a :K . :K a :K
+          rdf:type rdfs:subPropertyOf :in . :in rdfs:range :K; rdfs:domain :L | :K a :L . :L a :L
+          :has owl:inverseOf rdf:type; rdfs:domain :K . :A rdfs:subClassOf :B | :B a :K
+          rdf:type rdfs:subPropertyOf :in . :in a owl:TransitiveProperty . :p rdfs:domain :K . :K :in :L | :y :in :L
+          :p rdfs:subPropertyOf rdf:type; a owl:TransitiveProperty . :z rdfs:subClassOf :K | :x a :K
+          """)
+  void rulesApplyToInferredStatements(String statements, String pattern) {
+    cluster.runUpdate(PREFIXES + "INSERT DATA { %s }".formatted(statements));
+
+    assertThat(selectLines("SELECT (COUNT(*) AS ?n) { %s }".formatted(pattern)))
+        .containsExactly("1");
+  }
+
+  @Test
+  void aSuperpropertyOfTypeWithEveryKindOfAxiomStaysWithinTheLimits() {
+    changeSchema(
+        "INSERT",
+        """
+        rdf:type rdfs:subPropertyOf :in; rdfs:domain rdfs:Resource; rdfs:range rdfs:Class .
+        :in a owl:TransitiveProperty; rdfs:domain :K; rdfs:range :L; owl:inverseOf :has .
+        rdfs:subClassOf rdfs:domain rdfs:Class; rdfs:range rdfs:Class .
+        rdfs:subPropertyOf rdfs:domain rdf:Property; rdfs:range rdf:Property
+        """);
+
+    assertThat(selectLines("SELECT * { ?s ?p ?o }")).contains(":x :in :L", ":L :has :x");
+  }
+
+  /** The subproperties of all 400 properties are 80,000 terms of over 200 bytes. */
+  @Test
+  void theExpansionOfADeepHierarchyIsInTheAccountOfItsRequest() {
+    String name = ":" + "property".repeat(25);
+    changeSchema(
+        "INSERT",
+        IntStream.range(0, 400)
+            .mapToObj(number -> name + (number + 1) + " rdfs:subPropertyOf " + name + number + " .")
+            .collect(Collectors.joining(" ")));
+    try (RequestAccount memory = new NodeMemory(40 << 20).openRequest("tester")) {
+      RequestOptions options = TestCluster.createOptions().withInference();
+      RequestOptions limited =
+          options.withSnapshot(
+              cluster.runUpdate("INSERT DATA { :x :q 1 }"),
+              Deadline.startRequest(Duration.ofMinutes(1), memory));
+
+      assertThatThrownBy(() -> cluster.selectLines("SELECT * { :x ?p ?o }", limited))
+          .isInstanceOfSatisfying(
+              StoreException.class,
+              failure ->
+                  assertThat(failure.getCode()).isEqualTo(StoreException.Code.LIMIT_EXCEEDED));
     }
   }
 

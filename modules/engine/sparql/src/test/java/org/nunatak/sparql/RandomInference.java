@@ -11,8 +11,11 @@ final class RandomInference {
 
   private final Random random;
   private final int nameCount;
+  private final boolean describesVocabulary;
 
-  RandomInference(long seed) {
+  /** With {@code describesVocabulary}, axioms are also about rdf:type and the hierarchies. */
+  RandomInference(long seed, boolean describesVocabulary) {
+    this.describesVocabulary = describesVocabulary;
     random = new Random(seed);
     nameCount = seed % 2 == 0 ? 5 : 14;
   }
@@ -44,6 +47,16 @@ final class RandomInference {
 
   private String createAxiom() {
     String property = createName("p");
+    if (describesVocabulary && random.nextInt(6) == 0) {
+      return choose(
+          "rdf:type rdfs:subPropertyOf " + property,
+          property + " rdfs:subPropertyOf rdf:type",
+          property + " owl:inverseOf rdf:type",
+          "rdfs:subClassOf rdfs:subPropertyOf " + property,
+          choose("rdfs:subClassOf", "rdfs:subPropertyOf")
+              + choose(" rdfs:domain ", " rdfs:range ")
+              + createName("C"));
+    }
     return switch (random.nextInt(14)) {
       case 0, 1, 2 -> createName("C") + " rdfs:subClassOf " + choose(createName("C"), ":C0");
       case 3 -> createName("C") + choose(" owl:equivalentClass ", " :broader ") + createName("C");

@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.apache.jena.graph.Node;
 import org.apache.jena.vocabulary.OWL2;
@@ -26,22 +25,15 @@ import org.nunatak.query.algebra.SchemaSource.Relation;
  * </pre>
  */
 final class EntailmentTranslator {
-  private enum Rule {
-    TRANSITIVE,
-    SUBCLASS,
-    SUBPROPERTY,
-    TYPE,
-    INVERSE_TYPE
-  }
-
-  /** A rule whose results include the stored statements of {@code properties}. */
-  private record Derivation(Rule rule, Set<DirectedProperty> properties) {}
+  /**
+   * How often inferred types are the premise of further types, through a superproperty of rdf:type
+   * with a domain or range. Its range types the classes, then itself, and then gets its domain.
+   */
+  private static final int MAX_TYPE_DEPTH = 3;
 
   /** The statements of a property: those stored for {@code steps}, and the derived ones. */
   private record Expansion(Set<DirectedProperty> steps, List<Derivation> derivations) {}
 
-  private static final Map<Node, Rule> REFLEXIVE_RULES =
-      Map.of(RDFS.Nodes.subClassOf, Rule.SUBCLASS, RDFS.Nodes.subPropertyOf, Rule.SUBPROPERTY);
   private static final List<Node> CLASS_TYPES = List.of(RDFS.Nodes.Class, OWL2.Class.asNode());
   private static final List<Node> PROPERTY_TYPES =
       List.of(RDF.Nodes.Property, OWL2.ObjectProperty.asNode(), OWL2.DatatypeProperty.asNode());
@@ -99,7 +91,7 @@ final class EntailmentTranslator {
     Expansion expansion = expandProperty(property);
     List<Pattern> branches = stated.createSteps(subject, expansion.steps, object);
     for (Derivation derivation : expansion.derivations) {
-      branches.add(matchDerivation(subject, derivation, object));
+      branches.add(matchDerivation(subject, derivation, object, context, MAX_TYPE_DEPTH));
     }
     return uniteBranches(branches);
   }
@@ -125,7 +117,7 @@ final class EntailmentTranslator {
         .forEach((derivation, predicates) ->
             branches.add(
                 JoinFlattening.joinItems(
-                    matchDerivation(subject, derivation, object),
+                    matchDerivation(subject, derivation, object, context, MAX_TYPE_DEPTH),
                     stated.createValues(predicateSlot, predicates))));
     return uniteBranches(branches);
   }
@@ -134,60 +126,126 @@ final class EntailmentTranslator {
     Set<DirectedProperty> steps = new DirectedProperty(property, false).findSubproperties(schema);
     List<Derivation> candidates = new ArrayList<>();
     for (DirectedProperty step : steps) {
-      Node subproperty = step.property();
-      if (subproperty.equals(RDF.Nodes.type)) {
-        Rule rule = step.isInverse() ? Rule.INVERSE_TYPE : Rule.TYPE;
-        candidates.add(new Derivation(rule, step.findSubproperties(schema)));
-      }
-      if (transitiveProperties.contains(subproperty)) {
-        Rule rule = REFLEXIVE_RULES.getOrDefault(subproperty, Rule.TRANSITIVE);
-        candidates.add(new Derivation(rule, step.findSubproperties(schema)));
+      Derivation.findTypeDerivation(step, schema).ifPresent(candidates::add);
+      if (transitiveProperties.contains(step.property())) {
+        candidates.add(Derivation.createClosure(step, schema));
       }
     }
-    // The closure of a property contains those of its subproperties.
-    candidates.sort(Comparator.comparingInt(candidate -> -candidate.properties.size()));
+    candidates.sort(Comparator.comparingInt(candidate -> -candidate.properties().size()));
     List<Derivation> derivations = new ArrayList<>();
     for (Derivation candidate : candidates) {
-      if (derivations.stream().noneMatch(derivation -> containsClosure(derivation, candidate))) {
+      if (derivations.stream().noneMatch(derivation -> derivation.containsClosure(candidate))) {
         derivations.add(candidate);
-        steps.removeAll(candidate.properties);
+        steps.removeAll(candidate.properties());
       }
     }
     return new Expansion(steps, derivations);
   }
 
-  private static boolean containsClosure(Derivation outer, Derivation inner) {
-    CompilationDeadline.countStep();
-    return inner.rule == Rule.TRANSITIVE
-        && (outer.rule == Rule.TRANSITIVE || REFLEXIVE_RULES.containsValue(outer.rule))
-        && outer.properties.containsAll(inner.properties);
-  }
-
-  private Pattern matchDerivation(int subject, Derivation derivation, int object) {
-    return switch (derivation.rule) {
+  /**
+   * Returns the statements of {@code derivation}.
+   *
+   * @param typeDepth how often inferred types may still be a premise; if negative, only stated
+   *     types match
+   */
+  Pattern matchDerivation(
+      int subject, Derivation derivation, int object, StepContext stepContext, int typeDepth) {
+    Set<DirectedProperty> properties = derivation.properties();
+    StatedPatterns.Edges edges = createEdges(derivation, typeDepth);
+    return switch (derivation.rule()) {
       case TRANSITIVE ->
-          context.followsChains()
-              ? uniteBranches(stated.createSteps(subject, derivation.properties, object))
-              : stated.createClosure(subject, derivation.properties, object, false);
-      case SUBCLASS -> matchHierarchy(subject, derivation.properties, object, CLASS_TYPES);
-      case SUBPROPERTY -> matchHierarchy(subject, derivation.properties, object, PROPERTY_TYPES);
-      case TYPE -> new TypeEntailment(symbols, schema, stated).matchTypes(subject, object);
+          stepContext.followsChains()
+              ? uniteBranches(stated.createSteps(subject, properties, object))
+              : stated.createClosure(subject, edges, object, false);
+      case SUBCLASS, SUBPROPERTY ->
+          stepContext == StepContext.ZERO_OR_MORE
+              ? uniteBranches(stated.createSteps(subject, properties, object))
+              : StatedPatterns.excludeLiterals(
+                  stated.createReflexiveClosure(
+                      subject,
+                      edges,
+                      object,
+                      listNodeTypes(derivation),
+                      !stepContext.followsChains()),
+                  subject);
+      case TYPE ->
+          typeDepth < 0
+              ? uniteBranches(stated.createSteps(subject, properties, object))
+              : createTypeEntailment(typeDepth, true).matchTypes(subject, object);
       case INVERSE_TYPE -> {
         hasInverseType = true;
-        Pattern types = new TypeEntailment(symbols, schema, stated).matchTypes(object, subject);
         // A range gives a literal no type, but a stored statement matches whatever its object is.
-        List<Pattern> branches = stated.createSteps(subject, derivation.properties, object);
-        branches.add(StatedPatterns.excludeLiterals(types, object));
+        List<Pattern> branches = stated.createSteps(subject, properties, object);
+        if (typeDepth >= 0) {
+          branches.add(matchTypes(object, subject, typeDepth, typeDepth == MAX_TYPE_DEPTH));
+        }
         yield uniteBranches(branches);
       }
     };
   }
 
-  private Pattern matchHierarchy(
-      int subject, Set<DirectedProperty> properties, int object, List<Node> nodeTypes) {
-    return context == StepContext.ZERO_OR_MORE
-        ? uniteBranches(stated.createSteps(subject, properties, object))
-        : stated.createReflexiveClosure(
-            subject, properties, object, nodeTypes, !context.followsChains());
+  /**
+   * Returns the subjects of a result of {@link Derivation#listSubjectDerivations}, with repeats. At
+   * a {@code typeDepth} of 0, all that matters is whether there is one.
+   */
+  Pattern matchSubjects(int subject, Derivation derivation, int typeDepth) {
+    int other = symbols.createHiddenSlot();
+    Pattern subjects =
+        switch (derivation.rule()) {
+          case TYPE -> createTypeEntailment(typeDepth, false).matchDirectTypes(subject, other);
+          // Deeper derivations add instances, but no further class that has one.
+          case INVERSE_TYPE ->
+              typeDepth > 0
+                  ? matchTypes(other, subject, 1, false)
+                  : StatedPatterns.excludeLiterals(
+                      createTypeEntailment(0, false).matchDirectTypes(other, subject), other);
+          default ->
+              stated.matchNodes(
+                  subject,
+                  createEdges(derivation, Math.min(0, typeDepth)),
+                  listNodeTypes(derivation));
+        };
+    return StatedPatterns.excludeLiterals(subjects, subject);
+  }
+
+  private StatedPatterns.Edges createEdges(Derivation closure, int typeDepth) {
+    Set<DirectedProperty> properties = closure.properties();
+    return new StatedPatterns.Edges(
+        properties,
+        (from, to, branches) -> {
+          if (closure.chainsTypes() && properties.contains(Derivation.TYPE_PROPERTY)) {
+            addTypes(from, to, typeDepth, branches);
+          }
+          if (closure.chainsTypes()
+              && properties.contains(Derivation.TYPE_PROPERTY.invertDirection())) {
+            addTypes(to, from, typeDepth, branches);
+          }
+        });
+  }
+
+  private void addTypes(int instance, int type, int typeDepth, List<Pattern> branches) {
+    if (typeDepth >= 0) {
+      branches.add(matchTypes(instance, type, typeDepth, false));
+    }
+  }
+
+  private Pattern matchTypes(int instance, int type, int typeDepth, boolean needsChains) {
+    return StatedPatterns.excludeLiterals(
+        createTypeEntailment(typeDepth, needsChains).matchTypes(instance, type), instance);
+  }
+
+  /** A premise needs no chains of types: they add no subject, no object and no longer chain. */
+  private TypeEntailment createTypeEntailment(int typeDepth, boolean needsChains) {
+    List<Derivation> typeDerivations =
+        expandProperty(RDF.Nodes.type).derivations.stream()
+            .filter(derivation -> derivation.rule() != Derivation.Rule.TYPE)
+            .filter(derivation -> needsChains || derivation.rule() != Derivation.Rule.TRANSITIVE)
+            .toList();
+    return new TypeEntailment(
+        symbols, schema, stated, this, typeDerivations, typeDepth - 1, !needsChains);
+  }
+
+  private static List<Node> listNodeTypes(Derivation hierarchy) {
+    return hierarchy.rule() == Derivation.Rule.SUBCLASS ? CLASS_TYPES : PROPERTY_TYPES;
   }
 }

@@ -2,6 +2,8 @@ package org.nunatak.query.algebra;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -35,9 +37,12 @@ public record SchemaExtract(List<Entry> entries) {
   /** Returns a source that answers the recorded lookups. */
   SchemaSource createSource() {
     Map<Lookup, List<Node>> results = new HashMap<>();
+    // The lookups of a deep hierarchy return each property many times.
+    Interner<Node> nodes = Interners.newStrongInterner();
     for (Entry entry : entries) {
       results.put(
-          new Lookup(entry.relation, decodeTerms(entry.arguments)), decodeTerms(entry.results));
+          new Lookup(entry.relation, decodeTerms(entry.arguments, nodes)),
+          decodeTerms(entry.results, nodes));
     }
     return (relation, arguments) -> requireNonNull(results.get(new Lookup(relation, arguments)));
   }
@@ -49,7 +54,10 @@ public record SchemaExtract(List<Entry> entries) {
         .sum();
   }
 
-  private static List<Node> decodeTerms(TermBatch terms) {
-    return IntStream.range(0, terms.getCount()).mapToObj(terms::getNode).toList();
+  private static List<Node> decodeTerms(TermBatch terms, Interner<Node> nodes) {
+    return IntStream.range(0, terms.getCount())
+        .mapToObj(terms::getNode)
+        .map(nodes::intern)
+        .toList();
   }
 }

@@ -26,6 +26,19 @@ final class StatedPatterns {
    */
   private static final int MAX_BRANCH_COUNT = 8;
 
+  /** Adds patterns between two operands to the branches of a union. */
+  @FunctionalInterface
+  interface BranchFactory {
+    void addBranches(int from, int to, List<Pattern> branches);
+  }
+
+  /** The links of a chain: the stored statements of {@code properties}, and inferred ones. */
+  record Edges(Collection<DirectedProperty> properties, BranchFactory inferredLinks) {
+    Edges(Collection<DirectedProperty> properties) {
+      this(properties, (_, _, _) -> {});
+    }
+  }
+
   private final Symbols symbols;
   private final int graph;
   private boolean hasInverseStep;
@@ -121,39 +134,44 @@ final class StatedPatterns {
    */
   Pattern createClosure(
       int start, Collection<DirectedProperty> properties, int end, boolean allowsZeroLength) {
+    return createClosure(start, new Edges(properties), end, allowsZeroLength);
+  }
+
+  Pattern createClosure(int start, Edges edges, int end, boolean allowsZeroLength) {
     return createClosure(
         start,
-        properties,
+        edges,
         end,
         allowsZeroLength,
         true,
-        () -> selectDistinct(start, createSteps(start, properties, symbols.createHiddenSlot())));
+        () -> selectDistinct(start, createLinks(start, edges, symbols.createHiddenSlot())));
   }
 
   /**
-   * Like {@link #createClosure}, but a chain of length zero matches only the ends of {@code
-   * properties} and the stated instances of {@code nodeTypes}.
+   * Like {@link #createClosure} with chains of length zero. If no end is bound, they start at
+   * {@code startBranches}.
+   */
+  Pattern createZeroOrMore(
+      int start, Collection<DirectedProperty> properties, int end, List<Pattern> startBranches) {
+    return createClosure(
+        start, new Edges(properties), end, true, true, () -> selectDistinct(start, startBranches));
+  }
+
+  /**
+   * Like {@link #createClosure}, but a chain of length zero matches only the ends of {@code edges}
+   * and the stated instances of {@code nodeTypes}.
    */
   Pattern createReflexiveClosure(
-      int start,
-      Collection<DirectedProperty> properties,
-      int end,
-      List<Node> nodeTypes,
-      boolean allowsRepetition) {
+      int start, Edges edges, int end, List<Node> nodeTypes, boolean allowsRepetition) {
     return JoinFlattening.joinItems(
-        matchNodes(Operands.isConstant(end) ? end : start, properties, nodeTypes),
+        matchNodes(Operands.isConstant(end) ? end : start, edges, nodeTypes),
         createClosure(
-            start,
-            properties,
-            end,
-            true,
-            allowsRepetition,
-            () -> matchNodes(start, properties, nodeTypes)));
+            start, edges, end, true, allowsRepetition, () -> matchNodes(start, edges, nodeTypes)));
   }
 
   private Pattern createClosure(
       int start,
-      Collection<DirectedProperty> properties,
+      Edges edges,
       int end,
       boolean allowsZeroLength,
       boolean allowsRepetition,
@@ -163,15 +181,15 @@ final class StatedPatterns {
     Pattern startNodes = null;
     Pattern firstEdge = null;
     if (Operands.isConstant(start)) {
-      firstEdge = createSteps(start, properties, toSlot).getFirst();
+      firstEdge = createSteps(start, edges.properties, toSlot).getFirst();
     } else if (Operands.isConstant(end)) {
-      firstEdge = createSteps(fromSlot, properties, end).getFirst();
+      firstEdge = createSteps(fromSlot, edges.properties, end).getFirst();
     } else {
       startNodes = startNodeFactory.get();
     }
-    Pattern edge = uniteBranches(createSteps(fromSlot, properties, toSlot));
-    // Resources with the same literal value are not connected. The class hierarchy has no values.
-    if (hasInverseStep && graph != Operands.ALL_GRAPHS) {
+    Pattern edge = uniteBranches(createLinks(fromSlot, edges, toSlot));
+    // Resources with the same literal value are not connected.
+    if (hasInverseStep) {
       edge = excludeLiterals(edge, fromSlot);
     }
     SlotSet slots = SlotSet.of(start, end, graph);
@@ -190,15 +208,21 @@ final class StatedPatterns {
         Scope.ofLeaf(slots, slots));
   }
 
-  private Pattern matchNodes(
-      int node, Collection<DirectedProperty> properties, List<Node> nodeTypes) {
+  /** Returns the ends of {@code edges} and the stated instances of {@code nodeTypes}. */
+  Pattern matchNodes(int node, Edges edges, List<Node> nodeTypes) {
     int neighbor = symbols.createHiddenSlot();
     int typePredicate = symbols.getConstantOperand(RDF.Nodes.type);
-    List<Pattern> branches = createSteps(node, properties, neighbor);
-    branches.addAll(createSteps(neighbor, properties, node));
+    List<Pattern> branches = createLinks(node, edges, neighbor);
+    branches.addAll(createLinks(neighbor, edges, node));
     branches.addAll(
         createAlternatives(nodeTypes, type -> createStep(node, typePredicate, type, false)));
     return selectDistinct(node, branches);
+  }
+
+  private List<Pattern> createLinks(int from, Edges edges, int to) {
+    List<Pattern> branches = createSteps(from, edges.properties, to);
+    edges.inferredLinks.addBranches(from, to, branches);
+    return branches;
   }
 
   private Pattern selectDistinct(int node, List<Pattern> branches) {

@@ -26,11 +26,37 @@ final class TypeEntailment {
   private final StatedPatterns stated;
   private final Set<DirectedProperty> typeProperties;
 
-  TypeEntailment(Symbols symbols, SchemaSource schema, StatedPatterns stated) {
+  private final EntailmentTranslator translator;
+
+  /** The type depth of the premises; see {@link EntailmentTranslator#matchDerivation}. */
+  private final int premiseDepth;
+
+  /** Whether these types are a premise of other statements, which multiplies their patterns. */
+  private final boolean isNested;
+
+  /** The derivations of the subproperties of rdf:type, such as the closure of a transitive one. */
+  private final List<Derivation> typeDerivations;
+
+  /** For each class, the properties and the derivations whose subjects belong to it. */
+  private record Domains(
+      Multimap<DirectedProperty, Node> byProperty, Multimap<Derivation, Node> byDerivation) {}
+
+  TypeEntailment(
+      Symbols symbols,
+      SchemaSource schema,
+      StatedPatterns stated,
+      EntailmentTranslator translator,
+      List<Derivation> typeDerivations,
+      int premiseDepth,
+      boolean isNested) {
+    this.translator = translator;
+    this.premiseDepth = premiseDepth;
+    this.typeDerivations = typeDerivations;
     this.symbols = symbols;
     this.schema = schema;
     this.stated = stated;
-    typeProperties = new DirectedProperty(RDF.Nodes.type, false).findSubproperties(schema);
+    typeProperties = Derivation.TYPE_PROPERTY.findSubproperties(schema);
+    this.isNested = isNested;
   }
 
   /** Returns a pattern whose solutions can repeat. */
@@ -40,6 +66,13 @@ final class TypeEntailment {
       return matchInstances(instance, fixedClass);
     }
     int directType = symbols.createHiddenSlot();
+    if (isNested
+        && Operands.isVariable(type)
+        && typeDerivations.stream()
+            .allMatch(derivation -> derivation.rule() == Derivation.Rule.TRANSITIVE)) {
+      return JoinFlattening.joinItems(
+          matchDirectTypes(instance, directType), searchFromDirectTypes(directType, type));
+    }
     // Between two variables, a path of length zero would have to list every class of the data.
     boolean isParameter = Operands.isConstant(type);
     Pattern inherited =
@@ -63,46 +96,80 @@ final class TypeEntailment {
           stated.createAlternatives(subclasses, type -> matchStatedTypes(instance, type)));
     }
     List<Node> classes = schema.findTerms(Relation.DOMAIN_AND_RANGE_SUBCLASSES, fixedClass);
+    Domains domains = findDomains(classes);
     branches.addAll(
-        stated.createSteps(
-            instance, mapPropertiesToDomains(classes).keySet(), symbols.createHiddenSlot()));
+        stated.createSteps(instance, domains.byProperty.keySet(), symbols.createHiddenSlot()));
+    for (Derivation derivation : domains.byDerivation.keySet()) {
+      branches.add(translator.matchSubjects(instance, derivation, premiseDepth));
+    }
     return uniteBranches(branches);
   }
 
   private Pattern matchStatedTypes(int instance, int type) {
-    return uniteBranches(stated.createSteps(instance, typeProperties, type));
+    return uniteBranches(listStatedTypeBranches(instance, type));
+  }
+
+  private List<Pattern> listStatedTypeBranches(int instance, int type) {
+    List<Pattern> branches = stated.createSteps(instance, typeProperties, type);
+    for (Derivation derivation : typeDerivations) {
+      int depth =
+          derivation.rule() == Derivation.Rule.TRANSITIVE
+              ? premiseDepth + 1
+              : Math.min(0, premiseDepth);
+      branches.add(
+          translator.matchDerivation(
+              instance, derivation, type, StepContext.IGNORES_DUPLICATES, depth));
+    }
+    return branches;
   }
 
   /** Matches the types that do not depend on the class hierarchy. */
-  private Pattern matchDirectTypes(int instance, int typeSlot) {
-    List<Pattern> branches = stated.createSteps(instance, typeProperties, typeSlot);
+  Pattern matchDirectTypes(int instance, int typeSlot) {
+    List<Pattern> branches = listStatedTypeBranches(instance, typeSlot);
+    Domains domains = findDomains(schema.findTerms(Relation.ALL_DOMAINS_AND_RANGES));
     branches.addAll(
         stated.createMappedSteps(
-            instance,
-            mapPropertiesToDomains(schema.findTerms(Relation.ALL_DOMAINS_AND_RANGES)),
-            symbols.createHiddenSlot(),
-            typeSlot));
+            instance, domains.byProperty, symbols.createHiddenSlot(), typeSlot));
+    domains
+        .byDerivation
+        .asMap()
+        .forEach((derivation, classes) ->
+            branches.add(
+                JoinFlattening.joinItems(
+                    translator.matchSubjects(instance, derivation, premiseDepth),
+                    stated.createValues(typeSlot, classes))));
     return uniteBranches(branches);
   }
 
-  /**
-   * Returns the properties whose subjects belong to {@code classes}. A range is an inverse's
-   * domain.
-   */
-  private Multimap<DirectedProperty, Node> mapPropertiesToDomains(List<Node> classes) {
-    Multimap<DirectedProperty, Node> domains = LinkedHashMultimap.create();
+  /** A range is an inverse's domain. Those of rdf:type itself apply only to stated types. */
+  private Domains findDomains(List<Node> classes) {
+    Domains domains = new Domains(LinkedHashMultimap.create(), LinkedHashMultimap.create());
     for (Node domain : classes) {
       for (boolean isInverse : List.of(false, true)) {
         Relation relation =
             isInverse ? Relation.PROPERTIES_WITH_RANGE : Relation.PROPERTIES_WITH_DOMAIN;
         for (Node property : schema.findTerms(relation, domain)) {
-          new DirectedProperty(property, isInverse)
-              .findSubproperties(schema)
-              .forEach(subproperty -> domains.put(subproperty, domain));
+          Set<DirectedProperty> steps =
+              new DirectedProperty(property, isInverse).findSubproperties(schema);
+          steps.forEach(step -> domains.byProperty.put(step, domain));
+          if (!property.equals(RDF.Nodes.type)) {
+            Derivation.listSubjectDerivations(steps, schema).stream()
+                .filter(this::canAddTypes)
+                .forEach(derivation -> domains.byDerivation.put(derivation, domain));
+          }
         }
       }
     }
     return domains;
+  }
+
+  /** At depth 1, only the subjects of these types are read, and those of TYPE are among them. */
+  private boolean canAddTypes(Derivation derivation) {
+    return switch (derivation.rule()) {
+      case TYPE -> premiseDepth >= 0 && premiseDepth != 1;
+      case INVERSE_TYPE -> premiseDepth >= 0;
+      default -> true;
+    };
   }
 
   /** Equivalences elsewhere in the hierarchy would triple the lookups for each subclass. */
@@ -118,12 +185,26 @@ final class TypeEntailment {
         : searchHierarchy(subclass, superclass, true);
   }
 
+  /**
+   * Like {@link #searchHierarchy} with paths of length zero, for a {@code directType} that {@link
+   * #matchDirectTypes} binds. That pattern is then needed only once, but an unbound search lists
+   * every class of the data.
+   */
+  private Pattern searchFromDirectTypes(int directType, int superclass) {
+    StatedPatterns allGraphs = new StatedPatterns(symbols, Operands.ALL_GRAPHS);
+    List<Pattern> classes =
+        allGraphs.createSteps(symbols.createHiddenSlot(), typeProperties, directType);
+    classes.add(
+        allGraphs.createValues(directType, schema.findTerms(Relation.ALL_DOMAINS_AND_RANGES)));
+    return allGraphs.createZeroOrMore(directType, findClassEdges(), superclass, classes);
+  }
+
+  private Set<DirectedProperty> findClassEdges() {
+    return new DirectedProperty(RDFS.Nodes.subClassOf, false).findSubproperties(schema);
+  }
+
   private Pattern searchHierarchy(int subclass, int superclass, boolean allowsZeroLength) {
     return new StatedPatterns(symbols, Operands.ALL_GRAPHS)
-        .createClosure(
-            subclass,
-            new DirectedProperty(RDFS.Nodes.subClassOf, false).findSubproperties(schema),
-            superclass,
-            allowsZeroLength);
+        .createClosure(subclass, findClassEdges(), superclass, allowsZeroLength);
   }
 }

@@ -21,6 +21,7 @@ import org.nunatak.query.ResultSink;
 import org.nunatak.query.ServiceHandler;
 import org.nunatak.query.access.ChangeLog;
 import org.nunatak.query.algebra.Determinism;
+import org.nunatak.query.algebra.SchemaSource;
 import org.nunatak.query.table.QueryMemory;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.sparql.results.RowWriter;
@@ -117,6 +118,12 @@ public final class Evaluation {
   /** Plans and runs a pattern that has no parameters. */
   public void runPattern(Op pattern, List<Var> variables, ResultSink sink) {
     runPlan(engine.prepareQuery(pattern, variables, List.of()), sink);
+  }
+
+  /** Like {@link #runPattern}, with inference from {@code schema}. */
+  public void runInferredPattern(
+      Op pattern, List<Var> variables, SchemaSource schema, ResultSink sink) {
+    runPlan(engine.addInference(engine.prepareQuery(pattern, variables, List.of()), schema), sink);
   }
 
   /** Returns whether {@code graph} has a statement. */

@@ -18,6 +18,7 @@ import org.nunatak.sparql.RequestOptions;
 import org.nunatak.sparql.ResponseSink;
 import org.nunatak.sparql.evaluation.QueryRunner;
 import org.nunatak.sparql.evaluation.QueryShape;
+import org.nunatak.term.TermNodes;
 
 /** Compiles queries for the schema of their snapshot, and caches the results. Thread-safe. */
 public final class InferenceCompiler {
@@ -46,8 +47,10 @@ public final class InferenceCompiler {
 
   private static final int HEAP_DIVISOR = 32;
 
-  /** The constant and the table row that one term of a lookup can become. */
-  private static final long BYTES_PER_LOOKUP_TERM = 64;
+  /**
+   * The list elements, the multimap entry and the table row that one term of a lookup can become.
+   */
+  private static final long BYTES_PER_LOOKUP_TERM = 128;
 
   /** Shapes are compared by identity. */
   private record Key(QueryShape shape, long schemaId) {}
@@ -107,7 +110,10 @@ public final class InferenceCompiler {
         }
       }
     }
-    writer.writeResult(compileShape(shape, snapshot, options, lookup), options, sink);
+    // The cache may be too small for the compiled shape, so the request accounts for it to its end.
+    try (MemoryAccount memory = openAccount(options)) {
+      writer.writeResult(compileShape(shape, snapshot, options, lookup, memory), options, sink);
+    }
   }
 
   /**
@@ -127,28 +133,36 @@ public final class InferenceCompiler {
 
   /** Returns {@code shape} with inference, for the user of {@code options} at {@code snapshot}. */
   public QueryShape compileShape(QueryShape shape, Snapshot snapshot, RequestOptions options) {
-    return compileShape(shape, snapshot, options, startLookup(snapshot, options));
+    try (MemoryAccount memory = openAccount(options)) {
+      return compileShape(shape, snapshot, options, startLookup(snapshot, options), memory);
+    }
+  }
+
+  private static MemoryAccount openAccount(RequestOptions options) {
+    return options.deadline().getMemory().openChild("its schema");
   }
 
   private QueryShape compileShape(
-      QueryShape shape, Snapshot snapshot, RequestOptions options, SchemaCache.Lookup lookup) {
+      QueryShape shape,
+      Snapshot snapshot,
+      RequestOptions options,
+      SchemaCache.Lookup lookup,
+      MemoryAccount memory) {
     Deadline deadline = options.deadline();
-    try (MemoryAccount memory = deadline.getMemory().openChild("its schema")) {
-      SchemaReader reader = new SchemaReader(runner.createEvaluation(snapshot, options), memory);
-      Schema schema = lookup.awaitSchema(reader);
-      return shapes.getValue(
-              new Key(shape, schema.getId()),
-              () -> {
-                long schemaBytes = memory.getUsedBytes();
-                SchemaSource source = createSource(schema, reader, memory);
-                QueryShape compiled =
-                    CompilationDeadline.runTask(
-                        deadline, () -> shape.addInference(source, runner.getEngine()));
-                return new Entry(
-                    compiled, memory.getUsedBytes() - schemaBytes + compiled.estimateSizeBytes());
-              })
-          .shape;
-    }
+    SchemaReader reader = new SchemaReader(runner.createEvaluation(snapshot, options), memory);
+    Schema schema = lookup.awaitSchema(reader);
+    return shapes.getValue(
+            new Key(shape, schema.getId()),
+            () -> {
+              long schemaBytes = memory.getUsedBytes();
+              SchemaSource source = createSource(schema, reader, memory);
+              QueryShape compiled =
+                  CompilationDeadline.runTask(
+                      deadline, () -> shape.addInference(source, runner.getEngine()));
+              return new Entry(
+                  compiled, memory.getUsedBytes() - schemaBytes + compiled.estimateSizeBytes());
+            })
+        .shape;
   }
 
   /** Each lookup is answered once, since a second read could return another order. */
@@ -159,7 +173,15 @@ public final class InferenceCompiler {
       List<Node> terms =
           answers
               .row(relation)
-              .computeIfAbsent(arguments, _ -> schema.findTerms(relation, arguments, reader));
+              .computeIfAbsent(
+                  arguments,
+                  _ -> {
+                    List<Node> results = schema.findTerms(relation, arguments, reader);
+                    // The compiled query keeps the encoded terms of each lookup.
+                    memory.reserveBytes(
+                        results.stream().mapToLong(node -> TermNodes.toBytes(node).length).sum());
+                    return results;
+                  });
       memory.reserveBytes(BYTES_PER_LOOKUP_TERM * (1 + terms.size()));
       return terms;
     };

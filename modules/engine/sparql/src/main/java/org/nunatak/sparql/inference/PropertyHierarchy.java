@@ -28,7 +28,11 @@ final class PropertyHierarchy {
       addImplication(new DirectedProperty(second, false), new DirectedProperty(first, true));
     }
 
+    /** A literal is no property, and would connect all that are equivalent or inverse to it. */
     private void addImplication(DirectedProperty child, DirectedProperty parent) {
+      if (child.property().isLiteral() || parent.property().isLiteral()) {
+        return;
+      }
       children.put(parent, child).put(parent.invertDirection(), child.invertDirection());
     }
 
@@ -52,8 +56,12 @@ final class PropertyHierarchy {
 
   /** Returns those of {@link #findSubproperties(Node)} that have one direction. */
   List<Node> findSubproperties(Node property, boolean isInverse) {
-    return findSubproperties(property).stream()
-        .filter(subproperty -> subproperty.isInverse() == isInverse)
+    return selectDirection(findSubproperties(property), isInverse);
+  }
+
+  static List<Node> selectDirection(List<DirectedProperty> properties, boolean isInverse) {
+    return properties.stream()
+        .filter(property -> property.isInverse() == isInverse)
         .map(DirectedProperty::property)
         .toList();
   }

@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableSetMultimap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import org.apache.jena.graph.Node;
 import org.apache.jena.graph.Triple;
 import org.apache.jena.sparql.algebra.Op;
@@ -21,7 +22,10 @@ import org.apache.jena.sparql.path.Path;
 import org.apache.jena.sparql.path.PathFactory;
 import org.apache.jena.vocabulary.RDF;
 import org.apache.jena.vocabulary.RDFS;
+import org.nunatak.query.ResultSink;
 import org.nunatak.query.algebra.DirectedProperty;
+import org.nunatak.query.algebra.SchemaSource;
+import org.nunatak.query.algebra.SchemaSource.Relation;
 import org.nunatak.runtime.memory.MemoryAccount;
 import org.nunatak.sparql.evaluation.DatasetClause;
 import org.nunatak.sparql.evaluation.Evaluation;
@@ -35,6 +39,8 @@ final class SchemaReader {
   private static final Var SUBJECT = Var.alloc("subject");
   private static final Var OBJECT = Var.alloc("object");
   private static final Var PROPERTY = Var.alloc("property");
+
+  private static final Path SUBCLASS_LINK = PathFactory.pathLink(RDFS.Nodes.subClassOf);
 
   private final Evaluation evaluation;
   private final MemoryAccount memory;
@@ -57,7 +63,8 @@ final class SchemaReader {
 
   /** Returns the objects of {@code predicate} by subject. */
   ImmutableSetMultimap<Node, Node> readStatements(Node predicate) {
-    return readPairs(createTriple(SUBJECT, predicate, OBJECT));
+    return groupPairs(
+        readTerms(createTriple(SUBJECT, predicate, OBJECT), List.of(SUBJECT, OBJECT)));
   }
 
   List<Node> readInstances(Node type) {
@@ -66,10 +73,11 @@ final class SchemaReader {
 
   /** Returns up to {@code limit} classes from which {@code edges} lead to {@code superclass}. */
   List<Node> readSubclasses(Node superclass, List<DirectedProperty> edges, int limit) {
-    Path path = PathFactory.pathZeroOrMore1(createPath(edges));
-    return readTerms(
+    Path path = PathFactory.pathZeroOrMore1(SUBCLASS_LINK);
+    return readHierarchy(
         new OpSlice(new OpPath(new TriplePath(SUBJECT, path, superclass)), 0, limit),
-        List.of(SUBJECT));
+        List.of(SUBJECT),
+        edges);
   }
 
   /**
@@ -77,7 +85,7 @@ final class SchemaReader {
    * superclass}.
    */
   List<Node> readIndirectSubclass(Node superclass, List<DirectedProperty> edges) {
-    Path hierarchy = PathFactory.pathZeroOrMore1(PathFactory.pathLink(RDFS.Nodes.subClassOf));
+    Path hierarchy = PathFactory.pathZeroOrMore1(SUBCLASS_LINK);
     Path path = PathFactory.pathSeq(createPath(edges), hierarchy);
     return readTerms(
         new OpSlice(new OpPath(new TriplePath(SUBJECT, path, superclass)), 0, 1), List.of(SUBJECT));
@@ -89,15 +97,36 @@ final class SchemaReader {
         OpUnion.create(
             createTriple(PROPERTY, RDFS.Nodes.domain, SUBJECT),
             createTriple(PROPERTY, RDFS.Nodes.range, SUBJECT));
-    Path path = PathFactory.pathOneOrMore1(createPath(edges));
-    return readPairs(
+    Path path = PathFactory.pathOneOrMore1(SUBCLASS_LINK);
+    Op pattern =
         OpJoin.create(
             OpDistinct.create(new OpProject(axioms, List.of(SUBJECT))),
-            new OpPath(new TriplePath(SUBJECT, path, OBJECT))));
+            new OpPath(new TriplePath(SUBJECT, path, OBJECT)));
+    return groupPairs(readHierarchy(pattern, List.of(SUBJECT, OBJECT), edges));
   }
 
-  private ImmutableSetMultimap<Node, Node> readPairs(Op pattern) {
-    List<Node> terms = readTerms(pattern, List.of(SUBJECT, OBJECT));
+  /**
+   * Lets rdfs:subClassOf in {@code pattern} stand for {@code edges}. Unlike a property path,
+   * inference follows no inverse edge from a literal.
+   */
+  private List<Node> readHierarchy(Op pattern, List<Var> variables, List<DirectedProperty> edges) {
+    SchemaSource schema =
+        (relation, arguments) -> {
+          boolean isInverse = relation == Relation.INVERSE_SUBPROPERTIES;
+          if (!isInverse && relation != Relation.SUBPROPERTIES) {
+            return List.of();
+          }
+          return PropertyHierarchy.selectDirection(
+              arguments.contains(RDFS.Nodes.subClassOf)
+                  ? edges
+                  : List.of(new DirectedProperty(arguments.getFirst(), false)),
+              isInverse);
+        };
+    return collectTerms(
+        variables.size(), sink -> evaluation.runInferredPattern(pattern, variables, schema, sink));
+  }
+
+  private static ImmutableSetMultimap<Node, Node> groupPairs(List<Node> terms) {
     ImmutableSetMultimap.Builder<Node, Node> pairs = ImmutableSetMultimap.builder();
     for (int index = 0; index < terms.size(); index += 2) {
       pairs.put(terms.get(index), terms.get(index + 1));
@@ -107,27 +136,27 @@ final class SchemaReader {
 
   /** Returns the values of {@code variables}, row by row. */
   private List<Node> readTerms(Op pattern, List<Var> variables) {
+    return collectTerms(variables.size(), sink -> evaluation.runPattern(pattern, variables, sink));
+  }
+
+  private List<Node> collectTerms(int width, Consumer<ResultSink> query) {
     List<Node> nodes = new ArrayList<>();
-    int width = variables.size();
-    evaluation.runPattern(
-        pattern,
-        variables,
-        (columns, rowCount) -> {
-          long[] ids = new long[width * rowCount];
-          Arrays.setAll(ids, cell -> columns[cell % width][cell / width]);
-          while (ids.length > 0) {
-            TermBatch terms =
-                evaluation.getTerms().getTerms(ids, ids.length, TermBatch.LONG_TERM_BYTES);
-            long byteCount = TERM_OVERHEAD_BYTES * terms.getCount() + 2L * terms.getByteCount();
-            memory.reserveBytes(byteCount);
-            reservedBytes += byteCount;
-            for (int index = 0; index < terms.getCount(); index++) {
-              nodes.add(terms.getNode(index));
-            }
-            ids = Arrays.copyOfRange(ids, terms.getCount(), ids.length);
-          }
-          return true;
-        });
+    query.accept((columns, rowCount) -> {
+      long[] ids = new long[width * rowCount];
+      Arrays.setAll(ids, cell -> columns[cell % width][cell / width]);
+      while (ids.length > 0) {
+        TermBatch terms =
+            evaluation.getTerms().getTerms(ids, ids.length, TermBatch.LONG_TERM_BYTES);
+        long byteCount = TERM_OVERHEAD_BYTES * terms.getCount() + 2L * terms.getByteCount();
+        memory.reserveBytes(byteCount);
+        reservedBytes += byteCount;
+        for (int index = 0; index < terms.getCount(); index++) {
+          nodes.add(terms.getNode(index));
+        }
+        ids = Arrays.copyOfRange(ids, terms.getCount(), ids.length);
+      }
+      return true;
+    });
     return nodes;
   }
 
