@@ -27,6 +27,7 @@ import org.nunatak.term.XsdType;
 final class XsdValues {
   private static final ConversionRules RULES = ConversionRules.DEFAULT;
   private static final Pattern LONG_FIELD = Pattern.compile("[PYMTH][0-9]{9}");
+  private static final Pattern LONG_FRACTION = Pattern.compile("(\\.[0-9]{9})[0-9]++");
   private static final Pattern DURATION_FIELDS =
       Pattern.compile(
           "\\s*+(-?P(?:\\d++Y)?(?:\\d++M)?)(?:(\\d++)D)?"
@@ -100,7 +101,8 @@ final class XsdValues {
       // Saxon takes quadratic time in the number of digits.
       return null;
     }
-    String lexicalForm = type.isDurationType() ? carryDays(text.toString()) : text.toString();
+    String lexicalForm =
+        type.isDurationType() ? carryDays(truncateFraction(text.toString())) : text.toString();
     try {
       return type.getStringConverter(RULES).convertString(StringView.of(lexicalForm))
               instanceof AtomicValue value
@@ -121,6 +123,11 @@ final class XsdValues {
     return LANGUAGE_TAG.matcher(tag).matches()
         ? new StringValue(tag, BuiltInAtomicType.LANGUAGE)
         : null;
+  }
+
+  /** Saxon cuts the seconds of a time to nine fraction digits, but refuses a duration with more. */
+  private static String truncateFraction(String duration) {
+    return LONG_FRACTION.matcher(duration).replaceFirst("$1");
   }
 
   /**

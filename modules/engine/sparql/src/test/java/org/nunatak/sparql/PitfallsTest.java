@@ -219,6 +219,17 @@ class PitfallsTest {
   }
 
   @Test
+  void durationWithALongFractionHasAValue() {
+    assertThat(
+            cluster.selectLines(
+                """
+                SELECT (COUNT(*) AS ?n) (STR(MAX(?d)) AS ?max) { VALUES ?t { 'PT0.5S' 'PT12.345678901234S' 'PT20S' }
+                  BIND(STRDT(?t, xsd:dayTimeDuration) AS ?d) FILTER(?d > 'PT1S'^^xsd:dayTimeDuration) }
+                """))
+        .containsExactly("2 \"PT20S\"");
+  }
+
+  @Test
   void filterInOptionalSeesLeftSide() {
     assertThat(
             cluster.selectLines("SELECT ?s ?w { ?s :p ?v OPTIONAL { ?s :q ?w FILTER(?w > ?v) } }"))
