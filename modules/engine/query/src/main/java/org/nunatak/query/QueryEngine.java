@@ -311,7 +311,7 @@ public final class QueryEngine implements AutoCloseable {
 
   /** Runs a query on whose result the plan of another one depends. */
   @FunctionalInterface
-  private interface NestedRunner {
+  interface NestedRunner {
     void runQuery(PreparedQuery query, QueryRequest request, Bindings bindings, ResultSink sink);
   }
 
@@ -360,7 +360,8 @@ public final class QueryEngine implements AutoCloseable {
     runner.runQuery(query, request, bindings, sample);
   }
 
-  private PlannedQuery planQuery(PreparedQuery query, QueryRequest request, NestedRunner runner) {
+  @VisibleForTesting
+  PlannedQuery planQuery(PreparedQuery query, QueryRequest request, NestedRunner runner) {
     Bindings bindings = bindRequest(query, request);
     for (RankedSearch search : query.getQuery().symbols().getRankedSearches()) {
       planSearch(search, query, request, bindings, runner);

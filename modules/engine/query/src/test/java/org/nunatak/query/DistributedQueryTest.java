@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.reflect.Reflection;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -32,8 +33,11 @@ import org.junit.jupiter.api.io.TempDir;
 import org.nunatak.expression.ArgumentGroups;
 import org.nunatak.expression.QueryTerms;
 import org.nunatak.gateway.Gateway;
+import org.nunatak.query.access.StatementSource;
 import org.nunatak.query.distributed.DistributionMode;
+import org.nunatak.query.distributed.PlannedQuery;
 import org.nunatak.query.distributed.StageCoordinator;
+import org.nunatak.query.execution.Bindings;
 import org.nunatak.rpc.Peer;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
@@ -114,6 +118,48 @@ class DistributedQueryTest {
       var actual = HashMultiset.create(cluster.selectRows(text, QueryDataset.STORED));
       assertThat(actual.equals(expected)).as(text).isTrue();
     }
+  }
+
+  /** The division into stages measures all of SPO, which the query need not read. */
+  @Test
+  void aQueryHasNoStagesWhileItsPlanningLacksARange() {
+    PreparedQuery query = cluster.prepareQuery(JOIN);
+    StatementSource unavailable =
+        Reflection.newProxy(
+            StatementSource.class,
+            (_, method, _) -> {
+              if (method.getName().equals("isLocal")) {
+                return false;
+              }
+              throw new StoreException(StoreException.Code.UNAVAILABLE, "a range has no replica");
+            });
+    StageCoordinator withoutSamples =
+        new StageCoordinator(cluster.getNodes().getGateway(coordinatorIndex));
+    withoutSamples.setMode(DistributionMode.ALWAYS);
+
+    cluster.runRequest(
+        List.of(),
+        request -> {
+          PlannedQuery planned = cluster.getEngine().planQuery(query, request, (_, _, _, _) -> {});
+          Bindings data = planned.bindings();
+          Bindings failing =
+              new Bindings(
+                  unavailable,
+                  data.terms(),
+                  data.constants(),
+                  data.defaultGraphs(),
+                  data.namedGraphs(),
+                  data.readableGraphs(),
+                  data.textCandidates());
+          assertThat(
+                  withoutSamples
+                      .planStages(
+                          new PlannedQuery(
+                              planned.algebra(), planned.query(), planned.plan(), failing))
+                      .fragments())
+              .isEmpty();
+          return assertThat(withoutSamples.planStages(planned).fragments()).isNotEmpty();
+        });
   }
 
   @Test

@@ -206,7 +206,20 @@ public final class StageCoordinator {
     return getStagedPlan(planned, basis, false);
   }
 
+  /** Planning measures ranges that the query may not read. If one is down, it has no stages. */
   private StagedPlan getStagedPlan(
+      PlannedQuery planned, ClusterShape.Basis basis, boolean isFullyReplicated) {
+    try {
+      return findOrCreateStagedPlan(planned, basis, isFullyReplicated);
+    } catch (StoreException failure) {
+      if (failure.getCode() != StoreException.Code.UNAVAILABLE) {
+        throw failure;
+      }
+      return StagedPlan.NONE;
+    }
+  }
+
+  private StagedPlan findOrCreateStagedPlan(
       PlannedQuery planned, ClusterShape.Basis basis, boolean isFullyReplicated) {
     Plan plan = planned.plan();
     LogicalQuery query = planned.query();
