@@ -42,6 +42,7 @@ final class DataServices implements AutoCloseable {
 
   private final Closer closer = Closer.create();
   private final LoadService loadService;
+  private final SparqlService sparqlService;
   private final StatementCounter statementCounter;
 
   DataServices(
@@ -100,7 +101,7 @@ final class DataServices implements AutoCloseable {
             "nunatak.query.fragment.failures", coordinator, StageCoordinator::getFailedAttemptCount)
         .description("Attempts at such a part that had to be repeated")
         .register(registry);
-    SparqlService sparqlService =
+    sparqlService =
         new SparqlService(
             gateway,
             queryEngine,
@@ -172,6 +173,10 @@ final class DataServices implements AutoCloseable {
 
   LoadService getLoadService() {
     return loadService;
+  }
+
+  SparqlService getSparqlService() {
+    return sparqlService;
   }
 
   @Override

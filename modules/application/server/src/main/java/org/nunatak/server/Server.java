@@ -29,6 +29,7 @@ import org.nunatak.node.NodeFactory;
 import org.nunatak.node.NodeSettings;
 import org.nunatak.node.StartingNode;
 import org.nunatak.rpc.NettyTransport;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.SystemEnvironment;
 import org.nunatak.runtime.admission.UserLimits;
 import org.nunatak.runtime.memory.NodeMemory;
@@ -60,6 +61,7 @@ import org.nunatak.server.settings.SharedSettings;
 import org.nunatak.server.settings.UserLimitRules;
 import org.nunatak.server.web.SessionRoutes;
 import org.nunatak.server.web.WebPageRoutes;
+import org.nunatak.sparql.SparqlService;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -87,6 +89,7 @@ public final class Server implements AutoCloseable {
   private final Closer closer = Closer.create();
 
   private @Nullable HttpListener listener;
+  private @Nullable SparqlService sparqlService;
   private @Nullable Node node;
   private @Nullable UserDirectory userDirectory;
   private boolean closed;
@@ -201,9 +204,7 @@ public final class Server implements AutoCloseable {
     }
     closed = true;
     try {
-      if (listener != null) {
-        listener.stop(settings.shared.shutdownTimeout);
-      }
+      finishRequests();
       if (node != null && !decommissionFuture.isDone()) {
         node.prepareShutdown().orTimeout(HANDOVER_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS).join();
       }
@@ -211,6 +212,20 @@ public final class Server implements AutoCloseable {
       LOGGER.warn("Stopping without a handover: {}", e.getMessage());
     } finally {
       closer.close();
+    }
+  }
+
+  /** The clients of other nodes may be reading results that this node computes. */
+  private void finishRequests() {
+    Deadline deadline = new Deadline(settings.shared.shutdownTimeout);
+    if (sparqlService != null) {
+      sparqlService.refuseForwardedQueries();
+    }
+    if (listener != null) {
+      listener.stop(settings.shared.shutdownTimeout);
+    }
+    if (sparqlService != null) {
+      sparqlService.waitForForwardedQueries(deadline);
     }
   }
 
@@ -240,6 +255,7 @@ public final class Server implements AutoCloseable {
             registry,
             routes);
     closer.register(services::close);
+    sparqlService = services.getSparqlService();
     StatusService statusService =
         new StatusService(
             startedNode,

@@ -1,5 +1,6 @@
 package org.nunatak.sparql;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
@@ -47,6 +48,8 @@ final class ForwardServer {
 
   private final HandlerQueue threads = new HandlerQueue(Thread::startVirtualThread);
 
+  private boolean isStopping;
+
   ForwardServer(Gateway gateway, long prefixHash, QueryHandler handler) {
     this.gateway = gateway;
     this.prefixHash = prefixHash;
@@ -77,6 +80,25 @@ final class ForwardServer {
         });
   }
 
+  /** Makes the senders of further queries use other nodes. */
+  synchronized void refuseQueries() {
+    isStopping = true;
+  }
+
+  /** Waits until all accepted queries have sent their results, or {@code deadline} has passed. */
+  void waitForQueries(Deadline deadline) {
+    while (!resultsById.isEmpty() && !deadline.hasPassed()) {
+      Uninterruptibles.sleepUninterruptibly(Deadline.CHECK_INTERVAL);
+    }
+  }
+
+  private synchronized boolean tryAddResult(long queryId, ForwardedResult result) {
+    if (!isStopping) {
+      resultsById.put(queryId, result);
+    }
+    return !isStopping;
+  }
+
   private CompletableFuture<ForwardMessages.Part> startQuery(ForwardMessages.Query query) {
     if (query.options().prefixHash() != prefixHash) {
       return createRefusal("the node has other default prefixes");
@@ -101,7 +123,10 @@ final class ForwardServer {
     ForwardedResult result =
         new ForwardedResult(
             deadline, query.options().isForSpreadsheets(), createSenderCheck(query.senderId()));
-    resultsById.put(query.id(), result);
+    if (!tryAddResult(query.id(), result)) {
+      deadline.getMemory().close();
+      return createRefusal("the node is shutting down");
+    }
     CompletableFuture<ForwardMessages.Part> firstPart = result.requestPart();
     arrivalNanos.add(nowNanos);
     threads.addHandler(() -> {

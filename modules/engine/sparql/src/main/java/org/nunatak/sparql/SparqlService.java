@@ -43,6 +43,7 @@ public final class SparqlService {
   private final ChangeCounter changeCounter;
   private final QueryRouter router;
   private final HolderRunner holderRunner;
+  private final ForwardServer forwardServer;
   private final SnapshotPredictor predictor;
   private volatile Consumer<RoundTrace> traceListener = _ -> {};
 
@@ -63,7 +64,18 @@ public final class SparqlService {
     predictor = gateway.getSnapshotPredictor();
     router = new QueryRouter(gateway, engine, new QueryForwarder(gateway, prefixHash));
     holderRunner = new HolderRunner(gateway);
-    new ForwardServer(gateway, prefixHash, this::executeForwarded).registerMethods();
+    forwardServer = new ForwardServer(gateway, prefixHash, this::executeForwarded);
+    forwardServer.registerMethods();
+  }
+
+  /** Starts a shutdown, after which other nodes forward their queries elsewhere. */
+  public void refuseForwardedQueries() {
+    forwardServer.refuseQueries();
+  }
+
+  /** Waits until the forwarded queries have sent their results, or {@code deadline} has passed. */
+  public void waitForForwardedQueries(Deadline deadline) {
+    forwardServer.waitForQueries(deadline);
   }
 
   /** Sets the receiver of the rounds of each query that succeeds. */

@@ -7,9 +7,11 @@ import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -106,6 +108,35 @@ final class QueryForwarderTest {
     for (int count = 0; count < 20; count++) {
       assertThat(forwardQuery(targets, SMALL_QUERY)).isEqualTo(expected);
     }
+  }
+
+  @Test
+  void stoppingTargetFinishesItsResultsAndRefusesNewQueries() {
+    String expected = runLocally(LARGE_QUERY);
+    SparqlService target = cluster.getService(1);
+    ByteArrayOutputStream body = new ByteArrayOutputStream();
+    List<CompletableFuture<Void>> shutdowns = new ArrayList<>();
+    ResponseSink sink =
+        (data, length, _) -> {
+          if (shutdowns.isEmpty()) {
+            target.refuseForwardedQueries();
+            shutdowns.add(
+                CompletableFuture.runAsync(
+                    () -> target.waitForForwardedQueries(new Deadline(Duration.ofMinutes(1))),
+                    Thread::startVirtualThread));
+            assertThat(forwardQuery(listNodeIds(1), SMALL_QUERY)).isEmpty();
+            assertThat(shutdowns.getFirst()).isNotDone();
+          }
+          body.write(data, 0, length);
+        };
+
+    forwarder.streamResult(
+        listNodeIds(1),
+        new QueryForwarder.Request(
+            LARGE_QUERY, TestCluster.createOptions(), ResultFormat.TSV, sink));
+
+    assertThat(body.toString(StandardCharsets.UTF_8)).isEqualTo(expected);
+    assertThat(shutdowns.getFirst()).succeedsWithin(Duration.ofSeconds(30));
   }
 
   @Test
