@@ -115,6 +115,15 @@ final class PlanRun {
     }
     reservePlan(plan);
     sink.startRows(running);
+    try {
+      runWithRestarts(sink);
+    } catch (RuntimeException | Error failure) {
+      sink.abortRows();
+      throw failure;
+    }
+  }
+
+  private void runWithRestarts(ResultSink sink) {
     boolean mayAddStages = true;
     while (true) {
       try {

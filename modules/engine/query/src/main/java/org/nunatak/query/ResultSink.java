@@ -18,4 +18,7 @@ public interface ResultSink {
 
   /** Ends a successful result. Computed terms may not be decoded after this call. */
   default void finishRows() {}
+
+  /** Ends a failed result. It returns once no helper thread uses the query's memory any more. */
+  default void abortRows() {}
 }

@@ -1,14 +1,17 @@
 package org.nunatak.sparql;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayInputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -23,6 +26,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.nunatak.protocol.ClusterSettings;
+import org.nunatak.runtime.Deadline;
+import org.nunatak.runtime.memory.NodeMemory;
+import org.nunatak.runtime.memory.RequestAccount;
 
 /** Results that several threads serialize, and computed terms that exceed the query's memory. */
 class LargeResultTest {
@@ -93,6 +99,34 @@ class LargeResultTest {
                 .formatted(longText, PAIRS));
     assertThat(lines).hasSize(ROW_COUNT);
     assertThat(lines.stream().filter(line -> line.length() > 50_000).count()).isEqualTo(199);
+  }
+
+  @Test
+  void noHelperOfAnAbandonedResultOutlivesItsRequest() {
+    SparqlService service = cluster.getService();
+    NodeMemory memory = new NodeMemory(1 << 30);
+    String text = "SELECT (CONCAT('%s', STR(?n)) AS ?t) { %s }".formatted(PADDING, PAIRS);
+    for (int index = 0; index < 30; index++) {
+      try (RequestAccount account = memory.openRequest("tester")) {
+        RequestOptions options =
+            TestCluster.createOptions()
+                .withSnapshot(
+                    cluster.runUpdate("INSERT DATA {}"),
+                    Deadline.startRequest(Duration.ofMinutes(1), account));
+        AtomicInteger remainingBytes = new AtomicInteger((10 + index) * 200_000);
+        ResponseSink sink =
+            (_, length, _) -> checkState(remainingBytes.addAndGet(-length) > 0, "disconnected");
+
+        assertThatThrownBy(() ->
+                service.executeQuery(
+                    service.parseQuery(TestCluster.PREFIXES + text, options),
+                    options,
+                    ResultFormat.TSV,
+                    sink))
+            .hasMessageContaining("disconnected");
+      }
+    }
+    assertThat(memory.getLeakedBytes()).isZero();
   }
 
   @Test

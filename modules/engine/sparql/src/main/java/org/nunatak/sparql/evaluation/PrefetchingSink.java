@@ -99,6 +99,11 @@ final class PrefetchingSink implements ResultSink, AutoCloseable {
   }
 
   @Override
+  public void abortRows() {
+    sink.abortRows();
+  }
+
+  @Override
   public void close() {
     dictionary.setWindows(List.of());
     writtenWindows.forEach(window -> window.memory.close());

@@ -75,6 +75,13 @@ final class ParallelEncoder {
     }
   }
 
+  /** Waits for the queued parts, and ignores their rows and failures. */
+  void discardParts() {
+    while (!parts.isEmpty()) {
+      parts.removeFirst().chunks.exceptionally(_ -> List.of()).join();
+    }
+  }
+
   private void encodePart(Part part) {
     try {
       part.chunks.complete(

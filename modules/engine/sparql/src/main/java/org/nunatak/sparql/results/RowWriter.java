@@ -78,6 +78,13 @@ public abstract class RowWriter {
         encoder = null;
         query = null;
       }
+
+      @Override
+      public void abortRows() {
+        if (encoder != null) {
+          encoder.discardParts();
+        }
+      }
     };
   }
 
