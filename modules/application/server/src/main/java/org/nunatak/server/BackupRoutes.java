@@ -175,7 +175,7 @@ record BackupRoutes(AdminRoutes admin, BackupService service) {
 
   /** Starts at the snapshot of a closed time, from which every time can be restored. */
   private JobReport startArchive(HttpExchange exchange, String location) {
-    long epochMillis = System.currentTimeMillis();
+    long epochMillis = service.getJobs().getClock().fetchMillis();
     long position =
         Futures.await(
             admin.service().getReads().getGateway().getCommitHistory().findSnapshot(epochMillis));

@@ -1,5 +1,6 @@
 package org.nunatak.sequencer;
 
+import org.nunatak.protocol.ClockMethods;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -303,6 +304,9 @@ public final class Sequencer implements AutoCloseable {
           Heartbeat.checkSenderTerm(query.senderTerm(), log.getTerm());
           return leader.getTimes().findSnapshot(query.epochMillis(), historyServer);
         });
+    register(
+        ClockMethods.READ_TIME,
+        (leader, _) -> CompletableFuture.completedFuture(leader.getTimes().readKnownTime()));
     VoterClocks.registerHandler(transport, wallClock, clockReference);
     transport.register(LeaderMethods.JOIN, loop, this::join);
     register(LeaderMethods.DECOMMISSION, (leader, id) -> leader.getMembership().decommission(id));

@@ -45,7 +45,8 @@ public final class TimeCoordinator {
     }
   }
 
-  private long readKnownTime() {
+  /** Returns the cluster's time, or fails with {@code INVALID_INPUT} while that is unknown. */
+  public long readKnownTime() {
     return clock
         .readTime()
         .orElseThrow(() ->

@@ -1,5 +1,6 @@
 package org.nunatak.admin.backup;
 
+import org.nunatak.admin.job.ArchiveClock;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
@@ -92,12 +93,12 @@ final class ArchiveWriter {
   }
 
   /** Ends only by a failure. */
-  JobResult archiveChanges() {
+  JobResult archiveChanges(ArchiveClock clock) {
     backupWriter.checkHistory(last);
     while (true) {
       Stopwatch stopwatch = Stopwatch.createStarted();
       // A round that is repeated keeps its start time, as it keeps its window.
-      long startMillis = job.retainValue("round start", Long.class, System::currentTimeMillis);
+      long startMillis = job.retainValue("round start", Long.class, clock::fetchMillis);
       long position = runRound();
       job.saveCheckpoint(
           new JobCheckpoint.Archive(

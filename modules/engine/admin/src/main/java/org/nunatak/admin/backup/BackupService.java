@@ -274,7 +274,7 @@ public final class BackupService implements AutoCloseable {
     }
     return new ArchiveWriter(
             job, request, backupJobs.findLocation(job), roots, backupWriter, changeCollector, jobs)
-        .archiveChanges();
+        .archiveChanges(jobs.getClock());
   }
 
   private JobResult restoreGraphs(RunningJob job, JobRequest.RestoreGraphs request) {

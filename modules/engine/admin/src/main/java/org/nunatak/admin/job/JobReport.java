@@ -1,5 +1,6 @@
 package org.nunatak.admin.job;
 
+import java.util.function.LongUnaryOperator;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.ClusterJob;
@@ -25,16 +26,17 @@ public record JobReport(
     @Nullable JobResult result,
     @Nullable Long archivedTimestamp,
     @Nullable Double archiveLagSeconds) {
-  static JobReport describeJob(ClusterJob job) {
+  /** {@code lagMeter} maps the time through which an archive has all commits to its age. */
+  static JobReport describeJob(ClusterJob job, LongUnaryOperator lagMeter) {
     JobState state = JobState.decodeState(job);
     JobCheckpoint.Archive archive =
         state.checkpoint() instanceof JobCheckpoint.Archive checkpoint ? checkpoint : null;
-    long lagMillis =
-        System.currentTimeMillis()
-            - (archive == null ? state.start().epochMillis() : archive.epochMillis());
-    boolean hasLag =
-        state.request() instanceof JobRequest.Archive
-            && state.status() != JobState.Status.CANCELLED;
+    Double lagSeconds = null;
+    if (state.request() instanceof JobRequest.Archive request
+        && state.status() != JobState.Status.CANCELLED) {
+      lagSeconds =
+          lagMeter.applyAsLong(archive == null ? request.epochMillis() : archive.epochMillis()) / 1e3;
+    }
     return new JobReport(
         job.id(),
         state.request().getKind(),
@@ -47,6 +49,6 @@ public record JobReport(
         state.tasks().plannedCount(),
         state.status() == JobState.Status.SUCCEEDED ? state.result() : null,
         archive == null ? null : archive.timestamp(),
-        hasLag ? Math.max(0, lagMillis) / 1e3 : null);
+        lagSeconds);
   }
 }

@@ -1,5 +1,6 @@
 package org.nunatak.admin.job;
 
+import java.util.Optional;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,6 +43,7 @@ public final class JobService implements AutoCloseable {
 
   private final Gateway gateway;
   private final JobTable table;
+  private final ArchiveClock clock;
   private final Workers workers;
   private final ObjLongConsumer<JobRequest> startListener;
   private final LongConsumer endListener;
@@ -69,9 +71,10 @@ public final class JobService implements AutoCloseable {
     executor = new JobExecutor(gateway, runner, threads);
     this.endListener = endListener;
     table = new JobTable(gateway);
+    clock = new ArchiveClock(gateway);
     workers = new Workers(gateway);
     timer.scheduleWithFixedDelay(
-        () -> table.listJobs().forEach(this::checkJob),
+        this::checkJobs,
         CHECK_INTERVAL.toMillis(),
         CHECK_INTERVAL.toMillis(),
         TimeUnit.MILLISECONDS);
@@ -108,7 +111,7 @@ public final class JobService implements AutoCloseable {
     table.putJob(jobId, 1, heldPosition, state);
     ClusterJob job = table.awaitVersion(jobId, 1);
     timer.execute(() -> checkJob(job));
-    return JobReport.describeJob(job);
+    return describeJob(job);
   }
 
   /** Returns the current state of {@link #listJobs}, or fails with {@code UNAVAILABLE}. */
@@ -122,7 +125,7 @@ public final class JobService implements AutoCloseable {
    * not block.
    */
   public List<JobReport> listJobs() {
-    return table.listJobs().stream().map(JobReport::describeJob).toList();
+    return table.listJobs().stream().map(this::describeJob).toList();
   }
 
   /**
@@ -150,7 +153,11 @@ public final class JobService implements AutoCloseable {
       }
       job = table.awaitVersion(jobId, job.version() + 1);
     }
-    return JobReport.describeJob(job);
+    return describeJob(job);
+  }
+
+  public ArchiveClock getClock() {
+    return clock;
   }
 
   /** Leaves the running jobs to other nodes, or to the next start. */
@@ -218,14 +225,29 @@ public final class JobService implements AutoCloseable {
   /** Keeps the last archive, so that its failure stays visible. */
   private void removeOldJobs() {
     List<ClusterJob> jobs = new ArrayList<>(table.listJobs().reversed());
-    jobs.stream()
-        .filter(job -> JobState.decodeState(job).request() instanceof JobRequest.Archive)
-        .findFirst()
-        .ifPresent(jobs::remove);
+    findLastArchive().ifPresent(jobs::remove);
     jobs.stream()
         .filter(job -> !isRunning(job))
         .skip(ENDED_JOB_LIMIT)
         .forEach(job -> table.removeJob(job.id()));
+  }
+
+  private Optional<ClusterJob> findLastArchive() {
+    return table.listJobs().reversed().stream()
+        .filter(job -> JobState.decodeState(job).request() instanceof JobRequest.Archive)
+        .findFirst();
+  }
+
+  private JobReport describeJob(ClusterJob job) {
+    boolean isLastArchive = findLastArchive().filter(last -> last.id() == job.id()).isPresent();
+    return JobReport.describeJob(
+        job, isLastArchive ? clock::measureLagMillis : clock::estimateAgeMillis);
+  }
+
+  private void checkJobs() {
+    table.listJobs().forEach(this::checkJob);
+    // Keeps the clock's samples current, also if no client asks for the lag.
+    findLastArchive().ifPresent(job -> JobReport.describeJob(job, clock::measureLagMillis));
   }
 
   private void checkJob(ClusterJob job) {
