@@ -1,6 +1,5 @@
 package org.nunatak.sequencer;
 
-import org.nunatak.protocol.ClockMethods;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -18,6 +17,7 @@ import org.nunatak.log.RaftLog;
 import org.nunatak.log.ReplicatedLog;
 import org.nunatak.placement.Placement;
 import org.nunatak.protocol.CatalogVersion;
+import org.nunatak.protocol.ClockMethods;
 import org.nunatak.protocol.ClusterMetadata;
 import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.ControlPlaneStatistics;

@@ -57,7 +57,11 @@ final class AdminCluster implements AutoCloseable {
   /** Runs on the thread of each bulk write, once that has begun its load. */
   volatile Consumer<BulkCommit> loadListener = _ -> {};
 
+  /** Runs on each thread of the administration services that converts a timestamp. */
+  volatile Runnable timelineListener = () -> {};
+
   private final Path directory;
+  private final Path backupRoot;
   private final List<AdminService> services = new ArrayList<>();
   private final List<BackupService> backupServices = new ArrayList<>();
   private final List<BulkWriters> bulkWriters = new ArrayList<>();
@@ -67,6 +71,11 @@ final class AdminCluster implements AutoCloseable {
   }
 
   AdminCluster(Path directory, int nodeCount, Function<Path, Disk> diskFactory) {
+    this(directory, directory, nodeCount, diskFactory);
+  }
+
+  AdminCluster(Path directory, Path backupRoot, int nodeCount, Function<Path, Disk> diskFactory) {
+    this.backupRoot = backupRoot;
     this.directory = directory;
     nodes = LocalCluster.start(directory, nodeCount, ClusterSettings.DEFAULTS, diskFactory);
     IntStream.range(0, nodeCount).forEach(this::startServices);
@@ -99,18 +108,40 @@ final class AdminCluster implements AutoCloseable {
   void startServices(int index) {
     Gateway gateway = nodes.getGateway(index);
     Disk scratch = new FileDisk(directory.resolve("scratch-" + index));
-    bulkWriters.add(new BulkWriters(observeLoads(gateway), scratch, 64 << 20));
+    bulkWriters.add(index, new BulkWriters(observeLoads(gateway), scratch, 64 << 20));
     MemoryLimits limits = MemoryLimits.forNode(gateway.getMemory(), directory);
     ArrayPool arrayPool = new ArrayPool(gateway.getMemory());
     OutputOrder order =
         new OutputOrder(gateway, deadline -> new QueryMemory(limits, arrayPool, deadline));
-    services.add(new AdminService(gateway, bulkWriters.getLast(), order, CHANGE_BUFFER_LIMIT));
+    services.add(
+        index,
+        new AdminService(
+            observeTimelines(gateway), bulkWriters.get(index), order, CHANGE_BUFFER_LIMIT));
     backupServices.add(
+        index,
         new BackupService(
-            services.getLast(),
-            bulkWriters.getLast(),
+            services.get(index),
+            bulkWriters.get(index),
             new GraphScanner(gateway),
-            new StorageRoots(List.of(directory.toString()), null)));
+            new StorageRoots(List.of(backupRoot.toString()), null)));
+  }
+
+  /** Closes the services of a node, which goes on answering, as it does during a shutdown. */
+  void stopServices(int index) {
+    backupServices.remove(index).close();
+    services.remove(index).close();
+    bulkWriters.remove(index).close();
+  }
+
+  private Gateway observeTimelines(Gateway gateway) {
+    return Reflection.newProxy(
+        Gateway.class,
+        (_, method, arguments) -> {
+          if (method.getName().equals("getTimelines")) {
+            timelineListener.run();
+          }
+          return method.invoke(gateway, arguments);
+        });
   }
 
   private Gateway observeLoads(Gateway gateway) {
@@ -138,6 +169,10 @@ final class AdminCluster implements AutoCloseable {
 
   BackupService getBackupService() {
     return backupServices.getFirst();
+  }
+
+  BackupService getBackupService(int index) {
+    return backupServices.get(index);
   }
 
   Gateway getGateway() {

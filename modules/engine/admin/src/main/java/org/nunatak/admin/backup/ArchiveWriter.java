@@ -1,6 +1,5 @@
 package org.nunatak.admin.backup;
 
-import org.nunatak.admin.job.ArchiveClock;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import org.nunatak.admin.AdminReads;
+import org.nunatak.admin.job.ArchiveClock;
 import org.nunatak.admin.job.JobCheckpoint;
 import org.nunatak.admin.job.JobRequest;
 import org.nunatak.admin.job.JobResult;

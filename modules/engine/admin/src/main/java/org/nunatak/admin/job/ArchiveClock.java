@@ -62,8 +62,8 @@ public final class ArchiveClock {
 
   /**
    * Returns the age of {@code epochMillis}, the time of the archive's last checkpoint. It is at
-   * least the time since the first call with that value, even if the cluster's clock goes back. Does
-   * not block.
+   * least the time since the first call with that value, even if the cluster's clock goes back.
+   * Does not block.
    */
   synchronized long measureLagMillis(long epochMillis) {
     if (monotonicMillis.getAsLong() >= nextSampleMillis) {

@@ -1,7 +1,7 @@
 package org.nunatak.admin.job;
 
-import java.util.function.LongUnaryOperator;
 import java.util.Locale;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.ClusterJob;
 
@@ -35,7 +35,8 @@ public record JobReport(
     if (state.request() instanceof JobRequest.Archive request
         && state.status() != JobState.Status.CANCELLED) {
       lagSeconds =
-          lagMeter.applyAsLong(archive == null ? request.epochMillis() : archive.epochMillis()) / 1e3;
+          lagMeter.applyAsLong(archive == null ? request.epochMillis() : archive.epochMillis())
+              / 1e3;
     }
     return new JobReport(
         job.id(),

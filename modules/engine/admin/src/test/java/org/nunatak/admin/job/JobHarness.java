@@ -32,9 +32,13 @@ final class JobHarness implements AutoCloseable {
   }
 
   long startJob(Duration outageTimeout, Function<RunningJob, JobResult> attempt) {
+    return startJob(new JobRequest.Verify("/main"), outageTimeout, attempt);
+  }
+
+  long startJob(
+      JobRequest request, Duration outageTimeout, Function<RunningJob, JobResult> attempt) {
     runner = attempt;
-    return jobs.startJob(new JobRequest.Verify("/main"), ClusterJob.NO_HOLD, "admin", outageTimeout)
-        .id();
+    return jobs.startJob(request, ClusterJob.NO_HOLD, "admin", outageTimeout).id();
   }
 
   /** Runs one repeatable task for each node, which prefers the node with that index. */

@@ -1,0 +1,252 @@
+package org.nunatak.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.reflect.Reflection;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.nunatak.admin.backup.BackupDirectory;
+import org.nunatak.admin.job.JobReport;
+import org.nunatak.admin.job.JobRequest;
+import org.nunatak.admin.job.JobService;
+import org.nunatak.gateway.snapshot.Snapshot;
+import org.nunatak.protocol.Attribution;
+import org.nunatak.protocol.ClusterJob;
+import org.nunatak.runtime.Deadline;
+
+/** A job reports success only for its own objects on its own storage. */
+@Timeout(120)
+class SharedStorageJobTest {
+  private static final String STATEMENT = "<urn:s> <urn:p> <urn:o> .\n";
+
+  @TempDir Path directory;
+  private AdminCluster cluster;
+  private JobService jobs;
+  private JobStorage storage;
+  private Path location;
+  private long position;
+
+  @BeforeEach
+  void startCluster() throws IOException {
+    cluster = new AdminCluster(directory, 1);
+    jobs = cluster.getBackupService().getJobs();
+    storage = new JobStorage(directory);
+    location = storage.mountPoint.resolve("main");
+    position = cluster.commitText(STATEMENT, "");
+  }
+
+  @AfterEach
+  void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void anOwnerWithoutItsMountWritesNoSecondPlan() throws Exception {
+    long jobId = startBlockedBackup();
+    storage.unmount();
+    assertThat(awaitProblem(jobId, "must have the same storage").status()).isEqualTo("running");
+    storage.mount();
+    Files.delete(location.resolve("1"));
+    assertThat(awaitEnd(jobId).status()).isEqualTo("succeeded");
+    assertThat(location.resolve("1.manifest")).exists();
+  }
+
+  @Test
+  void continuesAJobThatHasOnlyThePlanOfThePreviousRelease() throws Exception {
+    long jobId = startBlockedBackup();
+    Files.delete(location.resolve("jobs/" + jobId + ".start"));
+    Files.delete(location.resolve("1"));
+    assertThat(awaitEnd(jobId).status()).isEqualTo("succeeded");
+  }
+
+  /** A recovery gives the cluster a new ID, so the marker is then that of another cluster. */
+  @Test
+  void failsAJobThatAnotherClusterHasStarted() throws Exception {
+    long jobId = startBlockedBackup();
+    Path otherDirectory = Files.createDirectory(directory.resolve("other"));
+    try (AdminCluster other = new AdminCluster(otherDirectory, 1)) {
+      long otherId =
+          other
+              .getBackupService()
+              .getJobs()
+              .startJob(
+                  new JobRequest.Backup(otherDirectory + "/main", 0),
+                  ClusterJob.NO_HOLD,
+                  "admin",
+                  AdminCluster.TIMEOUT)
+              .id();
+      Files.move(
+          otherDirectory.resolve("main/jobs/" + otherId + ".start"),
+          location.resolve("jobs/" + jobId + ".start"),
+          StandardCopyOption.ATOMIC_MOVE);
+    }
+    assertThat(awaitEnd(jobId).problem()).contains("before the recovery");
+    assertThat(location.resolve("1.manifest")).doesNotExist();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"00000-00000.nq.gz", "00000-00001.nq.gz", "00009-00000.nq.gz"})
+  void anExportAdoptsNoFileOfAnotherJob(String name) throws Exception {
+    // A directory in place of an object makes each attempt fail when it reads that.
+    Path plan = Files.createDirectories(location.resolve("_job/plan"));
+    long jobId = startJob(new JobRequest.Export(location.toString(), position, null));
+    Path result = Files.createDirectory(location.resolve("_job/" + jobId + ".start-0"));
+    Files.delete(plan);
+    awaitProblem(jobId, "node ");
+    try (OutputStream output =
+        new GZIPOutputStream(Files.newOutputStream(location.resolve(name)))) {
+      output.write("<urn:s> <urn:p> <urn:retracted> .\n".getBytes(StandardCharsets.UTF_8));
+    }
+    Files.delete(result);
+    assertThat(awaitEnd(jobId).problem()).contains(name, "is not a file of this export");
+    assertThat(location.resolve("_SUCCESS")).doesNotExist();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aJobThatIsCancelledAfterItsLastTaskDoesNotComplete(boolean isExport) throws Exception {
+    Path output = location.resolve(isExport ? "00000-00000.nq.gz" : "1");
+    CompletableFuture<Thread> jobThread = new CompletableFuture<>();
+    CompletableFuture<Void> resumption = new CompletableFuture<>();
+    // After its last task, a job converts its position to a timestamp.
+    cluster.timelineListener =
+        () -> {
+          if (Thread.currentThread().getName().startsWith("admin-job-") && Files.exists(output)) {
+            jobThread.complete(Thread.currentThread());
+            resumption.join();
+          }
+        };
+    long jobId =
+        startJob(
+            isExport
+                ? new JobRequest.Export(location.toString(), position, null)
+                : new JobRequest.Backup(location.toString(), position));
+    Thread thread = jobThread.join();
+    assertThat(jobs.cancelJob(jobId).status()).isEqualTo("cancelled");
+    resumption.complete(null);
+    while (Arrays.toString(thread.getStackTrace()).contains("runJob")) {
+      Thread.sleep(10);
+    }
+    assertThat(location.resolve(isExport ? "_SUCCESS" : "1.manifest")).doesNotExist();
+  }
+
+  @Test
+  void theRetriesOfAnArchiveStoreItsChangesOnce() throws Exception {
+    long jobId = startJob(new JobRequest.Archive(location.toString(), position, 0));
+    JobStorage.awaitJob(jobs, jobId, _ -> hasRecord());
+    awaitArchived(jobId, position);
+    storage.unmount();
+    awaitProblem(jobId, "must have the same storage");
+    cluster.loadText(AdminCluster.generateQuads(0, 20_000));
+    Path records = storage.detachedPath.resolve("main/archive");
+    List<Path> files =
+        MoreFiles.listFiles(records).stream()
+            .filter(file -> !file.toString().endsWith(".tmp"))
+            .toList();
+    String nextName =
+        files
+            .getFirst()
+            .getFileName()
+            .toString()
+            .replaceAll("\\d{10}$", "%010d".formatted(files.size()));
+    Files.createDirectory(records.resolve(nextName));
+    storage.mount();
+    awaitProblem(jobId, "Is a directory");
+    List<Path> storedFiles = MoreFiles.listFiles(location.resolve("archive-data"));
+    long lastPosition = cluster.commitText("", STATEMENT);
+    Files.delete(location.resolve("archive").resolve(nextName));
+    awaitArchived(jobId, lastPosition);
+    assertThat(MoreFiles.listFiles(location.resolve("archive-data")))
+        .containsExactlyInAnyOrderElementsOf(storedFiles);
+  }
+
+  @Test
+  void aStreamedBackupRenewsItsPinWithinARange() throws IOException {
+    int initialCount = countPinRenewals("first");
+    cluster.loadText(AdminCluster.generateQuads(0, 10_000));
+    assertThat(countPinRenewals("second")).isGreaterThan(initialCount);
+  }
+
+  private int countPinRenewals(String directoryName) throws IOException {
+    AtomicInteger renewalCount = new AtomicInteger();
+    try (Snapshot snapshot = cluster.openSnapshot()) {
+      Snapshot observedSnapshot =
+          Reflection.newProxy(
+              Snapshot.class,
+              (_, method, arguments) -> {
+                renewalCount.addAndGet(method.getName().equals("renewPin") ? 1 : 0);
+                return method.invoke(snapshot, arguments);
+              });
+      new BackupDirectory(directory.resolve(directoryName))
+          .addBackup(
+              request -> {
+                ByteArrayOutputStream output = new ByteArrayOutputStream();
+                cluster
+                    .getBackupService()
+                    .streamBackup(
+                        observedSnapshot,
+                        new Attribution(0, "admin"),
+                        new ByteArrayInputStream(request),
+                        () -> output,
+                        Deadline.createUnlimited());
+                return new ByteArrayInputStream(output.toByteArray());
+              },
+              _ -> {});
+    }
+    return renewalCount.get();
+  }
+
+  /** A file in place of its directory keeps the backup from storing data. */
+  private long startBlockedBackup() throws Exception {
+    Files.createFile(Files.createDirectory(location).resolve("1"));
+    long jobId = startJob(new JobRequest.Backup(location.toString(), position));
+    awaitProblem(jobId, "cannot access");
+    return jobId;
+  }
+
+  private boolean hasRecord() {
+    String[] names = location.resolve("archive").toFile().list();
+    return names != null && Arrays.stream(names).anyMatch(name -> !name.endsWith(".tmp"));
+  }
+
+  private long startJob(JobRequest request) {
+    return jobs.startJob(request, position, "admin", AdminCluster.TIMEOUT).id();
+  }
+
+  private void awaitArchived(long jobId, long archivedPosition) throws InterruptedException {
+    long timestamp = cluster.getService().getReads().toTimestamp(archivedPosition);
+    JobReport report =
+        JobStorage.awaitJob(
+            jobs,
+            jobId,
+            job -> job.archivedTimestamp() != null && job.archivedTimestamp() >= timestamp);
+    assertThat(report.status()).as(report.problem()).isEqualTo("running");
+  }
+
+  private JobReport awaitProblem(long jobId, String text) throws InterruptedException {
+    return JobStorage.awaitJob(jobs, jobId, job -> job.problem().contains(text));
+  }
+
+  private JobReport awaitEnd(long jobId) throws InterruptedException {
+    return JobStorage.awaitJob(jobs, jobId, _ -> false);
+  }
+}
