@@ -112,7 +112,8 @@ class GraphRestoreJobTest {
             "",
             state.tasks(),
             state.checkpoint(),
-            null);
+            null,
+            state.clusterId());
     ClusterJob transferred =
         new ClusterJob(
             jobId,

@@ -1,6 +1,7 @@
 package org.nunatak.admin.backup;
 
 import org.nunatak.admin.job.JobRequest;
+import org.nunatak.admin.job.JobService;
 import org.nunatak.admin.job.RunningJob;
 import org.nunatak.admin.storage.ObjectFormat;
 import org.nunatak.admin.storage.SharedLocation;
@@ -15,7 +16,7 @@ import org.nunatak.runtime.StoreException;
  * exists, so no other storage can have it. Methods block.
  */
 record JobMarkers(Gateway gateway, StorageRoots roots) {
-  /** The contents of a marker. */
+  /** The contents of a marker. A job's state has the cluster only from cluster version 5 on. */
   record Origin(long clusterId) {}
 
   private static final ObjectFormat<Origin> FORMAT =
@@ -52,8 +53,7 @@ record JobMarkers(Gateway gateway, StorageRoots roots) {
     if (origin.clusterId() != gateway.getClusterId()) {
       throw new StoreException(
           StoreException.Code.INVALID_INPUT,
-          "the job was started in cluster %d, before the recovery that made this cluster %d; start a new one in another location"
-              .formatted(origin.clusterId(), gateway.getClusterId()));
+          JobService.describeRecovery(origin.clusterId(), gateway.getClusterId()));
     }
     return location;
   }

@@ -95,6 +95,11 @@ final class JobExecutor implements AutoCloseable {
 
   private void runJob(RunningJob job) {
     try {
+      long clusterId = job.getState().clusterId();
+      if (clusterId != 0 && clusterId != gateway.getClusterId()) {
+        // The positions and load IDs in its state may be those of an abandoned history.
+        saveFailure(job, JobService.describeRecovery(clusterId, gateway.getClusterId()));
+      }
       while (!job.isLost()) {
         runAttempt(job);
       }
@@ -173,8 +178,12 @@ final class JobExecutor implements AutoCloseable {
       if (state.result() != null && cause.getCode() != StoreException.Code.CONFLICT) {
         problem = "it is unknown whether the storage completes the job's last write: " + problem;
       }
-      job.saveStatus(JobState.Status.FAILED, problem, null);
+      saveFailure(job, problem);
     }
+  }
+
+  private static void saveFailure(RunningJob job, String problem) {
+    job.saveStatus(JobState.Status.FAILED, problem, null);
     LOGGER.error("{} job {} failed: {}", job.getState().request().getKind(), job.getId(), problem);
   }
 }

@@ -107,8 +107,9 @@ public final class JobService implements AutoCloseable {
             "",
             new JobState.TaskCounts(0, 0),
             null,
-            null);
-    table.putJob(jobId, 1, heldPosition, state);
+            null,
+            0);
+    table.putJob(jobId, 1, heldPosition, bindToCluster(state));
     ClusterJob job = table.awaitVersion(jobId, 1);
     timer.execute(() -> checkJob(job));
     return describeJob(job);
@@ -165,6 +166,12 @@ public final class JobService implements AutoCloseable {
   public void close() {
     timer.shutdownNow();
     executor.close();
+  }
+
+  /** Returns the problem of a job whose cluster has received a new ID. */
+  public static String describeRecovery(long jobClusterId, long clusterId) {
+    return "the job was started in cluster %d, before the recovery that made this cluster %d; start a new one"
+        .formatted(jobClusterId, clusterId);
   }
 
   /** Treats damaged objects as bad input, and not as a defect. */
@@ -261,7 +268,10 @@ public final class JobService implements AutoCloseable {
             new RunningJob(
                 table,
                 table.putJob(
-                    job.id(), job.version() + 1, job.heldPosition(), JobState.decodeState(job))));
+                    job.id(),
+                    job.version() + 1,
+                    job.heldPosition(),
+                    bindToCluster(JobState.decodeState(job)))));
       }
     } catch (StoreException | RejectedExecutionException failure) {
       LOGGER.debug("could not claim job {}: {}", job.id(), failure.getMessage());
@@ -269,6 +279,13 @@ public final class JobService implements AutoCloseable {
       // An exception would end the timer's checks of all jobs.
       LOGGER.error("could not check job {}", job.id(), failure);
     }
+  }
+
+  private JobState bindToCluster(JobState state) {
+    return state.clusterId() == 0
+            && gateway.getTransport().getClusterVersion().getActiveVersion() >= 5
+        ? state.withClusterId(gateway.getClusterId())
+        : state;
   }
 
   private boolean isResponsible(ClusterJob job) {

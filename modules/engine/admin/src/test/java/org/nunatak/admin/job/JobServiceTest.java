@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -20,7 +21,7 @@ import org.nunatak.runtime.StoreException;
 /** Retries, timeouts and the end of a job, with attempts that the test supplies. */
 @Timeout(90)
 class JobServiceTest {
-  private static final Duration SHORT_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration SHORT_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration LONG_TIMEOUT = Duration.ofMinutes(1);
   private static final JobRequest GRAPH_RESTORE =
       new JobRequest.RestoreGraphs("/main", 1, new GraphSelection(true, List.of()));
@@ -121,16 +122,37 @@ class JobServiceTest {
   @Test
   void refusesToCancelAJobThatIsCompleting() throws Exception {
     try (JobHarness harness = new JobHarness(directory, 1)) {
+      AtomicBoolean isFinal = new AtomicBoolean();
       long jobId =
           harness.startJob(
-              SHORT_TIMEOUT,
+              LONG_TIMEOUT,
               job -> {
                 job.beginCompletion(JobHarness.RESULT);
-                throw createOutage("the write has timed out");
+                throw isFinal.get()
+                    ? new StoreException(StoreException.Code.INVALID_INPUT, "the plan is damaged")
+                    : createOutage("the write has timed out");
               });
       assertThat(harness.awaitJob(jobId, job -> !job.problem().isEmpty()).result()).isNull();
       assertThatThrownBy(() -> harness.jobs.cancelJob(jobId)).hasMessageContaining("has begun");
+      isFinal.set(true);
       assertThat(harness.awaitEnd(jobId).problem()).startsWith("it is unknown whether");
+    }
+  }
+
+  @Test
+  void failsAJobFromBeforeARecovery() throws Exception {
+    try (JobHarness harness = new JobHarness(directory, 1)) {
+      long jobId = harness.startJob(GRAPH_RESTORE, LONG_TIMEOUT, _ -> JobHarness.RESULT);
+      harness.awaitEnd(jobId);
+      JobTable table = new JobTable(harness.nodes.getGateway(0));
+      JobState state = JobState.decodeState(table.awaitVersion(jobId, 1));
+      assertThat(state.clusterId()).isEqualTo(harness.nodes.getGateway(0).getClusterId());
+      table.putJob(
+          jobId + 1,
+          1,
+          ClusterJob.NO_HOLD,
+          state.withStatus(JobState.Status.RUNNING, "", null).withClusterId(state.clusterId() + 1));
+      assertThat(harness.awaitEnd(jobId + 1).problem()).contains("before the recovery");
     }
   }
 
