@@ -580,6 +580,7 @@ class WebPageTest extends BrowserTestBase {
     clickElement("#tabs [aria-label^=Close]");
 
     runText(INCREMENT.replace("{ ", "{\n  "));
+    browser.switchTo().alert().accept();
 
     awaitText("#request-error", "already processed");
     assertThat(readCounter()).isEqualTo("1");

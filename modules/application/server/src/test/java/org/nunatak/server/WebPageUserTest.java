@@ -2,11 +2,13 @@ package org.nunatak.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.nunatak.server.http.Role;
 import org.openqa.selenium.By;
+import org.openqa.selenium.WindowType;
 
 /** The page as a restricted user and an administrator see it. */
 @Timeout(120)
@@ -48,13 +50,46 @@ class WebPageUserTest extends BrowserTestBase {
     awaitText("#snapshot-table", "paper");
     assertThat(readText("#snapshots-view")).doesNotContain("Drop", "Name the current");
 
-    clickElement("#sign-out");
-    waitUntil(() -> String.valueOf(browser.getPageSource()).contains("Not signed in"));
+    signOut();
 
     signIn("admin");
     awaitText("#snapshot-table", "Drop");
     browser.findElement(By.linkText("Dashboard")).click();
     awaitText("#jobs", "None");
+  }
+
+  @Test
+  void nothingOfAUserRemainsInAnyWindowAfterSigningOut() throws Exception {
+    String url = CLUSTER.createClient(0, "admin").url();
+    browser.get(url);
+    signIn("admin");
+    runText("SELECT ('confidential' AS ?text) {}");
+    awaitText("#results", "confidential");
+    String firstWindow = browser.getWindowHandle();
+    browser.switchTo().newWindow(WindowType.WINDOW).get(url);
+    awaitText("#editor", "confidential");
+
+    signOut();
+
+    for (String window : List.of(browser.getWindowHandle(), firstWindow)) {
+      browser.switchTo().window(window);
+      awaitSignedOutPage();
+      awaitText("#tabs", "+");
+      assertThat(browser.getPageSource()).doesNotContain("confidential");
+      assertThat(String.valueOf(browser.executeScript("return JSON.stringify(localStorage)")))
+          .doesNotContain("confidential");
+    }
+  }
+
+  private void signOut() throws Exception {
+    awaitText("#sign-out", "Sign out");
+    clickElement("#sign-out");
+    browser.switchTo().alert().accept();
+    awaitSignedOutPage();
+  }
+
+  private void awaitSignedOutPage() throws Exception {
+    waitUntil(() -> String.valueOf(browser.getPageSource()).contains("Not signed in"));
   }
 
   /** WebDriver cannot answer the browser's prompt, so a request stores the credentials instead. */

@@ -2,12 +2,11 @@ import { completeTerm } from "./completion.js";
 import { createElement, onFirstClick, sendRequest, showMessage } from "./elements.js";
 import { EXAMPLES } from "./examples.js";
 import { FORMATTING_OPTIONS } from "./formatting.js";
-import { createPendingUpdate, findPendingUpdate, removePendingUpdate, savePendingUpdate } from "./pending-updates.js";
 import { QueryTabs } from "./query-tabs.js";
 import { readTable, showTable, sortTable } from "./result-table.js";
 import { getSession, hasRole, refreshSession } from "./session.js";
-import { describeShapeViolation } from "./shape-report.js";
 import { createQueryAddress } from "./terms.js";
+import { describeFailure, findStoredOutcome, sendUpdate, UNKNOWN_OUTCOME } from "./update-runs.js";
 
 const TABLE_MEDIA_TYPES = "text/tab-separated-values, application/n-triples";
 const TABLE_DOWNLOADS = { CSV: "csv", TSV: "tsv", JSON: "json" };
@@ -19,13 +18,10 @@ const STORE_CONTENT_QUERY = `SELECT ?default ?named {
   BIND(EXISTS { ?s ?p ?o } AS ?default) BIND(EXISTS { GRAPH ?g { ?s ?p ?o } } AS ?named) }`;
 
 const PARTIAL_SORT_WARNING = "Only the rows shown are sorted. Use ORDER BY to sort the whole result.";
-const UNKNOWN_OUTCOME = "The update may or may not have been committed.";
-const RETRY_ADVICE = "Run it again unchanged: within the key lifetime, that commits it at most once.";
-const UNSAVED_KEY_WARNING = "Do not reload the page before that: the browser cannot store the update's key.";
-const EXPIRED_KEY_QUESTION =
-  "An earlier run of this update may have been committed, and its idempotency key has expired. Run it, and risk a second commit?";
-const CHANGED_RETRY_ERROR =
-  "Not run: the node has already processed this update with other white space or settings. Check the data before you run it again.";
+const INFERENCE_NOTE = " A link shows only the stored statements of its resource.";
+
+/** Two key presses within this time count as one, as the clicks of a double click do. */
+const DOUBLE_PRESS_MILLIS = 500;
 
 /** An update's first keyword, after any comments and prologue. */
 const UPDATE_START =
@@ -44,7 +40,7 @@ const undoHistories = new WeakMap();
 
 /** Exists while a plan is being requested. */
 let planController;
-let runningUpdateCount = 0;
+let lastKeyPressMillis = -Infinity;
 
 function createParameters(values) {
   const { snapshot } = tabs.getActiveTab();
@@ -87,19 +83,37 @@ function showButtons() {
   document.querySelector("#stop").disabled = !isRunning && !planController;
 }
 
-/** Returns the outcome of a tab that has run nothing since the page was loaded. */
-function createInitialOutcome({ text }) {
-  return UPDATE_START.test(text) && findPendingUpdate(text) ? { error: `${UNKNOWN_OUTCOME} ${RETRY_ADVICE}` } : {};
+/** Returns the text and settings of the active tab, for comparison with those of its outcome. */
+function describeRequest() {
+  return String(createParameters({ text: yasqe.getValue() }));
+}
+
+/** Gives a tab that has run nothing since the page was loaded the stored outcome of its update. */
+function restoreOutcome(tab) {
+  const outcome = !outcomes.has(tab) && UPDATE_START.test(tab.text) && findStoredOutcome(tab.text);
+  if (outcome) outcomes.set(tab, { ...outcome, request: describeRequest() });
+}
+
+function showOutdatedNote() {
+  const request = outcomes.get(tabs.getActiveTab())?.request;
+  document.querySelector("#outdated-note").hidden = !request || request === describeRequest();
+}
+
+function changeActiveTab(changes) {
+  hideLink();
+  tabs.updateActiveTab(changes);
+  showOutdatedNote();
 }
 
 function showOutcome() {
-  const outcome = outcomes.get(tabs.getActiveTab()) ?? createInitialOutcome(tabs.getActiveTab());
+  const outcome = outcomes.get(tabs.getActiveTab()) ?? {};
+  showOutdatedNote();
   showButtons();
   showMessage("#request-error", outcome.error);
   showMessage("#request-status", outcome.status);
   showMessage("#sort-warning", outcome.table?.isTruncated && outcome.table.sortOrder ? PARTIAL_SORT_WARNING : "");
   document.querySelector("#downloads").replaceChildren(...(outcome.parameters ? createDownloadLinks(outcome) : []));
-  showTable(document.querySelector("#results"), outcome.table, outcome.parameters?.get("snapshot"), sortResult);
+  showTable(document.querySelector("#results"), outcome.table, outcome.snapshot, sortResult);
 }
 
 async function sortResult(table, column) {
@@ -148,54 +162,24 @@ async function sendQuery(text, signal) {
     const snapshot = response.headers.get("Nunatak-Snapshot");
     const table = await readTable(response);
     const seconds = ((performance.now() - startMillis) / 1000).toFixed(3);
-    return { parameters, table, status: `${describeTable(table)} in ${seconds} s at snapshot ${snapshot}.` };
+    const status = `${describeTable(table)} in ${seconds} s at snapshot ${snapshot}.${parameters.has("inference") && !table.isBoolean ? INFERENCE_NOTE : ""}`;
+    return { parameters, table, snapshot: parameters.get("snapshot") ?? snapshot, status };
   } catch (error) {
-    return describeFailure(error, signal, "");
+    return describeFailure(error, signal);
   }
 }
 
-/**
- * A browser silently repeats a request whose connection closes, so every update has a key.
- * `unknownUpdate` is the tab's previous request if its outcome is unknown; a retry keeps its key.
- */
-async function sendUpdate(text, signal, unknownUpdate) {
+async function runUpdate(text, signal, unknownUpdate) {
   if (tabs.getActiveTab().snapshot) {
     return { error: "An update changes the current data. Clear the Snapshot field to run it.", unknownUpdate };
   }
-  const body = createParameters({ update: text });
-  const earlierUpdate = findPendingUpdate(text, unknownUpdate);
-  const isRetry = Boolean(earlierUpdate);
-  if (isRetry && Date.now() - earlierUpdate.startMillis >= getSession().keyLifetimeMillis && !confirm(EXPIRED_KEY_QUESTION)) {
-    return { status: "Not run.", unknownUpdate: earlierUpdate };
-  }
-  const update = earlierUpdate ?? createPendingUpdate(text);
-  // The page may be closed before the response arrives.
-  savePendingUpdate(update);
-  runningUpdateCount++;
-  try {
-    const headers = { "Idempotency-Key": update.idempotencyKey };
-    const response = await sendRequest("sparql", { method: "POST", headers, body, signal });
-    const snapshot = response.headers.get("Nunatak-Snapshot");
-    if (!snapshot) throw new Error("The response is incomplete.");
-    removePendingUpdate(update);
-    return { status: `Update committed at snapshot ${snapshot}${isRetry ? ", once for this run and the earlier one" : ""}.` };
-  } catch (error) {
-    // Even a 503 may answer the browser's repetition of a request that has committed.
-    const isRefused = isRetry ? [400, 409, 422].includes(error.status) : error.status < 500;
-    if (isRefused) {
-      removePendingUpdate(update);
-      const isKeyReused = isRetry && error.status === 422;
-      return describeShapeViolation(error) ?? (isKeyReused ? { error: CHANGED_RETRY_ERROR } : describeFailure(error, signal, ""));
-    }
-    const advice = savePendingUpdate(update) ? RETRY_ADVICE : `${RETRY_ADVICE} ${UNSAVED_KEY_WARNING}`;
-    return { ...describeFailure(error, signal, ` ${UNKNOWN_OUTCOME} ${advice}`), unknownUpdate: update };
-  } finally {
-    runningUpdateCount--;
-  }
+  return sendUpdate(createParameters({ update: text }), signal, unknownUpdate);
 }
 
-function describeFailure(error, signal, warning) {
-  return signal.aborted ? { status: `Stopped.${warning}` } : { error: `${error.message.trim()}${warning}` };
+function runOnKeyPress() {
+  const isDoublePress = performance.now() - lastKeyPressMillis < DOUBLE_PRESS_MILLIS;
+  lastKeyPressMillis = performance.now();
+  if (!isDoublePress || !UPDATE_START.test(yasqe.getValue())) runRequest();
 }
 
 async function runRequest() {
@@ -207,11 +191,12 @@ async function runRequest() {
   const controller = new AbortController();
   const text = yasqe.getValue();
   const isUpdate = UPDATE_START.test(text);
-  outcomes.set(tab, { controller, isUpdate, status: "Running…" });
+  const request = describeRequest();
+  outcomes.set(tab, { controller, isUpdate, request, status: "Running…" });
   showOutcome();
   const { signal } = controller;
-  const outcome = await (isUpdate ? sendUpdate(text, signal, previous?.unknownUpdate) : sendQuery(text, signal));
-  outcomes.set(tab, outcome);
+  const outcome = await (isUpdate ? runUpdate(text, signal, previous?.unknownUpdate) : sendQuery(text, signal));
+  outcomes.set(tab, { ...outcome, request });
   showOutcome();
   if (outcome.error) return;
   refreshStoreHint();
@@ -240,6 +225,7 @@ async function showPlan(mode) {
   plan.textContent = "…";
   showButtons();
   try {
+    if (UPDATE_START.test(yasqe.getValue())) throw new Error("An update has no plan. Nothing was run.");
     plan.textContent = await (await sendRequest("sparql", { method: "POST", body, signal })).text();
   } catch (error) {
     if (signal.aborted) return;
@@ -292,6 +278,7 @@ function showTab(tab) {
     if (undoHistories.has(tab)) yasqe.setHistory(undoHistories.get(tab));
   }
   document.querySelector("#reopen").hidden = !tabs.hasClosedTab();
+  restoreOutcome(tab);
   showOutcome();
 }
 
@@ -312,8 +299,8 @@ function startEditor() {
     screenReaderLabel: "Query or update",
     extraKeys: {
       ...FORMATTING_OPTIONS.extraKeys,
-      "Ctrl-Enter": runRequest,
-      "Cmd-Enter": runRequest,
+      "Ctrl-Enter": runOnKeyPress,
+      "Cmd-Enter": runOnKeyPress,
       "Ctrl-Space": () => completeTerm(yasqe, tabs.getActiveTab().snapshot),
       Esc: () => document.querySelector("#run:enabled, #stop").focus(),
     },
@@ -323,14 +310,10 @@ function startEditor() {
   showTab(tabs.getActiveTab());
   yasqe.on("change", () => {
     showMessage("#completion-status");
-    hideLink();
-    tabs.updateActiveTab({ text: yasqe.getValue() });
+    changeActiveTab({ text: yasqe.getValue() });
   });
   addEventListener("popstate", ({ state }) => tabs.selectTabByKey(state?.tabKey));
   addEventListener("keydown", ignoreRepeatedRun, { capture: true });
-  addEventListener("beforeunload", (event) => {
-    if (runningUpdateCount > 0) event.preventDefault();
-  });
 
   const examples = document.querySelector("#examples");
   examples.append(...Object.keys(EXAMPLES).map((name) => createElement("option", {}, name)));
@@ -339,20 +322,13 @@ function startEditor() {
     examples.value = "";
   });
   unionCheckbox.addEventListener("change", () => {
-    hideLink();
-    tabs.updateActiveTab({ unionGraph: unionCheckbox.checked });
+    changeActiveTab({ unionGraph: unionCheckbox.checked });
     refreshStoreHint();
   });
-  inferenceCheckbox.addEventListener("change", () => {
-    hideLink();
-    tabs.updateActiveTab({ inference: inferenceCheckbox.checked });
-  });
-  snapshotField.addEventListener("input", () => {
-    hideLink();
-    tabs.updateActiveTab({ snapshot: snapshotField.value.trim() });
-  });
+  inferenceCheckbox.addEventListener("change", () => changeActiveTab({ inference: inferenceCheckbox.checked }));
+  snapshotField.addEventListener("input", () => changeActiveTab({ snapshot: snapshotField.value.trim() }));
   const actions = {
-    "#run": runRequest,
+    "#run": ({ detail }) => (detail === 0 ? runOnKeyPress() : runRequest()),
     "#stop": stopRequests,
     "#explain": () => showPlan("plan"),
     "#analyze": () => showPlan("analyze"),

@@ -1,14 +1,17 @@
-// The idempotency keys of updates whose outcome is unknown. They are stored by the update's text, so a
-// retry finds its key after a reload, in another tab or window, and after formatting.
-import { formatText } from "./formatting.js";
-import { readValue, removeValue, writeValue } from "./storage.js";
+// The last run of each update: its idempotency key, and its outcome once that is known. Runs are stored by
+// the update's text, so the page finds them after a reload, in another tab or window, and after formatting.
+import { splitTokens } from "./formatting.js";
+import { listKeys, readValue, removeValue, writeValue } from "./storage.js";
+
+const KEY_PREFIX = "nunatak.update.";
+const FINISHED_UPDATE_LIFETIME_MILLIS = 24 * 3600 * 1000;
 
 /** Uses FNV-1a, because `crypto.subtle` would need HTTPS. The node detects a collision, with status 422. */
 function getStorageKey(text) {
-  const formatted = formatText(text);
+  const tokens = splitTokens(text).filter((token) => !/^[\s#]/.test(token)).join(" ");
   let hash = 0x811c9dc5;
-  for (let index = 0; index < formatted.length; index++) hash = Math.imul(hash ^ formatted.charCodeAt(index), 0x01000193);
-  return `nunatak.update.${formatted.length}.${hash >>> 0}`;
+  for (let index = 0; index < tokens.length; index++) hash = Math.imul(hash ^ tokens.charCodeAt(index), 0x01000193);
+  return `${KEY_PREFIX}${tokens.length}.${hash >>> 0}`;
 }
 
 /** `crypto.randomUUID` would need HTTPS. */
@@ -18,10 +21,10 @@ export function createPendingUpdate(text) {
 }
 
 /**
- * Returns the pending update with `text`, if any. `tabUpdate` is that of the tab's last run, which the
- * storage lacks if it is full or if another window has learned the outcome.
+ * Returns the last run of `text`, if any. `tabUpdate` is the run that the tab shows as unknown, which the
+ * storage lacks if it is full or if another window has run the text since.
  */
-export function findPendingUpdate(text, tabUpdate) {
+export function findEarlierUpdate(text, tabUpdate) {
   const storageKey = getStorageKey(text);
   return tabUpdate?.storageKey === storageKey ? tabUpdate : readValue(storageKey);
 }
@@ -31,6 +34,15 @@ export function savePendingUpdate(update) {
   return writeValue(update.storageKey, update);
 }
 
+/** Keeps `outcome`, a sentence, for the windows that have not shown it. */
+export function saveFinishedUpdate(update, outcome) {
+  writeValue(update.storageKey, { ...update, outcome, endMillis: Date.now() });
+}
+
 export function removePendingUpdate(update) {
   if (readValue(update.storageKey)?.idempotencyKey === update.idempotencyKey) removeValue(update.storageKey);
+}
+
+for (const key of listKeys(KEY_PREFIX)) {
+  if (Date.now() - readValue(key)?.endMillis > FINISHED_UPDATE_LIFETIME_MILLIS) removeValue(key);
 }

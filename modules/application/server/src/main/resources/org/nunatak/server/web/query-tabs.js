@@ -1,5 +1,5 @@
 import { createElement, onFirstClick, showMessage } from "./elements.js";
-import { readValue, removeValue, tryStorage, writeValue } from "./storage.js";
+import { listKeys, readValue, removeValue, tryStorage, writeValue } from "./storage.js";
 
 const KEY_PREFIX = "nunatak.tab.";
 const ACTIVE_KEY = "nunatak.active-tab";
@@ -11,10 +11,6 @@ const OLD_KEY_PREFIX = "yagui_";
 function createKey() {
   const micros = Math.round((performance.timeOrigin + performance.now()) * 1000);
   return `${KEY_PREFIX}${micros}.${Math.random().toString(36).slice(2)}`;
-}
-
-function listKeys(prefix) {
-  return (tryStorage(() => Object.keys(localStorage)) ?? []).filter((key) => key.startsWith(prefix)).sort();
 }
 
 function saveTab({ key, ...content }) {
@@ -137,7 +133,10 @@ export class QueryTabs {
       saveTab(this.#activeTab);
     }
     const content = readValue(key);
-    this.#tabs = this.#tabs.filter((tab) => tab.key !== key).concat(content ? [{ ...content, key }] : []);
+    // The editor knows a tab, its outcome and its running request by the identity of this object.
+    const knownTab = this.#tabs.find((tab) => tab.key === key);
+    if (knownTab && !content) this.#closeListener(knownTab);
+    this.#tabs = this.#tabs.filter((tab) => tab !== knownTab).concat(content ? [Object.assign(knownTab ?? {}, content, { key })] : []);
     this.#tabs.sort((first, second) => (first.key < second.key ? -1 : 1));
     this.#activate(this.#activeTab);
   }

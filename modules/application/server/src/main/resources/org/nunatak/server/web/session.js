@@ -1,6 +1,8 @@
 import { fetchJson, onFirstClick, showMessage } from "./elements.js";
+import { announceSignOut, onSignOut } from "./storage.js";
 
 const ROLES = ["restricted", "read", "write", "admin"];
+const SIGN_OUT_QUESTION = "Signing out deletes the queries that this browser has saved. Sign out?";
 
 const signInButton = document.querySelector("#sign-in");
 const signOutButton = document.querySelector("#sign-out");
@@ -33,7 +35,10 @@ export function showSignedOut() {
 export async function refreshSession() {
   isUnauthorized = false;
   try {
+    const previous = session;
     session = await fetchJson("session");
+    // The results on the page are those of a user whose credentials the browser has replaced.
+    if (previous.anonymous === false && previous.user !== session.user) reloadPage();
     showMessage("#user", `${session.anonymous ? "Not signed in" : `Signed in as ${session.user}`} · ${session.role} role`);
     signInButton.hidden = !session.canSignIn;
     signOutButton.hidden = !session.canSignOut;
@@ -60,15 +65,30 @@ export function onSignIn(listener) {
   });
 }
 
-/** Replaces the browser's credentials by anonymous ones, which `fetch` cannot do. The reload discards the results. */
+/** Discards the results, and the resource or query in the address. */
+function reloadPage() {
+  const [view] = new URLSearchParams(location.hash.slice(1)).keys();
+  history.replaceState(null, "", view && view !== "resource" ? `#${view}` : "#query");
+  location.reload();
+}
+
+/** Replaces the browser's credentials by anonymous ones, which `fetch` cannot do. */
 function signOut() {
+  if (!confirm(SIGN_OUT_QUESTION)) return;
   const request = new XMLHttpRequest();
   request.open("POST", "sign-out", true, "(anonymous)", "none");
   request.addEventListener("loadend", () => {
-    if (request.status === 204) location.reload();
-    else showMessage("#user", `Still signed in as ${session.user}: signing out failed. Try again, or close the browser.`);
+    if (request.status !== 204) {
+      showMessage("#user", `Still signed in as ${session.user}: signing out failed. Try again, or close the browser.`);
+      return;
+    }
+    announceSignOut();
+    reloadPage();
   });
   request.send();
 }
 
 onFirstClick(signOutButton, signOut);
+onSignOut(reloadPage);
+// A page in the browser's back-forward cache misses the storage event of a sign-out.
+addEventListener("pageshow", ({ persisted }) => persisted && location.reload());
