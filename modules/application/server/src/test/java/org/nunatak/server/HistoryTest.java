@@ -54,6 +54,24 @@ class HistoryTest {
     assertHasOldObject(client.sendQuery(query));
   }
 
+  @Test
+  void aRevertWithoutEffectHasItsOwnTimestamp() throws Exception {
+    TestClient client = CLUSTER.createClient(1, "write");
+    client.sendText("PUT", "/data?graph=u:reverted", "text/turtle", "<u:s> <u:p> <u:o> .");
+    Instant time = readSeparatingTime();
+    client.sendText("PUT", "/data?graph=u:foreign", "text/turtle", "<u:s> <u:p> <u:o> .");
+
+    String timestamp =
+        client
+            .sendRequest("POST", "/revert?graph=u:reverted&to=" + time)
+            .headers()
+            .firstValue("Nunatak-Snapshot")
+            .orElseThrow();
+
+    assertThat(client.sendRequest("POST", "/undo?commit=" + timestamp).body())
+        .startsWith("no statement changed");
+  }
+
   @ParameterizedTest
   @CsvSource({
     "2001-01-01T00:00:00Z, 410, before the retained history",

@@ -27,7 +27,10 @@ final class SnapshotReverter {
     this.differenceReader = differenceReader;
   }
 
-  /** Both snapshots must be pinned. Commits nothing if they do not differ. */
+  /**
+   * Both snapshots must be pinned. Also commits if they do not differ, so that the timestamp is its
+   * own.
+   */
   UndoReport revertStatements(
       Request request,
       long baseSnapshot,
@@ -57,10 +60,8 @@ final class SnapshotReverter {
         });
     access.confirmGrants();
     writer.setReadableGraphs(access.readable());
-    boolean isUnchanged = addCount.sum() + retractionCount.sum() == 0;
     return new UndoReport(
-        reads.toTimestamp(
-            isUnchanged ? baseSnapshot : writer.commit(baseSnapshot, null, user, deadline)),
+        reads.toTimestamp(writer.commit(baseSnapshot, null, user, deadline)),
         addCount.sum(),
         retractionCount.sum());
   }
