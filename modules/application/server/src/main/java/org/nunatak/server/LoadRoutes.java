@@ -5,6 +5,9 @@ import java.io.PushbackInputStream;
 import org.nunatak.load.protocol.RequestFrames;
 import org.nunatak.load.service.LoadService;
 import org.nunatak.load.service.LoadUser;
+import org.nunatak.runtime.Deadline;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.server.http.HttpException;
 import org.nunatak.server.http.HttpExchange;
 import org.nunatak.server.http.Role;
 import org.nunatak.server.http.Routes;
@@ -13,6 +16,11 @@ import org.nunatak.server.http.Routes;
 public final class LoadRoutes {
   public static final String PATH_PREFIX = "/load/";
   public static final String MEDIA_TYPE = "application/octet-stream";
+
+  /** Names the cluster of the node in a response, and that of the loader in a request. */
+  public static final String CLUSTER_HEADER = "Nunatak-Cluster";
+
+  public static final int WRONG_CLUSTER_STATUS = 421;
 
   private static final long HELD_BYTES_PER_REQUEST_BYTE = 4;
 
@@ -33,15 +41,44 @@ public final class LoadRoutes {
   }
 
   private void handleRequest(HttpExchange exchange, String methodName) throws IOException {
+    checkCluster(exchange);
     byte[] response;
     try (PushbackInputStream body =
         new PushbackInputStream(exchange.openRequestBody(), Integer.BYTES)) {
       // A document follows its request, and is parsed in the memory of loads.
-      exchange.reserveMemory(HELD_BYTES_PER_REQUEST_BYTE * RequestFrames.peekRequestLength(body));
+      reserveMemory(exchange, HELD_BYTES_PER_REQUEST_BYTE * RequestFrames.peekRequestLength(body));
+      Deadline bodyDeadline = Deadline.createUnlimited();
+      exchange.setDeadline(bodyDeadline);
       response =
           service.handleRequest(
-              methodName, body, new LoadUser(exchange.getPrincipal().name(), exchange.getAccess()));
+              methodName,
+              body,
+              bodyDeadline,
+              new LoadUser(exchange.getPrincipal().name(), exchange.getAccess()));
     }
     exchange.openResponseBody(MEDIA_TYPE).write(response);
+  }
+
+  private void checkCluster(HttpExchange exchange) {
+    String clusterId = Long.toHexString(service.getClusterId());
+    exchange.setHeader(CLUSTER_HEADER, clusterId);
+    String expected = exchange.getRequestHeader(CLUSTER_HEADER);
+    if (expected != null && !expected.equals(clusterId)) {
+      throw new HttpException(
+          WRONG_CLUSTER_STATUS,
+          "the node belongs to cluster %s, and the load to another".formatted(clusterId));
+    }
+  }
+
+  /** Marks a refusal as one that has not changed the session, so that the loader repeats it. */
+  private static void reserveMemory(HttpExchange exchange, long byteCount) {
+    try {
+      exchange.reserveMemory(byteCount);
+    } catch (StoreException refusal) {
+      if (refusal.getCode() == StoreException.Code.UNAVAILABLE) {
+        exchange.setHeader(HttpExchange.OVERLOADED_HEADER, "true");
+      }
+      throw refusal;
+    }
   }
 }

@@ -40,6 +40,7 @@ import org.nunatak.node.LocalCluster;
 import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.Heartbeat;
 import org.nunatak.protocol.RetryPolicy;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.DiskSpeed;
 import org.nunatak.runtime.FileDisk;
@@ -324,7 +325,11 @@ public final class TestCluster implements AutoCloseable {
                 new ByteArrayInputStream(requestFilter.apply(methodName, request.toByteArray()));
             return services
                 .get(index)
-                .handleRequest(methodName, input, new LoadUser("loader", GraphAccess.UNRESTRICTED));
+                .handleRequest(
+                    methodName,
+                    input,
+                    Deadline.createUnlimited(),
+                    new LoadUser("loader", GraphAccess.UNRESTRICTED));
           });
       Thread.startVirtualThread(task);
       try {

@@ -422,6 +422,10 @@ public final class HttpExchange {
     return Strings.nullToEmpty(request.getHeader(HttpHeaders.AUTHORIZATION));
   }
 
+  public @Nullable String getRequestHeader(String name) {
+    return request.getHeader(name);
+  }
+
   public void setHeader(String name, String value) {
     request.response().putHeader(name, value);
   }

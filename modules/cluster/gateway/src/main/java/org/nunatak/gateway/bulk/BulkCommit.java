@@ -119,15 +119,11 @@ public final class BulkCommit {
         .copy();
   }
 
-  /** Makes {@code cause} the outcome, unless a publication has begun here or succeeded anywhere. */
+  /**
+   * Makes {@code cause} the outcome, unless a publication, here or elsewhere, precedes the abort.
+   */
   public CompletableFuture<Long> abortLoad(StoreException cause) {
-    context
-        .loop()
-        .execute(() -> {
-          if (phase != Phase.PUBLISHING) {
-            startAbort(cause);
-          }
-        });
+    context.loop().execute(() -> startAbort(cause));
     return getOutcome();
   }
 

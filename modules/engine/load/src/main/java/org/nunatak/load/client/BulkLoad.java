@@ -80,10 +80,10 @@ public final class BulkLoad implements AutoCloseable {
     return true;
   }
 
-  /** Aborts the load from another thread, unless its commit has begun. */
-  public synchronized void abort(String reason) {
+  /** Aborts the load from another thread, unless it is committed. */
+  public synchronized AbortOutcome abort(String reason) {
     isAborted = true;
-    attempt.abort(reason);
+    return attempt.abort(reason);
   }
 
   /** Thread-safe. */

@@ -165,8 +165,11 @@ final class DocumentSender {
             blankQuads.isComplete());
     return Thread.startVirtualThread(() -> {
       try {
+        LoadConnection.BodyWriter text = output -> writePart(part, pipe, output);
         PartResult result =
-            session.call(LoadMethods.SEND_PART, request, output -> writePart(part, pipe, output));
+            part.continuation() == null
+                ? session.call(LoadMethods.SEND_PART, request, text)
+                : session.callOnce(LoadMethods.SEND_PART, request, text);
         if (result != null) {
           // Without a response, an abandoned thread may still be sending the buffer.
           totals.offerBuffer(part.data());

@@ -99,12 +99,25 @@ final class GroupMember implements AutoCloseable {
   }
 
   /** Makes the group abort the load, unless it is committed, and waits briefly for that. */
-  void abort(String reason) {
+  AbortOutcome abort(String reason) {
+    boolean mayCommit;
     synchronized (this) {
       abortReason = reason;
+      mayCommit = stagedData != null;
       reportState();
     }
     awaitCompletion(timestamp, REQUEST_TIMEOUT);
+    return switch (timestamp.state()) {
+      case SUCCESS -> new AbortOutcome.Committed(timestamp.resultNow());
+      case FAILED ->
+          mayCommit
+                  && StoreException.from(timestamp.exceptionNow()).getCode()
+                      == StoreException.Code.TIMEOUT
+              ? new AbortOutcome.Unknown()
+              : new AbortOutcome.Aborted();
+      case RUNNING, CANCELLED ->
+          mayCommit ? new AbortOutcome.Unknown() : new AbortOutcome.Aborted();
+    };
   }
 
   private static void awaitCompletion(CompletableFuture<?> future, Duration timeout) {

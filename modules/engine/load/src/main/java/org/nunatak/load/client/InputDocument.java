@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.input.ProxyInputStream;
@@ -21,6 +22,7 @@ import org.nunatak.load.parse.Decompression;
 import org.nunatak.load.parse.ForeignFormats;
 import org.nunatak.load.parse.RdfFormat;
 import org.nunatak.load.parse.RdfSource;
+import org.nunatak.runtime.FilePaths;
 import org.nunatak.runtime.StoreException;
 
 /** A file or pipe to load, which can be read more than once. Used by one thread at a time. */
@@ -58,22 +60,6 @@ final class InputDocument implements AutoCloseable {
         name, options, null, null, new InputSpool(input, options.spoolDirectory()));
   }
 
-  /**
-   * Returns an absolute path of the same file without "." and "..". It resolves only the symbolic
-   * links before a "..", for which {@link Path#normalize} would name another file.
-   */
-  static Path normalizePath(Path path) throws IOException {
-    Path absolutePath = path.toAbsolutePath();
-    Path normalizedPath = requireNonNull(absolutePath.getRoot());
-    for (Path element : absolutePath) {
-      if (element.toString().equals("..") && Files.isSymbolicLink(normalizedPath)) {
-        normalizedPath = normalizedPath.toRealPath();
-      }
-      normalizedPath = normalizedPath.resolve(element).normalize();
-    }
-    return normalizedPath;
-  }
-
   String getName() {
     return name;
   }
@@ -107,7 +93,7 @@ final class InputDocument implements AutoCloseable {
         String baseIri =
             options.baseIri() != null || path == null
                 ? options.baseIri()
-                : normalizePath(path).toUri().toString();
+                : FilePaths.normalizePath(path).toUri().toString();
         source =
             RdfSource.of(
                     name,
@@ -123,13 +109,33 @@ final class InputDocument implements AutoCloseable {
     }
   }
 
-  /** Throws unless the stream, which has ended, had the size that its file had at the start. */
+  /** Throws unless the stream, which has ended, was the file as it was at the start of the load. */
   void checkFullyRead() throws IOException {
     // Some file systems give the size 0 to files whose contents they generate.
     if (getByteCount() > 0 && readByteCount.get() != getByteCount()) {
       throw new IOException(
           "the file changed during the load: read %d bytes, expected %d"
               .formatted(readByteCount.get(), getByteCount()));
+    }
+    if (path == null || attributes == null) {
+      return;
+    }
+    try {
+      BasicFileAttributes current = Files.readAttributes(path, BasicFileAttributes.class);
+      // A rename or a deletion does not affect the open file.
+      if (Objects.equals(current.fileKey(), attributes.fileKey())) {
+        checkUnchanged(attributes, current);
+      }
+    } catch (NoSuchFileException _) {
+      // Likewise.
+    }
+  }
+
+  private static void checkUnchanged(BasicFileAttributes listed, BasicFileAttributes current)
+      throws IOException {
+    if (current.size() != listed.size()
+        || !current.lastModifiedTime().equals(listed.lastModifiedTime())) {
+      throw new IOException("the file changed during the load");
     }
   }
 
@@ -148,11 +154,7 @@ final class InputDocument implements AutoCloseable {
     if (path == null || attributes == null) {
       return requireNonNull(spool).openStream();
     }
-    if (source != null
-        && (Files.size(path) != attributes.size()
-            || !Files.getLastModifiedTime(path).equals(attributes.lastModifiedTime()))) {
-      throw new IOException("the file changed during the load");
-    }
+    checkUnchanged(attributes, Files.readAttributes(path, BasicFileAttributes.class));
     // A File would lose the bytes of a name that is invalid in the locale's encoding.
     return Files.newInputStream(path);
   }

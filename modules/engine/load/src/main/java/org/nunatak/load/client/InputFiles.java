@@ -20,6 +20,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.nunatak.load.parse.RdfFormat;
+import org.nunatak.runtime.FilePaths;
 import org.nunatak.runtime.StoreException;
 
 /** Expands the arguments of a load into documents. */
@@ -42,14 +43,17 @@ final class InputFiles {
         documents.add(InputDocument.ofStream("standard input", standardInput, options));
         continue;
       }
+      if (argument.isEmpty()) {
+        throw new StoreException(StoreException.Code.INVALID_INPUT, "an input path is empty");
+      }
       Path path = Path.of(argument);
       if (!Files.exists(path)) {
         throw new StoreException(
             StoreException.Code.INVALID_INPUT, "no such file or directory: " + argument);
       }
       for (Path file :
-          Files.isDirectory(path) ? listDirectory(path, warningListener) : List.of(path)) {
-        if (listedPaths.add(InputDocument.normalizePath(file))) {
+          Files.isDirectory(path) ? listDirectory(path, options, warningListener) : List.of(path)) {
+        if (listedPaths.add(FilePaths.normalizePath(file))) {
           documents.add(InputDocument.ofPath(file, options));
         }
       }
@@ -57,8 +61,8 @@ final class InputFiles {
     return documents;
   }
 
-  private static List<Path> listDirectory(Path directory, Consumer<String> warningListener)
-      throws IOException {
+  private static List<Path> listDirectory(
+      Path directory, LoadOptions options, Consumer<String> warningListener) throws IOException {
     Map<Boolean, List<Path>> filesByKnownExtension;
     try (Stream<Path> paths = Files.walk(directory, FileVisitOption.FOLLOW_LINKS)) {
       filesByKnownExtension =
@@ -94,6 +98,17 @@ final class InputFiles {
       throw new StoreException(
           StoreException.Code.INVALID_INPUT,
           "the directory %s has no file with the extension of an RDF format".formatted(directory));
+    }
+    // Another loader of a joined load may replace the graphs that this one fills.
+    if (options.isReplacement() || options.getLoaderCount() > 1) {
+      for (Path file : skippedFiles) {
+        if (SkippedFiles.mayHoldStatements(file)) {
+          throw new StoreException(
+              StoreException.Code.INVALID_INPUT,
+              "%s may hold statements, but lacks the extension of an RDF format, so a replacement would retract them; rename or remove it"
+                  .formatted(file));
+        }
+      }
     }
     if (!skippedFiles.isEmpty()) {
       warningListener.accept(

@@ -170,10 +170,11 @@ final class LoadAttempt implements AutoCloseable {
     return OptionalLong.empty();
   }
 
-  /** Aborts the load from another thread, unless its commit has begun. */
-  void abort(String reason) {
-    group.abort(reason);
+  /** Aborts the load from another thread, unless it is committed. */
+  AbortOutcome abort(String reason) {
+    AbortOutcome outcome = group.abort(reason);
     sessions.close();
+    return outcome;
   }
 
   private List<StagedData> stageInput() throws InterruptedException {

@@ -33,6 +33,14 @@ public interface LoadConnection {
     return this;
   }
 
+  /**
+   * Returns a connection that repeats a request for up to {@code timeout} while the node is too
+   * busy to begin it. The attachment of a request must be repeatable.
+   */
+  default LoadConnection withOverloadTimeout(Duration timeout) {
+    return this;
+  }
+
   /** Names the node in messages. */
   String getUrl();
 

@@ -28,6 +28,7 @@ final class RemoteSession {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
   private final LoadConnection connection;
+  private final LoadConnection retryingConnection;
   private final OpenedSession session;
   private final IntSupplier loadSessionCount;
   private final BooleanSupplier hasConnectedNode;
@@ -53,6 +54,7 @@ final class RemoteSession {
       BooleanSupplier hasConnectedNode,
       BiConsumer<RemoteSession, StoreException> lossListener) {
     this.connection = connection;
+    retryingConnection = connection.withOverloadTimeout(SessionPool.OUTAGE_TIMEOUT);
     this.loadSessionCount = loadSessionCount;
     this.hasConnectedNode = hasConnectedNode;
     this.lossListener = lossListener;
@@ -116,9 +118,23 @@ final class RemoteSession {
    * @throws StoreException if the input is at fault
    */
   <Q, R> @Nullable R call(RpcMethod<Q, R> method, Q request, LoadConnection.BodyWriter attachment) {
+    return call(retryingConnection, method, request, attachment);
+  }
+
+  /** Like {@link #call}, for an attachment that can be written only once. */
+  <Q, R> @Nullable R callOnce(
+      RpcMethod<Q, R> method, Q request, LoadConnection.BodyWriter attachment) {
+    return call(connection, method, request, attachment);
+  }
+
+  private <Q, R> @Nullable R call(
+      LoadConnection node,
+      RpcMethod<Q, R> method,
+      Q request,
+      LoadConnection.BodyWriter attachment) {
     requestThreads.add(Thread.currentThread());
     try {
-      return isLost.get() ? null : connection.call(method, request, attachment, Duration.ZERO);
+      return isLost.get() ? null : node.call(method, request, attachment, Duration.ZERO);
     } catch (StoreException failure) {
       if (isCausedByInput(failure) && !DiskSpaceFailures.isDiskSpaceFailure(failure)) {
         throw failure;
@@ -135,7 +151,7 @@ final class RemoteSession {
       while (!isLost.get()) {
         Thread.sleep(POLL_INTERVAL);
         progress =
-            connection.call(
+            retryingConnection.call(
                 LoadMethods.POLL_SESSION,
                 new LoadMethods.Poll(getSessionId(), loadSessionCount.getAsInt()),
                 CONTROL_TIMEOUT);

@@ -45,7 +45,8 @@ public enum RdfFormat {
   public static @Nullable RdfFormat findByFileName(String fileName) {
     String stem = Decompression.EXTENSION.matcher(fileName).replaceFirst("");
     int dotIndex = stem.lastIndexOf('.');
-    return dotIndex < 0 ? null : findByName(stem.substring(dotIndex + 1));
+    String extension = stem.substring(dotIndex + 1).toLowerCase(Locale.ROOT);
+    return dotIndex < 0 ? null : find(format -> format.names.contains(extension));
   }
 
   private static @Nullable RdfFormat find(Predicate<RdfFormat> condition) {

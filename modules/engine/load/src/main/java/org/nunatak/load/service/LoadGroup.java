@@ -120,6 +120,9 @@ final class LoadGroup {
         state.stagedData().forEach(this::pinBaseSnapshot);
       }
       advance(state, readableGraphs);
+    } else if (state.failure() != null && abortCause == null && timestamp == 0 && failure == null) {
+      // The validation that precedes the publication may take hours.
+      startAbort(new StoreException(StoreException.Code.CANCELLED, describeFailure(state)));
     }
     if (!hadBaseSnapshot && getBaseSnapshot() != 0) {
       notifyAll();
@@ -369,9 +372,13 @@ final class LoadGroup {
         .toList();
   }
 
+  private static String describeFailure(MemberState state) {
+    return "shard %d failed: %s".formatted(state.membership().index(), state.failure());
+  }
+
   private @Nullable String findProblem(MemberState state) {
     if (state.failure() != null) {
-      return "shard %d failed: %s".formatted(state.membership().index(), state.failure());
+      return describeFailure(state);
     }
     if (contactNanosByShard.size() < memberCount
         && lastContactNanos - startNanos > JOIN_TIMEOUT.toNanos()) {

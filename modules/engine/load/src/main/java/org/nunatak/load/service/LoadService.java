@@ -28,12 +28,14 @@ import org.nunatak.load.protocol.LoadMethods.OpenedSession;
 import org.nunatak.load.protocol.RequestFrames;
 import org.nunatak.load.write.BulkWriters;
 import org.nunatak.load.write.GraphScanner;
+import org.nunatak.load.write.ReplicaDiskSpace;
 import org.nunatak.load.write.RetractionCounter;
 import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.NodeInfo;
 import org.nunatak.protocol.RetryPolicy;
 import org.nunatak.rpc.RpcMethod;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.term.TermBatch;
@@ -48,16 +50,18 @@ public final class LoadService implements AutoCloseable {
 
   @FunctionalInterface
   private interface Handler<Q, R> {
-    R handle(Q request, InputStream body, LoadUser user) throws IOException, InterruptedException;
+    R handle(Q request, Body body, LoadUser user) throws IOException, InterruptedException;
   }
 
   private record Binding<Q, R>(RpcMethod<Q, R> method, Handler<Q, R> handler) {
-    byte[] handle(InputStream body, LoadUser user) throws IOException, InterruptedException {
-      Q request = RequestFrames.readRequest(body, method);
+    byte[] handle(Body body, LoadUser user) throws IOException, InterruptedException {
+      Q request = RequestFrames.readRequest(body.input(), method);
       user.access().confirmGrants();
       return method.responseCodec().encode(handler.handle(request, body, user));
     }
   }
+
+  private record Body(InputStream input, Deadline deadline) {}
 
   private record SessionKey(String user, long sessionId) {}
 
@@ -119,7 +123,8 @@ public final class LoadService implements AutoCloseable {
     bind(
         LoadMethods.SEND_PART,
         (part, body, user) ->
-            getSession(part.sessionId(), user).addPart(part, body, signer.createEnvelopes(user)));
+            getSession(part.sessionId(), user)
+                .addPart(part, body.input(), body.deadline(), signer.createEnvelopes(user)));
     bind(
         LoadMethods.ADD_QUADS,
         (request, _, user) -> {
@@ -203,11 +208,21 @@ public final class LoadService implements AutoCloseable {
     return bindings.keySet();
   }
 
-  /** Returns the encoded response to a request in the form of {@link RequestFrames}. Blocks. */
-  public byte[] handleRequest(String methodName, InputStream body, LoadUser user)
+  public long getClusterId() {
+    return gateway.getClusterId();
+  }
+
+  /**
+   * Returns the encoded response to a request in the form of {@link RequestFrames}. Blocks.
+   *
+   * @param bodyDeadline its cancellation must end a read of {@code body}
+   */
+  public byte[] handleRequest(
+      String methodName, InputStream body, Deadline bodyDeadline, LoadUser user)
       throws IOException {
     try {
-      return requireNonNull(bindings.get(methodName), methodName).handle(body, user);
+      return requireNonNull(bindings.get(methodName), methodName)
+          .handle(new Body(body, bodyDeadline), user);
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted in the load request " + methodName);
@@ -305,6 +320,8 @@ public final class LoadService implements AutoCloseable {
   private long internGraphName(String iri, LoadUser user) {
     RdfSource.checkAbsolute("graph", iri);
     user.access().checkWritable(iri);
+    // The leader refuses terms while disks are full, and that refusal would be retried for minutes.
+    ReplicaDiskSpace.checkReserve(gateway);
     TermBatch terms = TermBatch.fromNodes(List.of(NodeFactory.createURI(iri)));
     return gateway.getRetrier()
         .retryBlocking(RetryPolicy.BULK, () -> gateway.getDictionary().internTerms(terms))[0];

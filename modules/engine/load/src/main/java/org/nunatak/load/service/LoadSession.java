@@ -7,7 +7,9 @@ import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +34,7 @@ import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.GraphScope;
 import org.nunatak.protocol.KeySample;
 import org.nunatak.protocol.RetryPolicy;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.memory.RequestAccount;
 import org.nunatak.storage.key.IndexOrder;
@@ -53,6 +56,7 @@ final class LoadSession implements AutoCloseable {
   private final BulkWriter writer;
   private final RequestAccount memory;
   private final BlankQuadBuffer blankQuads;
+  private final Set<Deadline> partDeadlines = ConcurrentHashMap.newKeySet();
   private final long startNanos = System.nanoTime();
   private final LongAdder quadCount = new LongAdder();
   private volatile long lastContactNanos = startNanos;
@@ -78,10 +82,24 @@ final class LoadSession implements AutoCloseable {
     blankQuads = new BlankQuadBuffer(memory);
   }
 
-  PartResult addPart(Part part, InputStream input, LoadEnvelopes envelopes) {
+  /** Closing the session cancels {@code inputDeadline}, which frees the thread that parses. */
+  PartResult addPart(
+      Part part, InputStream input, Deadline inputDeadline, LoadEnvelopes envelopes) {
+    synchronized (this) {
+      checkNotClosed();
+      partDeadlines.add(inputDeadline);
+    }
     try (RequestAccount partMemory = gateway.getMemory().openRequest(userName);
         BlankQuadBuffer buffer = new BlankQuadBuffer(partMemory)) {
       return parsePart(part, input, buffer, envelopes);
+    } finally {
+      partDeadlines.remove(inputDeadline);
+    }
+  }
+
+  private synchronized void checkNotClosed() {
+    if (isClosed) {
+      throw new StoreException(StoreException.Code.CANCELLED, "the session is closed");
     }
   }
 
@@ -204,8 +222,8 @@ final class LoadSession implements AutoCloseable {
   private synchronized void keepSnapshot(Snapshot snapshot) {
     if (isClosed) {
       snapshot.close();
-      throw new StoreException(StoreException.Code.CANCELLED, "the session is closed");
     }
+    checkNotClosed();
     if (retractionSnapshot == null) {
       retractionSnapshot = snapshot;
     } else {
@@ -295,6 +313,7 @@ final class LoadSession implements AutoCloseable {
 
   @Override
   public synchronized void close() {
+    partDeadlines.forEach(Deadline::cancel);
     writer.close();
     blankQuads.close();
     memory.close();

@@ -29,6 +29,7 @@ import org.nunatak.load.protocol.LoadMethods.StagedData;
 import org.nunatak.load.protocol.RequestFrames;
 import org.nunatak.protocol.GraphScope;
 import org.nunatak.rpc.RpcMethod;
+import org.nunatak.runtime.Deadline;
 
 /** Messages that the load command never sends, from a user who may write only one graph. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -167,6 +168,7 @@ class LoadMessageTest {
             .handleRequest(
                 method.name(),
                 new ByteArrayInputStream(body.toByteArray()),
+                Deadline.createUnlimited(),
                 new LoadUser(user, new GraphAccess(GRANTS, GRANTS, () -> {})));
     return method.responseCodec().decode(response);
   }

@@ -12,6 +12,7 @@ import org.nunatak.gateway.access.GraphAccess;
 import org.nunatak.load.TestCluster;
 import org.nunatak.load.protocol.LoadMethods;
 import org.nunatak.load.protocol.RequestFrames;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.Empty;
 
 class LoadServiceTest {
@@ -35,6 +36,9 @@ class LoadServiceTest {
         .responseCodec()
         .decode(
             service.handleRequest(
-                method.name(), request, new LoadUser("loader", GraphAccess.UNRESTRICTED)));
+                method.name(),
+                request,
+                Deadline.createUnlimited(),
+                new LoadUser("loader", GraphAccess.UNRESTRICTED)));
   }
 }

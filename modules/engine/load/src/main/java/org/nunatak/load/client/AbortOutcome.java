@@ -1,0 +1,13 @@
+package org.nunatak.load.client;
+
+/** What has become of a load that its loader tried to abort. */
+public sealed interface AbortOutcome {
+  /** No node can commit the load any more. */
+  record Aborted() implements AbortOutcome {}
+
+  /** The abort came too late. */
+  record Committed(long timestamp) implements AbortOutcome {}
+
+  /** The commit had been requested, and no node has said in time whether it succeeded. */
+  record Unknown() implements AbortOutcome {}
+}

@@ -1,0 +1,118 @@
+package org.nunatak.load.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class InputFilesTest {
+  private static final String STATEMENT = "<urn:s> <urn:p> <urn:o> .\n";
+
+  @TempDir Path directory;
+  private Path dataFile;
+
+  @BeforeEach
+  void writeDataFile() throws IOException {
+    dataFile = Files.writeString(directory.resolve("a.nt"), STATEMENT);
+  }
+
+  @Test
+  void refusesAnEmptyPath() {
+    assertThatThrownBy(() -> listDocuments("", false)).hasMessage("an input path is empty");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          b.nt.part|''
+          b.ttl.gz.crdownload|x
+          b.nt_|x
+          part-00001|<urn:s> <urn:p> <urn:o> .
+          b.txt|@prefix : <urn:> .
+          b.txt|PREFIX u: <urn:> u:s u:p u:o .
+          b|<?xml version="1.0"?><r:RDF xmlns:r="http://www.w3.org/1999/02/22-rdf-syntax-ns#">
+          b|{"@id": "urn:s"}
+          """)
+  void onlyAReplacementRefusesASkippedFileOfStatements(String name, String text)
+      throws IOException {
+    Files.writeString(directory.resolve(name), text);
+
+    assertThatThrownBy(() -> listDocuments(directory.toString(), true))
+        .hasMessageContaining(name + " may hold statements");
+    assertThat(listDocuments(directory.toString(), false)).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          README.md|Note: these are <urn:s> <urn:p> statements.
+          a.nt.sha256|0123abcd  a.nt
+          a.nt.graph|http://example.org/
+          count.rq|PREFIX u: <urn:> SELECT * { ?s u:p ?o }
+          index.html|<html><a href="http://www.w3.org/1999/02/22-rdf-syntax-ns#">
+          _SUCCESS|''
+          """)
+  void aReplacementSkipsFilesThatAccompanyTheData(String name, String text) throws IOException {
+    Files.writeString(directory.resolve(name), text);
+
+    assertThat(listDocuments(directory.toString(), true)).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void detectsARewriteOfTheSameSize(boolean isBeforeOpening) throws IOException {
+    InputDocument document = listDocuments(dataFile.toString(), false).getFirst();
+
+    assertThatThrownBy(
+            () -> {
+              if (isBeforeOpening) {
+                rewriteDataFile();
+              }
+              try (InputStream input = document.openStream()) {
+                rewriteDataFile();
+                input.readAllBytes();
+                document.checkFullyRead();
+              }
+            })
+        .hasMessage("the file changed during the load");
+  }
+
+  @Test
+  void toleratesTheDeletionOfAnOpenFile() throws IOException {
+    InputDocument document = listDocuments(dataFile.toString(), false).getFirst();
+    try (InputStream input = document.openStream()) {
+      Files.delete(dataFile);
+
+      assertThat(input.readAllBytes()).hasSize(STATEMENT.length());
+      document.checkFullyRead();
+    }
+  }
+
+  private void rewriteDataFile() throws IOException {
+    Files.writeString(dataFile, STATEMENT.replace("urn:o", "urn:x"));
+    Files.setLastModifiedTime(dataFile, FileTime.fromMillis(1000));
+  }
+
+  private static List<InputDocument> listDocuments(String argument, boolean isReplacement)
+      throws IOException {
+    LoadOptions options =
+        new LoadOptions(null, null, null, List.of(), isReplacement, false, null, null, null, 1024);
+    return InputFiles.listDocuments(
+        List.of(argument), InputStream.nullInputStream(), options, _ -> {});
+  }
+}
