@@ -6,7 +6,7 @@
 
 **Cause.** Jena's value parsers read seconds into an `int`, in the constraints and in its report.
 
-**Fix.** The [own evaluator](../../shacl.md#replacing-jenas-evaluator) asks Jena for no XSD value.
+**Fix.** The [own evaluator](../../shacl.md#replacing-jenas-evaluator) asks Jena for no XSD value. The comparison of a duration with a long fraction also needed the fix of bug 57.
 
 **Cost.** None.
 
