@@ -28,6 +28,7 @@ import org.nunatak.server.http.HttpExchange;
 import org.nunatak.server.http.Role;
 import org.nunatak.server.http.Routes;
 import org.nunatak.server.protocol.SnapshotTimeResolver;
+import org.slf4j.spi.LoggingEventBuilder;
 
 /**
  * Backups and restores through one request, and the jobs on shared storage. All need the admin
@@ -138,12 +139,18 @@ record BackupRoutes(AdminRoutes admin, BackupService service) {
           AdminRoutes.refuseIdempotencyKey(exchange);
           String location = exchange.getParameters().getRequired("location");
           service.checkLocation(location);
-          JobReport job = starter.apply(exchange, location);
-          AuditLog.startEvent("start-job", job.user())
-              .addKeyValue("job", job.id())
-              .addKeyValue("kind", kind)
-              .addKeyValue("location", location)
-              .log();
+          LoggingEventBuilder event =
+              AuditLog.startEvent("start-job", exchange.getPrincipal().name())
+                  .addKeyValue("kind", kind)
+                  .addKeyValue("location", location);
+          JobReport job;
+          try {
+            job = starter.apply(exchange, location);
+          } catch (RuntimeException failure) {
+            AuditLog.logUnknownOutcome(failure, event);
+            throw failure;
+          }
+          event.addKeyValue("job", job.id()).log();
           exchange.setStatus(202);
           exchange.sendJson(job);
         },

@@ -15,6 +15,7 @@ import org.nunatak.server.monitoring.StatementCounter;
 import org.nunatak.server.monitoring.StatusService;
 import org.nunatak.server.monitoring.UpgradeReport;
 import org.nunatak.server.monitoring.UserReports;
+import org.slf4j.spi.LoggingEventBuilder;
 
 /** Health, status, metrics and the operator's actions. */
 record OperationRoutes(
@@ -117,13 +118,15 @@ record OperationRoutes(
         throw new HttpException(404, "no node has ID " + nodeId);
       }
     }
-    exchange.callWithTimeout(
-        node.decommission(nodeIds.stream().mapToLong(Long::parseLong).toArray())::join);
-    for (String nodeId : nodeIds) {
-      AuditLog.startEvent("decommission", exchange.getPrincipal().name())
-          .addKeyValue("node", nodeId)
-          .log();
-    }
+    AuditLog.runAction(
+        () ->
+            exchange.callWithTimeout(
+                node.decommission(nodeIds.stream().mapToLong(Long::parseLong).toArray())::join),
+        nodeIds.stream()
+            .map(nodeId ->
+                AuditLog.startEvent("decommission", exchange.getPrincipal().name())
+                    .addKeyValue("node", nodeId))
+            .toArray(LoggingEventBuilder[]::new));
     exchange.setStatus(202);
   }
 }

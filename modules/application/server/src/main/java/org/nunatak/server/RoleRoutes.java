@@ -61,11 +61,11 @@ record RoleRoutes(
       checkRestricted(userName, users.findRole(userName));
     }
     exchange.confirmGrantsAfterBody();
-    service.putRole(definition.createRole(name), exchange.getDeadline());
-    AuditLog.startEvent("set-role", exchange.getPrincipal().name())
-        .addKeyValue("role", name)
-        .addKeyValue("definition", Json.MAPPER.writeValueAsString(definition))
-        .log();
+    AuditLog.runAction(
+        () -> service.putRole(definition.createRole(name), exchange.getDeadline()),
+        AuditLog.startEvent("set-role", exchange.getPrincipal().name())
+            .addKeyValue("role", name)
+            .addKeyValue("definition", Json.MAPPER.writeValueAsString(definition)));
     exchange.setStatus(204);
   }
 
@@ -84,10 +84,10 @@ record RoleRoutes(
     if (!fetchDefinitions(exchange).containsKey(name)) {
       throw new HttpException(404, "no role is named " + name);
     }
-    service.removeRole(name, exchange.getDeadline());
-    AuditLog.startEvent("remove-role", exchange.getPrincipal().name())
-        .addKeyValue("role", name)
-        .log();
+    AuditLog.runAction(
+        () -> service.removeRole(name, exchange.getDeadline()),
+        AuditLog.startEvent("remove-role", exchange.getPrincipal().name())
+            .addKeyValue("role", name));
     exchange.setStatus(204);
   }
 

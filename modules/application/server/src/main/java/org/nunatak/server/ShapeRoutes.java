@@ -73,12 +73,13 @@ record ShapeRoutes(AdminRoutes adminRoutes, ShapeAdministration service) {
       binding = createBinding(exchange, snapshot, deadline);
     }
     boolean skipsValidation = exchange.getParameters().getFlag("skip-validation");
-    service.bindShapes(binding, skipsValidation, deadline);
-    AuditLog.startEvent("bind-shapes", exchange.getPrincipal().name())
-        .addKeyValue("shapes", binding.shapesIri())
-        .addKeyValue("graphs", String.join(" ", RoleDefinition.formatScope(binding.dataGraphs())))
-        .addKeyValue("validated", !skipsValidation)
-        .log();
+    AuditLog.runAction(
+        () -> service.bindShapes(binding, skipsValidation, deadline),
+        AuditLog.startEvent("bind-shapes", exchange.getPrincipal().name())
+            .addKeyValue("shapes", binding.shapesIri())
+            .addKeyValue(
+                "graphs", String.join(" ", RoleDefinition.formatScope(binding.dataGraphs())))
+            .addKeyValue("validated", !skipsValidation));
     exchange.setStatus(204);
   }
 
@@ -88,10 +89,10 @@ record ShapeRoutes(AdminRoutes adminRoutes, ShapeAdministration service) {
         .noneMatch(binding -> binding.shapesIri().equals(shapesIri))) {
       throw new HttpException(404, "the graph <" + shapesIri + "> is not bound");
     }
-    service.unbindShapes(shapesIri, deadline);
-    AuditLog.startEvent("unbind-shapes", exchange.getPrincipal().name())
-        .addKeyValue("shapes", shapesIri)
-        .log();
+    AuditLog.runAction(
+        () -> service.unbindShapes(shapesIri, deadline),
+        AuditLog.startEvent("unbind-shapes", exchange.getPrincipal().name())
+            .addKeyValue("shapes", shapesIri));
     exchange.setStatus(204);
   }
 

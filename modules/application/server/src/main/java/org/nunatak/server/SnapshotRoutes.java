@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.snapshot.Snapshot;
@@ -66,10 +68,12 @@ record SnapshotRoutes(
         openSnapshot(exchange.getParameters().getLong("snapshot"), exchange.getDeadline())) {
       NamedSnapshot named =
           new NamedSnapshot(name, snapshot.getTimestamp(), System.currentTimeMillis());
-      Futures.await(
-          gateway.getNamedSnapshots().createSnapshot(named, TIMEOUT), exchange.getDeadline());
       SnapshotReport report = createReport(named, 0L);
-      logAction(exchange, "create-snapshot", report);
+      runChange(
+          exchange,
+          "create-snapshot",
+          report,
+          timeout -> gateway.getNamedSnapshots().createSnapshot(named, timeout));
       exchange.setSnapshot(report.snapshot());
       exchange.setStatus(201);
       exchange.sendJson(report);
@@ -80,8 +84,11 @@ record SnapshotRoutes(
     NamedSnapshot named =
         resolver.findNamedSnapshot(
             exchange.getParameters().getRequired("name"), exchange.getDeadline());
-    Futures.await(gateway.getNamedSnapshots().dropSnapshot(named, TIMEOUT), exchange.getDeadline());
-    logAction(exchange, "drop-snapshot", createReport(named, null));
+    runChange(
+        exchange,
+        "drop-snapshot",
+        createReport(named, null),
+        timeout -> gateway.getNamedSnapshots().dropSnapshot(named, timeout));
     exchange.setStatus(204);
   }
 
@@ -104,10 +111,18 @@ record SnapshotRoutes(
         retainedBytes);
   }
 
-  private static void logAction(HttpExchange exchange, String action, SnapshotReport report) {
-    AuditLog.startEvent(action, exchange.getPrincipal().name())
-        .addKeyValue("snapshot", report.snapshot())
-        .addKeyValue("name", report.name())
-        .log();
+  /** Awaits {@code change} also if the request is shed, whose 503 would deny its effect. */
+  private static void runChange(
+      HttpExchange exchange,
+      String action,
+      SnapshotReport report,
+      Function<Duration, CompletableFuture<?>> change) {
+    Deadline deadline = exchange.getDeadline();
+    deadline.checkActive();
+    AuditLog.runAction(
+        () -> Futures.await(change.apply(deadline.getRemaining())),
+        AuditLog.startEvent(action, exchange.getPrincipal().name())
+            .addKeyValue("snapshot", report.snapshot())
+            .addKeyValue("name", report.name()));
   }
 }

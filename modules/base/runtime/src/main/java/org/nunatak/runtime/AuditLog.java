@@ -1,5 +1,6 @@
 package org.nunatak.runtime;
 
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.spi.LoggingEventBuilder;
@@ -17,5 +18,23 @@ public final class AuditLog {
         .setMessage("Completed")
         .addKeyValue("action", action)
         .addKeyValue("user", user);
+  }
+
+  /** Runs {@code action}, and logs {@code events} unless it has certainly had no effect. */
+  public static void runAction(Runnable action, LoggingEventBuilder... events) {
+    try {
+      action.run();
+    } catch (RuntimeException failure) {
+      logUnknownOutcome(failure, events);
+      throw failure;
+    }
+    Stream.of(events).forEach(LoggingEventBuilder::log);
+  }
+
+  /** Logs {@code events} if their action may take effect in spite of {@code failure}. */
+  public static void logUnknownOutcome(RuntimeException failure, LoggingEventBuilder... events) {
+    if (StoreException.from(failure).getCode() == StoreException.Code.TIMEOUT) {
+      Stream.of(events).forEach(event -> event.setMessage("Unconfirmed").log());
+    }
   }
 }

@@ -302,7 +302,7 @@ final class ClusterNode implements Node {
   public CompletableFuture<Void> decommission(long... nodeIds) {
     return gateway
         .getLeaderClient()
-        .call(LeaderMethods.DECOMMISSION, nodeIds, REQUEST_TIMEOUT)
+        .submitChange(LeaderMethods.DECOMMISSION, nodeIds, REQUEST_TIMEOUT)
         .thenAccept(_ -> {});
   }
 

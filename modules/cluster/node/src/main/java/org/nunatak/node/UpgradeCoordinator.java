@@ -79,9 +79,21 @@ public final class UpgradeCoordinator {
           checkUnblocked(status, status.getPhase() == Phase.FINALIZING);
           List<NodeInfo> nodes = status.members().stream().map(Member::node).toList();
           return requireVersion(status.clusterVersion(), nodes, version)
-              .thenCompose(
-                  prepared -> commitVersion(version, listPreparedNodes(prepared, version)));
+              .thenCompose(prepared ->
+                  commitVersion(version, listPreparedNodes(prepared, version))
+                      .exceptionallyCompose(UpgradeCoordinator::reportBegunFinalization));
         });
+  }
+
+  /** {@code UNAVAILABLE} would deny that the members require the version by now. */
+  private static CompletableFuture<Integer> reportBegunFinalization(Throwable error) {
+    StoreException failure = StoreException.from(error);
+    return CompletableFuture.failedFuture(
+        failure.isTransient()
+            ? new StoreException(
+                StoreException.Code.TIMEOUT,
+                "the finalization has begun, so repeat it: " + failure.getMessage())
+            : failure);
   }
 
   private static List<Long> listPreparedNodes(UpgradeStatus prepared, int version) {
@@ -96,7 +108,7 @@ public final class UpgradeCoordinator {
   private CompletableFuture<Integer> commitVersion(int version, List<Long> nodeIds) {
     return gateway
         .getLeaderClient()
-        .call(
+        .submitChange(
             LeaderMethods.SET_CLUSTER_VERSION,
             new LeaderMethods.PreparedVersion(version, nodeIds),
             LEADER_TIMEOUT)

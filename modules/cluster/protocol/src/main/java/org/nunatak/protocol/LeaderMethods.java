@@ -40,8 +40,15 @@ public final class LeaderMethods {
   /** A cluster version, and the members whose data directories durably require it. */
   public record PreparedVersion(int version, List<Long> nodeIds) {}
 
-  /** The arguments of {@link #BEGIN_TIMELINE}. */
-  public record TimelineRequest(long backupTimestamp, long randomBits) {}
+  /**
+   * The arguments of {@link #BEGIN_TIMELINE}.
+   *
+   * @param emptyPosition a snapshot without statements, or 0 before cluster version 5
+   */
+  public record TimelineRequest(
+      long backupTimestamp,
+      long randomBits,
+      @Since(value = 5, ignorable = true) long emptyPosition) {}
 
   /**
    * The arguments of {@link #RESERVE_PATTERNS}. Without patterns, it ends the reservation.
@@ -99,15 +106,19 @@ public final class LeaderMethods {
   /**
    * Stores a job. Fails with {@code CONFLICT} unless it has the next {@link ClusterJob#version}.
    */
-  public static final RpcMethod<ClusterJob, Empty> PUT_JOB =
-      RpcMethod.ofControl("leader.putJob", ClusterJob.class, Empty.class);
+  public static final ChangeMethod<ClusterJob, Empty> PUT_JOB =
+      ChangeMethod.wrapMethod(RpcMethod.ofControl("leader.putJob", ClusterJob.class, Empty.class));
 
-  public static final RpcMethod<Long, Empty> REMOVE_JOB =
-      RpcMethod.ofControl("leader.removeJob", Long.class, Empty.class);
+  public static final ChangeMethod<Long, Empty> REMOVE_JOB =
+      ChangeMethod.wrapMethod(RpcMethod.ofControl("leader.removeJob", Long.class, Empty.class));
 
-  /** Returns a committed position whose {@link Timeline} follows the backup of a restore. */
-  public static final RpcMethod<TimelineRequest, Long> BEGIN_TIMELINE =
-      RpcMethod.ofControl("leader.beginTimeline", TimelineRequest.class, Long.class);
+  /**
+   * Returns a committed position whose {@link Timeline} follows the backup of a restore. Fails with
+   * {@code CONFLICT} if the cluster has been written to since it was empty.
+   */
+  public static final ChangeMethod<TimelineRequest, Long> BEGIN_TIMELINE =
+      ChangeMethod.wrapMethod(
+          RpcMethod.ofControl("leader.beginTimeline", TimelineRequest.class, Long.class));
 
   /** Returns the ID of a new load. */
   public static final RpcMethod<Empty, Long> BEGIN_LOAD =
@@ -134,25 +145,29 @@ public final class LeaderMethods {
   public static final RpcMethod<TimeQuery, Long> FIND_SNAPSHOT =
       RpcMethod.ofControl("leader.findSnapshot", TimeQuery.class, Long.class);
 
-  public static final RpcMethod<long[], Empty> DECOMMISSION =
-      RpcMethod.ofControl("leader.decommission", long[].class, Empty.class);
+  public static final ChangeMethod<long[], Empty> DECOMMISSION =
+      ChangeMethod.wrapMethod(
+          RpcMethod.ofControl("leader.decommission", long[].class, Empty.class));
 
-  public static final RpcMethod<PreparedVersion, Empty> SET_CLUSTER_VERSION =
-      RpcMethod.ofControl("leader.setClusterVersion", PreparedVersion.class, Empty.class);
+  public static final ChangeMethod<PreparedVersion, Empty> SET_CLUSTER_VERSION =
+      ChangeMethod.wrapMethod(
+          RpcMethod.ofControl("leader.setClusterVersion", PreparedVersion.class, Empty.class));
 
   /**
    * Commits rules if their revision is the next one, and returns whether they are the current ones.
    */
-  public static final RpcMethod<AccessRules, Boolean> SET_ACCESS_RULES =
-      RpcMethod.of("leader.setAccessRules", AccessRules.class, Boolean.class);
+  public static final ChangeMethod<AccessRules, Boolean> SET_ACCESS_RULES =
+      ChangeMethod.wrapMethod(
+          RpcMethod.of("leader.setAccessRules", AccessRules.class, Boolean.class));
 
   /** Returns committed rules that include those at the given snapshot. */
   public static final RpcMethod<Long, AccessRules> GET_ACCESS_RULES =
       RpcMethod.of("leader.getAccessRules", Long.class, AccessRules.class);
 
   /** Commits bindings if their check still holds, and returns whether it did. */
-  public static final RpcMethod<BindingChange, Boolean> SET_SHAPE_BINDINGS =
-      RpcMethod.of("leader.setShapeBindings", BindingChange.class, Boolean.class);
+  public static final ChangeMethod<BindingChange, Boolean> SET_SHAPE_BINDINGS =
+      ChangeMethod.wrapMethod(
+          RpcMethod.of("leader.setShapeBindings", BindingChange.class, Boolean.class));
 
   /** Like {@link #GET_ACCESS_RULES}. */
   public static final RpcMethod<Long, ShapeRules> GET_SHAPE_RULES =

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.Since;
+import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.Tag;
 import org.nunatak.storage.read.GraphReplacement;
 import org.nunatak.term.TermBatch;
@@ -131,6 +132,26 @@ public sealed interface LogRecord extends LogPayload {
   @Since(4)
   @Tag(0xC10D)
   record AbandonTimes(long position) implements VoterRecord {}
+
+  /**
+   * Precedes the records of a {@link ChangeRequest}, of which a new leader may keep only a part.
+   */
+  @Since(5)
+  @Tag(0xC4A1)
+  record BeginChange(TransactionId id) implements VoterRecord {}
+
+  /**
+   * Follows the records of a {@link ChangeRequest}, so that each copy of it gets the same answer.
+   *
+   * @param response the encoded response, unless there is a {@code refusal}
+   */
+  @Since(5)
+  @Tag(0xC4A2)
+  record EndChange(TransactionId id, byte[] response, @Nullable Refusal refusal)
+      implements VoterRecord {}
+
+  /** The failure of a {@link ChangeRequest} that has changed nothing. */
+  record Refusal(StoreException.Code code, String message) {}
 
   /** A span, and the nodes that have made all of its staged data durable. */
   record StagedSpan(Span span, List<Long> nodeIds) {}

@@ -15,6 +15,7 @@ import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.Transport;
 import org.nunatak.runtime.CommitTimer;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.sequencer.admission.ChangeAdmission;
 import org.nunatak.sequencer.admission.WriteAdmission;
 import org.nunatak.sequencer.coordination.AccessCoordinator;
 import org.nunatak.sequencer.coordination.HeartbeatSender;
@@ -48,6 +49,7 @@ final class Leadership {
   private final LeaderContext context;
   private final AcknowledgementTracker acknowledgements;
   private final WriteAdmission admission;
+  private final ChangeAdmission changes;
   private final LoadCoordinator loads;
   private final MembershipCoordinator membership;
   private final RangeReconfigurer ranges;
@@ -89,6 +91,7 @@ final class Leadership {
         new AcknowledgementTracker(
             context.committedLog(), context.nodes(), snapshots.getIssuer(), context.timer());
     admission = new WriteAdmission(context, acknowledgements);
+    changes = new ChangeAdmission(context, acknowledgements);
     loads = new LoadCoordinator(context);
     membership = new MembershipCoordinator(context);
     ranges = new RangeReconfigurer(context);
@@ -110,6 +113,10 @@ final class Leadership {
     return admission;
   }
 
+  ChangeAdmission getChanges() {
+    return changes;
+  }
+
   TimeCoordinator getTimes() {
     return times;
   }
@@ -123,11 +130,11 @@ final class Leadership {
   }
 
   AccessCoordinator getAccess() {
-    return new AccessCoordinator(context, acknowledgements);
+    return new AccessCoordinator(context);
   }
 
   NamedSnapshotCoordinator getNamedSnapshots() {
-    return new NamedSnapshotCoordinator(context, acknowledgements);
+    return new NamedSnapshotCoordinator(context);
   }
 
   MembershipCoordinator getMembership() {
@@ -155,6 +162,7 @@ final class Leadership {
     context.nodes().refresh();
     slowNodes.setStolenFractions(context.nodes().getStolenFractions());
     acknowledgements.expirePending();
+    changes.samplePosition();
     statusCollector.tick();
     service.handleTick();
     if (service.isIncomplete()) {

@@ -17,6 +17,7 @@ import org.nunatak.log.RaftLog;
 import org.nunatak.log.ReplicatedLog;
 import org.nunatak.placement.Placement;
 import org.nunatak.protocol.CatalogVersion;
+import org.nunatak.protocol.ChangeMethod;
 import org.nunatak.protocol.ClockMethods;
 import org.nunatak.protocol.ClusterMetadata;
 import org.nunatak.protocol.ClusterSettings;
@@ -46,6 +47,7 @@ import org.nunatak.runtime.EventLoop;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.VerifiableFiles;
 import org.nunatak.runtime.memory.MemoryAccount;
+import org.nunatak.sequencer.admission.ChangeAdmission.Policy;
 import org.nunatak.sequencer.committed.CommittedLog;
 import org.nunatak.sequencer.committed.HistoryServer;
 import org.nunatak.sequencer.committed.RecentRecords;
@@ -263,12 +265,18 @@ public final class Sequencer implements AutoCloseable {
     register(
         LeaderMethods.INTERN_BULK,
         (leader, terms) -> leader.getAdmission().getTerms().internBulk(terms));
-    register(
+    registerChange(
         LeaderMethods.BEGIN_TIMELINE,
+        Policy.COMMITTED,
         (leader, request) -> leader.getLoads().beginTimeline(request));
-    register(LeaderMethods.PUT_JOB, (leader, job) -> leader.getJobs().putJob(job));
-    register(LeaderMethods.REMOVE_JOB, (leader, id) -> leader.getJobs().removeJob(id));
-    register(LeaderMethods.SET_ACCESS_RULES, (leader, rules) -> leader.getAccess().setRules(rules));
+    registerChange(
+        LeaderMethods.PUT_JOB, Policy.COMMITTED, (leader, job) -> leader.getJobs().putJob(job));
+    registerChange(
+        LeaderMethods.REMOVE_JOB, Policy.COMMITTED, (leader, id) -> leader.getJobs().removeJob(id));
+    registerChange(
+        LeaderMethods.SET_ACCESS_RULES,
+        Policy.VISIBLE,
+        (leader, rules) -> leader.getAccess().setRules(rules));
     register(
         LeaderMethods.GET_ACCESS_RULES,
         (leader, snapshot) ->
@@ -277,14 +285,17 @@ public final class Sequencer implements AutoCloseable {
         LeaderMethods.GET_SHAPE_RULES,
         (leader, snapshot) ->
             leader.getAccess().getMetadata(snapshot).thenApply(ClusterMetadata::getShapeRules));
-    register(
+    registerChange(
         LeaderMethods.SET_SHAPE_BINDINGS,
+        Policy.VISIBLE,
         (leader, change) -> leader.getAdmission().setShapeBindings(change));
-    register(
+    registerChange(
         NamedSnapshotMethods.CREATE,
+        Policy.VISIBLE,
         (leader, named) -> leader.getNamedSnapshots().createSnapshot(named));
-    register(
+    registerChange(
         NamedSnapshotMethods.DROP,
+        Policy.VISIBLE,
         (leader, named) -> leader.getNamedSnapshots().dropSnapshot(named));
     register(
         NamedSnapshotMethods.LIST,
@@ -309,9 +320,13 @@ public final class Sequencer implements AutoCloseable {
         (leader, _) -> CompletableFuture.completedFuture(leader.getTimes().readKnownTime()));
     VoterClocks.registerHandler(transport, wallClock, clockReference);
     transport.register(LeaderMethods.JOIN, loop, this::join);
-    register(LeaderMethods.DECOMMISSION, (leader, id) -> leader.getMembership().decommission(id));
-    register(
+    registerChange(
+        LeaderMethods.DECOMMISSION,
+        Policy.UNGUARDED,
+        (leader, id) -> leader.getMembership().decommission(id));
+    registerChange(
         LeaderMethods.SET_CLUSTER_VERSION,
+        Policy.COMMITTED,
         (leader, prepared) -> leader.getMembership().setClusterVersion(prepared));
     register(
         LeaderMethods.CONFIRM_SETTLED, (leader, _) -> leader.getStatusCollector().confirmSettled());
@@ -381,6 +396,17 @@ public final class Sequencer implements AutoCloseable {
   private <Q, R> void register(
       RpcMethod<Q, R> method, BiFunction<Leadership, Q, CompletableFuture<R>> handler) {
     transport.register(method, loop, request -> handler.apply(getActiveLeadership(), request));
+  }
+
+  private <Q, R> void registerChange(
+      ChangeMethod<Q, R> method, Policy policy, BiFunction<Leadership, Q, R> handler) {
+    register(
+        method.rpcMethod(),
+        (leader, request) ->
+            leader
+                .getChanges()
+                .submitChange(
+                    method, request, policy, arguments -> handler.apply(leader, arguments)));
   }
 
   private <Q> void registerReport(RpcMethod<Q, Empty> method, BiConsumer<Leadership, Q> handler) {

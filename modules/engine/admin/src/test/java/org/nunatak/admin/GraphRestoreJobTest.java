@@ -124,7 +124,7 @@ class GraphRestoreJobTest {
     cluster
         .getGateway()
         .getLeaderClient()
-        .call(LeaderMethods.PUT_JOB, transferred, AdminCluster.TIMEOUT)
+        .submitChange(LeaderMethods.PUT_JOB, transferred, AdminCluster.TIMEOUT)
         .join();
     while (getJob(jobId).version() < transferred.version()) {
       Thread.sleep(10);

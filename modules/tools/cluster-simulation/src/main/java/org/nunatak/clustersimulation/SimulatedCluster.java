@@ -23,6 +23,7 @@ import org.nunatak.placement.Placement;
 import org.nunatak.protocol.ClusterStatus;
 import org.nunatak.rpc.Peer;
 import org.nunatak.runtime.Environment;
+import org.nunatak.runtime.ProgramVersion;
 import org.nunatak.simulatedruntime.SimulatedNode;
 import org.nunatak.simulatedruntime.Simulation;
 
@@ -43,6 +44,7 @@ final class SimulatedCluster {
   private BiConsumer<Member, Throwable> haltListener = (_, _) -> {};
   private BiConsumer<Member, Long> startListener = (_, _) -> {};
   private long termCacheBytes = TERM_MEMORY_BYTES;
+  private ProgramVersion program = ProgramVersion.CURRENT;
   private boolean isReshaping;
   private boolean isStandalone;
   private boolean isInitializationPending;
@@ -73,6 +75,11 @@ final class SimulatedCluster {
   /** Applies to the nodes that start later. */
   void setTermCacheBytes(long byteCount) {
     termCacheBytes = byteCount;
+  }
+
+  /** Applies to the machines that are added later. */
+  void setProgram(ProgramVersion newProgram) {
+    program = newProgram;
   }
 
   void setReshaping(boolean isEnabled) {
@@ -118,6 +125,7 @@ final class SimulatedCluster {
     int index = members.size();
     SimulatedNode machine = simulation.addNode("node" + index);
     Member member = new Member(machine, "zone" + index % scenario.zoneCount());
+    machine.setProgram(program);
     machine.setHaltHandler(cause -> haltListener.accept(member, cause));
     members.add(member);
     return member;

@@ -72,7 +72,7 @@ final class ForcedRecoveryTest {
             .getNode()
             .getGateway()
             .getLeaderClient()
-            .call(
+            .submitChange(
                 LeaderMethods.SET_SHAPE_BINDINGS,
                 new LeaderMethods.BindingChange(
                     bindings,

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.nunatak.gateway.snapshot.CommitHistory;
+import org.nunatak.gateway.snapshot.SnapshotService;
 import org.nunatak.protocol.Timeline;
 import org.nunatak.simulatedruntime.Simulation;
 
@@ -70,7 +71,13 @@ final class RestoredTimelineTest {
         cluster
             .listSessions()
             .getFirst()
-            .call("restore", gateway -> gateway.getTimelines().beginTimeline(BACKUP_TIMESTAMP)));
+            .call(
+                "restore",
+                gateway ->
+                    gateway
+                        .requestTimestamp(SnapshotService.NO_TICKET, Readers.TIMEOUT)
+                        .thenCompose(position ->
+                            gateway.getTimelines().beginTimeline(BACKUP_TIMESTAMP, position))));
   }
 
   private Timeline getTimeline(Session session) {

@@ -105,7 +105,7 @@ final class RollingUpgradeTest {
         .getFirst()
         .getSession()
         .getTransport()
-        .setCallDelay(LeaderMethods.SET_CLUSTER_VERSION.name(), () -> delay);
+        .setCallDelay(LeaderMethods.SET_CLUSTER_VERSION.rpcMethod().name(), () -> delay);
     CompletableFuture<Integer> finalization = getUpgrades().finalizeUpgrade();
     simulation.runFor(Duration.ofMillis(200));
     Member added = cluster.addMember();

@@ -2,6 +2,7 @@ package org.nunatak.clustersimulation;
 
 import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.ClusterStatus;
+import org.nunatak.runtime.ProgramVersion;
 
 /** A simulated cluster under all checkers, and its {@code status} when it first settled. */
 record SettledCluster(
@@ -11,7 +12,12 @@ record SettledCluster(
     Recovery recovery,
     ClusterStatus status) {
   static SettledCluster startCluster(Scenario scenario) {
+    return startCluster(scenario, ProgramVersion.CURRENT);
+  }
+
+  static SettledCluster startCluster(Scenario scenario, ProgramVersion program) {
     RunContext context = RunContext.create(scenario, _ -> {});
+    context.cluster().setProgram(program);
     Checkers checkers = Checkers.start(context);
     Workload workload = new Workload(context, checkers);
     Recovery recovery = new Recovery(context, checkers, workload);

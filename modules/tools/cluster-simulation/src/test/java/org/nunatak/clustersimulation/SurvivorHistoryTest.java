@@ -310,7 +310,7 @@ final class SurvivorHistoryTest {
             .getNode()
             .getGateway()
             .getLeaderClient()
-            .call(
+            .submitChange(
                 LeaderMethods.SET_SHAPE_BINDINGS,
                 new LeaderMethods.BindingChange(
                     bindings,

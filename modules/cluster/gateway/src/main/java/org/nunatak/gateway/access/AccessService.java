@@ -90,6 +90,6 @@ public record AccessService(GatewayContext context, SnapshotService snapshots)
           "the roles would take %d bytes, and the limit is %d; grant prefixes in place of single graphs"
               .formatted(byteCount, RULE_BYTE_LIMIT));
     }
-    return context.leader().call(LeaderMethods.SET_ACCESS_RULES, rules, timeout);
+    return context.leader().submitChange(LeaderMethods.SET_ACCESS_RULES, rules, timeout);
   }
 }

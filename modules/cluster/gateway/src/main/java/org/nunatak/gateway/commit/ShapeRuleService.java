@@ -91,7 +91,7 @@ public record ShapeRuleService(GatewayContext context, SnapshotService snapshots
         || Futures.await(
             context
                 .leader()
-                .call(
+                .submitChange(
                     LeaderMethods.SET_SHAPE_BINDINGS,
                     new LeaderMethods.BindingChange(
                         bindings,

@@ -11,6 +11,8 @@ import java.util.function.LongFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.Backoff;
+import org.nunatak.protocol.ChangeMethod;
+import org.nunatak.protocol.ChangeRequest;
 import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.protocol.LeaderMonitor;
 import org.nunatak.protocol.LeaderTracker;
@@ -19,6 +21,7 @@ import org.nunatak.protocol.RelayMethods;
 import org.nunatak.protocol.Retrier;
 import org.nunatak.protocol.RetryPolicy;
 import org.nunatak.protocol.Submission;
+import org.nunatak.protocol.TransactionId;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.rpc.Transport;
@@ -47,7 +50,18 @@ public final class LeaderClient {
   /** More IDs of graphs and patterns would delay heartbeats and commits. */
   private static final int CONTROL_ID_LIMIT = 1 << 12;
 
+  /** What the attempts of a call can do. */
+  private enum CallKind {
+    /** Each copy of the request is harmless at any time. */
+    IDEMPOTENT,
+    /** The leader orders at most one copy of the request, and tells each copy the outcome. */
+    DEDUPLICATED,
+    /** A change before cluster version 5. A refusal says nothing about the other attempts. */
+    UNIDENTIFIED
+  }
+
   private final EventLoop loop;
+  private final RandomGenerator random;
   private final Transport transport;
   private final LeaderTracker leaderTracker;
   private final LeaderMonitor leaderMonitor;
@@ -65,6 +79,7 @@ public final class LeaderClient {
       Retrier retrier) {
     this.retrier = retrier;
     this.loop = loop;
+    this.random = random;
     this.transport = transport;
     this.leaderTracker = leaderTracker;
     leaderMonitor = new LeaderMonitor(loop, random, transport, leaderTracker);
@@ -76,7 +91,7 @@ public final class LeaderClient {
     return leaderMonitor.isLeaderUnreachable();
   }
 
-  /** Sends a request that is harmless to repeat. */
+  /** Sends a request of which a repeated or late copy is harmless. */
   public <Q, R> CompletableFuture<R> call(RpcMethod<Q, R> method, Q request, Duration timeout) {
     return call(method, request, timeout, ATTEMPT_TIMEOUT);
   }
@@ -86,7 +101,8 @@ public final class LeaderClient {
       RpcMethod<Q, R> method, Q request, Duration timeout, Duration attemptTimeout) {
     SubmissionAttempts attempts =
         new SubmissionAttempts(new Deadline(timeout, loop::getNanoTime), null);
-    return start(new Call<>(method, null, _ -> request, false, attempts, attemptTimeout));
+    return start(
+        new Call<>(method, null, _ -> request, CallKind.IDEMPOTENT, attempts, attemptTimeout));
   }
 
   /**
@@ -102,7 +118,7 @@ public final class LeaderClient {
             method,
             null,
             _ -> createRequest.apply(leaderTracker.getTerm()),
-            false,
+            CallKind.IDEMPOTENT,
             attempts,
             ATTEMPT_TIMEOUT));
   }
@@ -120,9 +136,34 @@ public final class LeaderClient {
             isBulk ? LeaderMethods.SUBMIT_BULK : LeaderMethods.SUBMIT,
             isBulk || !leaderTracker.relaysCommits() ? null : RelayMethods.FORWARD_SUBMISSION,
             position -> submission.withAttempt(position, leaderTracker.getTerm()),
-            true,
+            CallKind.DEDUPLICATED,
             attempts,
             hasStagedTerms ? STAGED_ATTEMPT_TIMEOUT : ATTEMPT_TIMEOUT));
+  }
+
+  /**
+   * Sends a change of the metadata, which takes effect at most once. If it fails with {@code
+   * TIMEOUT}, its outcome is unknown. After any other refusal it has no effect, then or later.
+   */
+  public <Q, R> CompletableFuture<R> submitChange(
+      ChangeMethod<Q, R> method, Q arguments, Duration timeout) {
+    TransactionId id =
+        transport.getClusterVersion().getActiveVersion() >= ChangeRequest.HEADER_VERSION
+            ? TransactionId.createRandom(random)
+            : null;
+    return start(
+        new Call<>(
+            method.rpcMethod(),
+            null,
+            position ->
+                new ChangeRequest<>(
+                    id == null
+                        ? null
+                        : new ChangeRequest.Header(id, position, leaderTracker.getTerm()),
+                    arguments),
+            id == null ? CallKind.UNIDENTIFIED : CallKind.DEDUPLICATED,
+            new SubmissionAttempts(new Deadline(timeout, loop::getNanoTime), null),
+            ATTEMPT_TIMEOUT));
   }
 
   private static int countConditionIds(Submission submission) {
@@ -175,7 +216,7 @@ public final class LeaderClient {
     private final RpcMethod<Q, R> method;
     private final @Nullable RpcMethod<Q, R> relayMethod;
     private final LongFunction<Q> createRequest;
-    private final boolean isSubmission;
+    private final CallKind kind;
     private final SubmissionAttempts attempts;
     private final Duration attemptTimeout;
     private final long startNanos = loop.getNanoTime();
@@ -200,13 +241,13 @@ public final class LeaderClient {
         RpcMethod<Q, R> method,
         @Nullable RpcMethod<Q, R> relayMethod,
         LongFunction<Q> createRequest,
-        boolean isSubmission,
+        CallKind kind,
         SubmissionAttempts attempts,
         Duration attemptTimeout) {
       this.method = method;
       this.relayMethod = relayMethod;
       this.createRequest = createRequest;
-      this.isSubmission = isSubmission;
+      this.kind = kind;
       this.attempts = attempts;
       this.attemptTimeout = attemptTimeout;
     }
@@ -292,7 +333,12 @@ public final class LeaderClient {
             attempts.recordRefusal();
           }
         }
-        future.complete(response);
+        if (Boolean.FALSE.equals(response) && mayHaveOtherOutcome()) {
+          future.completeExceptionally(
+              SubmissionAttempts.createUnknownOutcomeException("a repetition was refused"));
+        } else {
+          future.complete(response);
+        }
         return;
       }
       StoreException failure = StoreException.from(error);
@@ -315,7 +361,9 @@ public final class LeaderClient {
               }
               default -> true;
             };
-        if (failure.getCode() == StoreException.Code.UNAVAILABLE && mayBeOrdered()) {
+        if (failure.getCode() == StoreException.Code.UNAVAILABLE
+            ? mayBeOrdered()
+            : mayHaveOtherOutcome()) {
           failure = createUnknownOutcomeException();
         }
         if (isFinal) {
@@ -338,7 +386,12 @@ public final class LeaderClient {
     }
 
     private boolean mayBeOrdered() {
-      return isSubmission && attempts.getUncertainCount() > 0;
+      return kind != CallKind.IDEMPOTENT && attempts.getUncertainCount() > 0;
+    }
+
+    /** Returns whether another attempt than the one just refused may take effect. */
+    private boolean mayHaveOtherOutcome() {
+      return kind == CallKind.UNIDENTIFIED && attempts.getUncertainCount() > 1;
     }
 
     private StoreException createUnknownOutcomeException() {

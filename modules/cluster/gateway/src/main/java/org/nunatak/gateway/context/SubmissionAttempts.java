@@ -49,7 +49,7 @@ public final class SubmissionAttempts {
 
   public static StoreException createUnknownOutcomeException(String reason) {
     return new StoreException(
-        StoreException.Code.TIMEOUT, "the outcome of the commit is unknown: " + reason);
+        StoreException.Code.TIMEOUT, "the outcome of the request is unknown: " + reason);
   }
 
   /** Counts an attempt that follows {@code committedPosition}. */

@@ -19,11 +19,11 @@ public record NamedSnapshotService(GatewayContext context, SnapshotService snaps
    * the name, and with {@code SNAPSHOT_COLLECTED} if the position is no longer readable.
    */
   public CompletableFuture<Empty> createSnapshot(NamedSnapshot snapshot, Duration timeout) {
-    return context.leader().call(NamedSnapshotMethods.CREATE, snapshot, timeout);
+    return context.leader().submitChange(NamedSnapshotMethods.CREATE, snapshot, timeout);
   }
 
   public CompletableFuture<Empty> dropSnapshot(NamedSnapshot snapshot, Duration timeout) {
-    return context.leader().call(NamedSnapshotMethods.DROP, snapshot, timeout);
+    return context.leader().submitChange(NamedSnapshotMethods.DROP, snapshot, timeout);
   }
 
   /**

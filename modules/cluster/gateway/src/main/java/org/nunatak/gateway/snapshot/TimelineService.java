@@ -72,15 +72,16 @@ public final class TimelineService {
 
   /**
    * Moves all timestamps beyond those of the history that has {@code backupTimestamp}, unless they
-   * already are. Completes once every member has made that durable.
+   * already are. Completes once every member has made that durable. Fails with {@code CONFLICT} if
+   * a client has written to the cluster since the snapshot {@code emptyPosition}.
    */
-  public CompletableFuture<Void> beginTimeline(long backupTimestamp) {
+  public CompletableFuture<Void> beginTimeline(long backupTimestamp, long emptyPosition) {
     LeaderMethods.TimelineRequest request =
         new LeaderMethods.TimelineRequest(
-            backupTimestamp, context.environment().getRandom().nextLong());
+            backupTimestamp, context.environment().getRandom().nextLong(), emptyPosition);
     return context
         .leader()
-        .call(LeaderMethods.BEGIN_TIMELINE, request, TIMEOUT)
+        .submitChange(LeaderMethods.BEGIN_TIMELINE, request, TIMEOUT)
         .thenCompose(this::awaitAllMembers);
   }
 

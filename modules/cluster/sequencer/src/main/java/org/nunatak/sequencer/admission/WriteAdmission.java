@@ -102,18 +102,13 @@ public final class WriteAdmission {
   }
 
   /** See {@link LeaderMethods#SET_SHAPE_BINDINGS}. */
-  public CompletableFuture<Boolean> setShapeBindings(LeaderMethods.BindingChange change) {
+  public boolean setShapeBindings(LeaderMethods.BindingChange change) {
     boolean isCurrent = validator.isCheckCurrent(change.check(), change.reservationId());
     if (isCurrent) {
       context.appender().append(new LogRecord.SetShapeBindings(change.bindings()));
       reservations.endReservation(change.reservationId());
     }
-    // Later snapshots must include the rules that this answer depends on.
-    return validator
-        .waitForHead()
-        .thenCompose(position ->
-            acknowledgements.waitForDurability(new Submission.Committed(position, null), List.of()))
-        .thenApply(_ -> isCurrent);
+    return isCurrent;
   }
 
   public void close(StoreException failure) {

@@ -10,8 +10,8 @@ import org.nunatak.sequencer.leader.NodeTracker;
 
 /** Refuses a write, before it is ordered, that could not become durable soon. */
 record WriteGuard(LeaderContext context, AcknowledgementTracker acknowledgements) {
-  /** Throws {@code UNAVAILABLE} unless {@code record} may be appended now. */
-  void checkWritable(LogRecord record) {
+  /** Throws {@code UNAVAILABLE} unless a record that touches no range may be appended now. */
+  void checkWritable() {
     if (!context.isInitiallyReplicated()) {
       throw createRefusal(context.initialReplication().describeWait(context.getState()));
     }
@@ -25,6 +25,11 @@ record WriteGuard(LeaderContext context, AcknowledgementTracker acknowledgements
       throw createRefusal(
           "the log is full because a majority of some range has not stored its records");
     }
+  }
+
+  /** Throws {@code UNAVAILABLE} unless {@code record} may be appended now. */
+  void checkWritable(LogRecord record) {
+    checkWritable();
     if (context.nodes().hasFullDisks() && isAddingData(record)) {
       checkDiskSpace(context.getState().getLogVoters());
       TouchedRanges.find(record, context.getState().getRangeMap())

@@ -37,6 +37,7 @@ public final class CommittedLog {
 
   private long deliveredBytes;
   private long lastChangePosition;
+  private long lastCommitPosition;
   private long lastPublishPosition;
   private volatile Head head = new Head(0, 0, ClusterState.EMPTY, null);
   private volatile Head deliverableHead = head;
@@ -77,6 +78,7 @@ public final class CommittedLog {
       lineages.applyRecord(record, position);
       rules.applyRecord(record, position);
       lastPublishPosition = record instanceof LogRecord.Publish ? position : lastPublishPosition;
+      lastCommitPosition = record instanceof LogRecord.Commit ? position : lastCommitPosition;
       outcomes.applyRecord(record, position);
       if (record instanceof LogRecord.Outcome) {
         lastChangePosition = position;
@@ -129,6 +131,11 @@ public final class CommittedLog {
   /** Returns the position of the last record that a client has submitted, or 0 if none is known. */
   public long getLastChangePosition() {
     return lastChangePosition;
+  }
+
+  /** Returns the position of the last commit or publication, or 0 if none is known. */
+  public long getLastCommitPosition() {
+    return Math.max(lastCommitPosition, lastPublishPosition);
   }
 
   /** Returns the position of the last publication of a load, or 0 if none is known. */

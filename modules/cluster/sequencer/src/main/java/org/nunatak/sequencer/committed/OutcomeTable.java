@@ -89,6 +89,8 @@ public final class OutcomeTable {
         lastKeyPosition = position;
       }
       case LogRecord.Outcome outcome -> internalIds.put(outcome.id().low(), position);
+      case LogRecord.BeginChange change -> internalIds.put(change.id().low(), position);
+      case LogRecord.EndChange change -> internalIds.put(change.id().low(), position);
       case LogRecord.RetainKeys keys -> applyRepetition(keys, position);
       case LogRecord.ExpireKeys expiry when expiry.position() >= forgottenPosition ->
           applyExpiry(expiry, position);

@@ -6,21 +6,16 @@ import org.nunatak.protocol.ClusterMetadata;
 import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.runtime.StoreException;
-import org.nunatak.sequencer.leader.AcknowledgementTracker;
 import org.nunatak.sequencer.leader.LeaderContext;
 
 /** Reads and changes the {@link AccessRules} on the leader. */
-public record AccessCoordinator(LeaderContext context, AcknowledgementTracker acknowledgements) {
+public record AccessCoordinator(LeaderContext context) {
   /** See {@link LeaderMethods#SET_ACCESS_RULES}. A delayed repetition undoes no later change. */
-  public CompletableFuture<Boolean> setRules(AccessRules rules) {
+  public boolean setRules(AccessRules rules) {
     if (rules.revision() == getLatestRules().revision() + 1) {
       context.appender().append(new LogRecord.SetAccessRules(rules));
     }
-    boolean isCurrent = rules.equals(getLatestRules());
-    // A node trusts its own rules once it has applied the current snapshot.
-    return acknowledgements
-        .waitForVisibility(context.appender().getLastPosition())
-        .thenApply(_ -> isCurrent);
+    return rules.equals(getLatestRules());
   }
 
   /** Returns committed metadata that includes all changes up to {@code snapshot}. */

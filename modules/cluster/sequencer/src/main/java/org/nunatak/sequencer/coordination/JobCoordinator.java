@@ -1,6 +1,5 @@
 package org.nunatak.sequencer.coordination;
 
-import java.util.concurrent.CompletableFuture;
 import org.nunatak.protocol.ClusterJob;
 import org.nunatak.protocol.ClusterMetadata;
 import org.nunatak.protocol.LogRecord;
@@ -8,10 +7,10 @@ import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.sequencer.leader.LeaderContext;
 
-/** Orders the changes of {@link ClusterJob}s. A repeated request has no further effect. */
+/** Orders the changes of {@link ClusterJob}s. */
 public record JobCoordinator(LeaderContext context) {
   /** See {@link LeaderMethods#PUT_JOB}. */
-  public CompletableFuture<Empty> putJob(ClusterJob job) {
+  public Empty putJob(ClusterJob job) {
     ClusterMetadata metadata = context.getState().getMetadata();
     if (metadata.getClusterVersion() < 4) {
       throw new StoreException(
@@ -30,13 +29,13 @@ public record JobCoordinator(LeaderContext context) {
       }
       context.appender().append(new LogRecord.PutJob(job));
     }
-    return context.appender().waitForLastCommit();
+    return Empty.INSTANCE;
   }
 
-  public CompletableFuture<Empty> removeJob(long jobId) {
+  public Empty removeJob(long jobId) {
     if (context.getState().getMetadata().findJob(jobId) != null) {
       context.appender().append(new LogRecord.RemoveJob(jobId));
     }
-    return context.appender().waitForLastCommit();
+    return Empty.INSTANCE;
   }
 }

@@ -94,9 +94,10 @@ public final class LoadCoordinator {
   }
 
   /** See {@link LeaderMethods#BEGIN_TIMELINE}. A repeated restore keeps its first timeline. */
-  public CompletableFuture<Long> beginTimeline(LeaderMethods.TimelineRequest request) {
+  public long beginTimeline(LeaderMethods.TimelineRequest request) {
     Timeline current = context.getState().getMetadata().getTimeline();
     if (!current.isAfter(request.backupTimestamp())) {
+      checkUnchanged(request.emptyPosition());
       long lastTimestamp = current.toTimestamp(context.appender().getLastPosition());
       Timeline timeline =
           Timeline.startAfter(
@@ -104,7 +105,18 @@ public final class LoadCoordinator {
       context.appender().append(new LogRecord.SetTimeline(timeline));
       context.appender().append(new LogRecord.AbandonTimes(0));
     }
-    return context.appender().waitForCommit(context.appender().getLastPosition());
+    return context.appender().getLastPosition();
+  }
+
+  /** A new timeline would void the timestamps that clients have of commits since then. */
+  private void checkUnchanged(long emptyPosition) {
+    long lastChangePosition =
+        Math.max(context.appender().getLastCommitPosition(), context.log().getFirstPosition() - 1);
+    if (emptyPosition != 0 && lastChangePosition > emptyPosition) {
+      throw new StoreException(
+          StoreException.Code.CONFLICT,
+          "another client has written to the cluster since the restore began; restore a whole backup into a new cluster");
+    }
   }
 
   public void close(StoreException failure) {

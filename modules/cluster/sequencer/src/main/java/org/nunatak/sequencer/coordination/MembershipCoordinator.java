@@ -58,7 +58,7 @@ public final class MembershipCoordinator {
   }
 
   /** Commits a cluster version, unless a member has joined since {@code prepared} was collected. */
-  public CompletableFuture<Empty> setClusterVersion(LeaderMethods.PreparedVersion prepared) {
+  public Empty setClusterVersion(LeaderMethods.PreparedVersion prepared) {
     ClusterMetadata metadata = context.getState().getMetadata();
     if (prepared.version() > metadata.getClusterVersion()) {
       for (NodeInfo node : metadata.listMembersWithDisks()) {
@@ -72,7 +72,7 @@ public final class MembershipCoordinator {
       LOGGER.info("finalizing cluster version {}", prepared.version());
       context.appender().append(new LogRecord.SetClusterVersion(prepared.version()));
     }
-    return context.appender().waitForLastCommit();
+    return Empty.INSTANCE;
   }
 
   private void admitNode(JoinRequest request) {
@@ -98,7 +98,7 @@ public final class MembershipCoordinator {
   }
 
   /** Starts to decommission all of {@code nodeIds}, or none if too few nodes would remain. */
-  public CompletableFuture<Empty> decommission(long[] nodeIds) {
+  public Empty decommission(long[] nodeIds) {
     ClusterState state = context.getState();
     List<NodeInfo> leavingNodes = new ArrayList<>();
     for (long nodeId : nodeIds) {
@@ -125,7 +125,7 @@ public final class MembershipCoordinator {
       }
     }
     leavingNodes.forEach(node -> putNode(node.withState(NodeInfo.State.DECOMMISSIONING)));
-    return context.appender().waitForLastCommit();
+    return Empty.INSTANCE;
   }
 
   public void removeNode(long nodeId) {

@@ -17,16 +17,14 @@ import org.nunatak.protocol.NodeStatistics;
 import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.sequencer.committed.CommittedLog;
-import org.nunatak.sequencer.leader.AcknowledgementTracker;
 import org.nunatak.sequencer.leader.LeaderContext;
 
 /**
  * Serves {@link NamedSnapshotMethods}. Names and watermarks are ordered by one thread in one log,
  * so every replica learns of a name before it may collect that snapshot.
  */
-public record NamedSnapshotCoordinator(
-    LeaderContext context, AcknowledgementTracker acknowledgements) {
-  public CompletableFuture<Empty> createSnapshot(NamedSnapshot snapshot) {
+public record NamedSnapshotCoordinator(LeaderContext context) {
+  public Empty createSnapshot(NamedSnapshot snapshot) {
     ClusterMetadata metadata = context.getState().getMetadata();
     if (metadata.getClusterVersion() < 4) {
       throw new StoreException(
@@ -42,12 +40,13 @@ public record NamedSnapshotCoordinator(
     if (snapshot.position() == 0) {
       throw new StoreException(StoreException.Code.INVALID_INPUT, "snapshot 0 cannot be named");
     }
+    // Before cluster version 5, only these lists show that a request is a repetition.
     if (metadata.droppedSnapshots().contains(snapshot)) {
-      return waitForVisibility();
+      return Empty.INSTANCE;
     }
     for (NamedSnapshot existing : metadata.namedSnapshots()) {
       if (existing.equals(snapshot)) {
-        return waitForVisibility();
+        return Empty.INSTANCE;
       }
       if (existing.name().equals(snapshot.name())) {
         throw new StoreException(
@@ -70,12 +69,10 @@ public record NamedSnapshotCoordinator(
             .toList());
   }
 
-  public CompletableFuture<Empty> dropSnapshot(NamedSnapshot snapshot) {
+  public Empty dropSnapshot(NamedSnapshot snapshot) {
     List<NamedSnapshot> snapshots =
         new ArrayList<>(context.getState().getMetadata().namedSnapshots());
-    return snapshots.remove(snapshot)
-        ? replaceSnapshots(List.copyOf(snapshots))
-        : waitForVisibility();
+    return snapshots.remove(snapshot) ? replaceSnapshots(List.copyOf(snapshots)) : Empty.INSTANCE;
   }
 
   public CompletableFuture<NamedSnapshotMethods.Listing> listSnapshots(long minimumPosition) {
@@ -100,16 +97,8 @@ public record NamedSnapshotCoordinator(
             head.state().getMetadata().namedSnapshots(), bytesByPosition));
   }
 
-  private CompletableFuture<Empty> replaceSnapshots(List<NamedSnapshot> snapshots) {
-    if (context.appender().isClosed()) {
-      throw new StoreException(StoreException.Code.WRONG_NODE, "the node is no longer the leader");
-    }
+  private Empty replaceSnapshots(List<NamedSnapshot> snapshots) {
     context.appender().append(new LogRecord.SetNamedSnapshots(snapshots));
-    return waitForVisibility();
-  }
-
-  /** Completes once every new snapshot includes all appended records. */
-  private CompletableFuture<Empty> waitForVisibility() {
-    return acknowledgements.waitForVisibility(context.appender().getLastPosition());
+    return Empty.INSTANCE;
   }
 }

@@ -33,6 +33,7 @@ public final class LogAppender {
   private final Map<TransactionId, Long> uncommittedPositionsById = new HashMap<>();
   private ClusterState state;
   private long lastPosition;
+  private long lastCommitPosition;
   private long uncommittedBytes;
   private ClockState appendedClockState;
   private boolean isClosed;
@@ -44,6 +45,7 @@ public final class LogAppender {
     CommittedLog.Head head = committedLog.getHead();
     state = head.state();
     lastPosition = head.position();
+    lastCommitPosition = committedLog.getLastCommitPosition();
     commitWaiters.advanceTo(lastPosition);
   }
 
@@ -103,6 +105,9 @@ public final class LogAppender {
     byte[] payload = LogPayload.CODEC.encodeChunks(content, version).toByteArray();
     lastPosition = log.append(payload);
     state = state.apply(record, lastPosition);
+    if (record instanceof LogRecord.Commit || record instanceof LogRecord.Publish) {
+      lastCommitPosition = lastPosition;
+    }
     TransactionId id = record instanceof LogRecord.Outcome outcome ? outcome.id() : null;
     if (id != null) {
       uncommittedPositionsById.put(id, lastPosition);
@@ -147,6 +152,11 @@ public final class LogAppender {
   /** Returns the position of the uncommitted outcome with {@code id}, or null. */
   public @Nullable Long findUncommitted(TransactionId id) {
     return uncommittedPositionsById.get(id);
+  }
+
+  /** Like {@link CommittedLog#getLastCommitPosition}, including uncommitted records. */
+  public long getLastCommitPosition() {
+    return lastCommitPosition;
   }
 
   public boolean isOverloaded() {

@@ -56,9 +56,14 @@ record RestoreAdmission(AdminService admin) {
             .awaitAllMembers(getGateway().getLeaderTracker().getCommittedPosition()));
   }
 
-  /** Fails if the cluster has statements, named snapshots or bound shapes. */
-  void checkEmpty() {
+  /**
+   * Fails if the cluster has statements, named snapshots or bound shapes. Returns the checked
+   * position.
+   */
+  long checkEmpty() {
+    long position;
     try (Snapshot snapshot = admin.openSnapshot(OptionalLong.empty())) {
+      position = snapshot.getTimestamp();
       admin
           .getStatementReader()
           .readSegments(
@@ -83,6 +88,7 @@ record RestoreAdmission(AdminService admin) {
       throw createRefusal(
           "the cluster has bound shapes; unbind them, or restore a whole backup into a new cluster");
     }
+    return position;
   }
 
   /** Fails if an archive is running, or a whole restore that precedes {@code jobId} in the log. */

@@ -133,7 +133,8 @@ final class RestoreAttempt {
       admission.checkJob(job);
       new TermConflictCheck(admin, store).checkTerms(manifest, request.replay());
       job.checkOwned();
-      AdminReads.waitFor(gateway.getTimelines().beginTimeline(lastTimestamp));
+      AdminReads.waitFor(
+          gateway.getTimelines().beginTimeline(lastTimestamp, admission.checkEmpty()));
       // Beginning the timeline again would wait for a node that has failed since.
       if (gateway.getClusterState().getMetadata().getClusterVersion() >= 5) {
         saveCheckpoint(

@@ -86,7 +86,11 @@ final class StreamRestorer implements AutoCloseable {
   private void beginTimeline() {
     if (!hasTimeline) {
       job.checkOwned();
-      AdminReads.waitFor(bulkWriters.getGateway().getTimelines().beginTimeline(backupTimestamp));
+      AdminReads.waitFor(
+          bulkWriters
+              .getGateway()
+              .getTimelines()
+              .beginTimeline(backupTimestamp, admission.checkEmpty()));
       hasTimeline = true;
     }
   }

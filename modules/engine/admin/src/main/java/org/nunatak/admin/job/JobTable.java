@@ -59,12 +59,12 @@ record JobTable(Gateway gateway) {
             gateway.getNodeId(),
             state.status() == JobState.Status.RUNNING ? heldPosition : ClusterJob.NO_HOLD,
             JobState.CODEC.encode(state));
-    Futures.await(gateway.getLeaderClient().call(LeaderMethods.PUT_JOB, job, TIMEOUT));
+    Futures.await(gateway.getLeaderClient().submitChange(LeaderMethods.PUT_JOB, job, TIMEOUT));
     return job;
   }
 
   void removeJob(long jobId) {
-    Futures.await(gateway.getLeaderClient().call(LeaderMethods.REMOVE_JOB, jobId, TIMEOUT));
+    Futures.await(gateway.getLeaderClient().submitChange(LeaderMethods.REMOVE_JOB, jobId, TIMEOUT));
   }
 
   /**

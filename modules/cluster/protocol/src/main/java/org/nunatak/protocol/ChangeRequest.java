@@ -1,0 +1,61 @@
+package org.nunatak.protocol;
+
+import com.google.common.primitives.Bytes;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.ByteChunks;
+import org.nunatak.runtime.ByteReader;
+import org.nunatak.runtime.ByteWriter;
+import org.nunatak.runtime.Codec;
+import org.nunatak.runtime.Codecs;
+
+/**
+ * The request of a {@link ChangeMethod}.
+ *
+ * @param header null until the sender knows cluster version 5
+ */
+public record ChangeRequest<Q>(@Nullable Header header, Q arguments) {
+  /** The cluster version from which requests have a header, and the log has their outcomes. */
+  public static final int HEADER_VERSION = 5;
+
+  /**
+   * Identifies a request in all of its attempts, like the same components of a {@link Submission}.
+   */
+  public record Header(TransactionId id, long firstAttemptPosition, long senderTerm) {}
+
+  /** Encodes a request without a header as its arguments alone, as release 0.4.0 does. */
+  record RequestCodec<Q>(Codec<Q> argumentCodec) implements Codec<ChangeRequest<Q>> {
+    /** Neither a minimal varint nor a presence byte, with which all encoded arguments start. */
+    private static final byte[] HEADER_PREFIX = {(byte) 0x80, 0};
+
+    private static final Codec<Header> HEADER_CODEC = Codecs.of(Header.class);
+
+    @Override
+    public byte[] encode(ChangeRequest<Q> request) {
+      return encodeChunks(request, Integer.MAX_VALUE).toByteArray();
+    }
+
+    @Override
+    public ByteChunks encodeChunks(ChangeRequest<Q> request, int version) {
+      ByteChunks arguments = argumentCodec.encodeChunks(request.arguments, version);
+      if (request.header == null) {
+        return arguments;
+      }
+      ByteWriter output = new ByteWriter(arguments.getByteCount());
+      output.writeBytes(HEADER_CODEC.encode(request.header));
+      output.writeBytes(arguments.toByteArray());
+      return ByteChunks.of(Bytes.concat(HEADER_PREFIX, output.toByteArray()));
+    }
+
+    @Override
+    public ChangeRequest<Q> decode(byte[] bytes) {
+      if (Arrays.mismatch(bytes, HEADER_PREFIX) < HEADER_PREFIX.length) {
+        return new ChangeRequest<>(null, argumentCodec.decode(bytes));
+      }
+      ByteReader input =
+          new ByteReader(Arrays.copyOfRange(bytes, HEADER_PREFIX.length, bytes.length));
+      return new ChangeRequest<>(
+          HEADER_CODEC.decode(input.readBytes()), argumentCodec.decode(input.readBytes()));
+    }
+  }
+}
