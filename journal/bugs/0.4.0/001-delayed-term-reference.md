@@ -1,0 +1,16 @@
+# Bug 1: A late reference to staged terms disabled the lexicon
+
+**Found by** two independent testers, of staging and of commits (models).
+
+**How it showed.** After one pause and a partition of 7 s during an upload, every write of a new term got 503, also after a restart of all nodes. `/health` stayed 200, and no node logged a warning.
+
+**Cause.** The first reference was delayed on a closed connection. The leader refused its repetition, because the sender had missed another batch, and the sender discarded the staged terms.
+That refusal was temporary, so the leader ordered the first copy when it arrived. No replica had the batch, so all opened a gap, and none was left as a source.
+
+**Fix.** The leader logs an `Abort` for a reference that it refuses, which each later copy finds. That needs no new format, and also protects a sender of 0.4.0.
+Before cluster version 5 the leader words it as the old refusal. After that answer, which a leader of 0.4.0 gives too, a new sender discards the terms only if no attempt is unanswered.
+Keeping the terms in that case was the suggested fix. Alone it would hold them until the watermark passes, and would not protect an old sender. Resetting abandoned connections was not tried, as it only narrows the window.
+
+**Cost.** One small log entry for each refused reference.
+
+**Test.** `DelayedTermReferenceTest`: without the fix the cluster does not settle. Its first version did not show that, because its retention of 8 s had expired the late copy. Both scenarios failed on 0.4.0, and pass with their controls.
