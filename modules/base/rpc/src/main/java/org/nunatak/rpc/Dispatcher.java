@@ -34,6 +34,7 @@ public final class Dispatcher {
   private static final Logger LOGGER = LoggerFactory.getLogger(Dispatcher.class);
 
   private final Map<Integer, Registration<?, ?>> registrations = new ConcurrentHashMap<>();
+  private final DuplicateCallFilter duplicates = new DuplicateCallFilter();
   private final ClusterVersion version;
   private volatile long clusterId;
   private volatile long nodeId;
@@ -113,14 +114,23 @@ public final class Dispatcher {
   }
 
   /** Handles an encoded request. {@code responder} is null if the sender expects no response. */
-  public void dispatchRemote(RequestHeader header, byte[] payload, @Nullable Responder responder) {
+  public void dispatchRemote(
+      RequestHeader header, long callId, byte[] payload, @Nullable Responder responder) {
     Registration<?, ?> registration = registrations.get(header.methodId());
     String refusal = findRefusal(header);
     if (refusal == null) {
       refusal = acceptVersion(header);
     }
     if (refusal == null && registration != null) {
-      invokeEncoded(registration, payload, responder);
+      if (responder != null
+          && registration.method().isDeduplicated()
+          && !duplicates.addCall(header, callId)) {
+        responder.sendFailure(
+            new StoreException(
+                Code.TIMEOUT, "call %d is a duplicate, or too late".formatted(callId)));
+      } else {
+        invokeEncoded(registration, payload, responder);
+      }
     } else if (responder != null) {
       String message =
           refusal != null ? refusal : "no handler for method %08x".formatted(header.methodId());

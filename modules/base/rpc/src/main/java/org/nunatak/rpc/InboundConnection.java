@@ -53,7 +53,7 @@ final class InboundConnection extends Connection {
         frame.kind() == MessageFrame.Kind.CALL
             ? new CallResponder(context, frame.callId(), request.length)
             : null;
-    dispatcher.dispatchRemote(frame.header(), request, responder);
+    dispatcher.dispatchRemote(frame.header(), frame.callId(), request, responder);
     if (responder == null) {
       releaseRequest(context, request.length);
     }

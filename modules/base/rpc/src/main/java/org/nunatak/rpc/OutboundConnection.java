@@ -133,7 +133,8 @@ final class OutboundConnection extends Connection {
   @Override
   protected void channelRead0(ChannelHandlerContext context, MessageFrame frame) {
     if (frame.kind() == MessageFrame.Kind.ONE_WAY) {
-      dispatcher.dispatchRemote(frame.header(), frame.payload().toByteArray(), null);
+      dispatcher.dispatchRemote(
+          frame.header(), frame.callId(), frame.payload().toByteArray(), null);
     } else {
       responseCount++;
       String refusal = dispatcher.acceptVersion(frame.header());

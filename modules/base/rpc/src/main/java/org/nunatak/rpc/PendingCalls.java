@@ -62,7 +62,7 @@ final class PendingCalls {
   }
 
   private final ConcurrentHashMap<Long, Call<?>> calls = new ConcurrentHashMap<>(1024);
-  private final AtomicLong lastCallId = new AtomicLong();
+  private final AtomicLong lastCallId = new AtomicLong(DuplicateCallFilter.drawFirstCallId());
   private final AtomicLong nextSweepNanos = new AtomicLong(Long.MAX_VALUE);
   private final long originNanos = System.nanoTime();
   private final ScheduledExecutorService timer;

@@ -7,9 +7,20 @@ import org.nunatak.runtime.Codecs;
  * A message type.
  *
  * @param name the unique name
+ * @param isDeduplicated whether the handler sees each call at most once, so that its refusal is
+ *     final for that call
  */
 public record RpcMethod<Q, R>(
-    String name, Codec<Q> requestCodec, Codec<R> responseCodec, TrafficClass trafficClass) {
+    String name,
+    Codec<Q> requestCodec,
+    Codec<R> responseCodec,
+    TrafficClass trafficClass,
+    boolean isDeduplicated) {
+  public RpcMethod(
+      String name, Codec<Q> requestCodec, Codec<R> responseCodec, TrafficClass trafficClass) {
+    this(name, requestCodec, responseCodec, trafficClass, false);
+  }
+
   /** Creates a method of the bulk or the interactive traffic class. */
   public RpcMethod(String name, Codec<Q> requestCodec, Codec<R> responseCodec, boolean isBulk) {
     this(name, requestCodec, responseCodec, isBulk ? TrafficClass.BULK : TrafficClass.INTERACTIVE);
@@ -45,7 +56,12 @@ public record RpcMethod<Q, R>(
 
   /** Returns this method in the traffic class for requests that may hold long terms. */
   public RpcMethod<Q, R> withLongTerms() {
-    return new RpcMethod<>(name, requestCodec, responseCodec, TrafficClass.LONG_TERMS);
+    return new RpcMethod<>(
+        name, requestCodec, responseCodec, TrafficClass.LONG_TERMS, isDeduplicated);
+  }
+
+  public RpcMethod<Q, R> withDeduplication() {
+    return new RpcMethod<>(name, requestCodec, responseCodec, trafficClass, true);
   }
 
   public boolean isBulk() {

@@ -3,19 +3,25 @@ package org.nunatak.simulatedruntime;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Carries messages between nodes with independent random delays, which also reorders them. */
 public final class SimulatedNetwork {
   private record Link(SimulatedNode sender, SimulatedNode receiver) {}
+
+  /** The messages that a stalled link holds, and what fails their calls. */
+  private record Stall(List<Runnable> deliveries, List<Runnable> breakListeners) {}
 
   private static final Latency USUAL_LATENCY = Latency.ofMicros(50, 500);
 
@@ -28,6 +34,10 @@ public final class SimulatedNetwork {
 
   private final Map<String, Long> packetCountsByHost = new TreeMap<>();
   private final Map<Link, Long> lastArrivalNanosByLink = new HashMap<>();
+  private final Map<Link, Stall> stallsByLink = new HashMap<>();
+  private final Map<String, BiConsumer<SimulatedNode, SimulatedNode>> listenersByMethod =
+      new HashMap<>();
+  private long processCount;
   private @Nullable Latency orderedLatency;
   private @Nullable PacketQueues packetQueues;
   private Latency stragglerLatency = USUAL_LATENCY;
@@ -59,7 +69,7 @@ public final class SimulatedNetwork {
     lossProbability = probability;
   }
 
-  /** Sets the probability that a one-way message is delivered twice. */
+  /** Sets the probability that a request or a one-way message is delivered twice. */
   public void setDuplicationProbability(double probability) {
     duplicationProbability = probability;
   }
@@ -79,6 +89,37 @@ public final class SimulatedNetwork {
         }
       }
     }
+  }
+
+  /**
+   * Holds the messages from {@code sender} to {@code receiver} for {@code duration}, also in a
+   * partition. Then their calls fail, as when the sender closes a silent connection.
+   *
+   * @return the action that delivers the held messages, in order, even if the sender has restarted
+   */
+  public Runnable stallLink(SimulatedNode sender, SimulatedNode receiver, Duration duration) {
+    Link link = new Link(sender, receiver);
+    Stall stall = new Stall(new ArrayList<>(), new ArrayList<>());
+    stallsByLink.put(link, stall);
+    simulation.schedule(
+        duration,
+        () -> {
+          stallsByLink.remove(link, stall);
+          stall.breakListeners.forEach(Runnable::run);
+        });
+    return () -> {
+      stallsByLink.remove(link, stall);
+      if (!blockedLinks.contains(link)) {
+        stall.deliveries.forEach(Runnable::run);
+      }
+      stall.deliveries.clear();
+    };
+  }
+
+  /** Passes the sender and the receiver of the next request of a method, before it is sent. */
+  public void setRequestListener(
+      String methodName, BiConsumer<SimulatedNode, SimulatedNode> listener) {
+    listenersByMethod.put(methodName, listener);
   }
 
   /** Drops the one-way messages of {@code methodName}, as if they waited in a long queue. */
@@ -119,6 +160,26 @@ public final class SimulatedNetwork {
     return nodesByHost.get(host);
   }
 
+  /** Returns a number from which no other process counts its calls. */
+  long allocateFirstCallId() {
+    return ++processCount << Integer.SIZE;
+  }
+
+  void reportRequest(String methodName, SimulatedNode sender, SimulatedNode receiver) {
+    BiConsumer<SimulatedNode, SimulatedNode> listener = listenersByMethod.remove(methodName);
+    if (listener != null) {
+      listener.accept(sender, receiver);
+    }
+  }
+
+  /** Runs {@code listener} when the current stall of the link ends, if it has one. */
+  void addBreakListener(SimulatedNode sender, SimulatedNode receiver, Runnable listener) {
+    Stall stall = stallsByLink.get(new Link(sender, receiver));
+    if (stall != null) {
+      stall.breakListeners.add(listener);
+    }
+  }
+
   boolean drawDuplication() {
     return drawEvent(duplicationProbability);
   }
@@ -145,6 +206,11 @@ public final class SimulatedNetwork {
 
   private void transmitPacket(SimulatedNode sender, SimulatedNode receiver, Runnable delivery) {
     Link link = new Link(sender, receiver);
+    Stall stall = stallsByLink.get(link);
+    if (stall != null) {
+      stall.deliveries.add(delivery);
+      return;
+    }
     if (blockedLinks.contains(link) || drawEvent(lossProbability)) {
       return;
     }

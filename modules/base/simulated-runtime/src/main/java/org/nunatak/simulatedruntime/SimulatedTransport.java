@@ -24,12 +24,14 @@ final class SimulatedTransport implements Transport {
   private final SimulatedNode node;
   private final SimulatedProcess process;
   private final Dispatcher dispatcher;
+  private long lastCallId;
 
   SimulatedTransport(Simulation simulation, SimulatedNode node, SimulatedProcess process) {
     this.network = simulation.getNetwork();
     this.node = node;
     this.process = process;
     dispatcher = new Dispatcher(node.getProgram());
+    lastCallId = simulation.getNetwork().allocateFirstCallId();
   }
 
   @Override
@@ -93,23 +95,39 @@ final class SimulatedTransport implements Transport {
     byte[] payload = dispatcher.encodeRequest(method, request).toByteArray();
     RequestHeader header = dispatcher.createHeader(peer, method);
     network.recordMessage(method.name(), payload);
-    boolean isDuplicated = result == null && network.drawDuplication();
-    Dispatcher.Responder responder =
-        result == null ? null : new CallResponder<>(receiver, method, result);
+    boolean isDuplicated = network.drawDuplication();
+    long callId = ++lastCallId;
+    network.reportRequest(method.name(), node, receiver);
+    if (result != null) {
+      network.addBreakListener(
+          node,
+          receiver,
+          () ->
+              process.runTask(() ->
+                  result.completeExceptionally(
+                      new StoreException(
+                          Code.TIMEOUT, "the connection to %s broke".formatted(peer)))));
+    }
+    CallResponder<R> responder =
+        result == null ? null : new CallResponder<>(receiver, method, result, isDuplicated);
     for (int copy = isDuplicated ? 2 : 1; copy > 0; copy--) {
       network.transmitMessage(
           node,
           receiver,
           payload.length,
-          () -> receiver.getReceiver().receiveRequest(header, payload, responder));
+          () -> receiver.getReceiver().receiveRequest(header, callId, payload, responder));
     }
   }
 
   private void receiveRequest(
-      RequestHeader header, byte[] payload, Dispatcher.@Nullable Responder responder) {
+      RequestHeader header,
+      long callId,
+      byte[] payload,
+      SimulatedTransport.@Nullable CallResponder<?> responder) {
     if (process.isRunning()) {
-      process.runTask(() -> dispatcher.dispatchRemote(header, payload, responder));
-    } else if (responder != null && node.isPoweredOn()) {
+      process.runTask(() -> dispatcher.dispatchRemote(header, callId, payload, responder));
+    } else if (responder != null && !responder.isDuplicated && node.isPoweredOn()) {
+      // A refused connection proves that no copy of the request was sent.
       responder.sendFailure(new StoreException(Code.WRONG_NODE, node + " refused the connection"));
     }
   }
@@ -118,8 +136,14 @@ final class SimulatedTransport implements Transport {
     private final SimulatedNode receiver;
     private final RpcMethod<?, R> method;
     private final CompletableFuture<R> result;
+    private final boolean isDuplicated;
 
-    CallResponder(SimulatedNode receiver, RpcMethod<?, R> method, CompletableFuture<R> result) {
+    CallResponder(
+        SimulatedNode receiver,
+        RpcMethod<?, R> method,
+        CompletableFuture<R> result,
+        boolean isDuplicated) {
+      this.isDuplicated = isDuplicated;
       this.receiver = receiver;
       this.method = method;
       this.result = result;

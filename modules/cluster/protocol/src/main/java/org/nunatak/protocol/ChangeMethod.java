@@ -12,9 +12,10 @@ public record ChangeMethod<Q, R>(RpcMethod<ChangeRequest<Q>, R> rpcMethod) {
   static <Q, R> ChangeMethod<Q, R> wrapMethod(RpcMethod<Q, R> method) {
     return new ChangeMethod<>(
         new RpcMethod<>(
-            method.name(),
-            new ChangeRequest.RequestCodec<>(method.requestCodec()),
-            method.responseCodec(),
-            method.trafficClass()));
+                method.name(),
+                new ChangeRequest.RequestCodec<>(method.requestCodec()),
+                method.responseCodec(),
+                method.trafficClass())
+            .withDeduplication());
   }
 }

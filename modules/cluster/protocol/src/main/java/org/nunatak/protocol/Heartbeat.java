@@ -3,6 +3,7 @@ package org.nunatak.protocol;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.rpc.Peer;
+import org.nunatak.runtime.Since;
 import org.nunatak.runtime.StoreException;
 
 /**
@@ -24,6 +25,7 @@ import org.nunatak.runtime.StoreException;
  * @param relay the relay of the receiving node; log voters have none
  * @param relayBootId identifies the run of that relay which forwarded this message, or is {@link
  *     #NOT_RELAYED}
+ * @param sequenceNumber counts the heartbeats of the leadership from 1; 0 before cluster version 5
  */
 public record Heartbeat(
     Peer leader,
@@ -41,7 +43,8 @@ public record Heartbeat(
     boolean relaysLog,
     boolean relaysCommits,
     @Nullable Peer relay,
-    long relayBootId) {
+    long relayBootId,
+    @Since(value = 5, ignorable = true) long sequenceNumber) {
   public static final long NOT_RELAYED = 0;
 
   /** The free space that bulk writes leave for commits, flushes and compactions. */
@@ -84,6 +87,7 @@ public record Heartbeat(
         relaysLog,
         relaysCommits,
         newRelay,
-        newRelayBootId);
+        newRelayBootId,
+        sequenceNumber);
   }
 }

@@ -69,14 +69,16 @@ public final class LeaderMethods {
   public record GroupProgress(List<ProgressReport> reports) {}
 
   public static final RpcMethod<Submission, Submission.Result> SUBMIT =
-      RpcMethod.ofControl("leader.submit", Submission.class, Submission.Result.class);
+      RpcMethod.ofControl("leader.submit", Submission.class, Submission.Result.class)
+          .withDeduplication();
 
   public static final RpcMethod<OutcomeQuery, Submission.Result> FIND_OUTCOME =
       RpcMethod.ofControl("leader.findOutcome", OutcomeQuery.class, Submission.Result.class);
 
   /** Like {@link #SUBMIT}, for a large condition, such as the fingerprints of staged terms. */
   public static final RpcMethod<Submission, Submission.Result> SUBMIT_BULK =
-      RpcMethod.ofBulk("leader.submitBulk", Submission.class, Submission.Result.class);
+      RpcMethod.ofBulk("leader.submitBulk", Submission.class, Submission.Result.class)
+          .withDeduplication();
 
   /**
    * Holds back the writes of others that match the patterns, and returns a committed position from

@@ -2,6 +2,7 @@ package org.nunatak.protocol;
 
 import java.util.List;
 import org.nunatak.runtime.DiskSpeed;
+import org.nunatak.runtime.Since;
 
 /**
  * What a node has applied and made durable.
@@ -15,6 +16,8 @@ import org.nunatak.runtime.DiskSpeed;
  *     could not vote yet
  * @param hasDamage whether the node has damaged files whose repair has not begun
  * @param oldestPinnedSnapshot the oldest snapshot in use, or {@code Long.MAX_VALUE}
+ * @param heartbeatTerm with {@code heartbeatNumber}, the latest heartbeat that the process has
+ *     received, which orders the reports of different runs; 0 before cluster version 5
  */
 public record ProgressReport(
     long nodeId,
@@ -28,11 +31,18 @@ public record ProgressReport(
     long voterPosition,
     boolean hasDamage,
     DiskSpeed diskSpeed,
-    long oldestPinnedSnapshot) {
+    long oldestPinnedSnapshot,
+    @Since(value = 5, ignorable = true) long heartbeatTerm,
+    @Since(value = 5, ignorable = true) long heartbeatNumber) {
 
   /** Returns whether this report replaces {@code previous}, which is of the same node. */
   public boolean supersedes(ProgressReport previous) {
-    return bootId != previous.bootId || sequenceNumber > previous.sequenceNumber;
+    if (bootId == previous.bootId) {
+      return sequenceNumber > previous.sequenceNumber;
+    }
+    return heartbeatTerm == previous.heartbeatTerm
+        ? heartbeatNumber > previous.heartbeatNumber || previous.heartbeatNumber == 0
+        : heartbeatTerm > previous.heartbeatTerm;
   }
 
   /** Returns whether the node has fsynced all of its data in {@code span} up to the position. */

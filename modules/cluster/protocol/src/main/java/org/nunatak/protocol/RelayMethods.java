@@ -22,7 +22,8 @@ public final class RelayMethods {
 
   /** Passes a {@link LeaderMethods#SUBMIT} on, once, in one packet with those of other members. */
   public static final RpcMethod<Submission, Submission.Result> FORWARD_SUBMISSION =
-      RpcMethod.ofControl("relay.submit", Submission.class, Submission.Result.class);
+      RpcMethod.ofControl("relay.submit", Submission.class, Submission.Result.class)
+          .withDeduplication();
 
   /**
    * Returns a snapshot that the relay requested from the voters after this call arrived. Takes the

@@ -1,5 +1,7 @@
 package org.nunatak.replica;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -308,6 +310,12 @@ public final class Replica {
         && lastReport.gaps().equals(progress.gaps())) {
       return null;
     }
+    Heartbeat heartbeat = requireNonNull(context.leaderTracker().getLastHeartbeat());
+    // The last heartbeat may have been a late one.
+    long heartbeatNumber =
+        lastReport != null && lastReport.heartbeatTerm() == heartbeat.term()
+            ? Math.max(lastReport.heartbeatNumber(), heartbeat.sequenceNumber())
+            : heartbeat.sequenceNumber();
     lastReport =
         new ProgressReport(
             context.self().nodeId(),
@@ -321,7 +329,9 @@ public final class Replica {
             voteCheck.getAsBoolean() ? logSyncedPosition.getAsLong() : 0,
             repairer.hasUnrepairedDamage(),
             context.environment().getDiskSpeed(),
-            oldestPinnedSnapshot);
+            oldestPinnedSnapshot,
+            heartbeatNumber == 0 ? 0 : heartbeat.term(),
+            heartbeatNumber);
     return lastReport;
   }
 }

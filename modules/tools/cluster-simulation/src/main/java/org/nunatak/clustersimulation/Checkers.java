@@ -32,6 +32,9 @@ record Checkers(
   static Checkers start(RunContext context) {
     new SingleLog(context).startPolling();
     context.cluster().addSubmissionListener(new DurableAcknowledgements(context));
+    KeptStagedData keptStagedData = new KeptStagedData(context);
+    context.cluster().addSubmissionListener(keptStagedData);
+    context.history().addRecordListener(keptStagedData::checkRecord);
     Checkers checkers = create(context);
     context.history().addStateListener(checkers.safeReconfiguration);
     context

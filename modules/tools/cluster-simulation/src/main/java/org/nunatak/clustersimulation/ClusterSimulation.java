@@ -57,7 +57,10 @@ final class ClusterSimulation {
     recorder.traceEvent("faults stopped", "position " + context.history().getPosition());
     faults.stop();
     workload.stop();
+    recovery.awaitSettled();
+    faults.deliverHeldMessages();
     recovery.checkRecovery();
+    workload.getMetadataChanges().checkAcknowledgedChanges();
     histories.checkFirstPoint();
     new BoundedStall(context, checkers, workload).checkStalls(recovery.awaitSettled());
     SimulatedNetwork network = simulation.getNetwork();

@@ -76,6 +76,11 @@ final class FaultSchedule implements Faults {
     transientFaults.healNetworkAndDisks();
   }
 
+  @Override
+  public void deliverHeldMessages() {
+    transientFaults.deliverHeldMessages();
+  }
+
   private void injectFault() {
     if (context.getNanoTime() < quietUntilNanos) {
       return;

@@ -6,4 +6,7 @@ interface Faults {
 
   /** Injects no further fault. The running ones end by themselves. */
   void stop();
+
+  /** Delivers the messages that stalled connections still hold. */
+  default void deliverHeldMessages() {}
 }

@@ -12,6 +12,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.LogRecord;
@@ -41,6 +42,7 @@ final class ReferenceModel {
   private final List<ChangeListener> changeListeners = new ArrayList<>();
   private final List<BiConsumer<ClusterState, ClusterState>> stateListeners = new ArrayList<>();
   private final List<BiConsumer<TermBatch, long[]>> termListeners = new ArrayList<>();
+  private final List<Consumer<LogRecord>> recordListeners = new ArrayList<>();
   private long position;
 
   void addChangeListener(ChangeListener listener) {
@@ -57,6 +59,11 @@ final class ReferenceModel {
    */
   void addTermListener(BiConsumer<TermBatch, long[]> listener) {
     termListeners.add(listener);
+  }
+
+  /** Adds a listener that sees each record before the model applies it. */
+  void addRecordListener(Consumer<LogRecord> listener) {
+    recordListeners.add(listener);
   }
 
   void registerCommit(Change change) {
@@ -96,6 +103,7 @@ final class ReferenceModel {
   }
 
   void applyRecord(LogRecord record, long recordPosition) {
+    recordListeners.forEach(listener -> listener.accept(record));
     if (record instanceof LogRecord.Commit commit) {
       commitsByPosition.put(recordPosition, commit);
     }

@@ -57,7 +57,7 @@ final class SimulatedCluster {
     this.recorder = recorder;
   }
 
-  /** Adds a listener for the leader's answers to submissions. */
+  /** Adds a listener for the answers to submissions, reservations and discards of staged terms. */
   void addSubmissionListener(TappedTransport.ResponseListener listener) {
     submissionListeners.add(listener);
   }

@@ -13,6 +13,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.LeaderMethods;
+import org.nunatak.replica.ReplicaMethods;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.rpc.Transport;
@@ -75,7 +76,8 @@ final class TappedTransport implements Transport {
       RpcMethod<Q, R> method, Executor executor, Function<Q, CompletableFuture<R>> handler) {
     registrationsByName.put(method.name(), new Registration<>(executor, handler));
     if (!method.name().startsWith(LeaderMethods.SUBMIT.name())
-        && !method.name().equals(LeaderMethods.RESERVE_PATTERNS.name())) {
+        && !method.name().equals(LeaderMethods.RESERVE_PATTERNS.name())
+        && !method.name().equals(ReplicaMethods.DISCARD_TERMS.name())) {
       transport.register(
           method, executor, request -> delayResponse(method.name(), handler.apply(request)));
       return;

@@ -20,6 +20,8 @@ final class TransientFaults {
   private final SimulatedNetwork network;
   private final RandomGenerator random;
   private final MinorityRefusal minorityRefusal;
+  private final StalledConnections stalledConnections;
+  private long healCount;
   private int pendingStopCount;
   private List<Member> partitionedSide = List.of();
   private long partitionNumber;
@@ -30,6 +32,7 @@ final class TransientFaults {
     this.minorityRefusal = minorityRefusal;
     network = context.simulation().getNetwork();
     random = context.getRandom();
+    stalledConnections = new StalledConnections(context);
   }
 
   /** Injects one fault, which ends by itself, at {@code target} or at a group that includes it. */
@@ -40,7 +43,7 @@ final class TransientFaults {
             ? Duration.ofMillis(random.nextLong(MAX_DURATION_MILLIS, 2 * MAX_DURATION_MILLIS))
             : Choices.drawDuration(random, MAX_DURATION_MILLIS);
     SimulatedNode machine = target.getMachine();
-    switch (random.nextInt(12)) {
+    switch (random.nextInt(16)) {
       case 0 -> stopMembers("power loss", List.of(target), SimulatedNode::crash, duration);
       case 1 -> stopMembers("kill", List.of(target), SimulatedNode::kill, duration);
       case 2 -> losePowerDuringIo(target, duration);
@@ -66,6 +69,7 @@ final class TransientFaults {
         context.simulation().schedule(duration, () -> machine.setIoLatency(NORMAL_IO_LATENCY));
       }
       case 10 -> degradeNetwork();
+      case 11, 12, 13, 14 -> stallConnection(duration, hasFormed);
       default -> restartGracefully(target);
     }
   }
@@ -86,6 +90,7 @@ final class TransientFaults {
 
   /** Ends all faults of the network and all slow disks. */
   void healNetworkAndDisks() {
+    healCount++;
     healPartitions();
     network.setLossProbability(0);
     network.setDuplicationProbability(0);
@@ -94,6 +99,10 @@ final class TransientFaults {
         .cluster()
         .listMembers()
         .forEach(member -> member.getMachine().setIoLatency(NORMAL_IO_LATENCY));
+  }
+
+  void deliverHeldMessages() {
+    stalledConnections.deliverHeldMessages();
   }
 
   /** Returns whether all machines run, and none is paused or about to stop. */
@@ -117,6 +126,21 @@ final class TransientFaults {
                 context.cluster().startMember(member);
               }
             });
+  }
+
+  /** Holds a request alone, or through a partition or a restart of its sender. */
+  private void stallConnection(Duration duration, boolean hasFormed) {
+    long startHealCount = healCount;
+    stalledConnections.scheduleStall(
+        duration,
+        () -> healCount == startHealCount,
+        sender -> {
+          switch (random.nextInt(4)) {
+            case 0 -> {}
+            case 1 -> stopMembers("kill", List.of(sender), SimulatedNode::kill, duration);
+            default -> partitionNetwork(pickGroup(sender), duration, hasFormed);
+          }
+        });
   }
 
   private void pauseMember(Member member, Duration duration) {

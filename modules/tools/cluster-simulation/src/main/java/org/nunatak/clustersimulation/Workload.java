@@ -14,6 +14,7 @@ final class Workload {
   private final Writers writers;
   private final Loaders loaders;
   private final LastingNames names;
+  private final TruthfulChanges metadataChanges;
   private int runningRequestCount;
   private boolean isStopped;
 
@@ -25,6 +26,7 @@ final class Workload {
     writers = new Writers(context, checkers, vocabulary, readers);
     loaders = new Loaders(context, writers);
     names = new LastingNames(context, readers);
+    metadataChanges = new TruthfulChanges(context);
   }
 
   TermGenerator getTermGenerator() {
@@ -47,6 +49,10 @@ final class Workload {
     return names;
   }
 
+  TruthfulChanges getMetadataChanges() {
+    return metadataChanges;
+  }
+
   void start() {
     RandomGenerator random = context.getRandom();
     Duration interval = context.scenario().requestInterval();
@@ -61,6 +67,7 @@ final class Workload {
     repeatRequest(
         "time", interval.multipliedBy(4), new TimeReaders(context, checkers)::resolveRandomTime);
     repeatRequest("change of names", interval.multipliedBy(16), names::changeNames);
+    repeatRequest("change of metadata", interval.multipliedBy(6), metadataChanges::runRandomChange);
     repeatRequest("named read", interval.multipliedBy(8), names::readRandomName);
     repeatRequest("term batch", interval.multipliedBy(40), vocabulary::internLargeBatch);
     repeatRequest(

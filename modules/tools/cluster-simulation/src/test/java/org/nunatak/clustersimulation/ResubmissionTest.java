@@ -102,7 +102,8 @@ final class ResubmissionTest {
                   true,
                   true,
                   peer,
-                  relayBootId));
+                  relayBootId,
+                  0));
           simulation.runFor(LeaderTracker.HEARTBEAT_INTERVAL);
         };
     sendHeartbeat.accept(1);

@@ -65,6 +65,7 @@ public final class HeartbeatSender {
   private long silentMemberHeartbeatNanos;
   private long lastPosition;
   private long roundCount;
+  private long heartbeatCount;
 
   /** The time from which the leader may deliver the log itself again. */
   private long directDeliveryNanos;
@@ -143,7 +144,8 @@ public final class HeartbeatSender {
             relaysLog,
             relaysCommits,
             null,
-            Heartbeat.NOT_RELAYED);
+            Heartbeat.NOT_RELAYED,
+            ++heartbeatCount);
     for (List<Peer> group : groups) {
       Peer relay = group.getFirst();
       transport.send(

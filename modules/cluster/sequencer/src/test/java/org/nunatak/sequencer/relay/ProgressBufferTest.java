@@ -64,6 +64,8 @@ class ProgressBufferTest {
             0,
             false,
             DiskSpeed.NORMAL,
+            0,
+            0,
             0),
         ROUND_INTERVAL);
   }
