@@ -26,6 +26,7 @@ An entry describes the code as it was at the time; [docs/](../README.md#document
 - [Net changes, undo of one commit, and patches as input](net-changes.md)
 - [Counts, dry runs and several large operations](update-counts.md)
 - [A key commits at most once](idempotency-keys.md)
+- [Late, lost and repeated requests](late-requests.md)
 - [One trip through the log per commit](one-trip-commits.md)
 - [Commit throughput and tail latency](commit-throughput.md)
 - [Times and users of commits](commit-history.md)

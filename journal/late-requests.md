@@ -47,3 +47,6 @@ From reading the code, except where a test is named.
 | Staged segment, seal | Refused, or deleted when the node applies the end of the load |
 | Staged terms | Stay until the watermark passes them, which is when the leader stops accepting their reference |
 | Discard of staged terms | Sent only for a batch or a part to which no record can refer |
+| Progress report | Ignored, by its sequence number or by the heartbeat that it names (`StaleReportTest`) |
+| Statistics | Misleads the placement until the next one |
+| Copy of terms or versions | Only reads. Its response belongs to one copy of one gap |

@@ -14,3 +14,17 @@ Keeping the terms in that case was the suggested fix. Alone it would hold them u
 **Cost.** One small log entry for each refused reference.
 
 **Test.** `DelayedTermReferenceTest`: without the fix the cluster does not settle. Its first version did not show that, because its retention of 8 s had expired the late copy. Both scenarios failed on 0.4.0, and pass with their controls.
+
+## A cluster that has the gap
+
+The log does not say whether the late reference had any term left to mint, as it lists only the skipped ones. But a batch that no replica has applied has shown its IDs to nobody, so it can count as
+empty unless a later record depends on them. A replica whose gap lasts asks the leader (`LostBatchServer`), which checks that
+
+- every replica of the range has missed the batch, and an earlier leader ordered it, so that no prediction of IDs counts it any more;
+- no later batch in the log leaves room for its IDs, and no later commit uses one;
+- no load is open or was published since, because the log lacks their statements.
+
+The replica then mints the later batches from the log, and the others copy from it. The log is still there, since it is kept for a majority of every range. `LostBatchTest` shows both outcomes; without the repair its cluster does not settle.
+
+Otherwise `recover` returns to the position before the gap. By the code, that loses an acknowledged commit only if the reference named some lexicon ranges, and a later commit used no term of them. That was not tried.
+A range whose replicas all have a gap now shows in the leader's log and in `/status`.

@@ -62,7 +62,7 @@ class NodeCommandTest {
 
   private static Optional<String> findBlocker(
       List<NodeReport> nodes, List<String> voters, List<String> learners) {
-    RangeReport range = new RangeReport("spo", "", voters, List.of(), learners, 0, 0);
+    RangeReport range = new RangeReport("spo", "", voters, List.of(), learners, List.of(), 0, 0);
     return NodeCommand.findBlocker(
         new StatusReport(
             null,

@@ -45,6 +45,10 @@ public record ProgressReport(
         : heartbeatTerm > previous.heartbeatTerm;
   }
 
+  public boolean hasGap(Span span) {
+    return gaps.stream().anyMatch(gap -> gap.span().overlaps(span));
+  }
+
   /** Returns whether the node has fsynced all of its data in {@code span} up to the position. */
   public boolean isDurable(Span span, long position) {
     return position <= findDurablePosition(span);

@@ -105,6 +105,7 @@ public final class Replica {
     new StagingServer(context, stagedTermByteLimit).registerHandlers();
     new StatisticsReporter(context, sampler, derivedSpace::getUsedBytes).scheduleReport();
     loop.execute(this::tick);
+    loop.execute(new LostBatchRepairer(context)::checkGaps);
   }
 
   /** Answers a heartbeat with this node's progress and the oldest snapshot that it uses. */

@@ -22,6 +22,7 @@ import org.nunatak.sequencer.coordination.HeartbeatSender;
 import org.nunatak.sequencer.coordination.JobCoordinator;
 import org.nunatak.sequencer.coordination.LineageCoordinator;
 import org.nunatak.sequencer.coordination.LoadCoordinator;
+import org.nunatak.sequencer.coordination.LostBatchServer;
 import org.nunatak.sequencer.coordination.MembershipCoordinator;
 import org.nunatak.sequencer.coordination.NamedSnapshotCoordinator;
 import org.nunatak.sequencer.coordination.PlacementRunner;
@@ -50,6 +51,7 @@ final class Leadership {
   private final AcknowledgementTracker acknowledgements;
   private final WriteAdmission admission;
   private final ChangeAdmission changes;
+  private final LostBatchServer lostBatches;
   private final LoadCoordinator loads;
   private final MembershipCoordinator membership;
   private final RangeReconfigurer ranges;
@@ -92,6 +94,7 @@ final class Leadership {
             context.committedLog(), context.nodes(), snapshots.getIssuer(), context.timer());
     admission = new WriteAdmission(context, acknowledgements);
     changes = new ChangeAdmission(context, acknowledgements);
+    lostBatches = new LostBatchServer(context);
     loads = new LoadCoordinator(context);
     membership = new MembershipCoordinator(context);
     ranges = new RangeReconfigurer(context);
@@ -115,6 +118,10 @@ final class Leadership {
 
   ChangeAdmission getChanges() {
     return changes;
+  }
+
+  LostBatchServer getLostBatches() {
+    return lostBatches;
   }
 
   TimeCoordinator getTimes() {

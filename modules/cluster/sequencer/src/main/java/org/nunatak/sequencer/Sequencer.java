@@ -30,6 +30,7 @@ import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.protocol.LogFetch;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.LogStream;
+import org.nunatak.protocol.LostBatchMethods;
 import org.nunatak.protocol.NamedSnapshotMethods;
 import org.nunatak.protocol.NodeInfo;
 import org.nunatak.protocol.PeerHealth;
@@ -300,6 +301,9 @@ public final class Sequencer implements AutoCloseable {
     register(
         NamedSnapshotMethods.LIST,
         (leader, position) -> leader.getNamedSnapshots().listSnapshots(position));
+    register(
+        LostBatchMethods.READ_LATER_TERMS,
+        (leader, query) -> leader.getLostBatches().readLaterTerms(query, ioExecutor));
     register(LeaderMethods.BEGIN_LOAD, (leader, _) -> leader.getLoads().beginLoad());
     register(LeaderMethods.KEEP_LOAD_ALIVE, (leader, id) -> leader.getLoads().keepLoadAlive(id));
     register(LeaderMethods.PREPARE_LOAD, (leader, load) -> leader.getLoads().prepareLoad(load));

@@ -67,6 +67,8 @@ public record StatusReport(
    * @param voters the addresses of the replicas that acknowledge commits
    * @param readReplicas the addresses of the replicas that only serve reads
    * @param learners the addresses of the replicas that are being filled
+   * @param incompleteReplicas the addresses of the voters and read replicas that lack a part of the
+   *     range, and do not serve it
    * @param storedBytes the size of the largest replica
    * @param readWorkPerSecond index seeks and their equivalent in scanned rows, on all replicas
    */
@@ -76,6 +78,7 @@ public record StatusReport(
       List<String> voters,
       List<String> readReplicas,
       List<String> learners,
+      List<String> incompleteReplicas,
       long storedBytes,
       double readWorkPerSecond) {}
 

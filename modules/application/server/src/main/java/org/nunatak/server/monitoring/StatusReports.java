@@ -45,7 +45,11 @@ final class StatusReports {
     Map<Long, String> addresses = new HashMap<>();
     Map<Span, Long> byteCounts = new HashMap<>();
     Map<Span, Double> readWork = new HashMap<>();
+    Map<Long, ProgressReport> reports = new HashMap<>();
     for (ClusterStatus.NodeStatus node : status.nodes()) {
+      if (node.progress() != null) {
+        reports.put(node.node().getNodeId(), node.progress());
+      }
       addresses.put(node.node().getNodeId(), getAddress(node.node().httpUrl()));
       for (NodeStatistics.RangeStatistics replica : listReplicas(node)) {
         byteCounts.merge(replica.span(), replica.byteCount(), Math::max);
@@ -62,6 +66,11 @@ final class StatusReports {
                 toAddresses.apply(range.voters()),
                 toAddresses.apply(range.nonVoters()),
                 toAddresses.apply(range.learners()),
+                toAddresses.apply(
+                    range.getFilledReplicas().stream()
+                        .filter(
+                            id -> reports.containsKey(id) && reports.get(id).hasGap(range.span()))
+                        .toList()),
                 byteCounts.getOrDefault(range.span(), 0L),
                 readWork.getOrDefault(range.span(), 0.0)))
         .toList();

@@ -35,6 +35,7 @@ public final class StatusCollector {
   private final LeaderContext context;
   private final AcknowledgementTracker acknowledgements;
   private final MembershipCoordinator membership;
+  private final GapMonitor gapMonitor;
   private final List<Confirmation> confirmations = new ArrayList<>();
 
   /** The first one is the newest that is older than {@link #LAG_LIMIT}, if any is. */
@@ -50,6 +51,7 @@ public final class StatusCollector {
     this.context = context;
     this.acknowledgements = acknowledgements;
     this.membership = membership;
+    gapMonitor = new GapMonitor(context);
     samples.add(takeSample());
   }
 
@@ -67,6 +69,7 @@ public final class StatusCollector {
   }
 
   public void tick() {
+    gapMonitor.tick();
     isSettledInTick = Suppliers.memoize(this::isClusterSettled);
     samples.add(takeSample());
     while (samples.size() > 1 && getAge(samples.get(1)).compareTo(LAG_LIMIT) > 0) {

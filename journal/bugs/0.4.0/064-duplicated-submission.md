@@ -1,0 +1,17 @@
+# Bug 64: A duplicate of a refused submission committed
+
+**Found by** an independent tester of the protocols between nodes (a model).
+
+**How it showed.** A proxy repeated one frame of an update that had got 503, and it committed. TCP alone does not repeat bytes.
+
+**Cause.** The refusals of `WriteGuard` are temporary and leave no record, so a refusal is final only if each call arrives at most once. The simulation duplicated only one-way messages.
+
+**Fix.** `DuplicateCallFilter` lets each call of a submission or a change reach its handler once, on any connection. Each process now counts its call IDs from a random number, so the format is unchanged.
+A restarted leader has forgotten the calls, but has a later term, in which it refuses them. The simulation duplicates calls too.
+A filter per connection, which the report suggested, misses a copy on another connection. A record of each refusal is impossible when the log is what is unavailable.
+
+**Not covered.** A copy that reaches a relay after that has restarted within the term, and a sender of 0.4.0.
+
+**Cost.** One insertion into a sorted set of 128 IDs for each submission, on the leader. A call that 128 later ones have overtaken is repeated.
+
+**Test.** `DuplicateCallTest`, and the scenario.
