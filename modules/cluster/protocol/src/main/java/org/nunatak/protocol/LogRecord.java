@@ -147,11 +147,11 @@ public sealed interface LogRecord extends LogPayload {
    */
   @Since(5)
   @Tag(0xC4A2)
-  record EndChange(TransactionId id, byte[] response, @Nullable Refusal refusal)
+  record EndChange(TransactionId id, byte[] response, @Nullable ChangeRefusal refusal)
       implements VoterRecord {}
 
   /** The failure of a {@link ChangeRequest} that has changed nothing. */
-  record Refusal(StoreException.Code code, String message) {}
+  record ChangeRefusal(StoreException.Code code, String message) {}
 
   /** A span, and the nodes that have made all of its staged data durable. */
   record StagedSpan(Span span, List<Long> nodeIds) {}

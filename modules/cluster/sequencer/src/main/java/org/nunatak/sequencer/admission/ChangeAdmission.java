@@ -100,7 +100,7 @@ public final class ChangeAdmission {
           new LogRecord.EndChange(
               header.id(),
               new byte[0],
-              new LogRecord.Refusal(failure.getCode(), String.valueOf(failure.getMessage())));
+              new LogRecord.ChangeRefusal(failure.getCode(), String.valueOf(failure.getMessage())));
     }
     return awaitOutcome(outcome, appendMarker(header.id(), outcome), policy, codec);
   }
@@ -134,7 +134,7 @@ public final class ChangeAdmission {
 
   private <R> CompletableFuture<R> awaitOutcome(
       LogRecord.EndChange outcome, long position, Policy policy, Codec<R> codec) {
-    LogRecord.Refusal refusal = outcome.refusal();
+    LogRecord.ChangeRefusal refusal = outcome.refusal();
     return awaitPosition(position, policy)
         .thenApply(_ -> {
           if (refusal != null) {
