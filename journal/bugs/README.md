@@ -1,6 +1,6 @@
 # Bugs
 
-One file per bug. Those that are still open, wholly or in part, are in the [known issues](../../docs/known-issues.md).
+One file per bug. Those that are still open, wholly or in part, are in the [known issues](../../README.md#known-issues).
 
 ## Found in 0.2.0, worst first
 

@@ -64,6 +64,10 @@ def start_nodes(nodes: Sequence[Node]) -> None:
     for node in nodes:
         node.start_process()
     nodes[0].initialize_cluster()
+    require_settled(nodes)
+
+
+def require_settled(nodes: Sequence[Node]) -> None:
     require_condition(
         wait_until(lambda: all(node.is_settled() for node in nodes), START_TIMEOUT_SECONDS),
         f"the cluster did not settle within {START_TIMEOUT_SECONDS} s",

@@ -4,13 +4,15 @@ import csv
 import http.client
 import io
 import json
+import os
+import re
 import signal
 import subprocess
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from preconditions import SetupError, require_condition, run_command
+from preconditions import SetupError, require_condition, run_command, wait_until
 
 NO_RESPONSE = 0
 
@@ -20,10 +22,15 @@ class Response(NamedTuple):
 
     status: int
     body: str
+    snapshot: str | None = None
+
+    def is_successful(self) -> bool:
+        return self.status // 100 == 2
 
 
 class Node:
     PORT = 7070
+    PEER_PORT = 8070
 
     def __init__(
         self, launcher: Path, data_directory: Path, host: str, join: str, options: Sequence[str]
@@ -32,6 +39,7 @@ class Node:
         self.host = host
         self.address = f"{host}:{self.PORT}"
         self.url = f"http://{self.address}"
+        self.environment: dict[str, str] = {}
         self._launcher = launcher
         self._log_path = data_directory.parent.with_name(f"{host}.log")
         self._command = [str(launcher), "server", "--data-dir", str(data_directory)]
@@ -41,9 +49,14 @@ class Node:
             self._command += ["--memory", "800m"]
         self._process: subprocess.Popen[bytes] | None = None
 
+    def add_options(self, *options: str) -> None:
+        self._command += options
+
     def start_process(self) -> None:
         with self._log_path.open("a") as log_file:
-            self._process = subprocess.Popen(self._command, stdout=log_file, stderr=log_file)
+            self._process = subprocess.Popen(
+                self._command, stdout=log_file, stderr=log_file, env=os.environ | self.environment
+            )
 
     def initialize_cluster(self) -> None:
         run_command(self._launcher, "cluster", "init", "--endpoint", self.url)
@@ -59,8 +72,20 @@ class Node:
         """Returns None while the process runs."""
         return self._get_process().poll()
 
+    def get_process_id(self) -> int:
+        return self._get_process().pid
+
     def read_log(self) -> str:
         return self._log_path.read_text(errors="replace")
+
+    def read_last_log_line(self) -> str:
+        """Omits the frames of stack traces."""
+        return [line for line in self.read_log().splitlines() if line[:1].strip()][-1]
+
+    def wait_for_start(self, timeout_seconds: float = 60) -> bool:
+        """Returns whether the node is ready, and returns early if its process exits."""
+        wait_until(lambda: self.is_ready() or self.get_exit_status() is not None, timeout_seconds)
+        return self.is_ready()
 
     def send_request(
         self,
@@ -74,7 +99,8 @@ class Node:
         try:
             connection.request(method, path, body and body.encode(), headers or {})
             response = connection.getresponse()
-            return Response(response.status, response.read().decode())
+            snapshot = response.getheader("Nunatak-Snapshot")
+            return Response(response.status, response.read().decode(), snapshot)
         except (OSError, http.client.HTTPException) as failure:
             return Response(NO_RESPONSE, repr(failure))
         finally:
@@ -84,15 +110,29 @@ class Node:
         headers = {"Content-Type": "application/sparql-update"}
         return self.send_request("POST", "/update", update, headers, timeout_seconds)
 
-    def commit_update(self, update: str) -> None:
+    def commit_update(self, update: str) -> Response:
         response = self.send_update(update, timeout_seconds=30)
         require_condition(response.status == 204, f"the update failed: {response}")
+        return response
+
+    def send_upload(self, turtle: str, target: str = "default") -> Response:
+        """The target is "default" or "graph=IRI"."""
+        headers = {"Content-Type": "text/turtle"}
+        return self.send_request("POST", f"/data?{target}", turtle, headers, timeout_seconds=60)
+
+    def commit_upload(self, turtle: str, target: str = "default") -> None:
+        response = self.send_upload(turtle, target)
+        require_condition(response.is_successful(), f"the upload failed: {response}")
 
     def send_query(
-        self, query: str, media_type: str = "text/csv", timeout_seconds: float = 10
+        self,
+        query: str,
+        media_type: str = "text/csv",
+        timeout_seconds: float = 10,
+        query_string: str = "",
     ) -> Response:
         headers = {"Content-Type": "application/sparql-query", "Accept": media_type}
-        return self.send_request("POST", "/sparql", query, headers, timeout_seconds)
+        return self.send_request("POST", f"/sparql?{query_string}", query, headers, timeout_seconds)
 
     def select_rows(self, query: str) -> list[list[str]] | None:
         """Returns None if the node does not answer with status 200."""
@@ -109,6 +149,12 @@ class Node:
         response = self.send_request("GET", "/status")
         require_condition(response.status == 200, f"GET /status failed: {response}")
         return json.loads(response.body)
+
+    def read_metric(self, name: str) -> float | None:
+        """Returns the sum over all labels, or None if the node does not report the metric."""
+        metrics = self.send_request("GET", "/metrics").body
+        values = re.findall(rf"^{name}(?:{{.*}})? (\S+)$", metrics, re.MULTILINE)
+        return sum(map(float, values)) if values else None
 
     def is_ready(self) -> bool:
         return self.send_request("GET", "/health", timeout_seconds=2).status == 200

@@ -3,13 +3,15 @@
 
 Each test_*.py defines run_test(harness), which raises AssertionError while its bug exists. It runs
 in its own network, mount and PID namespaces, so its faults reach only its own nodes. The exit
-status is 1 unless every test in fixed/ passes. The others are expected failures.
+status is 1 unless every test in fixed/ passes. The others are expected failures, each of which
+needs a row in the section "Known issues" of README.md.
 """
 
 import argparse
 import importlib
 import os
 import shutil
+import signal
 import subprocess
 import sys
 import tempfile
@@ -18,13 +20,22 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from harness import Harness
+from issue_list import find_mismatches
+from preconditions import SetupError
 
 TEST_DIRECTORY = Path(__file__).resolve().parent
 FIXED_DIRECTORY = TEST_DIRECTORY / "fixed"
 CORES_PER_TEST = 4
+MIN_CORE_COUNT = 8
+CLEANUP_TIMEOUT_SECONDS = 90
 ASSERTION_FAILURE_STATUS = 3
+IS_REQUIRED = bool(os.environ.get("NUNATAK_TEST_REQUIRE_PROCESS_TESTS"))
 REQUIRED_PROGRAMS = ["unshare", "ip"]
 UNSHARE_COMMAND = ["unshare", "--net", "--mount-proc", "--pid", "--kill-child"]
+
+
+def count_cores() -> int:
+    return len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count() or 1
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -32,15 +43,17 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("names", nargs="*", help="tests such as test_second_cluster (all)")
     parser.add_argument("--launcher", default=TEST_DIRECTORY.parents[1] / "dist/bin/nunatak")
     parser.add_argument("--control", action="store_true", help="omit each trigger; expect PASS")
-    parser.add_argument("--jobs", type=int, default=(os.cpu_count() or 1) // CORES_PER_TEST or 1)
-    parser.add_argument("--timeout", type=float, default=240, help="seconds for all tests (240)")
+    parser.add_argument("--jobs", type=int, default=count_cores() // CORES_PER_TEST or 1)
+    parser.add_argument("--timeout", type=int, default=300, help="seconds for each test (300)")
     parser.add_argument("--work-directory", type=Path, help=argparse.SUPPRESS)
     return parser.parse_args()
 
 
-def find_skip_reason() -> str | None:
+def find_skip_reason(arguments: argparse.Namespace) -> str | None:
     if sys.platform != "linux" or os.geteuid() != 0:
         return "they need root on Linux"
+    if not arguments.names and not IS_REQUIRED and count_cores() < MIN_CORE_COUNT:
+        return f"they need {MIN_CORE_COUNT} cores"
     for program in REQUIRED_PROGRAMS:
         if shutil.which(program) is None:
             return f"{program} is not installed"
@@ -58,6 +71,13 @@ def run_in_namespaces(name: str, arguments: argparse.Namespace) -> int:
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     harness = Harness(Path(arguments.launcher), arguments.work_directory, arguments.control)
     sys.path.append(str(FIXED_DIRECTORY))
+
+    def raise_timeout(*_: object) -> None:
+        raise SetupError(f"not finished within --timeout {arguments.timeout}")
+
+    # An exception lets the test end its disk stalls, during which SIGKILL cannot end a node.
+    signal.signal(signal.SIGALRM, raise_timeout)
+    signal.alarm(arguments.timeout)
     try:
         importlib.import_module(name).run_test(harness)
     except AssertionError as failure:
@@ -66,14 +86,13 @@ def run_in_namespaces(name: str, arguments: argparse.Namespace) -> int:
     return 0
 
 
-def run_isolated_test(name: str, arguments: argparse.Namespace, deadline: float) -> str:
+def run_isolated_test(name: str, arguments: argparse.Namespace) -> str:
     """Returns the line that reports the result."""
     start_time = time.monotonic()
-    if start_time >= deadline:
-        return f"SKIP  {name}: not started within --timeout"
     with tempfile.TemporaryDirectory(prefix="nunatak-", ignore_cleanup_errors=True) as directory:
         command = [*UNSHARE_COMMAND, sys.executable, "-B", __file__, name]
         command += ["--launcher", os.path.abspath(arguments.launcher)]
+        command += ["--timeout", str(arguments.timeout)]
         command += ["--work-directory", directory] + ["--control"] * arguments.control
         try:
             process = subprocess.run(
@@ -82,10 +101,10 @@ def run_isolated_test(name: str, arguments: argparse.Namespace, deadline: float)
                 stdout=subprocess.PIPE,
                 stderr=subprocess.STDOUT,
                 errors="replace",
-                timeout=deadline - start_time,
+                timeout=arguments.timeout + CLEANUP_TIMEOUT_SECONDS,
             )
         except subprocess.TimeoutExpired:
-            return f"ERROR {name}: not finished within --timeout"
+            return f"ERROR {name}: not finished within --timeout {arguments.timeout}"
     label = f"{name} ({time.monotonic() - start_time:.0f} s)"
     must_pass = arguments.control or name in list_tests(FIXED_DIRECTORY)
     if process.returncode == 0:
@@ -101,21 +120,25 @@ def main() -> int:
     arguments = parse_arguments()
     if arguments.work_directory:
         return run_in_namespaces(arguments.names[0], arguments)
-    if skip_reason := find_skip_reason():
-        print(f"Skipped the tests of known issues: {skip_reason}.")
-        return 0
+    if not arguments.names and (mismatches := find_mismatches(list_tests(TEST_DIRECTORY))):
+        print(*mismatches, sep="\n")
+        return 1
+    if skip_reason := find_skip_reason(arguments):
+        print(f"{'Cannot run' if IS_REQUIRED else 'Skipped'} the process tests: {skip_reason}.")
+        return 1 if IS_REQUIRED else 0
     fixed_names = list_tests(FIXED_DIRECTORY)
     names = arguments.names or fixed_names + list_tests(TEST_DIRECTORY)
-    deadline = time.monotonic() + arguments.timeout
     print("Process tests (XFAIL: an open bug shows; ERROR: the setup failed):", flush=True)
-    exit_status = 0
+    failed_names = []
     with ThreadPoolExecutor(arguments.jobs) as executor:
-        lines = executor.map(lambda name: run_isolated_test(name, arguments, deadline), names)
+        lines = executor.map(lambda name: run_isolated_test(name, arguments), names)
         for name, line in zip(names, lines):
             print(line, flush=True)
             if name in fixed_names and not line.startswith("PASS"):
-                exit_status = 1
-    return exit_status
+                failed_names.append(name)
+    if failed_names:
+        print(f"Tests of fixed issues did not pass: {', '.join(failed_names)}")
+    return 1 if failed_names else 0
 
 
 if __name__ == "__main__":

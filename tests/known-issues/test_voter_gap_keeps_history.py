@@ -1,16 +1,12 @@
 """A voter that has yet to copy a missed load collects no old versions."""
 
-import re
-
 from harness import Harness, split_by_leadership
 from node import Node
 from preconditions import require_condition, run_command, wait_until
 
 
 def get_history_bytes(node: Node) -> float | None:
-    metrics = node.send_request("GET", "/metrics").body
-    match = re.search(r"^nunatak_store_history_bytes\S* (\S+)$", metrics, re.MULTILINE)
-    return float(match[1]) if match else None
+    return node.read_metric("nunatak_store_history_bytes")
 
 
 def run_test(harness: Harness) -> None:

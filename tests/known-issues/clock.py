@@ -1,0 +1,51 @@
+"""Wall clocks that a test can set, and reads by time."""
+
+import time
+from datetime import datetime, timezone
+from pathlib import Path
+
+from node import Node, Response
+from preconditions import require_condition, wait_until
+
+
+class FakeClock:
+    """Applies libfaketime to the later starts of a node. Its monotonic clock is unchanged."""
+
+    def __init__(self, node: Node, directory: Path) -> None:
+        libraries = list(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
+        require_condition(bool(libraries), "libfaketime is not installed")
+        self._offset_path = directory / f"{node.host}.offset"
+        self.set_offset(0)
+        node.environment |= {
+            "LD_PRELOAD": str(libraries[0]),
+            "FAKETIME_TIMESTAMP_FILE": str(self._offset_path),
+            "FAKETIME_CACHE_DURATION": "1",
+            "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+            "FAKETIME_FORCE_MONOTONIC_FIX": "0",
+            "NO_FAKE_STAT": "1",
+        }
+
+    def set_offset(self, offset_seconds: int) -> None:
+        """Takes effect within a second."""
+        temporary_path = self._offset_path.with_suffix(".tmp")
+        temporary_path.write_text(f"{offset_seconds:+d}\n")
+        temporary_path.replace(self._offset_path)
+
+
+def format_current_time(offset_seconds: float = 0) -> str:
+    instant = datetime.fromtimestamp(time.time() + offset_seconds, timezone.utc)
+    return instant.isoformat(timespec="milliseconds").replace("+00:00", "Z")
+
+
+def count_statements_at(node: Node, snapshot: str) -> Response:
+    """Retries while the node is unavailable. With status 200, the body is the count."""
+    responses = []
+
+    def send_query() -> bool:
+        query = "SELECT (COUNT(*) AS ?count) { ?s ?p ?o }"
+        responses.append(node.send_query(query, query_string=f"snapshot={snapshot}"))
+        return 200 <= responses[-1].status < 500
+
+    require_condition(wait_until(send_query, 60), f"the node is unavailable: {responses[-1]}")
+    response = responses[-1]
+    return response._replace(body=response.body.split()[1]) if response.status == 200 else response
