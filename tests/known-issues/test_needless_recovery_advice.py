@@ -1,7 +1,6 @@
 """A node that becomes a log voter advises recover if the voters answer it late."""
 
 import time
-from typing import Any
 
 from harness import Harness, require_settled, split_by_leadership
 from preconditions import require_condition, run_command, wait_until
@@ -13,7 +12,7 @@ def run_test(harness: Harness) -> None:
     leader, others = split_by_leadership(harness.start_cluster(4, ["--memory", "400m"]))
     leader.commit_update("INSERT DATA { <urn:s> <urn:p> 1 }")
 
-    def get_reports() -> dict[str, Any]:
+    def get_reports() -> dict[str, dict[str, str]]:
         return {report["address"]: report for report in leader.get_status()["nodes"]}
 
     reports = get_reports()
