@@ -73,6 +73,9 @@ final class RestoreCommand implements Callable<Integer> {
     if (!ignoresRollback) {
       directory.checkTerms(number, assumesNoRollback);
     }
+    if (graphs.isEmpty()) {
+      directory.verifyLaterCommits(number);
+    }
     RestoreReport report;
     try (ProgressLine progress = new ProgressLine()) {
       LongConsumer showProgress =

@@ -57,6 +57,47 @@ class ArchiveVerificationTest {
   }
 
   @Test
+  void aRestoreFindsADamagedRecordBeforeItsFirstCommit() throws Exception {
+    try (JobCluster source = startCluster()) {
+      source.putGraph("urn:first", 0, 1);
+      long jobId = archiveCommits(source);
+      // The rows alone exceed the 2 MiB that a record holds itself.
+      source.awaitArchived(jobId, source.putGraph("urn:g", 0, 70_000));
+    }
+    for (Path file : MoreFiles.listFiles(root.resolve("archive-data"))) {
+      Files.write(file, new byte[(int) Files.size(file)]);
+    }
+    assertFailsWithoutACommit("&until=latest");
+  }
+
+  @Test
+  void aRestoreFindsADamagedLastSnapshotBeforeItsFirstCommit() throws Exception {
+    try (JobCluster source = startCluster()) {
+      source.commitUpdate("INSERT DATA { <urn:a> <urn:p> 1 }");
+      source.sendRequest("POST", "/snapshots?name=paper");
+      source.runJob("backup?location=" + root);
+      source.commitUpdate("INSERT DATA { <urn:a> <urn:p> 2 }");
+      source.runJob("backup?location=" + root);
+    }
+    for (Path file : MoreFiles.listFiles(root.resolve("2"))) {
+      if (file.toString().endsWith(".data")) {
+        Files.write(file, new byte[(int) Files.size(file)]);
+      }
+    }
+    assertThatThrownBy(() -> new BackupDirectory(root).verifyLaterCommits(2))
+        .hasMessageContaining("checksum");
+    assertFailsWithoutACommit("");
+  }
+
+  private void assertFailsWithoutACommit(String parameters) throws Exception {
+    try (JobCluster target = startCluster()) {
+      assertThat(target.awaitEnd(target.startJob("restore?location=" + root + parameters)).status())
+          .isEqualTo("failed");
+      assertThat(target.exportLines("")).isEmpty();
+    }
+  }
+
+  @Test
   void aRolledBackClusterAddsNoLocalBackup() throws Exception {
     try (JobCluster source = startCluster()) {
       long jobId = archiveCommits(source);

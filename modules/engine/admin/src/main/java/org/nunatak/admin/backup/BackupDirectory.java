@@ -117,6 +117,19 @@ public final class BackupDirectory {
     }
   }
 
+  /**
+   * Finds damage that a whole restore of backup {@code number} would meet only after its first
+   * commit.
+   */
+  public void verifyLaterCommits(int number) {
+    Manifest manifest = chain.findManifest(number);
+    if (manifest != null && !manifest.namedSnapshots().isEmpty()) {
+      IndexReference.groupBySpan(
+              manifest.getContentsByTimestamp().values().stream().flatMap(List::stream).toList())
+          .forEach(frameReader::verifyIndexes);
+    }
+  }
+
   /** Writes one {@link RestoreStream} with exactly the contents of backup {@code number}. */
   public void writeRestoreStream(
       int number,

@@ -1,7 +1,10 @@
 package org.nunatak.admin.backup;
 
 import java.util.List;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.admin.job.JobCheckpoint;
+import org.nunatak.admin.job.JobRequest;
 import org.nunatak.admin.job.JobResult;
 import org.nunatak.admin.job.JobState;
 import org.nunatak.admin.job.RunningJob;
@@ -22,11 +25,13 @@ final class BackupJobs {
   /** Verifies an index, or an archive record and its indexes. */
   record VerifyTask(SharedLocation location, String objectName) {}
 
-  /** Verifies frames that a new backup may reuse. */
+  /** Verifies frames that a new backup may reuse, or that a restore needs. */
   record BaseTask(SharedLocation location, List<IndexReference> indexes) {}
 
   private static final RpcMethod<BaseTask, Long> VERIFY_BASE =
       RpcMethod.ofBulk("admin.verifyBase", BaseTask.class, Long.class);
+  private static final RpcMethod<BaseTask, Long> VERIFY_FRAMES =
+      RpcMethod.ofBulk("admin.verifyFrames", BaseTask.class, Long.class);
   private static final RpcMethod<WriteTask, IndexWriter.Result> WRITE_INDEX =
       RpcMethod.ofBulk("admin.writeIndex", WriteTask.class, IndexWriter.Result.class);
   private static final RpcMethod<VerifyTask, Long> VERIFY_OBJECT =
@@ -56,6 +61,9 @@ final class BackupJobs {
           indexWriter.workAccount().acquireNanos(byteCount * WorkAccount.NANOS_PER_BYTE);
           return byteCount;
         });
+    dispatcher.registerTask(
+        VERIFY_FRAMES,
+        task -> new FrameReader(roots.openStore(task.location())).verifyIndexes(task.indexes()));
     dispatcher.registerTask(
         VERIFY_OBJECT,
         task ->
@@ -121,6 +129,37 @@ final class BackupJobs {
     return number == 0
         ? store
         : roots.openStore(new SharedLocation(location, BackupChain.getManifestName(number)));
+  }
+
+  /** Reads the frames of {@code indexes} and the records of {@code replay} with all nodes. */
+  void verifyRestore(
+      RunningJob job,
+      SharedLocation location,
+      List<IndexReference> indexes,
+      JobRequest.@Nullable Replay replay) {
+    if (writer.reads().getGateway().getClusterState().getMetadata().getClusterVersion() >= 5) {
+      var _ =
+          dispatcher.runTasks(
+              job,
+              VERIFY_FRAMES,
+              IndexReference.groupBySpan(indexes).stream()
+                  .map(group -> new BaseTask(location, group))
+                  .toList(),
+              _ -> List.of());
+    }
+    if (replay != null) {
+      var _ =
+          dispatcher.runTasks(
+              job,
+              VERIFY_OBJECT,
+              LongStream.rangeClosed(replay.firstSequence(), replay.lastSequence())
+                  .mapToObj(sequence ->
+                      new VerifyTask(
+                          location,
+                          new ArchiveRecord.Id(replay.archiveId(), sequence).getObjectName()))
+                  .toList(),
+              _ -> List.of());
+    }
   }
 
   JobResult verifyLocation(RunningJob job, String location) {

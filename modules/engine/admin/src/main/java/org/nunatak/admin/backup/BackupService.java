@@ -256,7 +256,7 @@ public final class BackupService implements AutoCloseable {
       case JobRequest.Restore request when StreamedRestoreJobs.isStreamed(request) ->
           streamedRestores.runJob(job);
       case JobRequest.Restore request ->
-          new RestoreAttempt(job, request, admin, roots, restoreLoader).restoreBackup();
+          new RestoreAttempt(job, request, admin, roots, restoreLoader, backupJobs).restoreBackup();
       case JobRequest.RestoreGraphs request ->
           new JobLoads(reads.getGateway())
               .resolveGraphRestore(job.getState())

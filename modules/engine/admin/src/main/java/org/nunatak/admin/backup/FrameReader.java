@@ -54,11 +54,16 @@ record FrameReader(ObjectStore store) {
   /** Reads the frames of {@code indexes}, which a new backup may reuse, and returns their size. */
   long verifyBase(List<IndexReference> indexes) {
     try {
-      return verifyFrames(
-          indexes.stream().flatMap(index -> index.readFrames(store).stream()).distinct().toList());
+      return verifyIndexes(indexes);
     } catch (CorruptDataException failure) {
       throw BackupChain.createExtensionError(failure);
     }
+  }
+
+  /** Reads the frames of {@code indexes}, and returns their size. */
+  long verifyIndexes(List<IndexReference> indexes) {
+    return verifyFrames(
+        indexes.stream().flatMap(index -> index.readFrames(store).stream()).distinct().toList());
   }
 
   /** Checks that the objects of {@code frames} exist and are long enough, without reading them. */

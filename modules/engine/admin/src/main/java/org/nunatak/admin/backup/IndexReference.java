@@ -1,6 +1,8 @@
 package org.nunatak.admin.backup;
 
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.nunatak.admin.storage.ObjectStore;
 import org.nunatak.lexicon.ShardDigest;
 import org.nunatak.protocol.Span;
@@ -18,6 +20,16 @@ record IndexReference(Span span, String objectName, long rowCount, List<ShardDig
 
   List<FrameReference> readFrames(ObjectStore store) {
     return isEmpty() ? List.of() : FrameIndex.FORMAT.readValue(store, objectName).frames();
+  }
+
+  static List<List<IndexReference>> groupBySpan(List<IndexReference> indexes) {
+    return List.copyOf(
+        indexes.stream()
+            .distinct()
+            .collect(
+                Collectors.groupingBy(
+                    IndexReference::span, LinkedHashMap::new, Collectors.toList()))
+            .values());
   }
 
   static List<IndexReference> selectOverlapping(List<IndexReference> indexes, Span span) {

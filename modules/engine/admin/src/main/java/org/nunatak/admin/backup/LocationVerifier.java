@@ -34,7 +34,9 @@ record LocationVerifier(ObjectStore store) {
         ArchiveRecord.Id.parseName(objectName.substring(ArchiveRecord.DIRECTORY.length()))
             .orElseThrow();
     ArchiveRecord record = id.readRecord(store);
-    if (id.sequence() > 0) {
+    // A restore may start after a missing record, which verifyStructure reports.
+    if (id.sequence() > 0
+        && store.getSize(id.getPrevious().getObjectName()) != ObjectStore.ABSENT) {
       ArchiveRecord previous = id.getPrevious().readRecord(store);
       if (record.afterPosition() != previous.throughPosition()
           || record.clusterId() != previous.clusterId()) {

@@ -2,10 +2,8 @@ package org.nunatak.admin.backup;
 
 import com.google.common.collect.Streams;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.nunatak.admin.storage.ObjectFormat;
 import org.nunatak.lexicon.ShardDigest;
@@ -74,13 +72,7 @@ record Manifest(
 
   /** Returns all stored indexes, grouped by their span, within which they share most frames. */
   List<List<IndexReference>> groupIndexesBySpan() {
-    return List.copyOf(
-        streamStoredIndexes()
-            .distinct()
-            .collect(
-                Collectors.groupingBy(
-                    IndexReference::span, LinkedHashMap::new, Collectors.toList()))
-            .values());
+    return IndexReference.groupBySpan(streamStoredIndexes().toList());
   }
 
   private Stream<IndexReference> streamStoredIndexes() {

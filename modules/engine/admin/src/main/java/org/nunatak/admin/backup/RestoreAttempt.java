@@ -35,6 +35,7 @@ final class RestoreAttempt {
   private final JobRequest.Restore request;
   private final AdminService admin;
   private final RestoreLoader loader;
+  private final BackupJobs backupJobs;
   private final ObjectStore store;
   private final SharedLocation location;
   private final Gateway gateway;
@@ -46,7 +47,9 @@ final class RestoreAttempt {
       JobRequest.Restore request,
       AdminService admin,
       StorageRoots roots,
-      RestoreLoader loader) {
+      RestoreLoader loader,
+      BackupJobs backupJobs) {
+    this.backupJobs = backupJobs;
     this.job = job;
     this.request = request;
     this.admin = admin;
@@ -81,7 +84,8 @@ final class RestoreAttempt {
     ArchiveReplayer replayer =
         replay == null ? null : new ArchiveReplayer(this, gateway, store, replay, target.names());
     List<StoredContents> snapshots = listSnapshots(manifest);
-    prepareCluster(manifest, replayer == null ? manifest.snapshot() : replayer.getLastTimestamp());
+    prepareCluster(
+        manifest, snapshots, replayer == null ? manifest.snapshot() : replayer.getLastTimestamp());
     // An earlier owner could otherwise publish its load after a later commit of this attempt.
     new JobLoads(gateway).abortLoad(job.getState());
     commitSnapshots(snapshots, target.names());
@@ -125,13 +129,23 @@ final class RestoreAttempt {
     return snapshots;
   }
 
-  /** Checks the cluster, begins its timeline and mints the backup's terms, unless that is done. */
-  private void prepareCluster(Manifest manifest, long lastTimestamp) {
+  /**
+   * Checks the cluster and the location, begins the timeline and mints the backup's terms, unless
+   * that is done.
+   */
+  private void prepareCluster(
+      Manifest manifest, List<StoredContents> snapshots, long lastTimestamp) {
     RestoreAdmission admission = new RestoreAdmission(admin);
     boolean hasTimeline = job.getState().checkpoint() != null;
+    boolean isVerified = false;
     if (!hasTimeline) {
       admission.checkJob(job);
-      new TermConflictCheck(admin, store).checkTerms(manifest, request.replay());
+      // A cluster without terms has no history to lose, and the timeline needs all nodes to be up.
+      if (TermConflictCheck.hasTerms(admin)) {
+        new TermConflictCheck(admin, store).checkTerms(manifest, request.replay());
+        verifyLocation(snapshots);
+        isVerified = true;
+      }
       job.checkOwned();
       AdminReads.waitFor(
           gateway.getTimelines().beginTimeline(lastTimestamp, admission.checkEmpty()));
@@ -143,10 +157,25 @@ final class RestoreAttempt {
       }
     }
     if (!hasTimeline || checkpoint.lacksTerms()) {
+      if (!isVerified) {
+        verifyLocation(snapshots);
+      }
       loader.mintTerms(job, location, manifest.termIndexes());
       admission.checkEmpty();
       saveCheckpoint(new JobCheckpoint.Restore(0, checkpoint.sequence(), checkpoint.position(), 0));
     }
+  }
+
+  /** Finds damage that the restore would otherwise meet only after its first commit. */
+  private void verifyLocation(List<StoredContents> snapshots) {
+    backupJobs.verifyRestore(
+        job,
+        location,
+        snapshots.stream()
+            .skip(1)
+            .flatMap(snapshot -> snapshot.statementIndexes().stream())
+            .toList(),
+        request.replay());
   }
 
   private void commitSnapshots(List<StoredContents> snapshots, List<SnapshotName> names) {

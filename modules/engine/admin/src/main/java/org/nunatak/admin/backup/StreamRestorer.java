@@ -2,7 +2,6 @@ package org.nunatak.admin.backup;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.ObjIntConsumer;
@@ -59,7 +58,7 @@ final class StreamRestorer implements AutoCloseable {
   RestoreReport restoreBackup(InputStream input) throws IOException {
     admission.checkJob(job);
     // A cluster with terms keeps its timestamps until those of the backup prove not to conflict.
-    if (Arrays.stream(TermConflictCheck.countTerms(admin)).sum() == 0) {
+    if (!TermConflictCheck.hasTerms(admin)) {
       beginTimeline();
     }
     InputStream pacedInput =

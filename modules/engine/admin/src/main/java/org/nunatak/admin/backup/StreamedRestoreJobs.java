@@ -1,13 +1,13 @@
 package org.nunatak.admin.backup;
 
 import com.google.common.base.Stopwatch;
-import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.nunatak.admin.AdminReads;
 import org.nunatak.admin.job.JobRequest;
@@ -27,6 +27,9 @@ import org.nunatak.runtime.StoreException;
 final class StreamedRestoreJobs {
   private static final String LOCATION_PREFIX = "upload:";
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
+
+  /** Limits the delay of a response by a cluster that cannot store the end of its job. */
+  private static final Duration END_TIMEOUT = Duration.ofSeconds(10);
 
   /** The request has its own timeouts. */
   private static final Duration OUTAGE_TIMEOUT = Duration.ofDays(365);
@@ -64,7 +67,7 @@ final class StreamedRestoreJobs {
                   OUTAGE_TIMEOUT)
               .id();
       try {
-        waitUntil(() -> upload.job().isDone() || !isRunning(jobId));
+        waitUntil(AdminReads.READ_TIMEOUT, () -> upload.job().isDone() || !isRunning(jobId));
         if (!upload.job().isDone()) {
           throw new StoreException(
               StoreException.Code.UNAVAILABLE, "this node could not begin restore job " + jobId);
@@ -79,7 +82,7 @@ final class StreamedRestoreJobs {
         throw failure;
       } finally {
         // A running job would refuse the client's next restore.
-        waitUntil(() -> !isRunning(jobId));
+        waitUntil(END_TIMEOUT, () -> !isRunning(jobId));
       }
     } finally {
       uploadsByLocation.remove(location);
@@ -102,12 +105,13 @@ final class StreamedRestoreJobs {
     return job != null && JobState.decodeState(job).status() == JobState.Status.RUNNING;
   }
 
-  /** Returns without an error after {@link AdminReads#READ_TIMEOUT}. */
-  private static void waitUntil(BooleanSupplier condition) {
+  /** Returns without an error after {@code timeout}, or an interrupt. */
+  private static void waitUntil(Duration timeout, BooleanSupplier condition) {
     Stopwatch stopwatch = Stopwatch.createStarted();
     while (!condition.getAsBoolean()
-        && stopwatch.elapsed().compareTo(AdminReads.READ_TIMEOUT) < 0) {
-      Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+        && stopwatch.elapsed().compareTo(timeout) < 0
+        && !Thread.currentThread().isInterrupted()) {
+      LockSupport.parkNanos(POLL_INTERVAL.toNanos());
     }
   }
 

@@ -2,6 +2,7 @@ package org.nunatak.admin.backup;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -38,8 +39,11 @@ final class TermConflictCheck {
     this.store = store;
   }
 
-  /** Returns the length of each of the cluster's shards. */
-  static long[] countTerms(AdminService admin) {
+  static boolean hasTerms(AdminService admin) {
+    return Arrays.stream(countTerms(admin)).sum() > 0;
+  }
+
+  private static long[] countTerms(AdminService admin) {
     try (Snapshot snapshot = admin.openSnapshot(OptionalLong.empty())) {
       return admin.getTermReader().countTerms(snapshot.getTimestamp(), Deadline.createUnlimited());
     }
