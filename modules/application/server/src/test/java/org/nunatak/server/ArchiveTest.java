@@ -148,7 +148,7 @@ class ArchiveTest {
       cluster.nodes.stopNode(0);
       FileUtils.cleanDirectory(directory.toFile());
       FileUtils.copyDirectory(root.resolve("copy").toFile(), directory.toFile());
-      cluster.nodes.startNodes(0);
+      cluster.startCopiedNode();
       cluster.commitUpdate("INSERT DATA { <urn:a> <urn:p> 3 }");
 
       assertThat(cluster.awaitEnd(jobId).problem()).contains("commits that this cluster lacks");

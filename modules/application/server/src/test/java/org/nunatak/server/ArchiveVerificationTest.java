@@ -108,7 +108,7 @@ class ArchiveVerificationTest {
       source.nodes.stopNode(0);
       FileUtils.cleanDirectory(directory.toFile());
       FileUtils.copyDirectory(root.resolve("copy").toFile(), directory.toFile());
-      source.nodes.startNodes(0);
+      source.startCopiedNode();
 
       assertThatThrownBy(() ->
               new BackupDirectory(root)

@@ -13,18 +13,27 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.nunatak.admin.job.JobReport;
 import org.nunatak.admin.job.JobResult;
+import org.nunatak.node.SoleMemberFile;
+import org.nunatak.runtime.FileDisk;
 import org.nunatak.server.http.Json;
 
 /** A cluster with the requests that the tests of jobs need. */
 final class JobCluster implements AutoCloseable {
   final EmbeddedCluster nodes;
+  private final Path clusterDirectory;
   private TestClient client;
   private int endpointIndex;
 
   JobCluster(Path directory, int nodeCount, Map<String, String> settings) throws Exception {
-    nodes =
-        EmbeddedCluster.start(Files.createTempDirectory(directory, "cluster"), nodeCount, settings);
+    clusterDirectory = Files.createTempDirectory(directory, "cluster");
+    nodes = EmbeddedCluster.start(clusterDirectory, nodeCount, settings);
     client = new TestClient(nodes.getUrl(0));
+  }
+
+  /** Starts the only node from a copy of its data directory, as an operator confirms it. */
+  void startCopiedNode() throws Exception {
+    SoleMemberFile.writeConfirmation(new FileDisk(clusterDirectory.resolve("node-0")));
+    nodes.startNodes(0);
   }
 
   TestClient getClient() {

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.nunatak.admin.backup.BackupDirectory;
 import org.nunatak.admin.backup.BackupSummary;
+import org.nunatak.node.SoleMemberFile;
 import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.FileDisk;
 import org.nunatak.runtime.ForwardingDisk;
@@ -168,6 +169,7 @@ class BackupTest {
       source.commitText(AdminCluster.generateQuads(10, 20), "");
       source.addBackup(backups);
     }
+    SoleMemberFile.writeConfirmation(new FileDisk(directory.resolve("copy/node-0")));
     try (AdminCluster copy = new AdminCluster(directory.resolve("copy"), 1)) {
       assertThatThrownBy(() -> copy.addBackup(backups)).hasMessageContaining("under other IDs");
       // Now each shard is longer than in the backup, and the snapshot is later.
