@@ -18,4 +18,16 @@ because queries rely on two samples coming from one row and on two concatenation
 **Cost.** Twelve floating-point operations for each value instead of one, and 8 more bytes for each group. A value that does not fit 106
 bits beside the sum costs a `BigInteger` addition. Paged queries with `SAMPLE` or `GROUP_CONCAT` compare terms or sort their input.
 
+Milliseconds for a million rows on one node with four cores of a busy machine. Each figure is the median of nine runs; the releases
+alternated twice. Grouped queries have 1,000 groups, `ORDER BY` and `LIMIT 10`.
+
+| Query | 0.4.0 | With the fix |
+|---|---|---|
+| `SUM` of doubles | 11, 7 | 9, 7 |
+| The same, grouped | 62, 50 | 50, 57 |
+| Grouped, with exponents from -1 to -199 | 116, 79 | 149, 160 |
+| One `SAMPLE` of strings | 38, 39 | 260, 250 |
+| Two `SAMPLE`s | 40, 39 | 470, 460 |
+| `GROUP_CONCAT` | 471, 447 | 1,084, 1,058 |
+
 **Test.** `DeterministicAggregateTest`; all seven cases failed without the fix.
