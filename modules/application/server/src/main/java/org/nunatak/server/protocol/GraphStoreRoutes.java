@@ -99,7 +99,7 @@ public record GraphStoreRoutes(
         timeResolver.resolveParameter(
             exchange.getParameters(), "snapshot", registration.getDeadline());
       }
-      String baseIri = Objects.requireNonNullElse(graphIri, ProtocolOptions.BASE_IRI);
+      String baseIri = graphIri != null && namesGraph(exchange) ? graphIri : ProtocolOptions.BASE_IRI;
       handler.handle(
           exchange,
           graphIri,
@@ -160,6 +160,10 @@ public record GraphStoreRoutes(
     quadExporter.handle(exchange);
   }
 
+  private static boolean namesGraph(HttpExchange exchange) {
+    return exchange.getParameters().get("graph") != null || isDirect(exchange);
+  }
+
   private static boolean isDirect(HttpExchange exchange) {
     return exchange.getPath().length() > PATH.length() + 1;
   }
@@ -193,11 +197,10 @@ public record GraphStoreRoutes(
   private void appendGraph(HttpExchange exchange, @Nullable String graphIri, RequestOptions options)
       throws IOException {
     List<RdfDocument> documents = openDocuments(exchange, bodyByteLimit);
-    boolean isChosenHere = exchange.getParameters().get("graph") == null && !isDirect(exchange);
     reportChange(
         exchange,
         graphIri,
-        graphIri != null && isChosenHere
+        graphIri != null && !namesGraph(exchange)
             ? store.createGraph(graphIri, documents, options)
             : store.appendGraph(graphIri, documents, options));
   }

@@ -315,8 +315,7 @@ public final class UpdateRunner {
         throw new StoreException(
             StoreException.Code.INVALID_INPUT, "unsupported media type " + document.mediaType());
       }
-      String baseIri = graphIri != null ? graphIri : options.baseIri();
-      RdfSource source = RdfSource.of("request body", format, baseIri, graphIri);
+      RdfSource source = RdfSource.of("request body", format, options.baseIri(), graphIri);
       digest.readDocument(document, content -> parser.accept(content, source));
     }
   }
