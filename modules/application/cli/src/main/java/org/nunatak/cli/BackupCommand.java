@@ -45,16 +45,17 @@ final class BackupCommand implements Callable<Integer> {
     if (job.isShared(location)) {
       runOnNodes(endpoint.createClient());
     } else if (listsBackups) {
-      BackupDirectory directory = openExistingDirectory(Path.of(location));
+      BackupDirectory directory = openExistingDirectory(Main.parsePath(location));
       for (int number = 1; number <= directory.getBackupCount(); number++) {
         printBackup(directory.readSummary(number));
       }
     } else if (verifiesBackups) {
-      BackupDirectory directory = openExistingDirectory(Path.of(location));
+      BackupDirectory directory = openExistingDirectory(Main.parsePath(location));
       directory.verifyBackups();
       System.out.println("Verified the backups up to " + directory.getBackupCount());
     } else {
       printBackup(receiveBackup());
+      CommandOutcome.recordChange();
     }
     return 0;
   }
@@ -76,8 +77,10 @@ final class BackupCommand implements Callable<Integer> {
 
   private BackupSummary receiveBackup() throws IOException {
     NodeClient.Request request = endpoint.createClient().createRequest("POST", "/backup");
+    CommandOutcome.setSignalHandler(() ->
+        CommandOutcome.Statement.createUnknown("Check the output of 'nunatak backup --list'."));
     try (ProgressLine progress = new ProgressLine()) {
-      return new BackupDirectory(Path.of(location))
+      return new BackupDirectory(Main.parsePath(location))
           .addBackup(
               base -> request.setBody("application/octet-stream", base).send().getBody(),
               byteCount -> progress.showText("Received " + Units.formatSize(byteCount)));

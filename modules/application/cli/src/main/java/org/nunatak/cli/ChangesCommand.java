@@ -1,7 +1,5 @@
 package org.nunatak.cli;
 
-import static java.util.Objects.requireNonNull;
-
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -9,7 +7,6 @@ import java.io.OutputStream;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
-import org.nunatak.server.http.HttpExchange;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -91,8 +88,9 @@ final class ChangesCommand implements Callable<Integer> {
             .addParameter("user", user)
             .addParameter("net", includesRedundantWrites ? "false" : null)
             .send()) {
+      String lastTimestamp = response.requireSnapshot();
       response.getBody().transferTo(output);
-      afterTimestamp = requireNonNull(response.getHeader(HttpExchange.SNAPSHOT_HEADER));
+      afterTimestamp = lastTimestamp;
     }
   }
 }

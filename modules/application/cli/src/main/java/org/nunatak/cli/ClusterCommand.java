@@ -88,6 +88,7 @@ final class ClusterCommand {
               Objects.requireNonNullElse(nodeCount, existingCount == 0 ? 3 : existingCount),
               values,
               waitDuration);
+      CommandOutcome.recordChange();
       System.out.println("Serving at " + String.join(" ", urls));
       return 0;
     }
@@ -104,6 +105,7 @@ final class ClusterCommand {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+      CommandOutcome.recordChange();
       System.out.println("Nodes stopped: " + new ProcessCluster(directory).stopNodes());
       return 0;
     }

@@ -33,11 +33,14 @@ final class ClusterInitCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     NodeClient client = endpoint.createClient();
     Deadline deadline = new Deadline(waitDuration);
+    CommandOutcome.setSignalHandler(
+        () -> CommandOutcome.Statement.createUnknown("Check the output of 'nunatak status'."));
     int reportedStatus = -1;
     boolean hasLostResponse = false;
     while (true) {
       try {
         System.out.print(client.createRequest("POST", "/init").sendForText());
+        CommandOutcome.recordChange();
         return 0;
       } catch (IOException | CommandException e) {
         // A node that has just bound its port closes connections, as a proxy before it may.

@@ -10,18 +10,24 @@ final class CommandException extends RuntimeException {
   private final int httpStatus;
   private final boolean isOutcomeUnknown;
   private final @Nullable Duration retryDelay;
+  private final boolean isOverload;
 
   CommandException(String message) {
     this(message, 0, false);
   }
 
   CommandException(String message, int httpStatus, boolean isOutcomeUnknown) {
-    this(message, httpStatus, isOutcomeUnknown, null);
+    this(message, httpStatus, isOutcomeUnknown, null, false);
   }
 
   CommandException(
-      String message, int httpStatus, boolean isOutcomeUnknown, @Nullable Duration retryDelay) {
+      String message,
+      int httpStatus,
+      boolean isOutcomeUnknown,
+      @Nullable Duration retryDelay,
+      boolean isOverload) {
     super(message);
+    this.isOverload = isOverload;
     this.retryDelay = retryDelay;
     this.isOutcomeUnknown = isOutcomeUnknown;
     this.httpStatus = httpStatus;
@@ -35,6 +41,11 @@ final class CommandException extends RuntimeException {
   /** Returns the {@code Retry-After} of a 503. */
   @Nullable Duration getRetryDelay() {
     return retryDelay;
+  }
+
+  /** Returns whether an overloaded node has refused the request before it began to handle it. */
+  boolean isOverload() {
+    return isOverload;
   }
 
   /** Returns whether the request may have been applied in spite of the error status. */

@@ -2,7 +2,6 @@ package org.nunatak.cli;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Set;
 import org.nunatak.bench.BenchCommand;
 import org.nunatak.bench.GenerateCommand;
 import org.nunatak.verification.VerifyCommand;
@@ -11,28 +10,7 @@ import picocli.CommandLine;
 
 /** The picocli commands of the program, in the order of its help text. */
 final class Commands {
-  private static final Set<Class<?>> MODIFYING_COMMANDS =
-      Set.of(
-          ServerCommand.class,
-          ClusterCommand.class,
-          NodeCommand.class,
-          CredentialsCommand.class,
-          UpdateCommand.class,
-          LoadCommand.class,
-          BackupCommand.class,
-          RestoreCommand.class,
-          ArchiveCommand.class,
-          RevertCommand.class,
-          UndoCommand.class,
-          PatchCommand.class);
-
   private Commands() {}
-
-  /** Returns whether the result of the command {@code name} is a change, and not its output. */
-  static boolean printsOnlyConfirmation(String name) {
-    Class<?> command = listCommands().get(name);
-    return command != null && MODIFYING_COMMANDS.contains(command);
-  }
 
   static Map<String, Class<?>> listCommands() {
     Map<String, Class<?>> commands = new LinkedHashMap<>();

@@ -33,6 +33,7 @@ final class CredentialsCommand {
       throws IOException, GeneralSecurityException {
     ClusterCredentials credentials = new ClusterCredentials(directory);
     credentials.createCredentials(hosts);
+    CommandOutcome.recordChange();
     System.out.printf(
         """
         Created credentials in %s.
@@ -58,6 +59,7 @@ final class CredentialsCommand {
       throws IOException, GeneralSecurityException {
     ClusterCredentials credentials = new ClusterCredentials(directory);
     credentials.issueNodeCertificate(hosts);
+    CommandOutcome.recordChange();
     System.out.println(
         "Copy "
             + credentials.getNodeCredentials().directory()
@@ -92,6 +94,7 @@ final class CredentialsCommand {
   }
 
   private static void printDistributionHint(ClusterCredentials credentials) {
+    CommandOutcome.recordChange();
     System.out.println(
         "Copy "
             + credentials.getNodeCredentials().directory().resolve("users")

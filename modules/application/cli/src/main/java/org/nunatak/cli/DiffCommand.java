@@ -5,6 +5,7 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.load.parse.PatchParser;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -48,6 +49,7 @@ final class DiffCommand implements Callable<Integer> {
             .addParameter("subject", subject)
             .addParameter("predicate", predicateIri)
             .send()) {
+      response.requireMediaType(PatchParser.MEDIA_TYPE);
       // Unlike System.out, this stream reports a full disk or a closed pipe.
       response.getBody().transferTo(new FileOutputStream(FileDescriptor.out));
     }

@@ -3,6 +3,7 @@ package org.nunatak.cli;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 
@@ -50,12 +51,25 @@ final class EndMarkerInput extends InputStream {
     return Math.max(0, buffer.remaining() - marker.length);
   }
 
+  private int readInput(int offset) throws IOException {
+    try {
+      return input.read(buffer.array(), offset, buffer.capacity() - offset);
+    } catch (InterruptedIOException timeout) {
+      throw timeout;
+    } catch (IOException failure) {
+      throw new IOException(
+          "the response is incomplete: the node aborted it, and logs the reason, or the connection failed (%s)"
+              .formatted(failure.getMessage()),
+          failure);
+    }
+  }
+
   /** Returns false at the end of a complete body. */
   private boolean fillBuffer() throws IOException {
     while (countContentBytes() == 0) {
       buffer.compact().flip();
       int end = buffer.limit();
-      int byteCount = input.read(buffer.array(), end, buffer.capacity() - end);
+      int byteCount = readInput(end);
       if (byteCount < 0) {
         if (!buffer.equals(ByteBuffer.wrap(marker))) {
           throw new EOFException("the response ended before its end marker");

@@ -16,7 +16,6 @@ import java.util.concurrent.Callable;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.DurableFiles;
-import org.nunatak.server.http.HttpExchange;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -58,18 +57,21 @@ final class ExportCommand implements Callable<Integer> {
               .addParameter("snapshot", snapshot));
       return 0;
     }
+    Path file = output == null || output.equals("-") ? null : Main.parsePath(output);
     NodeClient.Request request =
         graphs
             .addParameters(endpoint.createClient().createRequest("GET", "/export"))
             .addParameter("snapshot", snapshot);
     try (NodeClient.Response response = request.send()) {
-      if (output == null) {
+      String timestamp = response.requireSnapshot();
+      response.requireMediaType("application/n-quads");
+      if (file == null) {
         // Unlike System.out, this stream reports a full disk or a closed pipe.
         response.getBody().transferTo(new FileOutputStream(FileDescriptor.out));
       } else {
-        writeFile(response, Path.of(output));
+        writeFile(response, file);
       }
-      System.err.println("Exported snapshot " + response.getHeader(HttpExchange.SNAPSHOT_HEADER));
+      System.err.println("Exported snapshot " + timestamp);
     }
     return 0;
   }
@@ -78,10 +80,18 @@ final class ExportCommand implements Callable<Integer> {
     if (Files.exists(file) && !Files.isRegularFile(file)) {
       throw new CommandException("--output " + file + " is not a regular file");
     }
+    if (file.toString().matches("(?i).*\\.(bz2|zst|xz)")) {
+      throw new CommandException(
+          "--output "
+              + file
+              + " names a compression other than .gz; pipe standard output into its program");
+    }
     boolean isReplacement = Files.exists(file);
     Path target = resolveLinks(file);
     Path partialFile = Path.of(target + "." + ProcessHandle.current().pid() + ".partial");
     boolean isCompressed = file.toString().toLowerCase(Locale.ROOT).endsWith(".gz");
+    // A signal runs no finally block.
+    partialFile.toFile().deleteOnExit();
     try {
       try (OutputStream fileOutput = Files.newOutputStream(partialFile);
           OutputStream output =

@@ -1,26 +1,51 @@
 package org.nunatak.cli;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.load.client.LoadConnection;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.server.LoadRoutes;
 
-/** Sends the requests of a loader over HTTP. */
+/**
+ * Sends the requests of a loader over HTTP. Term IDs have a meaning only in one cluster, so all
+ * connections of a loader keep to the cluster that answers first.
+ */
 final class HttpLoadConnection implements LoadConnection {
-  private final NodeClient client;
-  private final Duration retryTimeout;
+  /** The state that the connections of one loader share. */
+  private record Loader(
+      AtomicReference<@Nullable String> clusterId,
+      Set<String> foreignUrls,
+      Consumer<String> warningListener) {}
 
-  HttpLoadConnection(NodeClient client) {
-    this(client, Duration.ZERO);
+  /** Repeats a request for up to {@code timeout} after the 503s that {@code condition} accepts. */
+  private record Retries(Duration timeout, Predicate<CommandException> condition) {
+    static final Retries NONE = new Retries(Duration.ZERO, _ -> false);
   }
 
-  private HttpLoadConnection(NodeClient client, Duration retryTimeout) {
-    this.retryTimeout = retryTimeout;
+  private final NodeClient client;
+  private final Loader loader;
+  private final Retries retries;
+
+  HttpLoadConnection(NodeClient client, Consumer<String> warningListener) {
+    this(
+        client,
+        new Loader(new AtomicReference<>(), ConcurrentHashMap.newKeySet(), warningListener),
+        Retries.NONE);
+  }
+
+  private HttpLoadConnection(NodeClient client, Loader loader, Retries retries) {
     this.client = client;
+    this.loader = loader;
+    this.retries = retries;
   }
 
   @Override
@@ -30,13 +55,22 @@ final class HttpLoadConnection implements LoadConnection {
             .createRequest("POST", LoadRoutes.PATH_PREFIX + methodName)
             .setBody(LoadRoutes.MEDIA_TYPE, body::writeBody)
             .setReadTimeout(timeout);
+    String clusterId = loader.clusterId().get();
+    if (clusterId != null) {
+      request.setHeader(LoadRoutes.CLUSTER_HEADER, clusterId);
+    }
     try (NodeClient.Response response = sendWithRetries(request)) {
+      checkCluster(response.getHeader(LoadRoutes.CLUSTER_HEADER));
+      response.requireMediaType(LoadRoutes.MEDIA_TYPE);
       return response.getBody().readAllBytes();
     } catch (IOException failure) {
       throw new StoreException(
           StoreException.Code.UNAVAILABLE,
           Objects.requireNonNullElse(failure.getMessage(), failure.toString()));
     } catch (CommandException failure) {
+      if (failure.getHttpStatus() == LoadRoutes.WRONG_CLUSTER_STATUS) {
+        throw reportForeignNode("belongs to another cluster");
+      }
       boolean isRefusal = failure.getHttpStatus() / 100 == 4;
       throw new StoreException(
           isRefusal ? StoreException.Code.INVALID_INPUT : StoreException.Code.UNAVAILABLE,
@@ -44,29 +78,59 @@ final class HttpLoadConnection implements LoadConnection {
     }
   }
 
+  /** A node of release 0.4.0 names no cluster, and neither does another program. */
+  private void checkCluster(@Nullable String clusterId) {
+    String expected = loader.clusterId().compareAndExchange(null, clusterId);
+    if (expected != null && !expected.equals(clusterId)) {
+      throw reportForeignNode("does not confirm that it belongs to cluster " + expected);
+    }
+  }
+
+  private StoreException reportForeignNode(String problem) {
+    String message = "the server at " + getUrl() + " " + problem;
+    if (loader.foreignUrls().add(getUrl())) {
+      loader.warningListener().accept(message + ", so this load does not use it");
+    }
+    return new StoreException(StoreException.Code.UNAVAILABLE, message);
+  }
+
   private NodeClient.Response sendWithRetries(NodeClient.Request request) throws IOException {
-    long deadlineNanos = System.nanoTime() + retryTimeout.toNanos();
+    Deadline deadline = new Deadline(retries.timeout());
     while (true) {
       try {
         return request.send();
       } catch (CommandException failure) {
         Duration delay = failure.getRetryDelay();
-        if (delay == null || deadlineNanos - System.nanoTime() < delay.toNanos()) {
+        if (delay == null
+            || !retries.condition().test(failure)
+            || deadline.getRemaining().compareTo(delay) < 0) {
           throw failure;
         }
-        Uninterruptibles.sleepUninterruptibly(delay);
+        try {
+          Thread.sleep(delay);
+        } catch (InterruptedException _) {
+          Thread.currentThread().interrupt();
+          throw failure;
+        }
       }
     }
   }
 
   @Override
-  public LoadConnection withRetryTimeout(Duration newRetryTimeout) {
-    return new HttpLoadConnection(client, newRetryTimeout);
+  public LoadConnection withRetryTimeout(Duration retryTimeout) {
+    return new HttpLoadConnection(client, loader, new Retries(retryTimeout, _ -> true));
+  }
+
+  @Override
+  public LoadConnection withOverloadTimeout(Duration timeout) {
+    return new HttpLoadConnection(
+        client, loader, new Retries(timeout, CommandException::isOverload));
   }
 
   @Override
   public LoadConnection connectTo(String url) {
-    return new HttpLoadConnection(client.withAddress(URI.create(url).getRawAuthority()));
+    return new HttpLoadConnection(
+        client.withAddress(URI.create(url).getRawAuthority()), loader, Retries.NONE);
   }
 
   @Override

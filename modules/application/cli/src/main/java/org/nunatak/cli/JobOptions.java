@@ -56,6 +56,11 @@ final class JobOptions {
 
   /** Waits until the job has ended, or an archive has its backup, and prints the outcome. */
   static void awaitJob(NodeClient client, long jobId) {
+    CommandOutcome.setSignalHandler(() ->
+        new CommandOutcome.Statement(
+            "Job %1$d is not cancelled. See 'nunatak jobs --wait %1$d' or '--cancel %1$d'."
+                .formatted(jobId),
+            false));
     JobReport job = fetchJob(client, jobId);
     try (ProgressLine progress = new ProgressLine()) {
       for (String problem = "";

@@ -30,11 +30,11 @@ final class JobsCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     NodeClient client = endpoint.createClient();
     if (cancelledJobId != null) {
+      NodeClient.Request request =
+          client.createRequest("DELETE", "/jobs").addParameter("id", cancelledJobId);
       printJob(
-          client
-              .createRequest("DELETE", "/jobs")
-              .addParameter("id", cancelledJobId)
-              .sendForJson(JobReport.class));
+          WriteRequests.sendWrite(
+              () -> request.sendForJson(JobReport.class), "See 'nunatak jobs'."));
     }
     if (awaitedJobId != null) {
       JobOptions.awaitJob(client, awaitedJobId);

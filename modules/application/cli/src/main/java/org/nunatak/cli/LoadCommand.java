@@ -1,9 +1,8 @@
 package org.nunatak.cli;
 
-import java.io.FileDescriptor;
-import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,14 +12,18 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.bench.graph.Shard;
+import org.nunatak.cli.CommandOutcome.Statement;
+import org.nunatak.load.client.AbortOutcome;
 import org.nunatak.load.client.BulkLoad;
 import org.nunatak.load.client.LoadOptions;
 import org.nunatak.load.client.LoadProgress;
 import org.nunatak.load.parse.JsonLdContext;
 import org.nunatak.load.parse.RdfFormat;
 import org.nunatak.load.protocol.LoadMethods.Membership;
+import org.nunatak.runtime.StoreException;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -31,6 +34,7 @@ import picocli.CommandLine.Parameters;
 final class LoadCommand implements Callable<Integer> {
   private static final long PROGRESS_INTERVAL_MILLIS = 250;
   private static final String DEFAULT_REJECT_FILE = "rejected-lines.txt";
+  private static final String NOT_LOADED = "nothing was loaded";
 
   static final class GroupOptions {
     @Option(
@@ -126,10 +130,19 @@ final class LoadCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
-    BulkLoad.Result result;
     try (OutputStream rejects = skipsInvalidLines ? new RejectFile(rejectFile) : null) {
-      result = runLoad(createOptions(rejects));
+      printResult(runLoad(createOptions(rejects)), startNanos);
+    } catch (IOException failure) {
+      if (!CommandOutcome.hasChange()) {
+        throw failure;
+      }
+      System.err.println(
+          "nunatak: the load is committed, but cannot close a file: " + failure.getMessage());
     }
+    return 0;
+  }
+
+  private void printResult(BulkLoad.Result result, long startNanos) {
     double seconds = (System.nanoTime() - startNanos) / 1e9;
     // One write keeps the lines of loaders that share a terminal apart.
     System.out.print(
@@ -160,7 +173,6 @@ final class LoadCommand implements Callable<Integer> {
           result.invalidLineCount(),
           rejectFile);
     }
-    return 0;
   }
 
   private LoadOptions createOptions(@Nullable OutputStream rejects) throws IOException {
@@ -170,6 +182,10 @@ final class LoadCommand implements Callable<Integer> {
           "--format is '%s', expected one of %s"
               .formatted(
                   formatName, Arrays.stream(RdfFormat.values()).map(RdfFormat::getName).toList()));
+    }
+    if (!isSpoolOff && inputs.contains("-") && !Files.isDirectory(spoolDirectory)) {
+      throw new CommandException(
+          "--spool-dir is '%s', expected a directory".formatted(spoolDirectory));
     }
     Membership membership = null;
     if (group != null) {
@@ -194,26 +210,48 @@ final class LoadCommand implements Callable<Integer> {
   }
 
   private BulkLoad.Result runLoad(LoadOptions options) throws IOException, InterruptedException {
-    try (ProgressLine progressLine = new ProgressLine();
+    ProgressLine progressLine = new ProgressLine();
+    Consumer<String> warningListener =
+        warning -> {
+          progressLine.showText("");
+          System.err.println("nunatak: " + warning);
+        };
+    try (progressLine;
         BulkLoad load =
             new BulkLoad(
-                new HttpLoadConnection(endpoint.createClient()),
+                new HttpLoadConnection(endpoint.createClient(), warningListener),
                 inputs,
-                new FileInputStream(FileDescriptor.in),
+                PipedInput.openStandardInput(),
                 options,
-                warning -> {
-                  progressLine.showText("");
-                  System.err.println("nunatak: " + warning);
-                });
+                warningListener);
         ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
       timer.scheduleWithFixedDelay(
           () -> progressLine.showText(describeProgress(load.getProgress())),
           0,
           PROGRESS_INTERVAL_MILLIS,
           TimeUnit.MILLISECONDS);
-      Runtime.getRuntime().addShutdownHook(new Thread(() -> load.abort("the loader was stopped")));
-      return load.run();
+      CommandOutcome.setSignalHandler(() -> abortLoad(load));
+      CommandOutcome.checkNotStopping();
+      BulkLoad.Result result = load.run();
+      CommandOutcome.recordChange();
+      return result;
+    } catch (StoreException failure) {
+      String message = String.valueOf(failure.getMessage());
+      if (failure.getCode() == StoreException.Code.TIMEOUT || message.endsWith(NOT_LOADED)) {
+        throw failure;
+      }
+      throw new StoreException(failure.getCode(), message + "; " + NOT_LOADED);
     }
+  }
+
+  private static Statement abortLoad(BulkLoad load) {
+    return switch (load.abort("the loader was stopped")) {
+      case AbortOutcome.Aborted _ -> new Statement("Nothing was loaded.", false);
+      case AbortOutcome.Committed(long timestamp) ->
+          new Statement("The load was committed at snapshot " + timestamp + ".", true);
+      case AbortOutcome.Unknown _ ->
+          Statement.createUnknown("Query the data once load-timeout has passed.");
+    };
   }
 
   private static String describeProgress(LoadProgress progress) {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -29,7 +30,7 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
-    System.exit(runCommand(arguments));
+    System.exit(CommandOutcome.runCommand(() -> runCommand(arguments)));
   }
 
   private static int runCommand(String[] arguments) {
@@ -43,7 +44,7 @@ public final class Main {
       return exitStatus;
     }
     // A failure status would make the caller repeat a change that has been applied.
-    if (Commands.printsOnlyConfirmation(arguments[0])) {
+    if (CommandOutcome.hasChange()) {
       System.err.println("nunatak: the command succeeded, but cannot write to standard output");
       return exitStatus;
     }
@@ -63,10 +64,21 @@ public final class Main {
       }
     });
     return commandLine
+        .registerConverter(Path.class, Main::parsePath)
         .setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setParameterExceptionHandler(Main::reportUsageError)
         .setExecutionExceptionHandler(Main::reportFailure);
+  }
+
+  /**
+   * An unset shell variable gives an empty argument, which Java takes for the working directory.
+   */
+  static Path parsePath(String argument) {
+    if (argument.isEmpty()) {
+      throw new CommandLine.TypeConversionException("the path is empty");
+    }
+    return Path.of(argument);
   }
 
   private static int reportUsageError(CommandLine.ParameterException error, String[] arguments) {
@@ -98,6 +110,7 @@ public final class Main {
       case AccessDeniedException e -> Optional.of(e.getFile() + ": permission denied");
       case FileAlreadyExistsException e -> Optional.of(e.getFile() + ": already exists");
       case CommandException _,
+          CommandLine.TypeConversionException _,
           StoreException _,
           CorruptDataException _,
           DivergenceException _,

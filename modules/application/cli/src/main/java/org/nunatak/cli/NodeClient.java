@@ -1,5 +1,6 @@
 package org.nunatak.cli;
 
+import com.google.common.base.Strings;
 import com.google.common.base.Throwables;
 import java.io.IOException;
 import java.io.InputStream;
@@ -31,6 +32,8 @@ import org.nunatak.server.security.TrustedCertificates;
  * HttpURLConnection}, which starts several times faster than {@code java.net.http}.
  */
 final class NodeClient {
+  static final String JSON_MEDIA_TYPE = "application/json";
+
   private static final int CONNECT_TIMEOUT_MILLIS = 10_000;
   private static final Duration DEFAULT_STALL_TIMEOUT = Duration.ofSeconds(30);
 
@@ -56,21 +59,13 @@ final class NodeClient {
     this.socketFactory = socketFactory;
   }
 
-  /** Accepts the URL of a node, with or without a scheme and a route such as {@code /sparql}. */
+  /**
+   * Accepts the URL of a node, with or without a scheme and a route such as {@code /sparql}. Like
+   * any HTTP client, it ignores a fragment.
+   */
   static NodeClient create(String endpoint, @Nullable String token, @Nullable Path caFile)
       throws IOException {
-    URI uri;
-    try {
-      String url = endpoint.contains("://") ? endpoint : "http://" + endpoint;
-      uri = new URI(url.replaceFirst("(?<!/)(/sparql|/update|/data)?/*$", ""));
-    } catch (URISyntaxException e) {
-      throw new CommandException("--endpoint is not a URL: " + e.getReason());
-    }
-    if (uri.getHost() == null
-        || uri.getUserInfo() != null
-        || !List.of("http", "https").contains(uri.getScheme())) {
-      throw new CommandException("--endpoint must have the form http[s]://HOST:PORT");
-    }
+    URI uri = parseEndpoint(endpoint);
     if (token != null && !token.matches("[!-~]+")) {
       throw new CommandException("the access token must be one line of printable ASCII");
     }
@@ -79,6 +74,27 @@ final class NodeClient {
         token,
         caFile == null ? null : TrustedCertificates.createSslContext(caFile).getSocketFactory(),
         DEFAULT_STALL_TIMEOUT);
+  }
+
+  private static URI parseEndpoint(String endpoint) {
+    URI uri;
+    try {
+      uri = new URI(endpoint.matches("(?s)\\w+://.*") ? endpoint : "http://" + endpoint);
+    } catch (URISyntaxException e) {
+      throw new CommandException("--endpoint is not a URL: " + e.getReason());
+    }
+    if (uri.getHost() == null
+        || uri.getUserInfo() != null
+        || !List.of("http", "https").contains(uri.getScheme())) {
+      throw new CommandException("--endpoint must have the form http[s]://HOST:PORT");
+    }
+    if (!Strings.isNullOrEmpty(uri.getRawQuery())) {
+      throw new CommandException(
+          "--endpoint has the query string '%s', expected none; use the options of the command instead"
+              .formatted(uri.getRawQuery()));
+    }
+    String basePath = uri.getRawPath().replaceFirst("(/sparql|/update|/data)?/*$", "");
+    return URI.create(uri.getScheme() + "://" + uri.getRawAuthority() + basePath);
   }
 
   URI getEndpoint() {
@@ -141,14 +157,18 @@ final class NodeClient {
       if (token != null) {
         headers.put("Authorization", "Bearer " + token);
       }
-      if (method.equals("POST") || method.equals("PUT")) {
+      // Without a body, the JDK silently repeats a request whose response is lost.
+      if (!method.equals("GET")) {
         setBody("application/octet-stream", new byte[0]);
       }
     }
 
-    /** Adds a query string parameter, unless {@code value} is null. */
+    /** Adds a query string parameter, unless {@code value} is null. Refuses an empty value. */
     Request addParameter(String name, @Nullable Object value) {
       if (value != null) {
+        if (value.toString().isEmpty()) {
+          throw new CommandException("the value of '%s' is empty".formatted(name));
+        }
         queryString
             .append(queryString.isEmpty() ? '?' : '&')
             .append(name)
@@ -210,9 +230,18 @@ final class NodeClient {
           boolean isRefusal =
               status < 500 || (retryDelay != null && !headers.containsKey("Idempotency-Key"));
           throw new CommandException(
-              readErrorMessage(connection, status), status, !isRefusal, retryDelay);
+              readErrorMessage(connection, status),
+              status,
+              !isRefusal,
+              retryDelay,
+              connection.getHeaderField(HttpExchange.OVERLOADED_HEADER) != null);
         }
-        return new Response(connection, detector.guardInput(openBody(connection)));
+        Response response = new Response(connection, detector.guardInput(openBody(connection)));
+        if (response.hasMediaType("text/html")) {
+          throw new IOException(
+              endpoint + path + " has sent a web page, expected the response of a node");
+        }
+        return response;
       } catch (IOException | RuntimeException e) {
         connection.disconnect();
         if (e instanceof HttpRetryException retry && retry.responseCode() == 401) {
@@ -235,7 +264,10 @@ final class NodeClient {
     }
 
     <T> T sendForJson(Class<T> type) throws IOException {
-      return Json.MAPPER.readValue(sendForText(), type);
+      try (Response response = send()) {
+        response.requireMediaType(JSON_MEDIA_TYPE);
+        return Json.MAPPER.readValue(response.getBody().readAllBytes(), type);
+      }
     }
 
     private HttpURLConnection openConnection() throws IOException {
@@ -317,6 +349,33 @@ final class NodeClient {
 
     @Nullable String getHeader(String name) {
       return connection.getHeaderField(name);
+    }
+
+    /** Returns the timestamp that the response has read or committed. */
+    String requireSnapshot() throws IOException {
+      String timestamp = getHeader(HttpExchange.SNAPSHOT_HEADER);
+      if (timestamp == null) {
+        throw new IOException("the response has no " + HttpExchange.SNAPSHOT_HEADER + " header");
+      }
+      return timestamp;
+    }
+
+    void requireMediaType(String mediaType) throws IOException {
+      if (!hasMediaType(mediaType)) {
+        throw new IOException(
+            "the response has status %d and the Content-Type '%s', expected %s"
+                .formatted(
+                    connection.getResponseCode(),
+                    Strings.nullToEmpty(connection.getContentType()),
+                    mediaType));
+      }
+    }
+
+    private boolean hasMediaType(String mediaType) {
+      return Strings.nullToEmpty(connection.getContentType())
+          .split(";", 2)[0]
+          .strip()
+          .equalsIgnoreCase(mediaType);
     }
 
     @Override

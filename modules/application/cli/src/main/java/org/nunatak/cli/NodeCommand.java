@@ -46,8 +46,10 @@ final class NodeCommand {
     }
     NodeClient.Request request = client.createRequest("POST", "/decommission");
     nodeIds.forEach(nodeId -> request.addParameter("id", nodeId));
-    request.sendForText();
+    WriteRequests.sendWrite(request, "Check the output of 'nunatak status'.");
     if (!noWait) {
+      CommandOutcome.setSignalHandler(() ->
+          new CommandOutcome.Statement("The decommission continues; see 'nunatak status'.", false));
       awaitRemoval(client, members, nodeIds);
     }
     System.out.println((noWait ? "Decommissioning " : "Decommissioned ") + String.join(" ", names));
@@ -90,6 +92,7 @@ final class NodeCommand {
                   .orElse(client);
           status = fetchStatus(remainingClient);
         }
+        checkSameCluster(members, status, remainingClient);
         List<NodeReport> leavingNodes =
             status.nodes().stream().filter(node -> nodeIds.contains(node.id())).toList();
         if (leavingNodes.isEmpty()) {
@@ -108,6 +111,19 @@ final class NodeCommand {
                 + leavingNodes.stream().mapToInt(NodeReport::rangeCount).sum());
         Thread.sleep(POLL_INTERVAL);
       }
+    }
+  }
+
+  /**
+   * The address of a member may lead to a node of another cluster, which lacks the leaving nodes.
+   */
+  private static void checkSameCluster(
+      List<NodeReport> members, StatusReport status, NodeClient client) {
+    Set<String> memberIds = members.stream().map(NodeReport::id).collect(Collectors.toSet());
+    if (status.nodes().stream().map(NodeReport::id).noneMatch(memberIds::contains)) {
+      throw new CommandException(
+          "the node at %s belongs to another cluster; the decommission continues, see 'nunatak status'"
+              .formatted(client.getEndpoint()));
     }
   }
 

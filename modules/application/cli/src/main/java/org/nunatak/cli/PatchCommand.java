@@ -2,12 +2,10 @@ package org.nunatak.cli;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import org.nunatak.load.parse.PatchParser;
-import org.nunatak.server.http.HttpExchange;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -29,27 +27,31 @@ final class PatchCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    try (InputStream input = file.toString().equals("-") ? System.in : Files.newInputStream(file)) {
+    try (InputStream input = PipedInput.openFile(file)) {
       NodeClient.Request request =
           endpoint
               .createClient()
               .createRequest("POST", "/patch")
-              .setHeader("Idempotency-Key", idempotencyKey)
-              .setBody(PatchParser.MEDIA_TYPE, input::transferTo);
-      System.out.println(
-          WriteRequests.sendWrite(
-              () -> readReport(request), "Retry with --idempotency-key " + idempotencyKey));
+              .setHeader("Idempotency-Key", idempotencyKey);
+      String report =
+          WriteRequests.sendStreamedWrite(
+              endGuard -> sendPatch(request, input, endGuard),
+              "Retry with --idempotency-key " + idempotencyKey);
+      System.out.println(report);
     }
     return 0;
   }
 
-  private static String readReport(NodeClient.Request request) throws IOException {
+  private static String sendPatch(NodeClient.Request request, InputStream input, Runnable endGuard)
+      throws IOException {
+    request.setBody(
+        PatchParser.MEDIA_TYPE,
+        output -> {
+          input.transferTo(output);
+          endGuard.run();
+        });
     try (NodeClient.Response response = request.send()) {
-      String timestamp = response.getHeader(HttpExchange.SNAPSHOT_HEADER);
-      if (timestamp == null) {
-        throw new IOException("the response has no " + HttpExchange.SNAPSHOT_HEADER + " header");
-      }
-      return "Committed at " + timestamp;
+      return "Committed at " + response.requireSnapshot();
     }
   }
 }

@@ -1,5 +1,6 @@
 package org.nunatak.cli;
 
+import com.google.common.base.Throwables;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -63,6 +64,9 @@ final class QueryCommand implements Callable<Integer> {
             .addParameter("inference", usesInference ? "true" : null)
             .setHeader("Accept", format.acceptHeader);
     try (NodeClient.Response response = request.send()) {
+      if (!explain && !analyze) {
+        response.requireSnapshot();
+      }
       copyResult(response.getBody(), new FileOutputStream(FileDescriptor.out));
     }
     return 0;
@@ -88,7 +92,7 @@ final class QueryCommand implements Callable<Integer> {
     } catch (IOException e) {
       throw new CommandException(
           "the result is incomplete: the query failed or timed out, and the node's log says why ("
-              + e.getMessage()
+              + Throwables.getRootCause(e).getMessage()
               + ")");
     }
   }

@@ -89,6 +89,7 @@ final class RecoverCommand implements Callable<Integer> {
             member ->
                 System.out.printf(
                     "Recovered %s. Start its node, and add nodes to replicate.%n", member));
+        CommandOutcome.recordChange();
       } else {
         System.out.println("Nothing was changed. Add --apply to carry out this plan.");
       }

@@ -1,7 +1,6 @@
 package org.nunatak.cli;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.function.LongConsumer;
@@ -54,6 +53,10 @@ final class RestoreCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     NodeClient client = endpoint.createClient();
     if (job.isShared(location)) {
+      if (assumesNoRollback || ignoresRollback) {
+        throw new CommandException(
+            "--assume-no-rollback and --ignore-rollback apply only to a directory on this machine");
+      }
       job.runJob(
           client,
           graphs
@@ -65,7 +68,7 @@ final class RestoreCommand implements Callable<Integer> {
     if (target != null) {
       throw new CommandException("--to needs a shared location; add --shared");
     }
-    BackupDirectory directory = BackupCommand.openExistingDirectory(Path.of(location));
+    BackupDirectory directory = BackupCommand.openExistingDirectory(Main.parsePath(location));
     int number = backupNumber == null ? directory.getBackupCount() : backupNumber;
     long backupTimestamp = directory.readSnapshot(number);
     // A refusal during the upload would surface only as a broken connection.

@@ -14,6 +14,7 @@ import picocli.CommandLine.Parameters;
 @Command(description = "Lists, sets and removes the roles that grant access to graphs.")
 final class RolesCommand {
   private static final String PATH = "/roles";
+  private static final String ADVICE = "Check the output of 'nunatak roles list'.";
 
   /** The members and grants of one role. */
   static final class RoleOptions {
@@ -84,20 +85,21 @@ final class RolesCommand {
             options.writableGraphs,
             options.isAdministrator,
             options.allowsStorageOrder);
-    endpoint
-        .createClient()
-        .createRequest("PUT", PATH)
-        .addParameter("name", name)
-        .setBody("application/json", Json.MAPPER.writeValueAsBytes(definition))
-        .send()
-        .close();
+    WriteRequests.sendWrite(
+        endpoint
+            .createClient()
+            .createRequest("PUT", PATH)
+            .addParameter("name", name)
+            .setBody("application/json", Json.MAPPER.writeValueAsBytes(definition)),
+        ADVICE);
     System.out.println("Set role " + name);
   }
 
   @Command(name = "remove", description = "Removes a role.")
   void removeRole(@Mixin EndpointOptions endpoint, @Parameters(paramLabel = "ROLE") String name)
       throws IOException {
-    endpoint.createClient().createRequest("DELETE", PATH).addParameter("name", name).send().close();
+    WriteRequests.sendWrite(
+        endpoint.createClient().createRequest("DELETE", PATH).addParameter("name", name), ADVICE);
     System.out.println("Removed role " + name);
   }
 

@@ -14,6 +14,7 @@ final class ShapesCommand {
   static final String GRAPH_DESCRIPTION =
       "A data graph: an IRI, PREFIX*, default, or * for all graphs. Repeatable.";
   private static final String PATH = "/shapes";
+  private static final String ADVICE = "Check the output of 'nunatak shapes list'.";
 
   @Command(name = "list", description = "Shows the data graphs of each bound shapes graph.")
   void listBindings(@Mixin EndpointOptions endpoint) throws IOException {
@@ -56,7 +57,7 @@ final class ShapesCommand {
             .addParameter("shapes", shapesIri)
             .addParameter("skip-validation", skipsValidation);
     graphs.forEach(graph -> request.addParameter("graph", graph));
-    request.send().close();
+    WriteRequests.sendWrite(request, ADVICE);
     System.out.println("Bound " + shapesIri + " to " + String.join(" ", graphs));
   }
 
@@ -66,12 +67,9 @@ final class ShapesCommand {
       @Parameters(paramLabel = "SHAPES", description = "The IRI of the shapes graph.")
           String shapesIri)
       throws IOException {
-    endpoint
-        .createClient()
-        .createRequest("DELETE", PATH)
-        .addParameter("shapes", shapesIri)
-        .send()
-        .close();
+    WriteRequests.sendWrite(
+        endpoint.createClient().createRequest("DELETE", PATH).addParameter("shapes", shapesIri),
+        ADVICE);
     System.out.println("Unbound " + shapesIri);
   }
 }

@@ -65,7 +65,7 @@ final class SnapshotCommand {
       throws IOException {
     NodeClient.Request request =
         endpoint.createClient().createRequest("DELETE", "/snapshots").addParameter("name", name);
-    WriteRequests.sendWrite(request::sendForText, "Check the output of 'nunatak snapshot list'.");
+    WriteRequests.sendWrite(request, "Check the output of 'nunatak snapshot list'.");
     System.out.println("Dropped " + name);
   }
 }

@@ -49,10 +49,10 @@ final class SparqlOptions {
         .addParameter("snapshot", snapshot)
         .addParameter("union-graph", unionGraph)
         .addParameter("timeout", timeoutSeconds)
-        .setBody(mediaType, readText().getBytes(StandardCharsets.UTF_8));
+        .setBody(mediaType, readText(path.equals("/update")).getBytes(StandardCharsets.UTF_8));
   }
 
-  private String readText() throws IOException {
+  private String readText(boolean isWrite) throws IOException {
     if (text != null && file == null) {
       return text;
     }
@@ -60,7 +60,8 @@ final class SparqlOptions {
       throw new CommandException("expected either TEXT or --file FILE");
     }
     return file.toString().equals("-")
-        ? TextFiles.decodeText(System.in.readAllBytes(), "standard input")
+        ? TextFiles.decodeText(
+            (isWrite ? PipedInput.openStandardInput() : System.in).readAllBytes(), "standard input")
         : TextFiles.readText(file);
   }
 }

@@ -3,7 +3,6 @@ package org.nunatak.cli;
 import java.io.IOException;
 import java.util.UUID;
 import java.util.concurrent.Callable;
-import org.nunatak.server.http.HttpExchange;
 import org.nunatak.server.http.Json;
 import org.nunatak.server.protocol.SparqlRoutes;
 import picocli.CommandLine.Command;
@@ -50,17 +49,15 @@ final class UpdateCommand implements Callable<Integer> {
 
   private String readReport(NodeClient.Request request) throws IOException {
     try (NodeClient.Response response = request.send()) {
-      String timestamp = response.getHeader(HttpExchange.SNAPSHOT_HEADER);
-      if (timestamp == null) {
-        throw new IOException("the response has no " + HttpExchange.SNAPSHOT_HEADER + " header");
-      }
+      String timestamp = response.requireSnapshot();
       String outcome = (isDryRun ? "Dry run at snapshot " : "Committed at ") + timestamp;
       if (!isDryRun && !printsCounts) {
         return outcome;
       }
-      if (response.getHeader("Content-Type") == null) {
+      if (!isDryRun && response.getHeader("Content-Type") == null) {
         return outcome + "; for the counts, repeat it with --idempotency-key " + idempotencyKey;
       }
+      response.requireMediaType(NodeClient.JSON_MEDIA_TYPE);
       SparqlRoutes.UpdateCounts counts =
           Json.MAPPER.readValue(response.getBody(), SparqlRoutes.UpdateCounts.class);
       return outcome + ": " + counts.added() + " added, " + counts.retracted() + " retracted";

@@ -34,11 +34,11 @@ final class UpgradeCommand {
       name = "finalize",
       description = "Activates the new formats once all nodes are upgraded. Cannot be undone.")
   void finalizeUpgrade(@Mixin EndpointOptions endpoint) throws IOException {
+    NodeClient.Request request = endpoint.createClient().createRequest("POST", "/upgrade/finalize");
     UpgradeReport.Finalization result =
-        endpoint
-            .createClient()
-            .createRequest("POST", "/upgrade/finalize")
-            .sendForJson(UpgradeReport.Finalization.class);
+        WriteRequests.sendWrite(
+            () -> request.sendForJson(UpgradeReport.Finalization.class),
+            "Check the output of 'nunatak upgrade status'.");
     System.out.println("Cluster version " + result.clusterVersion() + " is active");
   }
 

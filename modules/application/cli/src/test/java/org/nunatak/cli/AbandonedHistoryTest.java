@@ -98,10 +98,10 @@ class AbandonedHistoryTest {
             createUpdate("INSERT DATA { <urn:s> <urn:p> 0 }").addParameter("snapshot", value),
             createRequest("GET", "/data").addParameter("snapshot", value),
             createRequest("GET", "/data")
-                .addParameter("default", "")
+                .addParameter("default", true)
                 .addParameter("snapshot", value),
             createRequest("DELETE", "/data")
-                .addParameter("default", "")
+                .addParameter("default", true)
                 .addParameter("snapshot", value),
             createRequest("GET", "/export").addParameter("snapshot", value),
             createRequest("POST", "/check").addParameter("snapshot", value),
@@ -109,7 +109,7 @@ class AbandonedHistoryTest {
             createRequest("GET", "/changes")
                 .addParameter("after", "0")
                 .addParameter("snapshot", value),
-            createRequest("POST", "/revert").addParameter("all", "").addParameter("to", value))) {
+            createRequest("POST", "/revert").addParameter("all", true).addParameter("to", value))) {
       assertThatThrownBy(request::sendForText)
           .hasMessageFindingMatch("snapshot " + value + " is (of a history|newer than)");
     }

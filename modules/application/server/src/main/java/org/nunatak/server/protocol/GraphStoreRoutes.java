@@ -8,7 +8,6 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -99,7 +98,8 @@ public record GraphStoreRoutes(
         timeResolver.resolveParameter(
             exchange.getParameters(), "snapshot", registration.getDeadline());
       }
-      String baseIri = graphIri != null && namesGraph(exchange) ? graphIri : ProtocolOptions.BASE_IRI;
+      String baseIri =
+          graphIri != null && namesGraph(exchange) ? graphIri : ProtocolOptions.BASE_IRI;
       handler.handle(
           exchange,
           graphIri,
