@@ -78,7 +78,7 @@ final class ArchiveReader {
 
   private JobRequest.Restore planEnd(String location, int index) {
     long position = readRecord(index).throughPosition();
-    return planReplay(location, index, position, position);
+    return planReplay(location, index, position, position, 0);
   }
 
   JobRequest.Restore planTimestamp(String location, long timestamp) {
@@ -88,7 +88,7 @@ final class ArchiveReader {
       ArchiveRecord record = readRecord(index);
       if (record.getAfterTimestamp() <= timestamp) {
         long position = record.timeline().toPosition(timestamp);
-        return planReplay(location, index, position, position);
+        return planReplay(location, index, position, position, 0);
       }
     }
     int backupNumber = findBackup(manifest -> manifest.snapshot() <= timestamp, timestamp);
@@ -169,7 +169,7 @@ final class ArchiveReader {
                   last.timeline().toTimestamp(lastTimedPosition),
                   last.timeline().toTimestamp(position)));
     }
-    return planReplay(location, lastIndex, position, lastTimedPosition);
+    return planReplay(location, lastIndex, position, lastTimedPosition, epochMillis);
   }
 
   /**
@@ -247,7 +247,7 @@ final class ArchiveReader {
   }
 
   private JobRequest.Restore planReplay(
-      String location, int lastIndex, long position, long lastTimedPosition) {
+      String location, int lastIndex, long position, long lastTimedPosition, long epochMillis) {
     ArchiveRecord.Id lastId = ids.get(lastIndex);
     ArchivedSnapshots snapshots = createSnapshots(lastIndex);
     // A later backup may hold changes without a time.
@@ -256,7 +256,9 @@ final class ArchiveReader {
     ArchivedSnapshots.Sources sources =
         snapshots.selectSources(
             latestBackupNumber,
-            new CatalogReader(store).readCatalog(lastId, position, lastTimedPosition).names());
+            new CatalogReader(store)
+                .readCatalog(lastId, position, lastTimedPosition, epochMillis)
+                .names());
     if (sources.backupNumber() != latestBackupNumber) {
       firstIndex = findReplayStart(snapshots, sources.backupNumber(), lastIndex);
     }
@@ -270,7 +272,8 @@ final class ArchiveReader {
             snapshots.findPosition(chain.readManifest(sources.backupNumber())),
             position,
             lastTimedPosition,
-            sources.otherSnapshots()));
+            sources.otherSnapshots(),
+            epochMillis));
   }
 
   /**

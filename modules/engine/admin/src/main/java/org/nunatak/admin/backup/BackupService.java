@@ -116,28 +116,30 @@ public final class BackupService implements AutoCloseable {
   /** Plans a restore from the archive, to its end if {@code timestamp} is empty. */
   public JobRequest planRestoreToTimestamp(String location, OptionalLong timestamp) {
     ArchiveReader archive = new ArchiveReader(backupJobs.openBackups(location));
-    return checkClusterVersion(
+    return adaptToClusterVersion(
         timestamp.isEmpty()
             ? archive.planLatest(location)
             : archive.planTimestamp(location, timestamp.getAsLong()));
   }
 
   public JobRequest planRestoreToTime(String location, long epochMillis) {
-    return checkClusterVersion(
+    return adaptToClusterVersion(
         new ArchiveReader(backupJobs.openBackups(location))
             .planTime(location, epochMillis, System.currentTimeMillis()));
   }
 
-  private JobRequest checkClusterVersion(JobRequest.Restore request) {
+  private JobRequest adaptToClusterVersion(JobRequest.Restore request) {
     JobRequest.Replay replay = request.replay();
-    if (replay != null
-        && !replay.otherSnapshots().isEmpty()
-        && reads.getGateway().getClusterState().getMetadata().getClusterVersion() < 5) {
+    if (replay == null
+        || reads.getGateway().getClusterState().getMetadata().getClusterVersion() >= 5) {
+      return request;
+    }
+    if (!replay.otherSnapshots().isEmpty()) {
       throw new StoreException(
           StoreException.Code.INVALID_INPUT,
           "the named snapshots of this point are in several backups, which needs cluster version 5; run 'nunatak upgrade finalize'");
     }
-    return request;
+    return new JobRequest.Restore(request.location(), request.backupNumber(), replay.withoutTime());
   }
 
   /**

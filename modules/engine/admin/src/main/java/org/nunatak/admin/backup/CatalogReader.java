@@ -20,8 +20,10 @@ record CatalogReader(ObjectStore store) {
    * @param id the record that has {@code position}
    * @param lastTimedPosition the last position with a time if the point is a time, else {@code
    *     position}
+   * @param epochMillis the time of the point, or 0
    */
-  Catalog readCatalog(ArchiveRecord.Id id, long position, long lastTimedPosition) {
+  Catalog readCatalog(
+      ArchiveRecord.Id id, long position, long lastTimedPosition, long epochMillis) {
     ArchiveRecord record = id.readRecord(store);
     Catalog catalog = findCatalog(id, record, position);
     if (catalog == null) {
@@ -40,7 +42,7 @@ record CatalogReader(ObjectStore store) {
         : new Catalog(
             catalog.accessRules(),
             catalog.shapeBindings(),
-            mergeNames(id, position, lastTimedPosition));
+            mergeNames(id, position, lastTimedPosition, epochMillis));
   }
 
   /**
@@ -82,9 +84,9 @@ record CatalogReader(ObjectStore store) {
    * at which position a name changed, so any of them may have existed at the point.
    */
   private List<SnapshotName> mergeNames(
-      ArchiveRecord.Id lastId, long position, long lastTimedPosition) {
+      ArchiveRecord.Id lastId, long position, long lastTimedPosition, long epochMillis) {
     Deque<List<SnapshotName>> rounds = new ArrayDeque<>();
-    long pointMillis = 0;
+    long pointMillis = epochMillis;
     for (ArchiveRecord.Id id = lastId; ; id = id.getPrevious()) {
       if (id.sequence() < 0) {
         Catalog start = findStartCatalog(id.archiveId());
@@ -93,7 +95,7 @@ record CatalogReader(ObjectStore store) {
       }
       ArchiveRecord record = id.readRecord(store);
       rounds.addFirst(record.getCatalog(Math.min(position, record.throughPosition())).names());
-      pointMillis = Math.max(pointMillis, record.times().findLastTime(position));
+      pointMillis = pointMillis != 0 ? pointMillis : record.times().findLastTime(position);
       if (record.throughPosition() <= lastTimedPosition) {
         break;
       }

@@ -80,7 +80,8 @@ final class RestoreAttempt {
                 .readCatalog(
                     new ArchiveRecord.Id(replay.archiveId(), replay.lastSequence()),
                     replay.throughPosition(),
-                    replay.lastTimedPosition());
+                    replay.lastTimedPosition(),
+                    replay.epochMillis());
     ArchiveReplayer replayer =
         replay == null ? null : new ArchiveReplayer(this, gateway, store, replay, target.names());
     List<StoredContents> snapshots = listSnapshots(manifest);

@@ -55,6 +55,7 @@ public sealed interface JobRequest {
    *
    * @param lastTimedPosition a change after this position has no time, and so fails the restore
    * @param otherSnapshots the named snapshots before the backup that only other backups hold
+   * @param epochMillis the requested time, or 0
    */
   record Replay(
       long archiveId,
@@ -63,7 +64,20 @@ public sealed interface JobRequest {
       long afterPosition,
       long throughPosition,
       long lastTimedPosition,
-      @Since(5) List<StoredSnapshot> otherSnapshots) {}
+      @Since(5) List<StoredSnapshot> otherSnapshots,
+      @Since(5) long epochMillis) {
+    public Replay withoutTime() {
+      return new Replay(
+          archiveId,
+          firstSequence,
+          lastSequence,
+          afterPosition,
+          throughPosition,
+          lastTimedPosition,
+          otherSnapshots,
+          0);
+    }
+  }
 
   /** The snapshot of a backup, or one of its named snapshots. */
   record StoredSnapshot(int backupNumber, long timestamp) {}

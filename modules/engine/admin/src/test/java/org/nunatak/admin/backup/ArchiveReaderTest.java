@@ -42,7 +42,7 @@ final class ArchiveReaderTest {
     writeRecord(new ArchiveRecord.Id(10, 1), 20, 30, 1500);
     writeRecord(new ArchiveRecord.Id(10, 2), 30, 40, 1500, 35);
     assertThat(new ArchiveReader(store).planTime("", 2200, NOW_MILLIS).replay())
-        .isEqualTo(new JobRequest.Replay(10, 0, 2, 10, 34, 15, List.of()));
+        .isEqualTo(new JobRequest.Replay(10, 0, 2, 10, 34, 15, List.of(), 2200));
   }
 
   @Test
@@ -52,7 +52,8 @@ final class ArchiveReaderTest {
 
     assertThat(new ArchiveReader(store).planTime("", 2200, NOW_MILLIS))
         .isEqualTo(
-            new JobRequest.Restore("", 1, new JobRequest.Replay(10, 0, 1, 10, 34, 15, List.of())));
+            new JobRequest.Restore(
+                "", 1, new JobRequest.Replay(10, 0, 1, 10, 34, 15, List.of(), 2200)));
   }
 
   @Test
@@ -60,7 +61,7 @@ final class ArchiveReaderTest {
     writeBackup(2, 18);
     writeRecord(new ArchiveRecord.Id(18, 0), 18, 30, 1800, 25);
     assertThat(new ArchiveReader(store).planLatest("").replay())
-        .isEqualTo(new JobRequest.Replay(18, 0, 0, 18, 30, 30, List.of()));
+        .isEqualTo(new JobRequest.Replay(18, 0, 0, 18, 30, 30, List.of(), 0));
   }
 
   @Test
@@ -137,7 +138,8 @@ final class ArchiveReaderTest {
 
     assertThat(new ArchiveReader(store).planLatest(""))
         .isEqualTo(
-            new JobRequest.Restore("", 1, new JobRequest.Replay(10, 0, 1, 10, 30, 30, List.of())));
+            new JobRequest.Restore(
+                "", 1, new JobRequest.Replay(10, 0, 1, 10, 30, 30, List.of(), 0)));
   }
 
   @Test
@@ -146,7 +148,7 @@ final class ArchiveReaderTest {
     appendRecord(List.of(), List.of(), createEntry(25, 2500));
 
     assertThat(new ArchiveReader(store).planTimestamp("", 1025).replay())
-        .isEqualTo(new JobRequest.Replay(10, 0, 1, 10, 25, 25, List.of()));
+        .isEqualTo(new JobRequest.Replay(10, 0, 1, 10, 25, 25, List.of(), 0));
   }
 
   @Test
@@ -159,8 +161,13 @@ final class ArchiveReaderTest {
     appendRecord(List.of(), List.of());
     appendRecord(List.of(), List.of(), createEntry(45, 4500));
 
-    assertThat(new CatalogReader(store).readCatalog(new ArchiveRecord.Id(10, 3), 44, 25).names())
+    assertThat(
+            new CatalogReader(store).readCatalog(new ArchiveRecord.Id(10, 3), 44, 25, 3000).names())
         .containsExactlyInAnyOrder(original, dropped);
+    assertThat(
+            new CatalogReader(store).readCatalog(new ArchiveRecord.Id(10, 3), 44, 25, 3400).names())
+        .containsAll(names)
+        .doesNotContain(original);
   }
 
   @Test
