@@ -59,6 +59,12 @@ final class CommandOutcome {
     hasChange = true;
   }
 
+  /** Forgets the outcome of a command that was a step of another. */
+  static void reset() {
+    signalHandler = null;
+    hasChange = false;
+  }
+
   static boolean hasChange() {
     return hasChange;
   }

@@ -86,7 +86,9 @@ final class DemoCommand implements Callable<Integer> {
   }
 
   private static void runCommand(String... arguments) {
-    if (Main.createCommandLine(arguments).execute(arguments) != 0) {
+    int exitStatus = Main.createCommandLine(arguments).execute(arguments);
+    CommandOutcome.reset();
+    if (exitStatus != 0) {
       throw new CommandException("the demo stopped, because " + arguments[0] + " failed");
     }
   }

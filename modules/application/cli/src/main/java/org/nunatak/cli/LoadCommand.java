@@ -187,6 +187,12 @@ final class LoadCommand implements Callable<Integer> {
       throw new CommandException(
           "--spool-dir is '%s', expected a directory".formatted(spoolDirectory));
     }
+    for (String input : inputs) {
+      if (skipsInvalidLines && isSameFile(Path.of(input), rejectFile)) {
+        throw new CommandException(
+            "--reject-file is the input '%s', expected another file".formatted(input));
+      }
+    }
     Membership membership = null;
     if (group != null) {
       Shard shard = Shard.parse(group.shard);
@@ -207,6 +213,10 @@ final class LoadCommand implements Callable<Integer> {
         membership,
         isSpoolOff ? null : spoolDirectory,
         LoadOptions.DEFAULT_PART_BYTE_COUNT);
+  }
+
+  private static boolean isSameFile(Path first, Path second) throws IOException {
+    return Files.isRegularFile(first) && Files.exists(second) && Files.isSameFile(first, second);
   }
 
   private BulkLoad.Result runLoad(LoadOptions options) throws IOException, InterruptedException {

@@ -249,7 +249,9 @@ final class NodeClient {
         }
         if (e instanceof SocketException) {
           String hint =
-              endpoint.getScheme().equals("http") ? "; a node with credentials needs https://" : "";
+              endpoint.getScheme().equals("http")
+                  ? "; if the node has credentials, it needs https://"
+                  : "";
           throw new IOException(
               "lost the connection to " + endpoint + " (" + e.getMessage() + ")" + hint, e);
         }

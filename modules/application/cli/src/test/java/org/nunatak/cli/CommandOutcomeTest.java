@@ -55,6 +55,12 @@ class CommandOutcomeTest {
   }
 
   @Test
+  void aClosedStandardInputIsAnError() throws Exception {
+    assertThat(program.runFailing("bin/nunatak patch - <&-"))
+        .contains("Bad file descriptor", "Nothing was applied.");
+  }
+
+  @Test
   void aNodeRefusesTheLoadRequestsOfAnotherCluster() throws Exception {
     assertThat(
             program.runSuccessfully(

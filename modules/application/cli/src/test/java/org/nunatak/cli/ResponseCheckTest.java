@@ -156,6 +156,14 @@ class ResponseCheckTest {
     assertThat(requests).hasSize(2);
   }
 
+  @Test
+  void aLoadDoesNotAppendToItsInput() throws IOException {
+    String file = Files.writeString(directory.resolve("rejects.nt"), "oops\n").toString();
+
+    assertThat(runFailing(url, "load", "--skip-invalid", "--reject-file", file, file))
+        .contains("--reject-file is the input");
+  }
+
   private static void sendLoadRequest(LoadConnection connection) {
     connection.sendRequest("part", output -> output.write(1), Duration.ZERO);
   }
