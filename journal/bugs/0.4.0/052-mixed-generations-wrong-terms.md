@@ -9,6 +9,8 @@
 **Fix.** The checkpoint has a hash of each shard's last term. On a mismatch the node refuses to start. At first a replicated node copied its lexicon again, but `DivergedLexiconTest` requires that a node with foreign terms stops and keeps its files.
 A digest of the whole shard would be exact, but reads every term on the heap, on the loop that applies commits.
 
+The first version read a last term of any length, which copies up to 32 MiB outside the memory accounts. Terms over 64 KiB now have no hash.
+
 **Cost.** One term per shard is read at each checkpoint and start. The protection begins with the first checkpoint under cluster version 5.
 
 **What remains.** Two generations whose shards all end in the same terms are not told apart.

@@ -11,8 +11,6 @@ import org.nunatak.runtime.Codecs;
 import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.FileFormat;
 import org.nunatak.runtime.Since;
-import org.nunatak.term.TermBatch;
-import org.nunatak.term.TermBytes;
 import org.nunatak.term.TermIds;
 
 /**
@@ -37,6 +35,9 @@ record SavedCheckpoint(
   private record FirstVersion(ReplicaCheckpoint replica, long @Nullable [] termCounts) {}
 
   private static final long NO_HASH = 0;
+
+  /** No memory account covers the copy of a term that a checkpoint hashes. */
+  private static final int HASHED_TERM_BYTE_LIMIT = 64 << 10;
 
   static final SavedCheckpoint INITIAL =
       new SavedCheckpoint(
@@ -80,12 +81,11 @@ record SavedCheckpoint(
   }
 
   private static long hashLastTerm(Lexicon lexicon, int shard, long termCount) {
-    if (termCount == 0 || termCount > lexicon.getTermCount(shard)) {
+    if (termCount == 0) {
       return NO_HASH;
     }
     try {
-      TermBatch terms = lexicon.readTerms(shard, termCount - 1, 1);
-      return TermBytes.computeHash(terms.data(), terms.getStart(0), terms.getEnd(0));
+      return lexicon.hashTerm(shard, termCount - 1, HASHED_TERM_BYTE_LIMIT).orElse(NO_HASH);
     } catch (CorruptDataException _) {
       // The lexicon has recorded the damage, and serves its other blocks.
       return NO_HASH;

@@ -3,6 +3,7 @@ package org.nunatak.lexicon;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -130,6 +131,11 @@ public interface Lexicon extends VerifiableFiles, AutoCloseable {
    * and no more once they reach {@code byteLimit} bytes. Thread-safe.
    */
   TermBatch readTerms(int shard, long firstIndex, int byteLimit);
+
+  /**
+   * Returns a term's hash, unless it is absent or has over {@code byteLimit} bytes. Thread-safe.
+   */
+  OptionalLong hashTerm(int shard, long index, int byteLimit);
 
   /**
    * Returns the digest of the first {@code termCount} terms of {@code shard}, or of all its terms

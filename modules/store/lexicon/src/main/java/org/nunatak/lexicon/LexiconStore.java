@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
@@ -246,6 +247,11 @@ public final class LexiconStore implements Lexicon {
   public TermBatch readTerms(int shard, long firstIndex, int byteLimit) {
     checkArgument(firstIndex >= 0, "firstIndex %s is negative", firstIndex);
     return read(lookup -> lookup.readTerms(shard, firstIndex, byteLimit));
+  }
+
+  @Override
+  public OptionalLong hashTerm(int shard, long index, int byteLimit) {
+    return read(lookup -> lookup.hashTerm(shard, index, byteLimit));
   }
 
   @Override

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBytes;
@@ -254,5 +255,14 @@ final class TermLookup {
     byte[] bytes =
         data.length == data.bytes.length ? data.bytes : Arrays.copyOf(data.bytes, data.length);
     return new TermBatch(bytes, ends.toIntArray());
+  }
+
+  OptionalLong hashTerm(int shard, long index, int byteLimit) {
+    TermRun run = shards.findRun(shard, index);
+    ByteSink data = new ByteSink(1024);
+    return run != null
+            && run.tryReadTerm((int) (index - run.getFirstIndex()), byteLimit, data, buffers)
+        ? OptionalLong.of(TermBytes.computeHash(data.bytes, 0, data.length))
+        : OptionalLong.empty();
   }
 }
