@@ -7,10 +7,12 @@
 **Cause.** The division into stages estimates all of SPO and samples subjects, and a failure of those reads ended the query.
 
 **Attempts.** A test that stopped the only replica of a range depended on where the balancer had put it, and was replaced by one with a
-failing source.
+failing source. The first fix only caught the failure. Each query then took 6 s, which is how long the read retries, so one with a shorter
+timeout still failed.
 
-**Fix.** If these measurements are unavailable, the query runs without stages.
+**Fix.** A query has no stages while the leader misses all replicas of a range of SPO, or if these measurements turn out to be unavailable.
 
-**Cost.** During such an outage, large queries run on their coordinator alone once its cached count has expired.
+**Cost.** During such an outage, large queries run on their coordinator alone, unless that has copies of all statements.
 
-**Test.** `DistributedQueryTest.aQueryHasNoStagesWhileItsPlanningLacksARange`.
+**Test.** `DistributedQueryTest.aQueryHasNoStagesWhileItsPlanningLacksARange` covers the failed measurement. The check of the suspected
+replicas was tested only with real processes.

@@ -12,6 +12,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.QueryTerms;
 import org.nunatak.gateway.Gateway;
+import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.NodeInfo;
 import org.nunatak.query.access.GraphSet;
 import org.nunatak.query.access.OverlaySource;
@@ -209,6 +210,10 @@ public final class StageCoordinator {
   /** Planning measures ranges that the query may not read. If one is down, it has no stages. */
   private StagedPlan getStagedPlan(
       PlannedQuery planned, ClusterShape.Basis basis, boolean isFullyReplicated) {
+    // A read of such a range fails only after seconds, or waits for a paused node.
+    if (!planned.bindings().source().isLocal() && hasSuspectedSubjectRange()) {
+      return StagedPlan.NONE;
+    }
     try {
       return findOrCreateStagedPlan(planned, basis, isFullyReplicated);
     } catch (StoreException failure) {
@@ -217,6 +222,13 @@ public final class StageCoordinator {
       }
       return StagedPlan.NONE;
     }
+  }
+
+  /** Returns whether the leader misses all replicas of a range of SPO. */
+  private boolean hasSuspectedSubjectRange() {
+    return gateway.getClusterState().getRangeMap().getRanges(Keyspace.SPO).stream()
+        .anyMatch(range ->
+            range.getFilledReplicas().stream().allMatch(gateway.getLeaderTracker()::isSuspected));
   }
 
   private StagedPlan findOrCreateStagedPlan(
