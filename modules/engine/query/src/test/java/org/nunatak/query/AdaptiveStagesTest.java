@@ -34,6 +34,13 @@ class AdaptiveStagesTest {
   /** Lets the other tasks of the stage finish, so that their nodes are free for backups. */
   private static final Duration FAILURE_DELAY = Duration.ofMillis(60);
 
+  /** The estimates of their paths and filters are wrong, and further joins follow those. */
+  private static final List<String> MISESTIMATED_PATTERNS =
+      List.of(
+          "?a :link+ :item0 . ?a :size ?v . ?b :rank ?v ; :link ?c . ?c :size ?w",
+          "?a :size ?v FILTER(?v - 5 < 0) ?a :link/:link/:link/:link ?e . ?e :rank ?x",
+          "?a :size ?v . ?b :rank ?v . ?b :link ?c . ?d :link ?c FILTER(?v - 20 < 0)");
+
   @TempDir Path directory;
   private final Random random = new Random(1);
 
@@ -80,9 +87,15 @@ class AdaptiveStagesTest {
   @Test
   void replannedStagesKeepTheRows() {
     try (EngineCluster cluster = startCluster(5)) {
-      cluster.setRowCountDistortion(rowCount -> rowCount * 10_000);
-      for (int index = 0; index < QUERY_COUNT; index++) {
-        compareRows(cluster, generateQuery(), DistributionMode.AUTO);
+      for (long factor : new long[] {30, 300, 3000}) {
+        cluster.setRowCountDistortion(rowCount -> rowCount * factor);
+        for (int index = 0; index < 5 * MISESTIMATED_PATTERNS.size(); index++) {
+          String pattern = MISESTIMATED_PATTERNS.get(index % MISESTIMATED_PATTERNS.size());
+          compareRows(
+              cluster,
+              "SELECT (COUNT(*) AS ?n) (MAX(?v) AS ?m) { %s }".formatted(pattern),
+              DistributionMode.AUTO);
+        }
       }
       assertThat(getCoordinator(cluster).getAdaptationCount(StageAdaptation.REPLANNING))
           .isPositive();

@@ -4,6 +4,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.nunatak.query.stage.Fragment;
+import org.nunatak.query.stage.StageKey;
 import org.nunatak.query.stage.StagePlanner;
 
 /**
@@ -19,10 +20,14 @@ final class AdaptivePlan implements AttemptRun.StageSupplier {
   private final StagePlanner planner;
   private final StagePlacer placer;
   private final Set<StageRun> measuredRuns = new HashSet<>();
+  private final Runnable replanListener;
   private Fragment fragment;
   private int replanCount;
 
-  AdaptivePlan(StagePlanner planner, int pipelineIndex, StagePlacer placer) {
+  /** {@code replanListener} is called whenever the stages are replaced by different ones. */
+  AdaptivePlan(
+      StagePlanner planner, int pipelineIndex, StagePlacer placer, Runnable replanListener) {
+    this.replanListener = replanListener;
     this.planner = planner;
     this.placer = placer;
     this.fragment = planner.getFragment(pipelineIndex);
@@ -43,12 +48,16 @@ final class AdaptivePlan implements AttemptRun.StageSupplier {
     boolean replans =
         misestimatedIndex >= 0 && !runs.getLast().isStarted() && replanCount++ < MAX_REPLAN_COUNT;
     if (replans) {
+      StageKey previousKey = fragment.stages().getLast().key();
       fragment =
           planner.replanFragment(
               fragment,
               attempt::isStageStarted,
               fragment.stages().get(misestimatedIndex),
               CORES_PER_TASK * runs.get(misestimatedIndex).getTasks().getElapsedNanos());
+      if (!fragment.stages().getLast().key().equals(previousKey)) {
+        replanListener.run();
+      }
     }
     if (replans || runs.isEmpty()) {
       attempt.setStages(

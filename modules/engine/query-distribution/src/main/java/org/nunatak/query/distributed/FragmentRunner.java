@@ -200,7 +200,8 @@ final class FragmentRunner {
                     plan.getPlanner().getFragment(pipelineIndex),
                     nodes,
                     workers,
-                    execution)),
+                    execution),
+                () -> adaptationCounts.add(StageAdaptation.REPLANNING)),
         session,
         execution,
         memory,
@@ -340,7 +341,7 @@ final class FragmentRunner {
       run.streamResults()
           .forEach(result -> result.sourcePoints().forEach(tracker::observeSourcePoint));
       weights.recordStage(run.getTasks(), nodes);
-      adaptationCounts.addAll(run.listAdaptations(runs.getLast().fragment));
+      adaptationCounts.addAll(run.listAdaptations());
     }
   }
 }

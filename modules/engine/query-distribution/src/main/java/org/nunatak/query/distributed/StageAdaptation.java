@@ -6,6 +6,6 @@ public enum StageAdaptation {
   DIVIDED_BACKUP,
   /** Several tasks shared the exchanged rows for one node. */
   SPLIT_PARTITION,
-  /** The stages that follow it were replaced after it had started. */
+  /** Its measured rows led to other stages for the rest of the fragment. */
   REPLANNING
 }

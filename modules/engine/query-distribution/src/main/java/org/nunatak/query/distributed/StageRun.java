@@ -311,17 +311,14 @@ final class StageRun {
         sources);
   }
 
-  /** Describes this finished stage, whose attempt has ended with {@code finalFragment}. */
-  Set<StageAdaptation> listAdaptations(FragmentId finalFragment) {
+  /** Describes the tasks of this finished stage. */
+  Set<StageAdaptation> listAdaptations() {
     Set<StageAdaptation> adaptations = EnumSet.noneOf(StageAdaptation.class);
     if (getTasks().getOutputs().size() > getTasks().getPartitionCount()) {
       adaptations.add(StageAdaptation.DIVIDED_BACKUP);
     }
     if (parts.stream().anyMatch(part -> part.senders() != null)) {
       adaptations.add(StageAdaptation.SPLIT_PARTITION);
-    }
-    if (!fragment.equals(finalFragment)) {
-      adaptations.add(StageAdaptation.REPLANNING);
     }
     return adaptations;
   }
