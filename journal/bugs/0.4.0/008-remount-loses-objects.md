@@ -10,6 +10,8 @@
 
 **Fix.** Each operation of `DirectoryStore` opens the location once, and checks the marker, writes the temporary file and syncs relative to that descriptor. The link uses paths, but can succeed only where the temporary file is. An object counts as absent only beside the marker. An export compares the listing with the files of its tasks before `_SUCCESS`.
 
+The first fix still failed a verification whose first attempt met the empty mount point, with "holds no backup". `JobFaultTest` found that with 2 of 12 seeds. The request now checks for a backup, and the job takes a later absence for an outage.
+
 **Cost.** A few more system calls for each object. The store needs `openat`, which Linux has.
 
 **Test.** `DirectoryStoreTest` swaps the directory between and during writes; its three cases for that failed without the marker. `JobFaultTest` reads back exports, backups and the archive after remounts.

@@ -49,7 +49,7 @@ class JobFaultTest {
   private final List<Fault> remainingFaults = new ArrayList<>();
 
   @ParameterizedTest
-  @ValueSource(longs = {1, 2})
+  @ValueSource(longs = {1, 2, 7})
   void everyJobThatSucceedsHasExactlyItsSnapshot(long seed) throws Exception {
     random = new Random(seed);
     storage = new JobStorage(directory);

@@ -1,6 +1,7 @@
 package org.nunatak.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.reflect.Reflection;
@@ -68,6 +69,12 @@ class SharedStorageJobTest {
     Files.delete(location.resolve("1"));
     assertThat(awaitEnd(jobId).status()).isEqualTo("succeeded");
     assertThat(location.resolve("1.manifest")).exists();
+  }
+
+  @Test
+  void refusesToVerifyALocationWithoutABackup() {
+    assertThatThrownBy(() -> startJob(new JobRequest.Verify(location.toString())))
+        .hasMessageContaining("holds no backup");
   }
 
   @Test

@@ -162,16 +162,24 @@ final class BackupJobs {
     }
   }
 
-  JobResult verifyLocation(RunningJob job, String location) {
+  /** Refuses a location without a backup, so that its job can take that for an outage. */
+  void checkVerifiable(String location) {
     BackupChain chain = new BackupChain(openBackups(location));
-    int number = chain.getBackupCount();
-    if (number == 0 && job.getState().tasks().plannedCount() > 0) {
+    if (chain.getBackupCount() == 0) {
+      var _ = chain.readManifest(0);
+    }
+  }
+
+  JobResult verifyLocation(RunningJob job, String location) {
+    int number = new BackupChain(roots.openStore(location)).getBackupCount();
+    if (number == 0) {
       throw new StoreException(
           StoreException.Code.UNAVAILABLE,
-          "%s lacks the backups that an earlier attempt found".formatted(chain.store()));
+          "%s lacks the backups that it had when the job started".formatted(location));
     }
-    Manifest manifest = chain.readManifest(number);
     SharedLocation shared = new SharedLocation(location, BackupChain.getManifestName(number));
+    BackupChain chain = new BackupChain(roots.openStore(shared));
+    Manifest manifest = chain.readManifest(number);
     LocationVerifier verifier = new LocationVerifier(chain.store());
     for (ClusterJob other : writer.reads().getGateway().getClusterState().getMetadata().jobs()) {
       if (JobState.decodeState(other).checkpoint() instanceof JobCheckpoint.Archive archive) {

@@ -81,7 +81,7 @@ public final class BackupService implements AutoCloseable {
     changeCollector = new ChangeCollector(reads, roots, dispatcher, indexWriter);
     restoreLoader = new RestoreLoader(reads, bulkWriters, roots, dispatcher);
     streamedRestores = new StreamedRestoreJobs(gateway);
-    jobs = new JobService(gateway, this::createMarker, this::runJob, restoreLoader::discardRows);
+    jobs = new JobService(gateway, this::prepareLocation, this::runJob, restoreLoader::discardRows);
   }
 
   public JobService getJobs() {
@@ -240,12 +240,13 @@ public final class BackupService implements AutoCloseable {
     roots.close();
   }
 
-  private void createMarker(JobRequest request, long jobId) {
+  private void prepareLocation(JobRequest request, long jobId) {
     switch (request) {
       case JobRequest.Backup _, JobRequest.Archive _ ->
           backupJobs.createMarker(request.location(), jobId);
       case JobRequest.Export _ -> exportJobs.createMarker(request.location(), jobId);
-      default -> {} // The marker of a job that only reads is a manifest.
+      case JobRequest.Verify _ -> backupJobs.checkVerifiable(request.location());
+      default -> {} // The marker of a restore is its manifest.
     }
   }
 
