@@ -41,7 +41,7 @@ A tester (a model) who had not written them sent these over HTTPS to three nodes
 |---|---|
 | Quads, samples, receipts, a session or a load of another user with equal grants; samples in place of quads | Refused |
 | A publication, repeated after a retraction, after a restart of each node in turn and of all | The first timestamp, and no commit |
-| Duplicated receipts; the withheld receipts of a session that retracts | Only the reported sessions commit |
+| Duplicated receipts; the withheld receipts of a session that retracts | Only the reported sessions commit. [Two different reports](bugs/0.4.0/new-altered-report-diverges-replicas.md) were not tried then |
 | The last shard of a joined load reports empty staged data and no load, after a revocation | **The load committed to the revoked graph**, because only a reported load had its signature checked. Now refused. By the code, a validation report also followed the read grants of the group's first message, and now follows those of the last |
 | Quads that another cluster with the same node key had sealed | **They committed**, with IDs that this lexicon lacked, so that queries of the graph got 503. An ID that it has would have revealed that term. Keys and signatures now depend on the cluster ID, which a restore and a recovery change. Loads and quads also depend on the timeline, for rollbacks (`LoadSignerTest`) |
 | Key samples in plaintext | **Accepted**, so a user could choose where ranges split. Now refused |
@@ -56,7 +56,8 @@ A tester (a model) who had not written them sent these over HTTPS to three nodes
 | **Confirm the rules like a snapshot** | Chosen. The request's snapshot ticket is reused, so a local query needs no further message. A lagging node asks the leader |
 
 The leader accepts rules only with the next revision, so a delayed retry cannot bring a grant back. A write confirms its grants
-again before it commits, so an upload that is held open does not outlast them. That is two snapshot rounds for a restricted write.
+again before each submission, so an upload that is held open does not outlast them. That is two snapshot rounds for a restricted write, and one more after a validation.
+The request's `Deadline` carries that check to the code that opens snapshots and submits records ([why](bugs/0.4.0/075-held-request-keeps-grants.md)).
 
 ## Cost
 

@@ -167,6 +167,7 @@ record BackupRoutes(AdminRoutes admin, BackupService service) {
                 request instanceof JobRequest.Archive
                     ? DEFAULT_ARCHIVE_OUTAGE_TIMEOUT
                     : DEFAULT_OUTAGE_TIMEOUT);
+    exchange.confirmAuthorization();
     return service
         .getJobs()
         .startJob(request, heldPosition, exchange.getPrincipal().name(), outageTimeout);

@@ -60,7 +60,6 @@ record RoleRoutes(
     for (String userName : definition.users()) {
       checkRestricted(userName, users.findRole(userName));
     }
-    exchange.confirmGrantsAfterBody();
     AuditLog.runAction(
         () -> service.putRole(definition.createRole(name), exchange.getDeadline()),
         AuditLog.startEvent("set-role", exchange.getPrincipal().name())

@@ -118,6 +118,7 @@ record SnapshotRoutes(
       SnapshotReport report,
       Function<Duration, CompletableFuture<?>> change) {
     Deadline deadline = exchange.getDeadline();
+    exchange.confirmAuthorization();
     deadline.checkActive();
     AuditLog.runAction(
         () -> Futures.await(change.apply(deadline.getRemaining())),

@@ -67,6 +67,11 @@ class GrantPredictionTest {
     }
 
     @Override
+    public CompletableFuture<AccessRules> requestRulesAt(long snapshot, Duration timeout) {
+      return CompletableFuture.completedFuture(getLocalRules());
+    }
+
+    @Override
     public AccessRules getLocalRules() {
       prediction.complete(null);
       return createRules(1, "urn:old");

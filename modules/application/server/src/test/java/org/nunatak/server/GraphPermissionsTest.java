@@ -371,6 +371,70 @@ class GraphPermissionsTest {
     compareResponses(requests.getFirst());
   }
 
+  /** The OPTIONAL emits its rows in the order of the IDs of ?term, and stored terms come first. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "FILTER(<bif:contains>('text', CONCAT('(', ?name)))",
+        "FILTER(<urn:x-nunatak:words:matches>('text', CONCAT('(', ?name), 'JENA'))",
+        "BIND(IRI(CONCAT('urn:', ?name)) AS ?endpoint) SERVICE ?endpoint { ?s ?p ?o }",
+        "FILTER(IF(?name = 'guess', EXISTS { SERVICE <urn:a> {} }, EXISTS { SERVICE <urn:b> {} }))"
+      })
+  void failsQueriesIndependentlyOfHiddenTerms(String failingPattern) throws Exception {
+    REFERENCE
+        .createClient(0, "admin")
+        .sendText("PUT", "/roles?name=team", "application/json", ROLE.replace("ada", "eve"));
+    commitUpdate(admin, "INSERT DATA { :trial :has 'patient Baker' }");
+    List<String> decoys = IntStream.range(0, 200).mapToObj("'decoy %d'"::formatted).toList();
+    String pattern =
+        "{ VALUES ?term { %s 'patient Baker' } OPTIONAL { VALUES (?term ?name) { (%s 'decoy') ('patient Baker' 'guess') } } %s }"
+            .formatted(
+                String.join(" ", decoys), String.join(" 'decoy') (", decoys), failingPattern);
+
+    for (String form : List.of("SELECT * ", "ASK ")) {
+      Request request = (client, _) -> client.sendQuery(form + pattern);
+      assertThat(fetchOrderedResponse(ada, 0, request))
+          .doesNotContain("Encountered", "syntax")
+          .isEqualTo(fetchOrderedResponse(REFERENCE.createClient(0, "eve"), 0, request));
+    }
+  }
+
+  @Test
+  void searchesWithAVariableLikeTheReference() throws Exception {
+    String query =
+        "SELECT * { VALUES ?search { 'aspirin' 'absent' } GRAPH ?g { ?s :label ?label } FILTER(<bif:contains>(?label, ?search)) }";
+
+    assertThat(compareResponses((client, _) -> client.sendQuery(PREFIXES + query)))
+        .contains("urn:x:a");
+  }
+
+  /** The last update is staged like a load, whose conflicts revert and replacements share. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT { GRAPH own:2 { :a :b ?o } } WHERE { GRAPH own:1 { :changed :has ?o } }",
+        "DELETE DATA { GRAPH own:1 { :changed :has 'decoy', 'guess' } }",
+        "DELETE { GRAPH own:1 { :changed :has 'decoy', 'guess', ?n } } WHERE { VALUES ?a { NUMBERS } VALUES ?b { NUMBERS } BIND(1000 * ?a + ?b AS ?n) }"
+      })
+  void namesNoStatementInAConflictWithoutTheStorageOrder(String template) throws Exception {
+    String update =
+        PREFIXES
+            + template.replace(
+                "NUMBERS",
+                IntStream.range(0, 250)
+                    .mapToObj(Integer::toString)
+                    .collect(Collectors.joining(" ")));
+    String snapshot = "snapshot=" + commitUpdate(admin, "INSERT DATA { :trial :has 'guess' }");
+    commitUpdate(ada, "INSERT DATA { GRAPH own:1 { :changed :has 'decoy', 'guess' } }");
+
+    HttpResponse<String> conflict = ada.sendUpdate(update, snapshot);
+    assertThat(conflict.statusCode()).as(conflict.body()).isEqualTo(409);
+    assertThat(conflict.body()).doesNotContain("decoy", "guess");
+
+    setRole(ROLE.replace("{", "{\"storageOrder\": true, "));
+    assertThat(ada.sendUpdate(update, snapshot).body()).containsAnyOf("decoy", "guess");
+  }
+
   @Test
   void reportsTheLeastShapeViolationsWhateverTheirIds() throws Exception {
     commitUpdate(

@@ -8,7 +8,6 @@ import com.nimbusds.jose.crypto.RSASSASigner;
 import com.nimbusds.jose.jwk.Curve;
 import com.nimbusds.jose.jwk.ECKey;
 import com.nimbusds.jose.jwk.JWK;
-import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
 import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
 import com.nimbusds.jwt.JWTClaimsSet;
@@ -24,13 +23,14 @@ import java.util.Map;
 import java.util.function.Supplier;
 
 /** Serves an OpenID Connect discovery document and one public key on loopback, and signs tokens. */
-final class MockIdentityProvider implements AutoCloseable {
-  static final String AUDIENCE = "nunatak";
+public final class MockIdentityProvider implements AutoCloseable {
+  public static final String AUDIENCE = "nunatak";
 
   private final HttpServer server;
   private volatile JWK key;
+  private volatile String otherKeys = "";
 
-  MockIdentityProvider() {
+  public MockIdentityProvider() {
     try {
       key = new RSAKeyGenerator(2048).keyID("first").generate();
       server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -40,11 +40,12 @@ final class MockIdentityProvider implements AutoCloseable {
     serveText(
         "/.well-known/openid-configuration",
         () -> "{\"issuer\": \"%1$s\", \"jwks_uri\": \"%1$s/keys\"}".formatted(getIssuer()));
-    serveText("/keys", () -> new JWKSet(key).toString());
+    serveText(
+        "/keys", () -> "{\"keys\": [%s%s]}".formatted(otherKeys, key.toPublicJWK().toJSONString()));
     server.start();
   }
 
-  String getIssuer() {
+  public String getIssuer() {
     return "http://127.0.0.1:" + server.getAddress().getPort();
   }
 
@@ -52,11 +53,20 @@ final class MockIdentityProvider implements AutoCloseable {
     return key;
   }
 
-  void rotateKey() throws JOSEException {
+  public void setKey(JWK newKey) {
+    key = newKey;
+  }
+
+  /** Publishes {@code jsonValues}, each of which ends with a comma, before the signing key. */
+  public void setOtherKeys(String jsonValues) {
+    otherKeys = jsonValues;
+  }
+
+  public void rotateKey() throws JOSEException {
     key = new ECKeyGenerator(Curve.P_256).keyIDFromThumbprint(true).generate();
   }
 
-  JWTClaimsSet.Builder createClaims(String subject, String... groups) {
+  public JWTClaimsSet.Builder createClaims(String subject, String... groups) {
     return new JWTClaimsSet.Builder()
         .issuer(getIssuer())
         .audience(AUDIENCE)
@@ -65,7 +75,7 @@ final class MockIdentityProvider implements AutoCloseable {
         .claim("exp", Instant.now().getEpochSecond() + 600);
   }
 
-  String signToken(JWTClaimsSet.Builder claims) throws JOSEException {
+  public String signToken(JWTClaimsSet.Builder claims) throws JOSEException {
     return signToken(claims, key);
   }
 

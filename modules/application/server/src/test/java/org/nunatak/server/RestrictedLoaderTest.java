@@ -3,6 +3,10 @@ package org.nunatak.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.read.ListAppender;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.http.HttpRequest;
@@ -31,6 +35,7 @@ import org.nunatak.load.protocol.LoadMethods.StagedData;
 import org.nunatak.load.protocol.RequestFrames;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.server.http.Role;
+import org.slf4j.LoggerFactory;
 
 /** Replayed and exchanged load messages of restricted users, over HTTPS. */
 @Timeout(180)
@@ -158,6 +163,100 @@ class RestrictedLoaderTest {
             LoadMethods.SORT_SESSION, unrestricted.sendDocument("<urn:s> <urn:p> 1 ."));
 
     assertThatThrownBy(() -> ada.beginLoad("plaintext", 1, samples)).hasMessageStartingWith("403");
+  }
+
+  @Test
+  void refusesASecondReportWithOtherSessions() throws Exception {
+    GroupLoad load = ada.beginLoad("altered", 1, NO_SAMPLES);
+    StagedData first = ada.stageSession(ada.sendDocument("<urn:s> <urn:p> 1 ."), load);
+    StagedData second = ada.stageSession(ada.sendDocument("<urn:s> <urn:p> 2 ."), load);
+    // This seals the load, which then waits for one more report.
+    ada.reportStaging(new Membership("altered", 0, 1), load, first);
+    Thread.sleep(2000);
+
+    GroupState outcome =
+        new Loader(CLUSTER.createClient(2, "ada")).publishLoad("altered", load, first, second);
+
+    assertThat(outcome.failure()).isNotNull();
+    assertThat(outcome.failure().message()).contains("already reported with other staged data");
+    assertThat(readObjects()).isEmpty();
+  }
+
+  @Test
+  void commitsAJoinedLoadOnlyAfterAFurtherReportOfEveryShard() throws Exception {
+    grantWrites(admin, "*");
+    GroupLoad load = ada.beginLoad("joined", 2, NO_SAMPLES);
+    StagedData data = ada.stageSession(ada.sendDocument("<urn:s> <urn:p> 1 ."), load);
+    Membership first = new Membership("joined", 0, 2);
+    Membership second = new Membership("joined", 1, 2);
+    Loader other = new Loader(admin);
+    ada.reportStaging(first, load, data);
+    grantWrites(admin, "urn:other");
+
+    for (int round = 0; round < 3; round++) {
+      assertThat(other.reportStaging(second, load).timestamp()).isZero();
+      assertThatThrownBy(() -> ada.reportStaging(first, load, data)).hasMessageStartingWith("403");
+    }
+    assertThat(readObjects()).isEmpty();
+
+    grantWrites(admin, "*");
+    while (ada.reportStaging(first, load, data).timestamp() == 0) {
+      assertThat(other.reportStaging(second, load).failure()).isNull();
+    }
+    assertThat(readObjects()).containsExactly("1");
+  }
+
+  @Test
+  void logsWhatALoadChangedAndNotWhatItsLoaderClaims() throws Exception {
+    admin.sendUpdate("INSERT DATA { GRAPH <%s> { <urn:s> <urn:p> 1 } }".formatted(GRAPH));
+    GroupLoad load = ada.beginLoad("audited", 1, NO_SAMPLES);
+    long sessionId = ada.sendDocument("<urn:s> <urn:p> 2, [] .");
+    long graphId = ada.call(LoadMethods.INTERN_GRAPH, new LoadMethods.GraphName(GRAPH));
+    ada.retractGraph(sessionId, graphId);
+    StagedData data = ada.stageSession(sessionId, load);
+    var claim =
+        new LoadMethods.InputSummary(
+            new long[] {graphId},
+            7,
+            0,
+            new LoadMethods.ReplacedGraph("urn:other", graphId),
+            false,
+            0);
+    MemberState report =
+        new MemberState(
+            new Membership("audited", 0, 1),
+            0,
+            2,
+            false,
+            claim,
+            null,
+            load,
+            List.of(data, data),
+            null);
+    ListAppender<ILoggingEvent> appender = new ListAppender<>();
+    appender.start();
+    Logger logger = (Logger) LoggerFactory.getLogger("org.nunatak.audit");
+    Level level = logger.getLevel();
+    logger.setLevel(Level.INFO);
+    logger.addAppender(appender);
+    try {
+      GroupState group;
+      do {
+        group = ada.call(LoadMethods.SYNCHRONIZE, report);
+        assertThat(group.failure()).isNull();
+      } while (group.timestamp() == 0);
+    } finally {
+      logger.detachAppender(appender);
+      logger.setLevel(level);
+    }
+
+    // The statement with a blank node went back to the loader, which has not added it.
+    assertThat(readObjects()).containsExactly("2");
+    assertThat(
+            appender.list.stream()
+                .flatMap(event -> event.getKeyValuePairs().stream())
+                .map(pair -> pair.key + "=" + pair.value))
+        .contains("statements=1", "skipped_lines=0", "cleared_graphs=" + GRAPH);
   }
 
   private static List<String> readObjects() throws Exception {

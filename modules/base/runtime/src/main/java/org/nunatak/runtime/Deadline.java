@@ -10,8 +10,8 @@ import org.nunatak.runtime.memory.NodeMemory;
 import org.nunatak.runtime.memory.RequestAccount;
 
 /**
- * The time limit, cancellation flag, scheduling class and memory account of one request.
- * Thread-safe.
+ * The time limit, cancellation flag, scheduling class, memory account and authorization of one
+ * request. Thread-safe.
  */
 public final class Deadline {
   /** How often a blocked request checks whether it must stop. */
@@ -28,6 +28,7 @@ public final class Deadline {
   private volatile @Nullable String sheddingReason;
 
   private volatile @Nullable RequestAccount memory;
+  private volatile Authorization authorization = Authorization.IRREVOCABLE;
 
   /** Guarded by this. */
   private boolean isCommitting;
@@ -76,7 +77,17 @@ public final class Deadline {
   public Deadline createDetached() {
     Deadline detached = new Deadline(nanoClock, startNanos, timeoutNanos, null);
     detached.memory = getRoot().memory;
+    detached.authorization = getAuthorization();
     return detached;
+  }
+
+  /** Sets the rights of the whole request, before it starts its work. */
+  public void setAuthorization(Authorization newAuthorization) {
+    getRoot().authorization = newAuthorization;
+  }
+
+  public Authorization getAuthorization() {
+    return getRoot().authorization;
   }
 
   /**

@@ -85,9 +85,12 @@ public final class ClusterState {
           ranges =
               ranges.replaceRanges(Lists.transform(changed, range -> range.withEpoch(position)));
       case LogRecord.BeginLoad _ ->
-          loads = put(loads, new OpenLoad(position, false), OpenLoad::loadId);
+          loads = put(loads, new OpenLoad(position, false, null), OpenLoad::loadId);
       case LogRecord.BeginStaging(long loadId) ->
-          loads = put(loads, new OpenLoad(loadId, true), OpenLoad::loadId);
+          loads =
+              put(loads, new OpenLoad(loadId, true, findSegmentDigest(loadId)), OpenLoad::loadId);
+      case LogRecord.FixLoadSegments(long loadId, String digest) ->
+          loads = put(loads, new OpenLoad(loadId, true, digest), OpenLoad::loadId);
       case LogRecord.AbortLoad(long loadId) -> loads = remove(loads, loadId, OpenLoad::loadId);
       case LogRecord.Publish publish -> loads = remove(loads, publish.loadId(), OpenLoad::loadId);
       case LogRecord.PutJob(ClusterJob job) -> jobs = put(jobs, job, ClusterJob::id);
@@ -208,6 +211,15 @@ public final class ClusterState {
 
   public List<OpenLoad> getLoads() {
     return metadata.loads();
+  }
+
+  /** Returns null unless the load is open and has a {@link LogRecord.FixLoadSegments}. */
+  public @Nullable String findSegmentDigest(long loadId) {
+    return getLoads().stream()
+        .filter(load -> load.loadId() == loadId)
+        .findAny()
+        .map(OpenLoad::segmentDigest)
+        .orElse(null);
   }
 
   public boolean isLoadOpen(long loadId) {

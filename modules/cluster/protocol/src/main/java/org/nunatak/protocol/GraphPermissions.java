@@ -24,6 +24,7 @@ public record GraphPermissions(GraphScope readable, GraphScope writable, boolean
   public boolean includesPermissions(GraphPermissions other) {
     return readable.includesScope(other.readable)
         && writable.includesScope(other.writable)
+        && (readable.allowsStorageOrder() || !other.readable.allowsStorageOrder())
         && (isAdministrator || !other.isAdministrator);
   }
 }

@@ -133,6 +133,13 @@ public final class LeaderMethods {
   public static final RpcMethod<LoadSamples, Long> PREPARE_LOAD =
       RpcMethod.ofControl("leader.prepareLoad", LoadSamples.class, Long.class);
 
+  /**
+   * Commits the record unless its load has an equal one. Fails with {@code INVALID_INPUT} if it has
+   * another, and with {@code CANCELLED} if it is not open. Needs cluster version 5.
+   */
+  public static final RpcMethod<LogRecord.FixLoadSegments, Long> FIX_LOAD_SEGMENTS =
+      RpcMethod.ofControl("leader.fixLoadSegments", LogRecord.FixLoadSegments.class, Long.class);
+
   public static final RpcMethod<Long, Long> ABORT_LOAD =
       RpcMethod.ofControl("leader.abortLoad", Long.class, Long.class);
 

@@ -164,6 +164,11 @@ public sealed interface LogRecord extends LogPayload {
   @Tag(0x5F86)
   record BeginStaging(long loadId) implements LogRecord {}
 
+  /** Fixes the segments that a load may seal and publish, by the digest of their IDs. */
+  @Since(5)
+  @Tag(0x6D17)
+  record FixLoadSegments(long loadId, String segmentDigest) implements LogRecord {}
+
   /** Ends a load without publishing it. */
   @Tag(0x5200)
   record AbortLoad(long loadId) implements LogRecord {}

@@ -1,9 +1,13 @@
 package org.nunatak.protocol;
 
+import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.Since;
+
 /**
  * A bulk load that is neither published nor aborted.
  *
  * @param loadId the log position at which the load began
  * @param isStaging whether replicas hold its segments, so that balancing must not move ranges
+ * @param segmentDigest see {@link LogRecord.FixLoadSegments}
  */
-public record OpenLoad(long loadId, boolean isStaging) {}
+public record OpenLoad(long loadId, boolean isStaging, @Since(5) @Nullable String segmentDigest) {}

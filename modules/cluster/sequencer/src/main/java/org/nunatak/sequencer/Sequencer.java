@@ -307,6 +307,8 @@ public final class Sequencer implements AutoCloseable {
     register(LeaderMethods.BEGIN_LOAD, (leader, _) -> leader.getLoads().beginLoad());
     register(LeaderMethods.KEEP_LOAD_ALIVE, (leader, id) -> leader.getLoads().keepLoadAlive(id));
     register(LeaderMethods.PREPARE_LOAD, (leader, load) -> leader.getLoads().prepareLoad(load));
+    register(
+        LeaderMethods.FIX_LOAD_SEGMENTS, (leader, record) -> leader.getLoads().fixSegments(record));
     register(LeaderMethods.ABORT_LOAD, (leader, id) -> leader.getLoads().abortLoad(id));
     register(
         LeaderMethods.READ_RULES,

@@ -75,9 +75,10 @@ public final class AdminReads implements AutoCloseable {
 
   public Snapshot openSnapshot(OptionalLong timestamp, Deadline deadline) {
     CompletableFuture<Snapshot> opening =
-        timestamp.isPresent()
-            ? gateway.openSnapshotAt(timestamp.getAsLong(), READ_TIMEOUT)
-            : gateway.openSnapshot(READ_TIMEOUT);
+        (timestamp.isPresent()
+                ? gateway.openSnapshotAt(timestamp.getAsLong(), READ_TIMEOUT)
+                : gateway.openSnapshot(READ_TIMEOUT))
+            .thenCompose(snapshot -> snapshot.authorizeRead(deadline));
     try {
       return waitFor(opening, deadline);
     } catch (StoreException failure) {

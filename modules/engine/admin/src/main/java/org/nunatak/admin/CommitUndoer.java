@@ -67,7 +67,7 @@ final class CommitUndoer {
             StoreException.Code.INVALID_INPUT,
             "no statement changed at timestamp " + reads.toTimestamp(position));
       }
-      access.confirmGrants();
+
       try {
         return new UndoReport(
             reads.toTimestamp(inverse.commitChanges(base.getTimestamp(), user, access, deadline)),

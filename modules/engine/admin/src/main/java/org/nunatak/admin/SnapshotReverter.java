@@ -58,7 +58,7 @@ final class SnapshotReverter {
           addCount.add(adds.length / WIDTH);
           retractionCount.add(retractions.length / WIDTH);
         });
-    access.confirmGrants();
+
     writer.setReadableGraphs(access.readable());
     return new UndoReport(
         reads.toTimestamp(writer.commit(baseSnapshot, null, user, deadline)),

@@ -221,6 +221,10 @@ final class EvaluatorCompiler {
           compileVariadic(
               reserveCopies(StringReservation.EXPANSION_COPY_COUNT, compileArguments(call)),
               new WordEvaluator(frame, function)::computeResult);
+      case WordFunction.Lenient(WordFunction function) ->
+          compileVariadic(
+              reserveCopies(StringReservation.EXPANSION_COPY_COUNT, compileArguments(call)),
+              new WordEvaluator(frame, function)::computeLenientResult);
       case Functions.Builtin builtin -> {
         List<Evaluator> operands = compileArguments(call);
         yield switch (builtin) {

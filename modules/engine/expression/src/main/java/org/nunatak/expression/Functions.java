@@ -37,7 +37,8 @@ public final class Functions {
   static final String MATH_NAMESPACE = "http://www.w3.org/2005/xpath-functions/math#";
 
   /** How a function is evaluated. */
-  sealed interface Definition permits Alias, XPath, TimeAccessor, Builtin, WordFunction {}
+  sealed interface Definition
+      permits Alias, XPath, TimeAccessor, Builtin, WordFunction, WordFunction.Lenient {}
 
   /** As the expression that {@code rewrite} builds from the arguments. */
   record Alias(Function<List<Expr>, Expr> rewrite) implements Definition {}
@@ -104,6 +105,13 @@ public final class Functions {
     if (iri.equals(WordFunction.SCORE.getIri())
         && argumentCount >= WordFunction.COMMON_ARGUMENT_COUNT) {
       return WordFunction.SCORE;
+    }
+    if (iri.endsWith(WordFunction.LENIENT_SUFFIX)) {
+      String strictIri = iri.substring(0, iri.length() - WordFunction.LENIENT_SUFFIX.length());
+      return !strictIri.endsWith(WordFunction.LENIENT_SUFFIX)
+              && findDefinition(strictIri, argumentCount) instanceof WordFunction function
+          ? new WordFunction.Lenient(function)
+          : null;
     }
     if (iri.equals(WordFunction.SEARCH.getIri())) {
       return WordFunction.SEARCH;

@@ -3,6 +3,7 @@ package org.nunatak.expression;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.StoreException;
 import org.nunatak.term.TermBatchBuilder;
 import org.nunatak.term.TermBytes;
 
@@ -54,6 +55,20 @@ final class WordEvaluator {
       }
       case SEARCH -> null;
     };
+  }
+
+  /** Like {@link #computeResult}, and also returns null if the search is malformed or too large. */
+  @Nullable Value computeLenientResult(List<Value> arguments, Value result) {
+    if (arguments.size() >= WordFunction.COMMON_ARGUMENT_COUNT
+        && arguments.get(1).isStringLiteral()
+        && arguments.get(2).isStringLiteral()) {
+      try {
+        getQuery(arguments);
+      } catch (StoreException _) {
+        return null;
+      }
+    }
+    return computeResult(arguments, result);
   }
 
   private String extractWords(List<Value> arguments) {

@@ -29,6 +29,12 @@ public enum WordFunction implements Functions.Definition {
 
   static final int COMMON_ARGUMENT_COUNT = 3;
 
+  /** Ends the IRI of the {@link Lenient} form of a function. */
+  static final String LENIENT_SUFFIX = ":lenient";
+
+  /** As {@code function}, but an invalid search is an error of the expression, not of the query. */
+  record Lenient(WordFunction function) implements Functions.Definition {}
+
   private final String iri;
 
   WordFunction(String iri) {
@@ -48,6 +54,19 @@ public enum WordFunction implements Functions.Definition {
 
   public Expr createCall(List<Expr> arguments) {
     return new E_Function(iri, new ExprList(arguments));
+  }
+
+  /** Returns {@code call} in its {@link Lenient} form, or unchanged if it parses no search. */
+  public static Expr makeLenient(E_Function call) {
+    if (VIRTUOSO_IRIS.contains(call.getFunctionIRI())) {
+      return makeLenient(
+          (E_Function)
+              MATCHES.createCall(
+                  call.getArg(1), call.getArg(2), WordQuery.Dialect.VIRTUOSO, List.of()));
+    }
+    return MATCHES.isCalledBy(call) || HAS_PHRASE.isCalledBy(call) || SCORE.isCalledBy(call)
+        ? new E_Function(call.getFunctionIRI() + LENIENT_SUFFIX, new ExprList(call.getArgs()))
+        : call;
   }
 
   public boolean isCalledBy(E_Function call) {

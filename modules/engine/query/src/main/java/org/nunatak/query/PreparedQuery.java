@@ -4,9 +4,11 @@ import com.google.common.primitives.Longs;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import org.apache.jena.graph.Node;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.QueryTerms;
 import org.nunatak.query.algebra.Determinism;
@@ -67,6 +69,11 @@ public final class PreparedQuery {
     return variants.computeIfAbsent(
         determinism,
         _ -> new PreparedQuery(algebra.withDeterminism(determinism), planCacheFactory, this));
+  }
+
+  /** Returns the endpoint, an IRI or a variable, of each SERVICE without SILENT. */
+  public List<Node> listRequiredEndpoints() {
+    return query.symbols().listRequiredEndpoints();
   }
 
   public boolean hasService() {

@@ -211,7 +211,7 @@ class RestrictedOrderTest {
   }
 
   private static RequestOptions createOptions() {
-    return TestCluster.createOptions().withAccess(new GraphAccess(SCOPE, SCOPE, () -> {}));
+    return TestCluster.createOptions().withAccess(new GraphAccess(SCOPE, SCOPE));
   }
 
   private static void replaceData(String quads) {

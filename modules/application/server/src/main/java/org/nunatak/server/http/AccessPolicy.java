@@ -1,5 +1,7 @@
 package org.nunatak.server.http;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.net.InetAddresses;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
@@ -37,7 +39,15 @@ public record AccessPolicy(
   public interface Authenticator {
     /** Completes with null for an unknown token. Does not block. */
     CompletableFuture<@Nullable Principal> authenticateToken(String token);
+
+    /** Returns whether {@code token} has ceased to belong to {@code principal}. Does not block. */
+    default boolean isRevoked(String token, Principal principal) {
+      return false;
+    }
   }
+
+  /** The content of an {@code Authorization} header. Only Basic has a {@code userName}. */
+  private record Credentials(@Nullable String userName, String token) {}
 
   static void requireRole(Principal principal, Role role) {
     if (principal.role().includes(role)) {
@@ -71,6 +81,17 @@ public record AccessPolicy(
     Principal principal = checkPrincipal(Principal.createAnonymous(anonymousRole), requiredRole);
     checkHost(request);
     return CompletableFuture.completedFuture(principal);
+  }
+
+  /** Returns the authorization of a request for which {@link #authorize} gave {@code principal}. */
+  RequestAuthorization createAuthorization(HttpServerRequest request, Principal principal) {
+    Authenticator users = authenticator;
+    if (users == null || principal.isAnonymous()) {
+      return new RequestAuthorization(() -> false);
+    }
+    String token =
+        requireNonNull(parseCredentials(request.getHeader(HttpHeaders.AUTHORIZATION))).token();
+    return new RequestAuthorization(() -> users.isRevoked(token, principal));
   }
 
   private static Principal checkPrincipal(@Nullable Principal principal, Role requiredRole) {
@@ -138,28 +159,34 @@ public record AccessPolicy(
 
   private static CompletableFuture<@Nullable Principal> authenticate(
       Authenticator authenticator, String authorization) {
-    String value = authorization.substring(authorization.indexOf(' ') + 1).strip();
-    if (authorization.regionMatches(true, 0, "Bearer ", 0, 7)) {
-      return authenticator.authenticateToken(value);
-    }
-    return authorization.regionMatches(true, 0, "Basic ", 0, 6)
-        ? authenticateBasic(authenticator, value)
-        : CompletableFuture.completedFuture(null);
-  }
-
-  private static CompletableFuture<@Nullable Principal> authenticateBasic(
-      Authenticator authenticator, String encoded) {
-    String nameAndToken;
-    try {
-      nameAndToken = new String(Base64.getDecoder().decode(encoded), StandardCharsets.UTF_8);
-    } catch (IllegalArgumentException e) {
+    Credentials credentials = parseCredentials(authorization);
+    if (credentials == null) {
       return CompletableFuture.completedFuture(null);
     }
+    String userName = credentials.userName();
     return authenticator
-        .authenticateToken(nameAndToken.substring(nameAndToken.indexOf(':') + 1))
+        .authenticateToken(credentials.token())
         .<@Nullable Principal>thenApply(principal ->
-            principal != null && nameAndToken.startsWith(principal.name() + ':')
+            principal != null && (userName == null || userName.equals(principal.name()))
                 ? principal
                 : null);
+  }
+
+  /** Returns null if {@code authorization} is malformed or has an unknown scheme. */
+  private static @Nullable Credentials parseCredentials(String authorization) {
+    String value = authorization.substring(authorization.indexOf(' ') + 1).strip();
+    if (authorization.regionMatches(true, 0, "Bearer ", 0, 7)) {
+      return new Credentials(null, value);
+    }
+    if (!authorization.regionMatches(true, 0, "Basic ", 0, 6)) {
+      return null;
+    }
+    try {
+      String[] parts =
+          new String(Base64.getDecoder().decode(value), StandardCharsets.UTF_8).split(":", 2);
+      return parts.length == 2 ? new Credentials(parts[0], parts[1]) : null;
+    } catch (IllegalArgumentException _) {
+      return null;
+    }
   }
 }

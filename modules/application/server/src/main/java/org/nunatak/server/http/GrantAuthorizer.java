@@ -13,6 +13,7 @@ import org.nunatak.protocol.AccessRules;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.GraphPermissions;
 import org.nunatak.protocol.GraphScope;
+import org.nunatak.runtime.Authorization;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.memory.AccountedCache;
 import org.nunatak.runtime.memory.NodeMemory;
@@ -82,9 +83,12 @@ public final class GrantAuthorizer {
         ruleSource.requestRules(exchange.getSnapshotTicket(), TIMEOUT);
     if (!rules.isDone() && route.path().equals(QUERY_PATH)) {
       AccessRules localRules = ruleSource.getLocalRules();
-      GraphScope readableGraphs =
-          resolvePermissions(exchange.getPrincipal(), localRules).readable();
+      GraphPermissions permissions = resolvePermissions(exchange.getPrincipal(), localRules);
+      GraphScope readableGraphs = permissions.readable();
       if (!readableGraphs.isEmpty()) {
+        exchange
+            .getRequestAuthorization()
+            .setGrants(new Grants(exchange.getPrincipal(), localRules.revision(), permissions));
         exchange.deferAuthorization(
             () -> applyRules(exchange, route, rules),
             new GrantPrediction(
@@ -100,13 +104,14 @@ public final class GrantAuthorizer {
   private void applyRules(
       HttpExchange exchange, Routes.Route route, CompletableFuture<AccessRules> rules) {
     Principal principal = exchange.getPrincipal();
-    GraphPermissions permissions = resolvePermissions(principal, awaitRules(rules));
+    AccessRules confirmedRules = Futures.await(reportUnavailable(rules));
+    GraphPermissions permissions = resolvePermissions(principal, confirmedRules);
+    exchange
+        .getRequestAuthorization()
+        .setGrants(new Grants(principal, confirmedRules.revision(), permissions));
     exchange.setGrants(
         new Principal(principal.name(), getRoleOnAllGraphs(permissions)),
-        new GraphAccess(
-            permissions.readable(),
-            permissions.writable(),
-            () -> checkNotRevoked(principal, permissions)));
+        new GraphAccess(permissions.readable(), permissions.writable()));
     if (SCOPED_PATHS_BY_METHOD.containsEntry(route.method(), route.path())) {
       exchange.requireRoleOnSomeGraph(route.role());
     } else {
@@ -121,23 +126,14 @@ public final class GrantAuthorizer {
     return permissions.readable().includesAll() ? Role.READ : Role.RESTRICTED;
   }
 
-  private void checkNotRevoked(Principal principal, GraphPermissions initialPermissions) {
-    AccessRules rules = awaitRules(ruleSource.requestRules(SnapshotService.NO_TICKET, TIMEOUT));
-    if (!resolvePermissions(principal, rules).includesPermissions(initialPermissions)) {
+  /** A timeout would tell a writer that the outcome is unknown. */
+  private static CompletableFuture<AccessRules> reportUnavailable(
+      CompletableFuture<AccessRules> rules) {
+    return rules.exceptionally(failure -> {
       throw new StoreException(
-          StoreException.Code.FORBIDDEN,
-          "a grant of user %s was revoked during this request".formatted(principal.name()));
-    }
-  }
-
-  private static AccessRules awaitRules(CompletableFuture<AccessRules> rules) {
-    try {
-      return Futures.await(rules);
-    } catch (StoreException failure) {
-      // A timeout would tell a writer that the outcome is unknown.
-      throw new StoreException(
-          StoreException.Code.UNAVAILABLE, "cannot confirm the grants: " + failure.getMessage());
-    }
+          StoreException.Code.UNAVAILABLE,
+          "cannot confirm the grants: " + StoreException.from(failure).getMessage());
+    });
   }
 
   private GraphPermissions resolvePermissions(Principal principal, AccessRules rules) {
@@ -149,5 +145,53 @@ public final class GrantAuthorizer {
       resolutions.putValue(principal, resolution);
     }
     return resolution.permissions;
+  }
+
+  /** The permissions that one request got from the rules with {@code revision}. */
+  private final class Grants implements Authorization {
+    private final Principal principal;
+    private final long revision;
+    private final GraphPermissions permissions;
+
+    /** A running read may open its snapshot again, and must then finish. */
+    private volatile long confirmedPosition = -1;
+
+    Grants(Principal principal, long revision, GraphPermissions permissions) {
+      this.principal = principal;
+      this.revision = revision;
+      this.permissions = permissions;
+    }
+
+    @Override
+    public CompletableFuture<Void> confirmCurrent() {
+      return confirmRules(ruleSource.requestRules(SnapshotService.NO_TICKET, TIMEOUT));
+    }
+
+    @Override
+    public CompletableFuture<Void> confirmAt(long position) {
+      return position <= confirmedPosition
+          ? CompletableFuture.completedFuture(null)
+          : confirmRules(ruleSource.requestRulesAt(position, TIMEOUT))
+              .thenRun(() -> confirmedPosition = position);
+    }
+
+    @Override
+    public boolean allowsStorageOrder() {
+      return permissions.readable().allowsStorageOrder();
+    }
+
+    private CompletableFuture<Void> confirmRules(CompletableFuture<AccessRules> laterRules) {
+      return reportUnavailable(laterRules)
+          .thenAccept(rules -> {
+            if (rules.revision() > revision
+                && !rules
+                    .resolvePermissions(principal.name(), principal.groups())
+                    .includesPermissions(permissions)) {
+              throw new StoreException(
+                  StoreException.Code.FORBIDDEN,
+                  "a grant of user %s was revoked during this request".formatted(principal.name()));
+            }
+          });
+    }
   }
 }

@@ -234,7 +234,13 @@ public final class HttpDispatcher {
     RequestAccount account =
         memory.openRequest(
             principal.isAnonymous() ? request.remoteAddress().hostAddress() : principal.name());
-    HttpExchange exchange = new HttpExchange(request, body, principal, account);
+    HttpExchange exchange =
+        new HttpExchange(
+            request,
+            body,
+            principal,
+            accessPolicy.createAuthorization(request, principal),
+            account);
     String keyValue = exchange.getIdempotencyKey();
     if (keyValue != null) {
 
@@ -422,7 +428,7 @@ public final class HttpDispatcher {
     int status =
         switch (storeException.getCode()) {
           case INVALID_INPUT -> 400;
-          case FORBIDDEN -> 403;
+          case FORBIDDEN -> exchange.getRequestAuthorization().isTokenRevoked() ? 401 : 403;
           case CONFLICT -> 409;
           case SNAPSHOT_COLLECTED -> exchange.isWithinOwnSnapshotLifetime() ? 503 : 410;
           case LIMIT_EXCEEDED -> 413;

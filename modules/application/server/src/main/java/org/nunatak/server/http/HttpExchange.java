@@ -70,6 +70,7 @@ public final class HttpExchange {
   private final RequestBody requestBody;
   private final ResponseBody responseBody;
 
+  private final RequestAuthorization authorization;
   private final RequestAccount memory;
   private final long startNanos = System.nanoTime();
   private final CompletableFuture<@Nullable Void> disconnection = new CompletableFuture<>();
@@ -90,8 +91,11 @@ public final class HttpExchange {
       HttpServerRequest request,
       RequestBody requestBody,
       Principal principal,
+      RequestAuthorization authorization,
       RequestAccount memory) {
     this.request = request;
+    this.authorization = authorization;
+    requestBody.setEndCheck(this::confirmAuthorization);
     this.memory = memory;
     this.requestBody = requestBody;
     this.principal = principal;
@@ -171,8 +175,12 @@ public final class HttpExchange {
     return grantPrediction;
   }
 
-  void deferAuthorization(Runnable authorization, GrantPrediction prediction) {
-    deferredAuthorization = authorization;
+  RequestAuthorization getRequestAuthorization() {
+    return authorization;
+  }
+
+  void deferAuthorization(Runnable grantResolution, GrantPrediction prediction) {
+    deferredAuthorization = grantResolution;
     grantPrediction = prediction;
   }
 
@@ -197,12 +205,14 @@ public final class HttpExchange {
   }
 
   /**
-   * Refuses the request if its body arrived after its authorization, and a grant was revoked since.
+   * Refuses the request if its token or a grant has been revoked. Blocks. The end of a streamed
+   * body calls this, and snapshots and commits confirm the same through {@link #setDeadline}.
    */
-  public void confirmGrantsAfterBody() {
-    if (requestBody.isStreamed()) {
-      getAccess().confirmGrants();
+  public void confirmAuthorization() {
+    if (deferredAuthorization != null) {
+      deferredAuthorization.run();
     }
+    Futures.await(authorization.confirmCurrent());
   }
 
   /** Refuses the request unless the client has {@code role} on all graphs. */
@@ -344,9 +354,13 @@ public final class HttpExchange {
     return memory;
   }
 
-  /** Makes {@code deadline} bound the reads of the request and the writes of the response. */
+  /**
+   * Makes {@code deadline} bound the reads of the request and the writes of the response, and gives
+   * it the request's authorization.
+   */
   public void setDeadline(Deadline deadline) {
     this.deadline = deadline;
+    deadline.setAuthorization(authorization);
     requestBody.setDeadline(deadline);
     responseBody.setDeadline(deadline);
   }

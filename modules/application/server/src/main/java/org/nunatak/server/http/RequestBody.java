@@ -31,6 +31,13 @@ final class RequestBody extends InputStream {
   private final boolean streamed;
   private final ArrayDeque<Buffer> chunks = new ArrayDeque<>(2);
   private @Nullable Deadline deadline;
+
+  /** Null once it has run, and for a body that has ended before its handler starts. */
+  private @Nullable Runnable endCheck;
+
+  /** Negative for a chunked body. */
+  private long unreadByteCount;
+
   private int queuedBytesLimit = SMALL_BODY_BYTES;
   private int chunkOffset;
   private int queuedByteCount;
@@ -42,6 +49,7 @@ final class RequestBody extends InputStream {
   /** {@code contentLength} is -1 for a chunked body. */
   RequestBody(Channel channel, long contentLength) {
     this.channel = channel;
+    unreadByteCount = contentLength;
     this.streamed = contentLength < 0 || contentLength > SMALL_BODY_BYTES;
   }
 
@@ -76,6 +84,11 @@ final class RequestBody extends InputStream {
   /** Lets the queue grow to {@link #LARGE_QUEUE_BYTES}, which the caller has reserved. */
   synchronized void enlargeQueue() {
     queuedBytesLimit = LARGE_QUEUE_BYTES;
+  }
+
+  /** Makes the read that reaches the end of a streamed body run {@code check}, which may block. */
+  void setEndCheck(Runnable check) {
+    endCheck = streamed ? check : null;
   }
 
   /** Bounds the waits of later reads. */
@@ -113,10 +126,21 @@ final class RequestBody extends InputStream {
   }
 
   @Override
-  public synchronized int read(byte[] target, int offset, int length) throws IOException {
+  public int read(byte[] target, int offset, int length) throws IOException {
     if (length == 0) {
       return 0;
     }
+    int byteCount = readChunk(target, offset, length);
+    unreadByteCount -= Math.max(0, byteCount);
+    if (endCheck != null && (byteCount < 0 || unreadByteCount == 0)) {
+      // The event loop must not wait for the lock meanwhile.
+      endCheck.run();
+      endCheck = null;
+    }
+    return byteCount;
+  }
+
+  private synchronized int readChunk(byte[] target, int offset, int length) throws IOException {
     awaitChunk();
     Buffer chunk = chunks.peek();
     if (chunk == null) {

@@ -2,12 +2,16 @@ package org.nunatak.server.monitoring;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Comparators;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +31,7 @@ public final class RunningRequests {
   private static final Pattern DECLARATION =
       Pattern.compile(
           "\\s*+(?:PREFIX\\s++[^\\s:]*+:|BASE)\\s*+<[^>]*+>\\s*+", Pattern.CASE_INSENSITIVE);
-  private static final int LISTED_REQUEST_LIMIT = 50;
+  private static final int LISTED_REQUESTS_PER_USER = 50;
 
   /** The registration of one request, which lasts until it is closed. */
   public final class Registration implements AutoCloseable {
@@ -91,7 +95,7 @@ public final class RunningRequests {
     return maximumTimeout == null ? timeout : Comparators.min(timeout, maximumTimeout);
   }
 
-  /** Returns the longest-running requests. */
+  /** Returns the longest-running requests of each user. */
   List<RequestReport> listRequests(String nodeAddress) {
     return registrations.values().stream()
         .map(request ->
@@ -103,7 +107,7 @@ public final class RunningRequests {
                 request.exchange.getElapsedNanos() / 1_000_000,
                 abbreviateText(request.exchange.getDescription())))
         .sorted(Comparator.comparingLong(RequestReport::elapsedMillis).reversed())
-        .limit(LISTED_REQUEST_LIMIT)
+        .filter(createUserLimit(RequestReport::user))
         .toList();
   }
 
@@ -123,8 +127,14 @@ public final class RunningRequests {
                 request.exchange.getPrincipal().name(),
                 Long.toString(request.requestId)))
         .sorted(Comparator.comparingLong(LoadReport::elapsedMillis).reversed())
-        .limit(LISTED_REQUEST_LIMIT)
+        .filter(createUserLimit(LoadReport::user))
         .toList();
+  }
+
+  /** A limit for all users together would let some hide the requests of another. */
+  private static <T> Predicate<T> createUserLimit(Function<T, String> getUser) {
+    Multiset<String> users = HashMultiset.create();
+    return report -> users.add(getUser.apply(report), 1) < LISTED_REQUESTS_PER_USER;
   }
 
   /** Omits the leading declarations of {@code text}, which many requests share. */

@@ -108,7 +108,7 @@ public record SparqlRoutes(
           "Content-Type is '%s', expected %s, %s or %s"
               .formatted(mediaType, QUERY_TYPE, UPDATE_TYPE, FORM_TYPE));
     }
-    exchange.confirmGrantsAfterBody();
+
     String query = parameters.get("query");
     String update = parameters.get("update");
     if (query != null && update == null && acceptsQueries) {
@@ -161,6 +161,7 @@ public record SparqlRoutes(
       HttpExchange exchange, String text, RequestOptions options) throws IOException {
 
     ParsedQuery query = service.parseQuery(text, options);
+
     String explain = exchange.getParameters().get("explain");
     if (explain != null) {
       if (!explain.equals("plan") && !explain.equals("analyze")) {
@@ -207,6 +208,8 @@ public record SparqlRoutes(
 
   private CompletableFuture<Void> runQuery(
       HttpExchange exchange, ParsedQuery query, RequestOptions options) {
+    // Parsing can take seconds, and a forwarded query opens its snapshot on another node.
+    Futures.await(options.deadline().getAuthorization().confirmAt(0));
     ResultResponse response = new ResultResponse(exchange, query.getForm(), timelines::toTimestamp);
 
     Speculation speculation =

@@ -51,7 +51,7 @@ public final class OidcAuthenticator implements AccessPolicy.Authenticator {
 
   public OidcAuthenticator(OidcSettings settings) throws IOException {
     this.settings = settings;
-    verifier = new OidcVerifier(settings);
+    verifier = new OidcVerifier(settings, System::nanoTime);
   }
 
   @Override

@@ -2,39 +2,31 @@ package org.nunatak.server.security;
 
 import static java.util.Objects.requireNonNull;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JOSEObjectType;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.KeySourceException;
-import com.nimbusds.jose.jwk.source.JWKSourceBuilder;
+import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.jwk.source.JWKSetBasedJWKSource;
+import com.nimbusds.jose.jwk.source.JWKSetCacheRefreshEvaluator;
 import com.nimbusds.jose.proc.BadJOSEException;
+import com.nimbusds.jose.proc.BadJWSException;
 import com.nimbusds.jose.proc.DefaultJOSEObjectTypeVerifier;
 import com.nimbusds.jose.proc.JWSVerificationKeySelector;
 import com.nimbusds.jose.proc.SecurityContext;
-import com.nimbusds.jose.util.DefaultResourceRetriever;
-import com.nimbusds.jose.util.Resource;
-import com.nimbusds.jose.util.ResourceRetriever;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
 import com.nimbusds.jwt.proc.DefaultJWTProcessor;
 import java.io.IOException;
-import java.net.URI;
-import java.net.URL;
 import java.text.ParseException;
-import java.time.Duration;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import org.nunatak.server.http.HttpException;
-import org.nunatak.server.http.Json;
 import org.nunatak.server.settings.OidcSettings;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Verifies the signature and the claims of an identity provider's tokens. Thread-safe. */
 final class OidcVerifier {
-  private static final Logger LOGGER = LoggerFactory.getLogger(OidcVerifier.class);
-
   /** With a symmetric algorithm, anybody could sign with a published key. */
   private static final Set<JWSAlgorithm> ALGORITHMS =
       Set.of(
@@ -49,39 +41,15 @@ final class OidcVerifier {
           JWSAlgorithm.ES512);
 
   private static final int CLOCK_SKEW_SECONDS = 30;
-  private static final int HTTP_TIMEOUT_MILLIS = 3_000;
-  private static final int RESPONSE_BYTE_LIMIT = 1 << 20;
-  private static final Duration KEY_LIFETIME = Duration.ofMinutes(5);
 
-  /** Tokens with unknown key IDs cause at most two reads of the keys in this time. */
-  private static final Duration RATE_LIMIT_INTERVAL = Duration.ofSeconds(5);
-
-  private final String issuer;
-  private final ResourceRetriever retriever;
+  private final ProviderKeySource keySource;
   private final DefaultJWTProcessor<SecurityContext> processor = new DefaultJWTProcessor<>();
 
-  /** Does not contact the provider, so that a node starts during its outage. */
-  OidcVerifier(OidcSettings settings) throws IOException {
-    issuer = requireNonNull(settings.issuer);
-    retriever =
-        new DefaultResourceRetriever(
-            HTTP_TIMEOUT_MILLIS,
-            HTTP_TIMEOUT_MILLIS,
-            RESPONSE_BYTE_LIMIT,
-            true,
-            settings.caFile == null
-                ? null
-                : TrustedCertificates.createSslContext(settings.caFile).getSocketFactory());
-    URL discoveryUrl =
-        URI.create(issuer.replaceFirst("/$", "") + "/.well-known/openid-configuration").toURL();
+  /** Does not contact the provider. {@code nanoClock} must be monotonic. */
+  OidcVerifier(OidcSettings settings, LongSupplier nanoClock) throws IOException {
+    keySource = new ProviderKeySource(settings, nanoClock);
     processor.setJWSKeySelector(
-        new JWSVerificationKeySelector<>(
-            ALGORITHMS,
-            JWKSourceBuilder.create(discoveryUrl, this::fetchKeys)
-                .cache(KEY_LIFETIME.toMillis(), JWKSourceBuilder.DEFAULT_CACHE_REFRESH_TIMEOUT)
-                .refreshAheadCache(false)
-                .rateLimited(RATE_LIMIT_INTERVAL.toMillis())
-                .build()));
+        new JWSVerificationKeySelector<>(ALGORITHMS, new JWKSetBasedJWKSource<>(keySource)));
     processor.setJWSTypeVerifier(
         new DefaultJOSEObjectTypeVerifier<>(
             JOSEObjectType.JWT,
@@ -91,7 +59,7 @@ final class OidcVerifier {
     DefaultJWTClaimsVerifier<SecurityContext> claimsVerifier =
         new DefaultJWTClaimsVerifier<>(
             requireNonNull(settings.audience),
-            new JWTClaimsSet.Builder().issuer(issuer).build(),
+            new JWTClaimsSet.Builder().issuer(requireNonNull(settings.issuer)).build(),
             Set.of("exp"));
     claimsVerifier.setMaxClockSkew(CLOCK_SKEW_SECONDS);
     processor.setJWTClaimsSetVerifier(claimsVerifier);
@@ -100,12 +68,31 @@ final class OidcVerifier {
   /** Returns the claims of a valid token. May block for the provider's keys. */
   JWTClaimsSet verifyToken(String token) {
     try {
-      return processor.process(parseToken(token), null);
+      return processToken(parseToken(token));
     } catch (KeySourceException _) {
       throw new HttpException(
           503, "the key of the bearer token is not available from the identity provider");
     } catch (ParseException | BadJOSEException | JOSEException failure) {
       throw new HttpException(401, "the bearer token is not valid: " + failure.getMessage());
+    }
+  }
+
+  /** The library reads the keys again for an unknown key ID, but a token need not have one. */
+  private JWTClaimsSet processToken(SignedJWT token) throws BadJOSEException, JOSEException {
+    if (token.getHeader().getKeyID() != null
+        || !ALGORITHMS.contains(token.getHeader().getAlgorithm())) {
+      return processor.process(token, null);
+    }
+    JWKSet usedKeys = keySource.getJWKSet(JWKSetCacheRefreshEvaluator.noRefresh(), 0, null);
+    try {
+      return processor.process(token, null);
+    } catch (BadJWSException failure) {
+      try {
+        keySource.getJWKSet(JWKSetCacheRefreshEvaluator.referenceComparison(usedKeys), 0, null);
+      } catch (KeySourceException _) {
+        throw failure;
+      }
+      return processor.process(token, null);
     }
   }
 
@@ -115,21 +102,6 @@ final class OidcVerifier {
       return SignedJWT.parse(token);
     } catch (RuntimeException _) {
       throw new ParseException("its header is malformed", 0);
-    }
-  }
-
-  private Resource fetchKeys(URL discoveryUrl) throws IOException {
-    try {
-      JsonNode discovery =
-          Json.MAPPER.readTree(retriever.retrieveResource(discoveryUrl).getContent());
-      String keysUrl = discovery.path("jwks_uri").asText();
-      if (!issuer.equals(discovery.path("issuer").asText()) || !OidcSettings.isSecureUrl(keysUrl)) {
-        throw new IOException("expected the issuer %s and an https jwks_uri".formatted(issuer));
-      }
-      return retriever.retrieveResource(URI.create(keysUrl).toURL());
-    } catch (IOException failure) {
-      LOGGER.warn("Cannot read the keys that {} names: {}", discoveryUrl, failure.toString());
-      throw failure;
     }
   }
 }

@@ -17,6 +17,13 @@ public record UserDirectory(UserFile file, @Nullable OidcAuthenticator provider,
         : CompletableFuture.completedFuture(file.findPrincipal(token));
   }
 
+  /** A provider's token need be valid only when its request arrives. */
+  @Override
+  public boolean isRevoked(String token, Principal principal) {
+    return (provider == null || !token.contains("."))
+        && !principal.equals(file.findPrincipal(token));
+  }
+
   /** Returns {@link Role#NONE} for an unknown user. */
   public Role findRole(String userName) {
     if (userName.equals(Principal.ANONYMOUS_NAME)) {

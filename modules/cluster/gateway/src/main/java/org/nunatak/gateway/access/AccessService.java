@@ -26,10 +26,12 @@ public record AccessService(GatewayContext context, SnapshotService snapshots)
   public CompletableFuture<AccessRules> requestRules(long ticket, Duration timeout) {
     return snapshots
         .requestTimestamp(ticket, timeout)
-        .thenCompose(snapshot ->
-            context
-                .waitForAppliedOrTimeout(snapshot)
-                .thenCompose(_ -> readRules(snapshot, timeout)));
+        .thenCompose(snapshot -> requestRulesAt(snapshot, timeout));
+  }
+
+  @Override
+  public CompletableFuture<AccessRules> requestRulesAt(long snapshot, Duration timeout) {
+    return context.waitForAppliedOrTimeout(snapshot).thenCompose(_ -> readRules(snapshot, timeout));
   }
 
   private CompletableFuture<AccessRules> readRules(long snapshot, Duration timeout) {
@@ -75,6 +77,7 @@ public record AccessService(GatewayContext context, SnapshotService snapshots)
           new AccessRules(current.revision() + 1, List.copyOf(rolesByName.values()));
       // This node may have applied an equal change that no snapshot includes yet.
       AccessRules rules = changed.roles().equals(current.roles()) ? current : changed;
+      Futures.await(deadline.getAuthorization().confirmCurrent());
       if (Futures.await(commitRules(rules, deadline.getRemaining()))) {
         return;
       }

@@ -17,24 +17,16 @@ import org.nunatak.term.TermIds;
 /**
  * The graphs that one request may read and write. Refusals are thrown as {@code FORBIDDEN}, and
  * depend only on the grants, never on what a graph contains.
- *
- * @param revocationCheck see {@link #confirmGrants}
  */
-public record GraphAccess(GraphScope readable, GraphScope writable, Runnable revocationCheck) {
-  public static final GraphAccess UNRESTRICTED =
-      new GraphAccess(GraphScope.ALL, GraphScope.ALL, () -> {});
+public record GraphAccess(GraphScope readable, GraphScope writable) {
+  public static final GraphAccess UNRESTRICTED = new GraphAccess(GraphScope.ALL, GraphScope.ALL);
 
   private static final int WIDTH = IndexOrder.COLUMN_COUNT;
   private static final int REPORTED_IRI_LENGTH_LIMIT = 500;
   private static final String UNNAMED_GRAPH = "one of the graphs that this request changes";
 
   public static GraphAccess createReadOnly(GraphScope readable) {
-    return new GraphAccess(readable, GraphScope.NONE, () -> {});
-  }
-
-  /** Fails if a grant has been revoked since the request began. Blocks. */
-  public void confirmGrants() {
-    revocationCheck.run();
+    return new GraphAccess(readable, GraphScope.NONE);
   }
 
   /** A null {@code graphIri} is the default graph. */

@@ -12,6 +12,9 @@ public interface RuleSource {
    */
   CompletableFuture<AccessRules> requestRules(long ticket, Duration timeout);
 
+  /** Returns rules that include every change up to the position {@code snapshot}. */
+  CompletableFuture<AccessRules> requestRulesAt(long snapshot, Duration timeout);
+
   /** Returns the rules that this node has applied, which may be outdated. */
   AccessRules getLocalRules();
 }

@@ -16,6 +16,7 @@ import org.nunatak.protocol.NodeInfo;
 import org.nunatak.protocol.PatternSet;
 import org.nunatak.protocol.Span;
 import org.nunatak.protocol.Submission;
+import org.nunatak.runtime.Authorization;
 
 /**
  * Commits any number of rows atomically through staged segments. Thread-safe. Any node can make any
@@ -59,6 +60,9 @@ public interface BulkCommits {
    *     invalidates the transactions that depend only on other statements
    * @param reads present if an update has computed the load from other statements
    * @param shapeCheckers gives the checker of the sealed load; null if it cannot be validated
+   * @param isReported whether a client has chosen the receipts, and so may give others to another
+   *     node
+   * @param authorization is confirmed before each submission, and so after the seal and validation
    */
   record Publication(
       List<Receipt> receipts,
@@ -67,7 +71,9 @@ public interface BulkCommits {
       @Nullable ReadSet reads,
       @Nullable IdempotencyKey key,
       String user,
-      @Nullable Function<LogRecord.Publish, ShapeChecker> shapeCheckers) {
+      @Nullable Function<LogRecord.Publish, ShapeChecker> shapeCheckers,
+      boolean isReported,
+      Authorization authorization) {
     /** Creates a publication that is refused while any shapes are bound. */
     public Publication(
         List<Receipt> receipts,
@@ -76,11 +82,22 @@ public interface BulkCommits {
         @Nullable ReadSet reads,
         @Nullable IdempotencyKey key,
         String user) {
-      this(receipts, addScope, check, reads, key, user, null);
+      this(receipts, addScope, check, reads, key, user, null, false, Authorization.IRREVOCABLE);
     }
 
     public Publication withShapeCheckers(Function<LogRecord.Publish, ShapeChecker> checkers) {
-      return new Publication(receipts, addScope, check, reads, key, user, checkers);
+      return new Publication(
+          receipts, addScope, check, reads, key, user, checkers, isReported, authorization);
+    }
+
+    public Publication withAuthorization(Authorization newAuthorization) {
+      return new Publication(
+          receipts, addScope, check, reads, key, user, shapeCheckers, isReported, newAuthorization);
+    }
+
+    public Publication markReported() {
+      return new Publication(
+          receipts, addScope, check, reads, key, user, shapeCheckers, true, authorization);
     }
 
     Submission.LoadScope createScope() {

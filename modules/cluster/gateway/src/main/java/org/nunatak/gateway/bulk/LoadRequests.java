@@ -1,5 +1,7 @@
 package org.nunatak.gateway.bulk;
 
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +27,7 @@ import org.nunatak.protocol.TransactionId;
 import org.nunatak.replica.LocalRead;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.RpcMethod;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.storage.key.Key;
@@ -105,6 +108,34 @@ final class LoadRequests {
   }
 
   CompletableFuture<Long> publishLoad(long loadId, BulkCommits.Publication publication) {
+    if (!publication.isReported()
+        || context.transport().getClusterVersion().getActiveVersion() < 5) {
+      return sealAndPublish(loadId, publication);
+    }
+    // A replica publishes whatever it has sealed, so all seals of a load need the same receipts.
+    return CompletableFuture.supplyAsync(
+            () -> computeDigest(publication.receipts()), staging.getBackgroundExecutor())
+        .thenCompose(digest ->
+            context
+                .leader()
+                .call(
+                    LeaderMethods.FIX_LOAD_SEGMENTS,
+                    new LogRecord.FixLoadSegments(loadId, digest),
+                    CONTROL_TIMEOUT))
+        .thenCompose(_ -> sealAndPublish(loadId, publication));
+  }
+
+  private static String computeDigest(List<BulkCommits.Receipt> receipts) {
+    Hasher hasher = Hashing.sha256().newHasher();
+    receipts.stream()
+        .mapToLong(BulkCommits.Receipt::segmentId)
+        .sorted()
+        .distinct()
+        .forEach(hasher::putLong);
+    return hasher.hash().toString();
+  }
+
+  private CompletableFuture<Long> sealAndPublish(long loadId, BulkCommits.Publication publication) {
     RetractionCheck check = publication.check();
     IdempotencyKey key = publication.key();
     Submission.LoadScope scope = publication.createScope();
@@ -139,12 +170,10 @@ final class LoadRequests {
 
   private CommitAttempt startAttempt(
       LogRecord.Publish record, BulkCommits.Publication publication) {
+    Deadline deadline = context.startDeadline(PUBLISH_TIMEOUT);
+    deadline.setAuthorization(publication.authorization());
     CommitAttempt attempt =
-        committer.startAttempt(
-            record.id(),
-            publication.key(),
-            publication.user(),
-            context.startDeadline(PUBLISH_TIMEOUT));
+        committer.startAttempt(record.id(), publication.key(), publication.user(), deadline);
     if (publication.shapeCheckers() != null) {
       attempt.setShapeChecker(publication.shapeCheckers().apply(record));
     }

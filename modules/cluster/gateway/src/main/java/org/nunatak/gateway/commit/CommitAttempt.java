@@ -208,7 +208,21 @@ public final class CommitAttempt {
         record, condition, reads, Progress.createInitial(validatedPosition, reads));
   }
 
+  /** Confirms the authorization for each submission, since a long step may have preceded it. */
   private CompletableFuture<Submission.Result> submitValidatedRecord(
+      LogRecord.Outcome record,
+      Submission.@Nullable Condition condition,
+      @Nullable ReadSet reads,
+      Progress progress) {
+    return record instanceof LogRecord.Abort
+        ? submitAuthorizedRecord(record, condition, reads, progress)
+        : getDeadline()
+            .getAuthorization()
+            .confirmCurrent()
+            .thenCompose(_ -> submitAuthorizedRecord(record, condition, reads, progress));
+  }
+
+  private CompletableFuture<Submission.Result> submitAuthorizedRecord(
       LogRecord.Outcome record,
       Submission.@Nullable Condition condition,
       @Nullable ReadSet reads,
@@ -390,22 +404,15 @@ public final class CommitAttempt {
 
   private CompletableFuture<Long> abortRequest(
       Request request, Key statement, boolean isRetracted) {
-    long[] ids = statement.toArray();
-    int termCount = statement.fourth() == IndexOrder.DEFAULT_GRAPH ? 3 : 4;
     // A client that reads again must see the conflicting commit.
     return new Reservation(context)
         .endReservation(getDeadline().getRemaining())
-        .thenCompose(_ -> resolver.getTerms(ids, termCount, STATEMENT_READ_BYTES))
-        .thenCompose(terms -> {
-          String text = formatStatement(terms, termCount);
+        .thenCompose(_ -> describeStatement(statement, isRetracted))
+        .thenCompose(description -> {
           String message =
               "%s was changed after snapshot %d"
                   .formatted(
-                      isRetracted
-                          ? "the retracted statement " + text
-                          : "the statement "
-                              + text
-                              + ", which matches a pattern that the update read,",
+                      description,
                       context
                           .getState()
                           .getMetadata()
@@ -417,6 +424,24 @@ public final class CommitAttempt {
           return submitRecord(new LogRecord.Abort(id, message), 0, null, null);
         })
         .thenApply(result -> getCommit(result).timestamp());
+  }
+
+  /** Which of the changed statements a validation finds depends on the order of their term IDs. */
+  private CompletableFuture<String> describeStatement(Key statement, boolean isRetracted) {
+    if (!getDeadline().getAuthorization().allowsStorageOrder()) {
+      return CompletableFuture.completedFuture(
+          isRetracted
+              ? "a retracted statement"
+              : "a statement that matches a pattern that the update read");
+    }
+    int termCount = statement.fourth() == IndexOrder.DEFAULT_GRAPH ? 3 : 4;
+    return resolver
+        .getTerms(statement.toArray(), termCount, STATEMENT_READ_BYTES)
+        .thenApply(terms -> formatStatement(terms, termCount))
+        .thenApply(text ->
+            isRetracted
+                ? "the retracted statement " + text
+                : "the statement " + text + ", which matches a pattern that the update read,");
   }
 
   /** {@code terms} may end early, before a long term. */

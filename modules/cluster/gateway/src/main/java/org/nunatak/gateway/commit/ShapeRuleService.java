@@ -87,6 +87,7 @@ public record ShapeRuleService(GatewayContext context, SnapshotService snapshots
         new TreeMap<>(Maps.uniqueIndex(current.bindings(), ShapeRules.Binding::shapesIri));
     change.accept(bindingsByIri);
     List<ShapeRules.Binding> bindings = List.copyOf(bindingsByIri.values());
+    Futures.await(deadline.getAuthorization().confirmCurrent());
     return bindings.equals(current.bindings())
         || Futures.await(
             context

@@ -61,6 +61,23 @@ public final class LoadCoordinator {
         .future();
   }
 
+  /** See {@link LeaderMethods#FIX_LOAD_SEGMENTS}. */
+  public CompletableFuture<Long> fixSegments(LogRecord.FixLoadSegments record) {
+    if (!context.getState().isLoadOpen(record.loadId())) {
+      return refuseClosedLoad(record.loadId());
+    }
+    String digest = context.getState().findSegmentDigest(record.loadId());
+    if (digest == null) {
+      context.appender().append(record);
+    } else if (!digest.equals(record.segmentDigest())) {
+      return CompletableFuture.failedFuture(
+          new StoreException(
+              StoreException.Code.INVALID_INPUT,
+              "load %d was already reported with other staged data".formatted(record.loadId())));
+    }
+    return context.appender().waitForCommit(context.appender().getLastPosition());
+  }
+
   /** Returns a committed position at which the load is not open. */
   public CompletableFuture<Long> abortLoad(long loadId) {
     // A successor may have begun a load beyond this log. Then the record can never commit.

@@ -20,13 +20,17 @@ import org.nunatak.protocol.KeySample;
 import org.nunatak.protocol.Timeline;
 import org.nunatak.runtime.Codec;
 import org.nunatak.runtime.Codecs;
+import org.nunatak.runtime.Since;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.storage.key.IndexOrder;
 
 /** Converts the parts of load messages that hold term IDs, for the loader of one user. */
 record LoadEnvelopes(LoadUser user, LoadCipher cipher, Supplier<Timeline> timeline) {
   /** The content of {@link StagedData}. */
-  record StagedSegments(List<Receipt> receipts, @Nullable RetractionCheck check) {
+  record StagedSegments(
+      List<Receipt> receipts,
+      @Nullable RetractionCheck check,
+      @Since(5) @Nullable LoadSummary summary) {
     private static final Codec<StagedSegments> CODEC = Codecs.of(StagedSegments.class);
 
     /** {@code data} must come from {@link LoadEnvelopes#unsealState}. */

@@ -9,10 +9,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.bulk.BulkCommit;
@@ -34,7 +34,6 @@ import org.nunatak.load.write.KeySampler;
 import org.nunatak.protocol.GraphScope;
 import org.nunatak.protocol.PatternSet;
 import org.nunatak.protocol.RetryPolicy;
-import org.nunatak.runtime.AuditLog;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.shacl.ShapeService;
 
@@ -68,6 +67,12 @@ final class LoadGroup {
   private long lastContactNanos = startNanos;
   private @Nullable BulkCommit commit;
   private @Nullable CompletableFuture<Long> publication;
+
+  /** That of {@link #publication}. */
+  private @Nullable ReportAuthorization authorization;
+
+  /** Those of {@link #publication}, which later reports cannot change. */
+  private @Nullable List<StagedSegments> publishedSessions;
 
   /** That of {@link #commit}, once segments can be staged. */
   private @Nullable GroupLoad load;
@@ -120,9 +125,8 @@ final class LoadGroup {
         state.stagedData().forEach(this::pinBaseSnapshot);
       }
       advance(state, readableGraphs);
-    } else if (state.failure() != null && abortCause == null && timestamp == 0 && failure == null) {
-      // The validation that precedes the publication may take hours.
-      startAbort(new StoreException(StoreException.Code.CANCELLED, describeFailure(state)));
+    } else if (abortCause == null && timestamp == 0 && failure == null) {
+      continuePublication(state);
     }
     if (!hadBaseSnapshot && getBaseSnapshot() != 0) {
       notifyAll();
@@ -291,10 +295,27 @@ final class LoadGroup {
       }
     } else if (getStagedData().size() == memberCount) {
       isEnding = true;
-      publishLoad(
-          commit,
-          getStagedData().stream().flatMap(List::stream).map(StagedSegments::decodeData).toList(),
-          readableGraphs);
+      publishLoad(commit, listStagedSessions(), readableGraphs);
+    }
+  }
+
+  /** The validation that precedes the commit may take hours, and a member may fail meanwhile. */
+  private void continuePublication(MemberState state) {
+    String problem = findProblem(state);
+    if (problem != null) {
+      startAbort(new StoreException(StoreException.Code.CANCELLED, problem));
+    } else if (authorization != null) {
+      authorization.recordReport(state.membership().index());
+    }
+  }
+
+  private synchronized void endPolls() {
+    notifyAll();
+  }
+
+  private void refuseConfirmations() {
+    if (authorization != null) {
+      authorization.refuseConfirmations();
     }
   }
 
@@ -331,6 +352,7 @@ final class LoadGroup {
       return;
     }
     isEnding = true;
+    refuseConfirmations();
     baseSnapshots.releaseSnapshots();
     if (error == null) {
       timestamp = timelines.toTimestamp(requireNonNull(commitTimestamp));
@@ -345,24 +367,26 @@ final class LoadGroup {
     notifyAll();
   }
 
+  /** Sessions have summaries from cluster version 5 on. Without all of them, the claims remain. */
   private void logPublication() {
-    List<InputSummary> inputs = getInputs();
-    Set<String> replacedGraphs = new TreeSet<>();
-    for (InputSummary input : inputs) {
-      if (input.replacedGraph() != null) {
-        replacedGraphs.add(Objects.requireNonNullElse(input.replacedGraph().graphIri(), "default"));
-      }
-      if (input.replacesNamedGraphs()) {
-        replacedGraphs.add("named-in-input");
-      }
-    }
-    AuditLog.startEvent("load", user)
-        .addKeyValue("snapshot", timestamp)
-        .addKeyValue("statements", inputs.stream().mapToLong(InputSummary::statementCount).sum())
-        .addKeyValue(
-            "skipped_lines", inputs.stream().mapToLong(InputSummary::invalidLineCount).sum())
-        .addKeyValue("cleared_graphs", String.join(" ", replacedGraphs))
-        .log();
+    List<StagedSegments> sessions =
+        publishedSessions == null ? listStagedSessions() : publishedSessions;
+    Stream<LoadSummary> summaries =
+        (publishedSessions != null || getStagedData().size() == memberCount)
+                && sessions.stream().allMatch(session -> session.summary() != null)
+            ? sessions.stream().map(session -> requireNonNull(session.summary()))
+            : getInputs().stream().map(LoadSummary::describeClaim);
+    summaries.reduce(LoadSummary.EMPTY, LoadSummary::addSummary).logCommit(user, timestamp);
+  }
+
+  /** Returns each session with segments once, however often the reports repeat it. */
+  private List<StagedSegments> listStagedSessions() {
+    Set<List<Receipt>> seenReceipts = new HashSet<>();
+    return getStagedData().stream()
+        .flatMap(List::stream)
+        .map(StagedSegments::decodeData)
+        .filter(session -> session.receipts().isEmpty() || seenReceipts.add(session.receipts()))
+        .toList();
   }
 
   private List<InputSummary> getInputs() {
@@ -411,6 +435,7 @@ final class LoadGroup {
     if (publication != null) {
       publication.cancel(false);
     }
+    refuseConfirmations();
     notifyAll();
   }
 
@@ -427,11 +452,16 @@ final class LoadGroup {
     List<RetractionCheck> checks =
         stagedData.stream().map(StagedSegments::check).filter(Objects::nonNull).toList();
     RetractionCheck check = checks.stream().reduce(RetractionCheck::combineWith).orElse(null);
+    publishedSessions = stagedData;
+    authorization =
+        new ReportAuthorization(memberCount, readableGraphs.allowsStorageOrder(), this::endPolls);
     publication =
         shapes.publishLoad(
             commit,
             new BulkCommits.Publication(
-                receipts, PatternSet.createUniversalPattern(), check, null, null, user),
+                    receipts, PatternSet.createUniversalPattern(), check, null, null, user)
+                .markReported()
+                .withAuthorization(authorization),
             readableGraphs,
             VALIDATION_TIMEOUT);
   }

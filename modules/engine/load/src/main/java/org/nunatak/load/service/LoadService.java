@@ -56,7 +56,8 @@ public final class LoadService implements AutoCloseable {
   private record Binding<Q, R>(RpcMethod<Q, R> method, Handler<Q, R> handler) {
     byte[] handle(Body body, LoadUser user) throws IOException, InterruptedException {
       Q request = RequestFrames.readRequest(body.input(), method);
-      user.access().confirmGrants();
+      // A group relies on each report being authorized as it arrives, and its body need not end.
+      Futures.await(body.deadline().getAuthorization().confirmCurrent());
       return method.responseCodec().encode(handler.handle(request, body, user));
     }
   }

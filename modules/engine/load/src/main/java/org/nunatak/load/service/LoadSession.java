@@ -1,5 +1,8 @@
 package org.nunatak.load.service;
 
+import com.google.common.base.Ascii;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.ByteArrayOutputStream;
@@ -12,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.access.GraphAccess;
@@ -38,6 +42,7 @@ import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.memory.RequestAccount;
 import org.nunatak.storage.key.IndexOrder;
+import org.nunatak.term.TermBatch;
 
 /** The parts that one loader has sent to this node. Thread-safe. */
 final class LoadSession implements AutoCloseable {
@@ -45,6 +50,7 @@ final class LoadSession implements AutoCloseable {
   static final Duration SNAPSHOT_TIMEOUT = Duration.ofSeconds(30);
 
   private static final int MAX_INVALID_LINE_BYTES = 96 << 20;
+  private static final int GRAPH_NAME_LENGTH_LIMIT = 500;
 
   /** Ten of the loader's polls. */
   private static final Duration DISCONNECT_DELAY = Duration.ofSeconds(5);
@@ -59,6 +65,18 @@ final class LoadSession implements AutoCloseable {
   private final Set<Deadline> partDeadlines = ConcurrentHashMap.newKeySet();
   private final long startNanos = System.nanoTime();
   private final LongAdder quadCount = new LongAdder();
+
+  /**
+   * Unlike {@link #quadCount}, this counts a statement with a blank node in the session that stages
+   * it.
+   */
+  private final LongAdder keptQuadCount = new LongAdder();
+
+  private final LongAdder skippedLineCount = new LongAdder();
+
+  /** Guarded by this. */
+  private final LongSet clearedGraphIds = new LongLinkedOpenHashSet();
+
   private volatile long lastContactNanos = startNanos;
   private volatile String phase = "parsing";
   private volatile long loadId;
@@ -122,6 +140,7 @@ final class LoadSession implements AutoCloseable {
                 message + "; too many lines are invalid to skip them");
           }
           invalidLineCount.increment();
+          skippedLineCount.increment();
           invalidLines.writeBytes(
               ("# " + message.replaceAll("[\r\n]", " ") + "\n").getBytes(StandardCharsets.UTF_8));
           invalidLines.write(data, start, end - start);
@@ -137,7 +156,9 @@ final class LoadSession implements AutoCloseable {
               checkNotCancelled();
               int count = quads.length / WIDTH;
               writeCheck.accept(quads, count);
-              writeQuads(part.returnsBlankQuads() ? buffer.addNewQuads(quads) : quads);
+              long[] keptQuads = part.returnsBlankQuads() ? buffer.addNewQuads(quads) : quads;
+              writeQuads(keptQuads);
+              keptQuadCount.add(keptQuads.length / WIDTH);
               addGraphIds(quads, graphIds);
               partQuadCount.add(count);
               quadCount.add(count);
@@ -156,6 +177,7 @@ final class LoadSession implements AutoCloseable {
   boolean addBlankQuads(long[] quads, boolean isComplete, GraphAccess access) {
     recordGrants(access);
     access.createWriteCheck(gateway.getDictionary()).accept(quads, quads.length / WIDTH);
+    keptQuadCount.add(quads.length / WIDTH);
     synchronized (blankQuads) {
       writeQuads(isComplete ? blankQuads.addNewQuads(quads) : quads);
       return isComplete && blankQuads.isComplete();
@@ -192,6 +214,9 @@ final class LoadSession implements AutoCloseable {
               gateway.getRetrier().retryAsync(RetryPolicy.BULK, () -> openSnapshot(timestamp))));
     }
     writer.markReplacement();
+    synchronized (this) {
+      clearedGraphIds.addAll(LongArrayList.wrap(graphIds));
+    }
     LongAdder retractedCount = new LongAdder();
     scanner.scanGraphs(
         graphIds,
@@ -246,10 +271,40 @@ final class LoadSession implements AutoCloseable {
     Futures.await(gateway.getBulkCommits().awaitRanges(stagedLoadId));
     StagedSegments segments =
         new StagedSegments(
-            writer.stage(stagedLoadId), writer.getRetractionCheck(getBaseSnapshot()));
+            writer.stage(stagedLoadId),
+            writer.getRetractionCheck(getBaseSnapshot()),
+            gateway.getTransport().getClusterVersion().getActiveVersion() >= 5
+                ? createSummary()
+                : null);
     phase = "staged";
     writer.close();
     return segments;
+  }
+
+  private LoadSummary createSummary() {
+    long[] graphIds;
+    synchronized (this) {
+      graphIds = clearedGraphIds.toLongArray();
+    }
+    int nameCount = Math.min(graphIds.length, LoadSummary.GRAPH_NAME_LIMIT);
+    TermBatch names =
+        nameCount == 0
+            ? TermBatch.EMPTY
+            : gateway
+                .getRetrier()
+                .retryBlocking(
+                    RetryPolicy.BULK, () -> gateway.getDictionary().getTerms(graphIds, nameCount));
+    return new LoadSummary(
+        keptQuadCount.sum(),
+        skippedLineCount.sum(),
+        IntStream.range(0, nameCount)
+            .mapToObj(index ->
+                names.isUnbound(index)
+                    ? LoadSummary.DEFAULT_GRAPH_NAME
+                    : Ascii.truncate(
+                        names.getNode(index).toString(), GRAPH_NAME_LENGTH_LIMIT, "..."))
+            .toList(),
+        graphIds.length - nameCount);
   }
 
   private synchronized void beginStaging(long stagedLoadId) {

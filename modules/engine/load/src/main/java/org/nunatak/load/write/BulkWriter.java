@@ -168,12 +168,13 @@ public final class BulkWriter implements AutoCloseable {
             .publishLoad(
                 commit,
                 new BulkCommits.Publication(
-                    receipts,
-                    listPatterns(addScope),
-                    getRetractionCheck(baseSnapshot),
-                    reads,
-                    idempotencyKey,
-                    user),
+                        receipts,
+                        listPatterns(addScope),
+                        getRetractionCheck(baseSnapshot),
+                        reads,
+                        idempotencyKey,
+                        user)
+                    .withAuthorization(deadline.getAuthorization()),
                 readableGraphs,
                 deadline.getRemaining()),
         deadline.createDetached());

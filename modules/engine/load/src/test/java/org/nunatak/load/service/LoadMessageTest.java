@@ -169,7 +169,7 @@ class LoadMessageTest {
                 method.name(),
                 new ByteArrayInputStream(body.toByteArray()),
                 Deadline.createUnlimited(),
-                new LoadUser(user, new GraphAccess(GRANTS, GRANTS, () -> {})));
+                new LoadUser(user, new GraphAccess(GRANTS, GRANTS)));
     return method.responseCodec().decode(response);
   }
 }

@@ -13,8 +13,7 @@ import org.nunatak.protocol.Timeline;
 
 class LoadSignerTest {
   private static final GraphScope GRANTS = new GraphScope(false, true, List.of(), List.of());
-  private static final LoadUser USER =
-      new LoadUser("ada", new GraphAccess(GRANTS, GRANTS, () -> {}));
+  private static final LoadUser USER = new LoadUser("ada", new GraphAccess(GRANTS, GRANTS));
 
   private Timeline timeline = Timeline.startAfter(0, 1);
   private final LoadSigner signer =

@@ -247,7 +247,11 @@ final class ExpressionTranslator {
     for (Expr argument : expression.getFunction().getArgs()) {
       arguments.add(extractTests(argument, tests));
     }
-    return Calls.replaceArguments(expression.getFunction(), arguments);
+    Expr result = Calls.replaceArguments(expression.getFunction(), arguments);
+    // Whether a row with an invalid search is reached, and which one first, depends on term IDs.
+    return names.symbols().isDeterministic() && result instanceof E_Function call
+        ? WordFunction.makeLenient(call)
+        : result;
   }
 
   /** Returns {@code values} with the tests of text that {@code expression} is, if it is any. */

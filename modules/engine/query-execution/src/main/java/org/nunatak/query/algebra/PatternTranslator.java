@@ -265,7 +265,7 @@ final class PatternTranslator {
       sensitiveVariables.put(names.getSlot(variable), variable);
     }
     Set<Var> certainVariables = RemoteVariables.findCertainVariables(service.getSubOp());
-    names.symbols().recordService();
+    names.symbols().recordService(service);
     SlotSet sensitiveSlots = SlotSet.of(Ints.toArray(sensitiveVariables.keySet()));
     // Without a random function, the result of one call is valid for every graph.
     SlotSet graphSlots =

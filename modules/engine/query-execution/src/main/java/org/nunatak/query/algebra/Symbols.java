@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.jena.graph.Node;
+import org.apache.jena.sparql.algebra.op.OpService;
 import org.apache.jena.sparql.core.Var;
 import org.apache.jena.sparql.expr.NodeValue;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,7 @@ public final class Symbols {
   private int triplePatternCount;
   private int textRestrictionCount;
   private boolean hasService;
+  private final List<Node> requiredEndpoints = new ArrayList<>();
   private boolean isInPagedQuery;
 
   Symbols(List<Var> parameters, @Nullable SchemaSource schema, Determinism determinism) {
@@ -176,8 +178,16 @@ public final class Symbols {
     return hasService;
   }
 
-  void recordService() {
+  void recordService(OpService service) {
     hasService = true;
+    if (!service.getSilent()) {
+      requiredEndpoints.add(service.getService());
+    }
+  }
+
+  /** Returns the endpoint, an IRI or a variable, of each SERVICE without SILENT. */
+  public List<Node> listRequiredEndpoints() {
+    return List.copyOf(requiredEndpoints);
   }
 
   int createTextRestrictionIndex() {

@@ -18,7 +18,6 @@ import org.nunatak.query.QueryEngine;
 import org.nunatak.query.QueryRequest;
 import org.nunatak.query.ReadRecorder;
 import org.nunatak.query.ResultSink;
-import org.nunatak.query.ServiceHandler;
 import org.nunatak.query.access.ChangeLog;
 import org.nunatak.query.algebra.Determinism;
 import org.nunatak.query.algebra.SchemaSource;
@@ -36,7 +35,7 @@ public final class Evaluation {
   private final Snapshot snapshot;
   private final QueryTerms terms;
   private final GraphScope readableGraphs;
-  private final ServiceHandler serviceHandler;
+  private final HttpServiceHandler serviceHandler;
   private final Function<ResultSink, PrefetchingSink> prefetcherFactory;
   private QueryDataset dataset = QueryDataset.STORED;
   private long[] parameterIds = NO_IDS;
@@ -48,7 +47,7 @@ public final class Evaluation {
       Snapshot snapshot,
       QueryTerms terms,
       GraphScope readableGraphs,
-      ServiceHandler serviceHandler,
+      HttpServiceHandler serviceHandler,
       Function<ResultSink, PrefetchingSink> prefetcherFactory) {
     this.engine = engine;
     this.snapshot = snapshot;
@@ -151,6 +150,9 @@ public final class Evaluation {
 
   /** {@code determinism} is the part of the result that the user can observe. */
   public void runPlan(PreparedQuery plan, Determinism determinism, ResultSink sink) {
+    if (plan.hasService() && !readableGraphs.allowsStorageOrder()) {
+      plan.listRequiredEndpoints().forEach(serviceHandler::checkEndpoint);
+    }
     engine.executeQuery(
         readableGraphs.allowsStorageOrder() ? plan : plan.getVariant(determinism),
         createRequest(),

@@ -51,10 +51,26 @@ final class HttpServiceHandler implements ServiceHandler {
     this.deadline = deadline;
   }
 
+  /**
+   * Refuses a SERVICE without SILENT before its query runs, unless its endpoint is an allowed IRI.
+   * Whether a row reaches a refused call, and which one first, would depend on term IDs.
+   */
+  void checkEndpoint(Node endpoint) {
+    if (!endpoint.isURI()) {
+      throw new StoreException(
+          StoreException.Code.FORBIDDEN,
+          "SERVICE %s needs SILENT, an IRI as its endpoint, or a role with --storage-order, because its failure would depend on hidden graphs"
+              .formatted(endpoint));
+    }
+    client.checkAllowed(endpoint.getURI());
+  }
+
   @Override
   public void callService(
       Node endpoint, OpService service, ServiceInputs inputs, Consumer<List<Binding>> consumer) {
     String url = endpoint.isURI() ? endpoint.getURI() : endpoint.toString();
+    // SILENT ignores this refusal, but not that of an input, which only some rows may cause.
+    client.checkAllowed(url);
     String query = ServiceSource.createQuery(service, inputs);
     HashCode urlHash = Hashing.sha256().hashUnencodedChars(url);
     if (unreachableUrls.contains(urlHash)) {

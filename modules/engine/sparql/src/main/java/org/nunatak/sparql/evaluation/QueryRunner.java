@@ -55,9 +55,11 @@ public final class QueryRunner {
 
   public CompletableFuture<Snapshot> requestSnapshot(RequestOptions options) {
     Duration timeout = options.deadline().getRemaining();
-    return options.snapshot().isPresent()
-        ? gateway.openSnapshotAt(options.snapshot().getAsLong(), timeout)
-        : gateway.openSnapshot(timeout);
+    CompletableFuture<Snapshot> opening =
+        options.snapshot().isPresent()
+            ? gateway.openSnapshotAt(options.snapshot().getAsLong(), timeout)
+            : gateway.openSnapshot(timeout);
+    return opening.thenCompose(snapshot -> snapshot.authorizeRead(options.deadline()));
   }
 
   private QueryTerms createTerms(Snapshot snapshot, Deadline deadline, TermDictionary dictionary) {

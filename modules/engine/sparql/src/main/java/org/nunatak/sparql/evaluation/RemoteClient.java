@@ -206,6 +206,15 @@ public final class RemoteClient {
     }
   }
 
+  /** Throws like {@link #sendRequest} if that would not even connect to {@code url}. */
+  void checkAllowed(String url) {
+    try {
+      checkAllowed(new URI(url));
+    } catch (URISyntaxException | IllegalArgumentException exception) {
+      throw createFailure(url, String.valueOf(exception.getMessage()));
+    }
+  }
+
   private void checkAllowed(URI target) {
     boolean isHttp =
         "http".equalsIgnoreCase(target.getScheme()) || "https".equalsIgnoreCase(target.getScheme());

@@ -442,7 +442,7 @@ final class UpdateTransaction implements AutoCloseable {
 
   private CompletableFuture<Long> commitTransaction(
       Transaction transaction, @Nullable ConflictRetry retry) {
-    options.access().confirmGrants();
+
     options.deadline().checkActive();
     ReadRecorder.Reads reads = readRecorder.getReads();
     ReadSet readSet = createReadSet(reads.patterns(), retry);
@@ -454,7 +454,7 @@ final class UpdateTransaction implements AutoCloseable {
   }
 
   private long commitInBulk(@Nullable ConflictRetry retry) {
-    options.access().confirmGrants();
+
     options.deadline().checkActive();
     ReadRecorder.Reads reads = readRecorder.getReads();
     ReadSet readSet =
