@@ -44,6 +44,12 @@ The fullest node keeps three copies, 106 of 181 MiB; the one that ended had 138 
 **Not changed.** `load` refuses the export of such a term, which `term_above_limit` shows. With the limit of a restore, any writer could make nodes hold several terms of that size at once,
 whereas a restore sends one at a time. Accepting only stored terms would help no other cluster, and would still send each oversized literal to a replica.
 
+## What remains
+
+On saturated cores, `long_term_restore` still ends a node: in 3 of 20 runs of 0.4.0, and in 4 of 20 of a later build. So it is an expected failure again.
+In one stack trace and one heap dump, a replica failed while `ReadEndpoint` decoded a remote request with such a term. The dump had four arrays of 30 MiB: the received message, the payload of its `ReadEnvelope`,
+the previous term's run in a flush, and one without a reference. The first guess, the read of each shard's last term at a checkpoint, was wrong: 0.4.0 has no such read. No fix has been tried.
+
 ## Tests
 
-`AdminCommandsTest.restoresAndExportsTermsAboveAnEighthOfTheHeap`, `TermPartReaderTest.readsOneTermOfUpToTheThreadLimit`, which both failed with the old limits; `BackupStreamTest`, `long_term_restore` in `tests/known-issues/fixed`, and the testers' scenarios.
+`AdminCommandsTest.restoresAndExportsTermsAboveAnEighthOfTheHeap`, `TermPartReaderTest.readsOneTermOfUpToTheThreadLimit`, which both failed with the old limits; `BackupStreamTest`, `long_term_restore` in `tests/known-issues`, and the testers' scenarios.
