@@ -46,6 +46,12 @@ class Harness:
             text=True,
         )
 
+    def require_cli(self, *arguments: str | Path) -> str:
+        """Returns the output of a command that must succeed."""
+        result = self.run_cli(*arguments)
+        require_condition(result.returncode == 0, f"{arguments[0]} failed: {result.stdout!r}")
+        return result.stdout
+
     def load_triples(self, node: Node, prefix: str, triple_count: int) -> None:
         """Loads triples whose subjects and objects contain prefix."""
         path = self.directory / f"{prefix}.nt"
@@ -55,8 +61,7 @@ class Harness:
                 for index in range(triple_count)
             )
         )
-        result = self.run_cli("load", "--endpoint", node.url, path)
-        require_condition(result.returncode == 0, f"the load failed: {result.stdout!r}")
+        self.require_cli("load", "--endpoint", node.url, path)
 
 
 def start_nodes(nodes: Sequence[Node]) -> None:

@@ -6,7 +6,6 @@ import shutil
 from pathlib import Path
 
 from harness import Harness
-from preconditions import require_condition
 
 
 def create_backup(harness: Harness, literal_count: int, literal_bytes: int) -> Path:
@@ -19,8 +18,7 @@ def create_backup(harness: Harness, literal_count: int, literal_bytes: int) -> P
             output.write(f'<urn:s:{index}> <urn:p> "{text.decode()}" .\n')
     backup_directory = harness.directory / "backup"
     for command, path in [("load", input_path), ("backup", backup_directory)]:
-        result = harness.run_cli(command, "--endpoint", node.url, path)
-        require_condition(result.returncode == 0, f"{command} failed: {result.stdout!r}")
+        harness.require_cli(command, "--endpoint", node.url, path)
     node.stop_process()
     shutil.rmtree(node.data_directory.parent)
     return backup_directory

@@ -44,7 +44,9 @@ class Node:
         self._log_path = data_directory.parent.with_name(f"{host}.log")
         self._command = [str(launcher), "server", "--data-dir", str(data_directory)]
         self._command += ["--host", host, "--port", str(self.PORT), "--join", join]
-        self._command += ["--cores", "2", *options]
+        self._command += options
+        if "--cores" not in options:
+            self._command += ["--cores", "2"]
         if "--memory" not in options:
             self._command += ["--memory", "800m"]
         self._process: subprocess.Popen[bytes] | None = None

@@ -14,8 +14,7 @@ def run_test(harness: Harness) -> None:
     time.sleep(1)
     for node in nodes:
         node.stop_process()
-    result = harness.run_cli("recover", survivor.data_directory, "--apply")
-    require_condition(result.returncode == 0, f"recover failed: {result.stdout!r}")
+    harness.require_cli("recover", survivor.data_directory, "--apply")
     survivor.start_process()
     require_condition(survivor.wait_for_start(), "the survivor did not start")
     survivor.commit_update("INSERT DATA { <urn:s> <urn:p> 2 }")

@@ -2,10 +2,9 @@
 
 import random
 import time
-from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager, nullcontext
-from threading import Event, Thread
+from contextlib import nullcontext
 
+from clients import run_clients
 from harness import Harness, start_nodes
 from loop_device import LoopDevice
 from node import Node
@@ -41,23 +40,6 @@ def send_update_and_scan(node: Node) -> None:
     node.send_update(f"INSERT DATA {{ <http://e/{random.getrandbits(128):x}> <http://e/q> 1 }}")
     node.send_query("SELECT (COUNT(*) AS ?c) { ?s <http://e/p1> ?o FILTER(STRLEN(?o) > 3) }")
     time.sleep(0.5)
-
-
-@contextmanager
-def run_clients(nodes: Sequence[Node], send_requests: Callable[[Node], None]) -> Iterator[None]:
-    """Calls send_requests repeatedly, in one thread for each element of nodes."""
-    stop_event = Event()
-
-    def run_client(node: Node) -> None:
-        while not stop_event.is_set():
-            send_requests(node)
-
-    for node in nodes:
-        Thread(target=run_client, args=[node], daemon=True).start()
-    try:
-        yield
-    finally:
-        stop_event.set()
 
 
 def run_test(harness: Harness) -> None:

@@ -2,7 +2,6 @@
 
 from harness import Harness
 from long_terms import create_backup
-from preconditions import require_condition
 
 # Just below a fifth of the heap of --memory 256m.
 LONG_LITERAL_BYTES = 24_000_000
@@ -12,10 +11,8 @@ def run_test(harness: Harness) -> None:
     literal_bytes = LONG_LITERAL_BYTES // (10 if harness.is_control else 1)
     backup_directory = create_backup(harness, 1, literal_bytes)
     (node,) = harness.start_cluster(1, ["--memory", "256m"])
-    result = harness.run_cli("restore", "--endpoint", node.url, backup_directory)
-    require_condition(result.returncode == 0, f"restore failed: {result.stdout!r}")
-    result = harness.run_cli("export", "--endpoint", node.url, "--output", "export.nq")
-    require_condition(result.returncode == 0, f"export failed: {result.stdout!r}")
+    harness.require_cli("restore", "--endpoint", node.url, backup_directory)
+    harness.require_cli("export", "--endpoint", node.url, "--output", "export.nq")
 
     status = node.send_query("SELECT * { ?s ?p ?o }", timeout_seconds=60).status
     result = harness.run_cli("load", "--endpoint", node.url, "export.nq")

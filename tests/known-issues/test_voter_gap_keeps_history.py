@@ -20,8 +20,7 @@ def run_test(harness: Harness) -> None:
         # Numbers need no terms, so only the copy of the statements needs large packets.
         path = harness.directory / "missed.ttl"
         path.write_text("".join(f"<urn:s> <urn:p> {index**3} .\n" for index in range(100_000)))
-        result = harness.run_cli("load", "--endpoint", leader.url, path)
-        require_condition(result.returncode == 0, f"the load failed: {result.stdout!r}")
+        harness.require_cli("load", "--endpoint", leader.url, path)
     run_command("nft", "add table ip copies")
     run_command("nft", "add chain ip copies input { type filter hook input priority 0; }")
     run_command("nft", f"add rule ip copies input ip daddr {voter.host} meta length > 20000 drop")
