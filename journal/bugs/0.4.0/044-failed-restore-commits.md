@@ -8,6 +8,8 @@
 
 **Fix.** `JobExecutor.failJob` first aborts that load, and reports success if a restore of graphs has already committed. If the outcome cannot be found, the problem says so. A publication in progress counts as work; see [bug 108](108-long-restore-step-times-out.md).
 
+The first fix took every failure of that lookup for an unknown outcome, so each conflict was reported as one. An independent reviewer (a model) found that, and `GraphRestoreJobTest.aConflictIsAKnownOutcome` failed on it. Only a timeout is unknown.
+
 **Cost.** A restore cannot fail while no leader answers.
 
 **Test.** `JobServiceTest.aFailedRestoreCannotPublishItsLoad` and `aRestoreOfGraphsThatHasCommittedSucceeds` failed without the abort and the lookup.

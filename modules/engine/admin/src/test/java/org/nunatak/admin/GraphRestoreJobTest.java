@@ -58,6 +58,19 @@ class GraphRestoreJobTest {
   }
 
   @Test
+  void aConflictIsAKnownOutcome() throws InterruptedException {
+    String edit = "<urn:s> <urn:p> <urn:edit> .\n";
+    cluster.commitText(edit, "");
+    long jobId = startPausedRestore();
+    cluster.commitText(edit, "");
+    resumption.complete(null);
+    assertThat(JobStorage.awaitJob(jobs, jobId, _ -> false).problem())
+        .contains("was changed")
+        .doesNotContain("unknown");
+    assertThat(cluster.exportText(OptionalLong.empty())).isEqualTo(edit);
+  }
+
+  @Test
   void aFormerOwnerCommitsNothing() throws InterruptedException {
     long jobId = startPausedRestore();
     transferJob(jobId);

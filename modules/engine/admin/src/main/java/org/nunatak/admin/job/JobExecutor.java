@@ -167,8 +167,11 @@ final class JobExecutor implements AutoCloseable {
       Optional<JobResult> result = Optional.empty();
       try {
         result = loads.resolveGraphRestore(state);
-      } catch (StoreException _) {
-        problem = "it is unknown whether the graphs were replaced: " + problem;
+      } catch (StoreException outcome) {
+        // Any other failure is the load's own, such as a conflict, and it has applied nothing.
+        if (outcome.getCode() == StoreException.Code.TIMEOUT) {
+          problem = "it is unknown whether the graphs were replaced: " + problem;
+        }
       }
       if (result.isPresent()) {
         saveResult(job, result.get());
