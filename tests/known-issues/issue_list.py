@@ -15,14 +15,15 @@ def read_rows() -> list[str]:
 
 
 def find_mismatches(test_names: Sequence[str]) -> list[str]:
-    """Returns one message for each row without a test, and for each test without a row."""
+    """Returns one message for each row without a test or "None: REASON", and vice versa."""
     expected_names = {name.removeprefix("test_") for name in test_names}
     listed_names: set[str] = set()
     messages = []
     for row in read_rows():
-        row_names = set(re.findall(r"`(\w+)`", row.split("|")[-2]))
+        test_cell = row.split("|")[-2].strip()
+        row_names = set(re.findall(r"`(\w+)`", test_cell))
         listed_names |= row_names
-        if not row_names or not row_names <= expected_names:
+        if not (row_names or test_cell.startswith("None: ")) or not row_names <= expected_names:
             messages.append(f"README.md: the last column must name an expected failure: {row}")
     for name in sorted(expected_names - listed_names):
         messages.append(f'README.md: "Known issues" has no row for test_{name}.py')
