@@ -613,8 +613,8 @@ class RemoteAccessTest {
   @Test
   void substitutionReservesMemoryForEachOccurrence() {
     String query =
-        "SELECT * { BIND('%s' AS ?v) FILTER EXISTS { SERVICE SILENT <urn:endpoint> { ?s ?p ?o FILTER(?o IN (%s 1)) } } }"
-            .formatted("x".repeat(50_000), "?v,".repeat(2000));
+        "SELECT * { BIND('%s' AS ?v) FILTER EXISTS { SERVICE SILENT <%s/absent> { ?s ?p ?o FILTER(?o IN (%s 1)) } } }"
+            .formatted("x".repeat(50_000), getUrl(allowed), "?v,".repeat(2000));
     assertExceedsLimit(query);
   }
 
