@@ -3,6 +3,7 @@ package org.nunatak.gateway.bulk;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,9 @@ final class LoadRequests {
   private static final Duration PREPARATION_POLL_INTERVAL = Duration.ofSeconds(10);
   private static final Duration PUBLISH_TIMEOUT = Duration.ofMinutes(10);
   private static final int COLLISION_ATTEMPTS_PER_NODE = 5;
+
+  /** Half of the patterns that the leader keeps for all reservations. */
+  private static final int RESERVED_GRAPH_LIMIT = 1 << 14;
 
   /** Asks for a statement that a sealed load retracts and that has changed after a timestamp. */
   record CollisionQuery(long loadId, long afterTimestamp, List<GraphReplacement> replacements) {}
@@ -90,9 +94,10 @@ final class LoadRequests {
 
   /** The reservation has the ID of the load, which its publication names. */
   CompletableFuture<Void> reserveGraphs(long loadId, long[] graphIds) {
-    PatternSet patterns = PatternSet.createScope();
+    PatternSet patterns = new PatternSet(RESERVED_GRAPH_LIMIT);
     long[] pattern = PatternSet.createUniversalPattern();
-    for (long graphId : graphIds) {
+    // One more graph would widen the patterns to all graphs.
+    for (long graphId : Arrays.copyOf(graphIds, Math.min(graphIds.length, RESERVED_GRAPH_LIMIT))) {
       pattern[pattern.length - 1] = graphId;
       patterns.addPattern(pattern, 0);
     }
