@@ -1,6 +1,7 @@
 package org.nunatak.load.blank;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.function.UnaryOperator;
 import org.nunatak.runtime.memory.MemoryAccount;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.term.TermIds;
@@ -32,6 +33,16 @@ public final class BlankQuadBuffer implements AutoCloseable {
   /** Returns those of the new {@code quads} that it does not hold back. */
   public long[] addNewQuads(long[] quads) {
     return moveBlankQuads(quads, quads.length / WIDTH, newQuads);
+  }
+
+  /** Accounts for further memory that the quads need. Without it, the buffer is incomplete. */
+  public void reserveBytes(long byteCount) {
+    isComplete = isComplete && (byteCount == 0 || memory.tryReserveBytes(byteCount));
+  }
+
+  /** Replaces the quads that it has held back by the result of {@code mapper}. */
+  public void mapNewQuads(UnaryOperator<long[]> mapper) {
+    newQuads = LongArrayList.wrap(mapper.apply(newQuads.toLongArray()));
   }
 
   /** Returns whether it has kept every quad with a blank node so far. */

@@ -3,6 +3,7 @@ package org.nunatak.load.encode;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.term.InlineLiterals;
 import org.nunatak.term.IriTemplates;
@@ -41,20 +42,31 @@ public final class QuadEncoder {
 
   /** Returns the ID of each term of {@code batch}; an empty term, the default graph, gets 0. */
   public long[] encodeQuads(TermBatch batch) {
-    long[] ids = encodeKnownTerms(batch);
+    long[] ids = encodeKnownTerms(batch, null);
     resolveNewTerms(List.of(ids));
     return ids;
   }
 
-  /** Returns IDs in which new terms are negative placeholders for {@link #resolveNewTerms}. */
-  public long[] encodeKnownTerms(TermBatch batch) {
+  /**
+   * Returns IDs in which new terms are negative placeholders for {@link #resolveNewTerms}. Blank
+   * nodes, except as graph names, get their IDs from {@code blankNodes} while that accepts them.
+   */
+  public long[] encodeKnownTerms(TermBatch batch, @Nullable ProvisionalNodes blankNodes) {
     byte[] data = batch.data();
     int[] offsets = batch.offsets();
     long[] ids = new long[batch.getCount()];
     for (int index = 0; index < ids.length; index++) {
       int start = offsets[index];
       int end = offsets[index + 1];
-      if (start < end) {
+      if (start == end) {
+        continue;
+      }
+      if (blankNodes != null
+          && data[start] == TermBytes.BLANK
+          && index % WIDTH != WIDTH - 1
+          && blankNodes.acceptsNodes()) {
+        ids[index] = blankNodes.addNode(data, start, end);
+      } else {
         boolean repeatsPreviousQuad =
             index >= WIDTH
                 && Arrays.equals(

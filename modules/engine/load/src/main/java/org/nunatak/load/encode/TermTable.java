@@ -71,6 +71,10 @@ final class TermTable {
     ids[entry] = id;
   }
 
+  byte[] copyKey(int entry) {
+    return Arrays.copyOfRange(keys.getData(), keys.getStart(entry), keys.getEnd(entry));
+  }
+
   /** Returns the keys from {@code firstEntry} on. */
   TermBatch copyKeys(int firstEntry) {
     int start = keys.getStart(firstEntry);

@@ -2,7 +2,6 @@ package org.nunatak.load.service;
 
 import static java.util.Objects.requireNonNull;
 
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -10,6 +9,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.bulk.BulkCommits.Receipt;
 import org.nunatak.gateway.bulk.BulkCommits.RetractionCheck;
+import org.nunatak.load.encode.ProvisionalNodes;
 import org.nunatak.load.protocol.LoadMethods.GroupLoad;
 import org.nunatak.load.protocol.LoadMethods.MemberState;
 import org.nunatak.load.protocol.LoadMethods.Samples;
@@ -61,24 +61,19 @@ record LoadEnvelopes(LoadUser user, LoadCipher cipher, Supplier<Timeline> timeli
   }
 
   /** Returns {@code quads} in batches that fit a request. */
-  List<SealedQuads> sealQuads(long[] quads) {
+  List<SealedQuads> sealQuads(long[] quads, ProvisionalNodes nodes) {
     List<SealedQuads> batches = new ArrayList<>();
     for (int start = 0; start < quads.length; start += BATCH_LENGTH) {
-      int length = Math.min(BATCH_LENGTH, quads.length - start);
-      ByteBuffer content = ByteBuffer.allocate(length * Long.BYTES);
-      content.asLongBuffer().put(quads, start, length);
-      batches.add(new SealedQuads(cipher.sealBytes(getQuadPurpose(), content.array())));
+      long[] batch = Arrays.copyOfRange(quads, start, Math.min(quads.length, start + BATCH_LENGTH));
+      batches.add(new SealedQuads(cipher.sealBytes(getQuadPurpose(), nodes.encodeQuads(batch))));
     }
     return batches;
   }
 
   /** With quads of its own choice, a user could store any term ID, and then read that term. */
-  long[] unsealQuads(SealedQuads batch) {
-    byte[] content =
-        cipher.unsealBytes(getQuadPurpose(), batch.content(), "these statements were not parsed");
-    long[] quads = new long[content.length / Long.BYTES];
-    ByteBuffer.wrap(content).asLongBuffer().get(quads);
-    return quads;
+  byte[] unsealQuads(SealedQuads batch) {
+    return cipher.unsealBytes(
+        getQuadPurpose(), batch.content(), "these statements were not parsed");
   }
 
   Samples sealSamples(List<KeySample> samples) {

@@ -129,7 +129,7 @@ public final class LoadService implements AutoCloseable {
     bind(
         LoadMethods.ADD_QUADS,
         (request, _, user) -> {
-          long[] quads = signer.createEnvelopes(user).unsealQuads(request.batch());
+          byte[] quads = signer.createEnvelopes(user).unsealQuads(request.batch());
           return getSession(request.sessionId(), user)
               .addBlankQuads(quads, request.isComplete(), user.access());
         });

@@ -21,6 +21,7 @@ import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.access.GraphAccess;
 import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.load.blank.BlankQuadBuffer;
+import org.nunatak.load.blank.ProvisionalQuadBuffer;
 import org.nunatak.load.parse.InvalidLineHandler;
 import org.nunatak.load.protocol.LoadMethods;
 import org.nunatak.load.protocol.LoadMethods.BlankQuads;
@@ -62,6 +63,10 @@ final class LoadSession implements AutoCloseable {
   private final BulkWriter writer;
   private final RequestAccount memory;
   private final BlankQuadBuffer blankQuads;
+
+  /** Guarded by {@link #blankQuads}. */
+  private final ProvisionalQuadBuffer provisionalQuads;
+
   private final Set<Deadline> partDeadlines = ConcurrentHashMap.newKeySet();
   private final long startNanos = System.nanoTime();
   private final LongAdder quadCount = new LongAdder();
@@ -98,6 +103,7 @@ final class LoadSession implements AutoCloseable {
     writer = writers.createWriter();
     memory = gateway.getMemory().openRequest(user);
     blankQuads = new BlankQuadBuffer(memory);
+    provisionalQuads = new ProvisionalQuadBuffer(blankQuads, encoder::createProvisionalNodes);
   }
 
   /** Closing the session cancels {@code inputDeadline}, which frees the thread that parses. */
@@ -147,16 +153,22 @@ final class LoadSession implements AutoCloseable {
           invalidLines.write('\n');
         };
     TextDigest.Builder digest = new TextDigest.Builder();
+    ProvisionalQuadBuffer partQuads =
+        new ProvisionalQuadBuffer(buffer, encoder::createProvisionalNodes);
+    boolean defersLabels =
+        part.returnsBlankQuads()
+            && gateway.getTransport().getClusterVersion().getActiveVersion() >= 5;
     String warning =
         encoder.encodePart(
             digest.observeInput(input),
             part.source(),
             part.skipsInvalidLines() ? skipLine : null,
+            defersLabels ? partQuads.getNodes() : null,
             quads -> {
               checkNotCancelled();
               int count = quads.length / WIDTH;
               writeCheck.accept(quads, count);
-              long[] keptQuads = part.returnsBlankQuads() ? buffer.addNewQuads(quads) : quads;
+              long[] keptQuads = part.returnsBlankQuads() ? partQuads.addNewQuads(quads) : quads;
               writeQuads(keptQuads);
               keptQuadCount.add(keptQuads.length / WIDTH);
               addGraphIds(quads, graphIds);
@@ -167,26 +179,29 @@ final class LoadSession implements AutoCloseable {
         digest.build(),
         partQuadCount.sum(),
         envelopes.sealGraphIds(graphIds.toLongArray()),
-        new BlankQuads(envelopes.sealQuads(buffer.removeNewQuads()), buffer.isComplete()),
+        new BlankQuads(
+            envelopes.sealQuads(buffer.removeNewQuads(), partQuads.getNodes()),
+            buffer.isComplete()),
         invalidLineCount.sum(),
         invalidLines.toByteArray(),
         warning);
   }
 
   /** See {@link LoadMethods#ADD_QUADS}. */
-  boolean addBlankQuads(long[] quads, boolean isComplete, GraphAccess access) {
+  boolean addBlankQuads(byte[] content, boolean isComplete, GraphAccess access) {
     recordGrants(access);
+    long[] quads = encoder.createProvisionalNodes().decodeQuads(content);
     access.createWriteCheck(gateway.getDictionary()).accept(quads, quads.length / WIDTH);
     keptQuadCount.add(quads.length / WIDTH);
     synchronized (blankQuads) {
-      writeQuads(isComplete ? blankQuads.addNewQuads(quads) : quads);
+      writeQuads(provisionalQuads.addEncodedQuads(content, isComplete));
       return isComplete && blankQuads.isComplete();
     }
   }
 
   private void writeBlankQuads() {
     synchronized (blankQuads) {
-      writeQuads(blankQuads.removeNewQuads());
+      writeQuads(provisionalQuads.removeNewQuads());
     }
   }
 

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.dictionary.RequestDictionary;
 import org.nunatak.gateway.dictionary.TermResolver;
+import org.nunatak.load.encode.ProvisionalNodes;
 import org.nunatak.load.encode.QuadEncoder;
 import org.nunatak.load.parse.DocumentPiece;
 import org.nunatak.load.parse.InvalidLineHandler;
@@ -114,6 +115,10 @@ public final class DocumentEncoder {
     return source.addContexts(nodeContexts);
   }
 
+  public ProvisionalNodes createProvisionalNodes() {
+    return new ProvisionalNodes(internBatcher::internTerms);
+  }
+
   public int getWorkerCount() {
     return workerCount;
   }
@@ -126,6 +131,7 @@ public final class DocumentEncoder {
       InputStream input,
       RdfSource source,
       @Nullable InvalidLineHandler invalidLineHandler,
+      @Nullable ProvisionalNodes blankNodes,
       Consumer<long[]> consumer) {
     AtomicReference<@Nullable String> warning = new AtomicReference<>();
     BatchSource batches =
@@ -133,7 +139,8 @@ public final class DocumentEncoder {
             warning.set(
                 RdfParser.parseDocument(
                     input, addNodeContexts(source), loadBudget, batchConsumer, invalidLineHandler));
-    Futures.await(CompletableFuture.runAsync(() -> encodeBatches(batches, consumer), workers));
+    Futures.await(
+        CompletableFuture.runAsync(() -> encodeBatches(batches, blankNodes, consumer), workers));
     return warning.get();
   }
 
@@ -214,7 +221,7 @@ public final class DocumentEncoder {
         result.completeAsync(
             () -> {
               List<long[]> quads = new ArrayList<>();
-              encodeBatches(piece::parsePiece, quads::add);
+              encodeBatches(piece::parsePiece, null, quads::add);
               return quads;
             },
             Runnable::run);
@@ -236,7 +243,8 @@ public final class DocumentEncoder {
     }
   }
 
-  private void encodeBatches(BatchSource source, Consumer<long[]> consumer) {
+  private void encodeBatches(
+      BatchSource source, @Nullable ProvisionalNodes blankNodes, Consumer<long[]> consumer) {
     QuadEncoder encoder = encoders.get();
     List<long[]> unresolvedQuads = new ArrayList<>();
     Runnable resolveQuads =
@@ -247,7 +255,7 @@ public final class DocumentEncoder {
         };
     try {
       source.readBatches(batch -> {
-        unresolvedQuads.add(encoder.encodeKnownTerms(batch));
+        unresolvedQuads.add(encoder.encodeKnownTerms(batch, blankNodes));
         if (encoder.hasNewTerms(internBatcher.getTargetTermCount())
             || unresolvedQuads.size() == MAX_UNRESOLVED_BATCH_COUNT) {
           resolveQuads.run();

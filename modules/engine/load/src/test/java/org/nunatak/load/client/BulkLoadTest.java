@@ -28,6 +28,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.compress.compressors.CompressorStreamFactory;
+import org.apache.jena.graph.Node;
 import org.apache.jena.graph.NodeFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -41,10 +42,12 @@ import org.nunatak.gateway.commit.Transaction;
 import org.nunatak.load.TestCluster;
 import org.nunatak.load.protocol.LoadMethods;
 import org.nunatak.load.protocol.LoadMethods.Membership;
+import org.nunatak.load.protocol.RequestFrames;
 import org.nunatak.protocol.Futures;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.term.TermBatch;
+import org.nunatak.term.TermIds;
 
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class BulkLoadTest {
@@ -143,6 +146,53 @@ class BulkLoadTest {
     assertThat(stoppedIndex).doesNotHaveValue(-1);
     assertThat(replaced).hasSameSizeAs(original);
     assertThat(Sets.difference(replaced, Set.copyOf(original))).hasSize(2);
+  }
+
+  @Test
+  void anUnchangedReplacementInternsNoBlankNodeLabels() {
+    String document = "<urn:s> <urn:p> _:r .\n_:r <urn:p> _:q .\n";
+    loadText(createOptions(true, null, null), document);
+    List<String> original = cluster.readGraph(0, GRAPH);
+    List<Node> labels = new CopyOnWriteArrayList<>();
+    cluster.setRequestFilter((methodName, body) -> {
+      if (methodName.equals(LoadMethods.SEND_PART.name())) {
+        labels.add(NodeFactory.createBlankNode(readBlankNodeScope(body) + "r"));
+      }
+      return body;
+    });
+
+    loadText(createOptions(true, null, null), document);
+    assertGraphEquals(0, original);
+    loadText(createOptions(true, null, null), document + "_:q <urn:p> <urn:new> .\n");
+
+    long[] ids =
+        cluster
+            .getWriters(0)
+            .getGateway()
+            .getDictionary()
+            .findIds(TermBatch.fromNodes(labels), cluster.getSnapshot(0));
+    assertThat(Arrays.stream(ids).mapToObj(TermIds::isBlank)).containsExactly(false, true);
+  }
+
+  private static String readBlankNodeScope(byte[] partRequest) {
+    try {
+      return RequestFrames.readRequest(new ByteArrayInputStream(partRequest), LoadMethods.SEND_PART)
+          .source()
+          .blankNodeScope();
+    } catch (IOException failure) {
+      throw new AssertionError(failure);
+    }
+  }
+
+  @Test
+  void aReplacementKeepsABlankNodeThatAlsoNamesAGraphWhole() {
+    loadText(createOptions(false, null, null), "_:a <urn:p> <urn:o> .\n");
+    String storedStatement = cluster.readGraph(0, GRAPH).getFirst();
+
+    loadText(
+        createOptions(true, null, null), "_:a <urn:p> <urn:o> .\n<urn:s> <urn:p> <urn:o> _:a .\n");
+
+    assertThat(cluster.readGraph(0, GRAPH)).hasSize(1).doesNotContain(storedStatement);
   }
 
   @ParameterizedTest

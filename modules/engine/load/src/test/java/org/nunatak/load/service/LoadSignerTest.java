@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.nunatak.gateway.access.GraphAccess;
+import org.nunatak.load.encode.ProvisionalNodes;
 import org.nunatak.load.protocol.LoadMethods.GroupLoad;
 import org.nunatak.load.protocol.LoadMethods.SealedQuads;
 import org.nunatak.protocol.GraphScope;
@@ -33,8 +34,11 @@ class LoadSignerTest {
 
   @Test
   void aRollbackInvalidatesSealedQuads() {
-    SealedQuads quads = signer.createEnvelopes(USER).sealQuads(new long[] {1, 2, 3, 0}).getFirst();
-    assertThat(signer.createEnvelopes(USER).unsealQuads(quads)).containsExactly(1, 2, 3, 0);
+    ProvisionalNodes nodes = new ProvisionalNodes(_ -> new long[0]);
+    SealedQuads quads =
+        signer.createEnvelopes(USER).sealQuads(new long[] {1, 2, 3, 0}, nodes).getFirst();
+    assertThat(nodes.decodeQuads(signer.createEnvelopes(USER).unsealQuads(quads)))
+        .containsExactly(1, 2, 3, 0);
 
     timeline = timeline.restartAt(10, 2);
 
