@@ -1,5 +1,6 @@
 package org.nunatak.admin.storage;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -50,12 +51,12 @@ public record S3Settings(URI endpoint, String region, Path credentialsFile) {
   }
 
   /** Runs for each request, so that new keys need no restart. */
-  private AwsCredentials readCredentials() {
+  AwsCredentials readCredentials() {
     List<String> lines;
     try {
       lines =
           Splitter.on('\n')
-              .trimResults()
+              .trimResults(CharMatcher.whitespace().or(CharMatcher.is('\ufeff')))
               .omitEmptyStrings()
               .splitToList(Files.readString(credentialsFile));
     } catch (IOException failure) {
