@@ -30,8 +30,11 @@ final class WordQueryParser {
 
   private static final String SIGNS = "+-!";
 
-  /** The ASCII quotation mark and the typographic double ones. */
-  private static final String QUOTES = "\"\u201C\u201D\u201E";
+  private static final char LEFT_QUOTE = '\u201C';
+  private static final char RIGHT_QUOTE = '\u201D';
+
+  /** Opens a German or Polish quotation, which ends with a left or a right quote. */
+  private static final char LOW_QUOTE = '\u201E';
 
   private final String text;
   private final boolean isVirtuoso;
@@ -110,15 +113,23 @@ final class WordQueryParser {
 
   /** A word with punctuation, such as IL-6, is the phrase of its parts. */
   private Phrase parsePhrase() {
-    String quotes = isVirtuoso && text.charAt(position) == '\'' ? "'" : QUOTES;
-    boolean isQuoted = acceptQuote(quotes);
+    char openingQuote = text.charAt(position);
+    String closingQuotes = getClosingQuotes(openingQuote);
+    boolean isQuoted = !closingQuotes.isEmpty();
+    position += isQuoted ? 1 : 0;
+    int nestedQuoteCount = 0;
     StringBuilder phrase = new StringBuilder();
     boolean isPrefix = false;
-    for (;
-        position < text.length()
-            && (isQuoted ? quotes.indexOf(text.charAt(position)) < 0 : !isWordEnd(position));
-        position++) {
+    for (; isQuoted ? position < text.length() : !isWordEnd(position); position++) {
       char character = text.charAt(position);
+      if (closingQuotes.indexOf(character) >= 0) {
+        if (nestedQuoteCount == 0) {
+          break;
+        }
+        nestedQuoteCount--;
+      } else if (isQuoted && character == openingQuote) {
+        nestedQuoteCount++;
+      }
       if (isPrefix) {
         throw createError("'*' is supported only at the end of a word or phrase");
       } else if (character == '*') {
@@ -131,7 +142,7 @@ final class WordQueryParser {
         phrase.append(character);
       }
     }
-    if (isQuoted && !acceptQuote(quotes)) {
+    if (isQuoted && !acceptQuote(closingQuotes)) {
       throw createError("expected a closing quote");
     }
 
@@ -144,6 +155,17 @@ final class WordQueryParser {
     phrases.add(isPrefix && endsInWord ? words.stripTrailing() : words);
     checkLimit(phrases.size(), MAX_PHRASE_COUNT, "words and phrases");
     return new Phrase(phrases.size() - 1);
+  }
+
+  /** Returns the characters that end a phrase, or none if {@code openingQuote} begins no phrase. */
+  private String getClosingQuotes(char openingQuote) {
+    return switch (openingQuote) {
+      case '"' -> "\"";
+      case '\'' -> isVirtuoso ? "'" : "";
+      case LEFT_QUOTE -> String.valueOf(RIGHT_QUOTE);
+      case LOW_QUOTE -> "" + LEFT_QUOTE + RIGHT_QUOTE;
+      default -> "";
+    };
   }
 
   private boolean acceptQuote(String quotes) {
@@ -178,10 +200,7 @@ final class WordQueryParser {
   }
 
   private boolean isWordEnd(int index) {
-    return index == text.length()
-        || isSpace(index)
-        || "()".indexOf(text.charAt(index)) >= 0
-        || QUOTES.indexOf(text.charAt(index)) >= 0;
+    return index == text.length() || isSpace(index) || "()\"".indexOf(text.charAt(index)) >= 0;
   }
 
   /** Includes the no-break spaces. */

@@ -121,6 +121,11 @@ class RankedSearchTest {
           ?s text:query '(orphan + sjogren !) -- ' | e h
           ?s text:query 'orphan\u00a0sjogren' | e h
           ?s text:query '\u201ctyrosine kinase\u201d' | b
+          ?s text:query '\u201etyrosine kinase\u201c' | b
+          ?s text:query '"of the \u201cIL-6\u201d receptor"' | c
+          ?s text:query '\u201cof the \u201cIL-6\u201d receptor\u201d' | c
+          ?s :label ?l . ?l bif:contains '"tyrosine \u201ckinase\u201d"' | b
+          ?s text:query 'sjogren\u201d orphan\u201c' | e h
           ?s text:query 'sjo-* orphan' | h
           ?s text:query 'orphan OR kinase -tyrosine' | a f h
           GRAPH ?s { ?l bif:contains 'orphan' } | two
