@@ -32,6 +32,7 @@ public record Aggregate(
     boolean addsPartialSums,
     boolean returnsPartialSums) {
   public static final Aggregate SUM = new Aggregate(Kind.SUM, null);
+  public static final Aggregate SAMPLE = new Aggregate(Kind.SAMPLE, null);
 
   /** The functions. */
   public enum Kind {
@@ -63,7 +64,7 @@ public record Aggregate(
       case AggAvg _, AggAvgDistinct _ -> new Aggregate(Kind.AVG, null);
       case AggMin _, AggMinDistinct _ -> new Aggregate(Kind.MIN, null);
       case AggMax _, AggMaxDistinct _ -> new Aggregate(Kind.MAX, null);
-      case AggSample _, AggSampleDistinct _ -> new Aggregate(Kind.SAMPLE, null);
+      case AggSample _, AggSampleDistinct _ -> SAMPLE;
       case AggGroupConcat concat -> new Aggregate(Kind.GROUP_CONCAT, concat.getSeparator());
       case AggGroupConcatDistinct concat -> new Aggregate(Kind.GROUP_CONCAT, concat.getSeparator());
       default ->

@@ -121,6 +121,65 @@ class DeterministicAggregateTest {
         .containsOnly("\"n599\"");
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"NEVER", "ALWAYS"})
+  void pagesFollowTheUnprojectedKeysOfADistinctSubquery(DistributionMode mode) {
+    DifferentialTest.setMode(cluster, mode);
+    String query =
+        """
+        SELECT (SAMPLE(?n) AS ?x) (SUBSTR(GROUP_CONCAT(?n), 1, 9) AS ?y) {
+          { SELECT DISTINCT ?panel ?n { ?s :panel ?panel; :name ?n; :code ?c; :float ?f } ORDER BY ?c %s } %s
+        } GROUP BY ?panel\
+        """
+            + PAGE;
+    String expected = "\"n599\" \"n599 n598\"";
+
+    assertThat(cluster.selectLines(query.formatted("", ""))).containsExactly(expected, expected);
+    assertThat(cluster.selectLines(query.formatted("LIMIT 400", "BIND(1 AS ?one)")))
+        .containsExactly(expected, expected);
+    assertThat(
+            cluster.selectLines(
+                query.formatted("", "OPTIONAL { ?panel :name ?label } FILTER(?n != 'n598')")))
+        .containsOnly("\"n599\" \"n599 n597\"");
+  }
+
+  @Test
+  void distinctRowsSortByTheirFirstOccurrenceWithUnboundKeys() {
+    String query =
+        """
+        SELECT (GROUP_CONCAT(?n) AS ?x) {
+          { SELECT DISTINCT ?n {
+              VALUES (?n ?i ?j) { ('a' -1 0) ('b' UNDEF 2) ('c' UNDEF 1) ('c' 5 3) ('d' 4 0) }
+            } ORDER BY %s ?j }
+        } ORDER BY ?x LIMIT 1\
+        """;
+
+    assertThat(cluster.selectLines(query.formatted("?i"))).containsExactly("\"c b a d\"");
+    assertThat(cluster.selectLines(query.formatted("DESC(?i)"))).containsExactly("\"c d a b\"");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NEVER", "ALWAYS"})
+  void onlyCorrelatedSamplesSortTheirInput(DistributionMode mode) {
+    DifferentialTest.setMode(cluster, mode);
+    String query = "SELECT (SAMPLE(?n) AS ?x) (SAMPLE(?c) AS ?y) { %s } GROUP BY ?panel" + PAGE;
+    String uncorrelatedQuery =
+        query.formatted(
+            "?s :panel ?panel; :name ?n OPTIONAL { ?t :panel ?panel; :code ?c } FILTER(?n < 'n003')");
+
+    assertThat(cluster.explainQuery(uncorrelatedQuery)).doesNotContain("Sort ?n");
+    assertThat(cluster.selectLines(uncorrelatedQuery)).containsOnly("\"n000\" \"c000\"");
+    for (String pattern :
+        List.of(
+            "?s :panel ?panel; :name ?n; :code ?c",
+            "?s :panel ?panel; :name ?n OPTIONAL { ?s :code ?c }",
+            "?s :panel ?panel; :name ?n; :code ?code BIND(STR(?code) AS ?c)")) {
+      assertThat(cluster.selectLines(query.formatted(pattern)))
+          .as(pattern)
+          .containsOnly("\"n000\" \"c599\"");
+    }
+  }
+
   private static String createQuery(String function, String pattern) {
     return "SELECT (%s(?v) AS ?value) { %s; :panel ?panel } GROUP BY ?panel"
         .formatted(function, pattern);

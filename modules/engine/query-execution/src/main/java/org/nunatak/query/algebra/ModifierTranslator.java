@@ -121,7 +121,7 @@ final class ModifierTranslator {
     if (!keySlots.isEmpty()) {
       Arrays.stream(names.graphSlots().toArray()).forEach(keySlots::add);
     }
-    boolean hasSortedInput = makeCallsDeterministic(calls);
+    boolean hasSortedInput = makeCallsDeterministic(calls, SlotSet.of(keySlots.toIntArray()));
     Pattern.Group result = Patterns.createGroup(pattern, keySlots.toIntArray(), calls);
     if (EagerAggregation.findJoin(result) != null) {
       names.symbols().addSpareSlots(2 * EagerAggregation.countNewSlots(result));
@@ -136,7 +136,7 @@ final class ModifierTranslator {
    * Makes SAMPLE and GROUP_CONCAT independent of the plan, for a restricted user and for the pages
    * of a sorted result. Returns whether that takes a sort of the input.
    */
-  private boolean makeCallsDeterministic(List<AggregateCall> calls) {
+  private boolean makeCallsDeterministic(List<AggregateCall> calls, SlotSet keySlots) {
     boolean isRestricted = names.symbols().isDeterministic();
     if (!isRestricted && !names.symbols().isInPagedQuery()) {
       return false;
@@ -144,11 +144,14 @@ final class ModifierTranslator {
     Predicate<AggregateCall> followsSort =
         isRestricted ? AggregateCall::isConcatenation : AggregateCall::readsRowOrder;
     List<AggregateCall> sortedCalls = calls.stream().filter(followsSort).toList();
+    if (!sortedCalls.isEmpty()) {
+      pattern = SortedDistinct.exposeSortKeys(names.symbols(), pattern);
+    }
     List<SortKey> keys = TotalOrder.findInheritedKeys(pattern);
     // Queries rely on the order of a sorted subquery, and on several calls seeing one order.
     boolean needsSort =
         keys.isEmpty()
-            ? !isRestricted && sortedCalls.stream().filter(call -> !call.isDistinct()).count() > 1
+            ? !isRestricted && needsCommonOrder(sortedCalls, keySlots)
             : !sortedCalls.isEmpty();
     calls.replaceAll(call -> needsSort && followsSort.test(call) ? call : call.ignoreRowOrder());
     if (!needsSort) {
@@ -162,6 +165,19 @@ final class ModifierTranslator {
             0,
             Long.MAX_VALUE);
     return true;
+  }
+
+  /**
+   * Returns whether {@code calls} must read the rows in one order. SAMPLEs of uncorrelated slots
+   * need not, because some row of the group has the least values of all of them.
+   */
+  private boolean needsCommonOrder(List<AggregateCall> calls, SlotSet keySlots) {
+    List<AggregateCall> alignedCalls = calls.stream().filter(call -> !call.isDistinct()).toList();
+    SlotSet argumentSlots =
+        SlotSet.of(alignedCalls.stream().mapToInt(call -> call.argumentSlots()[0]).toArray());
+    return alignedCalls.size() > 1
+        && (alignedCalls.stream().anyMatch(AggregateCall::isConcatenation)
+            || SlotCorrelation.hasCorrelatedSlots(pattern, keySlots, argumentSlots));
   }
 
   private AggregateCall translateAggregate(

@@ -1,0 +1,18 @@
+# Two SAMPLEs in a paged query sorted the whole join
+
+**Found by.** An independent reviewer of the fixes (a model). It was a regression of the fix of bug 27, and was never released.
+
+**How it showed.** A top-10 query with two `SAMPLE`s over a star of three properties got 504 after 20 s. Without its `LIMIT` it took 0.6 s.
+
+**Cause.** So that both samples come from one row, the grouping sorted its input, here 45 million rows. That also ruled out eager and
+partial aggregation.
+
+**Attempts.** Letting every `SAMPLE` take its least value was rejected without a trial: it can pair one row's latitude with another's longitude.
+
+**Fix.** `SlotCorrelation` finds whether anything but the grouping's keys connects the sampled variables. If not, each group has all
+combinations of their values, so the least values are in one row, and there is no sort.
+
+**Not fixed.** `SAMPLE`s of connected variables, and a `GROUP_CONCAT` without `DISTINCT` beside another such aggregate, still sort their input.
+Avoiding that takes an accumulator of tuples, with partial results for stages and eager aggregation.
+
+**Test.** `DeterministicAggregateTest.onlyCorrelatedSamplesSortTheirInput`, which failed without the fix.

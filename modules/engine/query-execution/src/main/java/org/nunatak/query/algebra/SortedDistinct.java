@@ -1,0 +1,101 @@
+package org.nunatak.query.algebra;
+
+import static org.nunatak.query.algebra.SlotFormulas.createVariable;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.jena.sparql.expr.E_Bound;
+import org.apache.jena.sparql.expr.E_Coalesce;
+import org.apache.jena.sparql.expr.Expr;
+import org.apache.jena.sparql.expr.ExprList;
+import org.apache.jena.sparql.expr.NodeValue;
+import org.nunatak.expression.Aggregate;
+import org.nunatak.query.algebra.Pattern.AggregateCall;
+import org.nunatak.query.algebra.Pattern.SortKey;
+import org.nunatak.query.table.SlotSet;
+
+/**
+ * Rewrites a DISTINCT of sorted rows so that it outputs their sort keys, by which a later operator
+ * can sort again. Each distinct row has the keys of its first occurrence.
+ *
+ * <pre>
+ * Distinct(Sort(A, ?k), ?v)  =>  Sort(Group(Sort(A, ?k), ?v, ?first = SAMPLE(?k)), ?first)
+ * </pre>
+ */
+final class SortedDistinct {
+  private SortedDistinct() {}
+
+  /** Rewrites each DISTINCT at which {@link TotalOrder#findInheritedKeys} would stop. */
+  static Pattern exposeSortKeys(Symbols symbols, Pattern pattern) {
+    if (!TotalOrder.findInheritedKeys(pattern).isEmpty()) {
+      return pattern;
+    }
+    Pattern result =
+        switch (pattern) {
+          case Pattern.Distinct distinct -> rewriteDistinct(symbols, distinct);
+          case Pattern.Slice slice ->
+              Patterns.createSlice(
+                  exposeSortKeys(symbols, slice.input()),
+                  slice.keys(),
+                  slice.offset(),
+                  slice.limit());
+          case Pattern.Extend extend ->
+              Patterns.createExtend(
+                  exposeSortKeys(symbols, extend.input()), extend.slot(), extend.formula());
+          case Pattern.LeftJoin join ->
+              Patterns.createLeftJoin(
+                  exposeSortKeys(symbols, join.left()), join.right(), join.conditions());
+          case Pattern.Join join when join.items().size() == 1 ->
+              Patterns.createJoin(
+                  List.of(exposeSortKeys(symbols, join.items().getFirst())), join.conditions());
+          default -> pattern;
+        };
+    return TotalOrder.findInheritedKeys(result).isEmpty() ? pattern : result;
+  }
+
+  private static Pattern rewriteDistinct(Symbols symbols, Pattern.Distinct distinct) {
+    Pattern input = exposeSortKeys(symbols, distinct.input());
+    List<SortKey> inputKeys = TotalOrder.findInheritedKeys(input);
+    if (inputKeys.isEmpty() || distinct.slots().length == 0) {
+      return distinct;
+    }
+    if (input instanceof Pattern.Slice slice
+        && slice.offset() == 0
+        && slice.limit() == Long.MAX_VALUE) {
+      input = slice.input();
+    }
+
+    List<AggregateCall> calls = new ArrayList<>();
+    List<SortKey> outputKeys = new ArrayList<>();
+    for (SortKey key : inputKeys) {
+      if (SlotSet.of(distinct.slots()).contains(key.slot())) {
+        outputKeys.add(key);
+        continue;
+      }
+      for (Expr expression : createBoundKeys(key, input)) {
+        int argumentSlot = symbols.createHiddenSlot();
+        int resultSlot = symbols.createHiddenSlot();
+        input =
+            Patterns.createExtend(
+                input, argumentSlot, SlotFormulas.createFormula(symbols, expression));
+        calls.add(
+            new AggregateCall(
+                resultSlot, Aggregate.SAMPLE, new int[] {argumentSlot}, false, false));
+        outputKeys.add(new SortKey(resultSlot, key.isDescending()));
+      }
+    }
+    Pattern sortedInput = Patterns.createSlice(input, inputKeys, 0, Long.MAX_VALUE);
+    return Patterns.createSlice(
+        Patterns.createGroup(sortedInput, distinct.slots(), calls), outputKeys, 0, Long.MAX_VALUE);
+  }
+
+  /** Returns expressions that sort like {@code key} but are never unbound, which SAMPLE skips. */
+  private static List<Expr> createBoundKeys(SortKey key, Pattern input) {
+    Expr variable = createVariable(key.slot());
+    return input.scope().certain().contains(key.slot())
+        ? List.of(variable)
+        : List.of(
+            new E_Bound(variable),
+            new E_Coalesce(new ExprList(List.of(variable, NodeValue.nvZERO))));
+  }
+}
