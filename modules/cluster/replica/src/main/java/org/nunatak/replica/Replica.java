@@ -85,6 +85,10 @@ public final class Replica {
             environment.getDisk().getUsableBytes()
                 / Math.max(1, context.getState().cluster().countColocatedNodes(self.nodeId())));
     getStoreMaintenance().setReclaimableBytes(derivedSpace::getUsedBytes);
+    getStoreMaintenance()
+        .setCompactionAdmission(inputBytes ->
+            environment.getDisk().getUsableBytes() - storage.estimateCheckpointBytes() - inputBytes
+                >= Heartbeat.MIN_DISK_BYTES);
     filler = new GapFiller(context, CopyLimits.fromSettings(settings));
     repairer = new DamageRepairer(context, filler);
     scrubber = new Scrubber(environment, loop, List.of(storage.store, storage.lexicon));

@@ -80,6 +80,14 @@ public final class ReplicaStorage implements AutoCloseable {
     directory.quarantine(List.of(name));
   }
 
+  /**
+   * Returns the disk space that the next checkpoint needs before it deletes the write-ahead log. It
+   * writes that log's terms again, and encodes the memtables in about a quarter of their size.
+   */
+  long estimateCheckpointBytes() {
+    return wal.getBytesSinceRoll() + store.getMemtableBytes() / 4;
+  }
+
   @Override
   public void close() {
     applier.stopTermRecording();

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
+import org.nunatak.protocol.Heartbeat;
 import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.protocol.NodeStatistics;
 import org.nunatak.protocol.RangeMap;
@@ -21,12 +22,17 @@ import org.nunatak.storage.read.StoreView;
 /** Sends the size and read load of the local replicas to the leader. */
 final class StatisticsReporter {
   private static final Duration INTERVAL = Duration.ofSeconds(1);
+
+  /** The leader limits writes by the reported space, of which they can take much in a second. */
+  private static final Duration LOW_SPACE_INTERVAL = Duration.ofMillis(100);
+
   private static final int SAMPLES_PER_RANGE = 16;
 
   private final ReplicaContext context;
   private final ReadSampler sampler;
   private final LongSupplier reclaimableBytes;
   private long lastReportNanos;
+  private Duration interval = INTERVAL;
 
   StatisticsReporter(ReplicaContext context, ReadSampler sampler, LongSupplier reclaimableBytes) {
     this.reclaimableBytes = reclaimableBytes;
@@ -39,7 +45,7 @@ final class StatisticsReporter {
     context
         .loop()
         .schedule(
-            INTERVAL,
+            interval,
             () ->
                 context
                     .environment()
@@ -52,7 +58,7 @@ final class StatisticsReporter {
 
   private void sendReport() {
     long nowNanos = context.loop().getNanoTime();
-    double elapsedSeconds = Math.max(nowNanos - lastReportNanos, INTERVAL.toNanos()) / 1e9;
+    double elapsedSeconds = Math.max(nowNanos - lastReportNanos, interval.toNanos()) / 1e9;
     lastReportNanos = nowNanos;
     List<ReadSampler.Sample> samples = sampler.drainSamples();
     Peer leader = context.leaderTracker().getLeader();
@@ -86,13 +92,13 @@ final class StatisticsReporter {
       Peer leader,
       List<NodeStatistics.RangeStatistics> ranges,
       Map<Long, Long> retainedBytesBySnapshot) {
-    // The next checkpoint writes the data of the write-ahead log again, before it deletes that.
     long usableBytes =
         Math.max(
             0,
             context.environment().getDisk().getUsableBytes()
                 + reclaimableBytes.getAsLong()
-                - context.storage().wal.getBytesSinceRoll());
+                - context.storage().estimateCheckpointBytes());
+    interval = usableBytes < Heartbeat.RESERVED_DISK_BYTES ? LOW_SPACE_INTERVAL : INTERVAL;
     context
         .transport()
         .send(

@@ -8,6 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.nunatak.gateway.commit.Transaction;
+import org.nunatak.node.Node;
 import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.simulatedruntime.SimulatedDisk;
 import org.nunatak.simulatedruntime.Simulation;
@@ -35,7 +36,7 @@ final class FullDiskTest {
   @Test
   void aMajorityWithFullDisksAcceptsOnlyDeletions() {
     long timestamp = commitQuads(0, QUAD, NO_QUADS);
-    setFreeBytes(members.subList(0, 2), 8 << 20);
+    setFreeBytes(members.subList(0, 2), 24 << 20);
 
     assertThatThrownBy(() -> commitQuads(0, QUAD, NO_QUADS))
         .hasMessageContaining("free disk space");
@@ -55,6 +56,27 @@ final class FullDiskTest {
 
     assertThatThrownBy(() -> commitQuads(0, QUAD, NO_QUADS))
         .hasMessageContaining("free disk space");
+  }
+
+  @Test
+  void deletionsAndCompactionsLeaveTheLastSpaceFree() {
+    Node node = members.getFirst().getSession().getNode();
+    commitQuads(0, QUAD, NO_QUADS);
+    simulation.await(node.prepareShutdown());
+    long baseSnapshot = commitQuads(0, QUAD, NO_QUADS);
+    setFreeBytes(members, 8 << 20);
+    long compactedRowCount = node.getStoreMaintenance().getStatistics().compactedRowCount();
+
+    assertThatThrownBy(() -> commitQuads(baseSnapshot, NO_QUADS, QUAD))
+        .hasMessageContaining("free disk space");
+    simulation.await(node.prepareShutdown());
+    simulation.runFor(Duration.ofSeconds(20));
+    assertThat(node.getStoreMaintenance().getStatistics().compactedRowCount())
+        .isEqualTo(compactedRowCount);
+
+    setFreeBytes(members, 1 << 30);
+    assertThat(node.getStoreMaintenance().getStatistics().compactedRowCount())
+        .isGreaterThan(compactedRowCount);
   }
 
   private long commitQuads(long baseSnapshot, long[] adds, long[] retractions) {

@@ -1,6 +1,7 @@
 package org.nunatak.sequencer.admission;
 
 import java.util.List;
+import org.nunatak.protocol.Heartbeat;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.Range;
 import org.nunatak.runtime.StoreException;
@@ -30,10 +31,11 @@ record WriteGuard(LeaderContext context, AcknowledgementTracker acknowledgements
   /** Throws {@code UNAVAILABLE} unless {@code record} may be appended now. */
   void checkWritable(LogRecord record) {
     checkWritable();
-    if (context.nodes().hasFullDisks() && isAddingData(record)) {
-      checkDiskSpace(context.getState().getLogVoters());
+    if (context.nodes().hasFullDisks()) {
+      long minDiskBytes = getMinDiskBytes(record);
+      checkDiskSpace(context.getState().getLogVoters(), minDiskBytes);
       TouchedRanges.find(record, context.getState().getRangeMap())
-          .forEach(range -> checkDiskSpace(range.voters()));
+          .forEach(range -> checkDiskSpace(range.voters(), minDiskBytes));
     }
     if (!context.nodes().hasSilentNodes()) {
       return;
@@ -48,20 +50,21 @@ record WriteGuard(LeaderContext context, AcknowledgementTracker acknowledgements
   }
 
   /** The data of a publication is on the disks already. */
-  private static boolean isAddingData(LogRecord record) {
+  private static long getMinDiskBytes(LogRecord record) {
     return switch (record) {
-      case LogRecord.Commit commit -> commit.adds().length > 0;
-      case LogRecord.Intern _, LogRecord.InternStaged _ -> true;
-      default -> false;
+      case LogRecord.Commit commit when commit.adds().length == 0 -> Heartbeat.MIN_DISK_BYTES;
+      case LogRecord.Commit _, LogRecord.Intern _, LogRecord.InternStaged _ ->
+          NodeTracker.MIN_DISK_BYTES_FOR_ADDS;
+      default -> 0;
     };
   }
 
-  private void checkDiskSpace(List<Long> voterIds) {
-    List<Long> nodeIds = context.nodes().findRequiredFullDiskNodeIds(voterIds);
+  private void checkDiskSpace(List<Long> voterIds, long minDiskBytes) {
+    List<Long> nodeIds = context.nodes().findRequiredFullDiskNodeIds(voterIds, minDiskBytes);
     if (!nodeIds.isEmpty()) {
       throw createRefusal(
-          "the nodes %s have less than %d bytes of free disk space, so the cluster accepts only deletions of stored statements"
-              .formatted(nodeIds, NodeTracker.MIN_DISK_BYTES_FOR_ADDS));
+          "the nodes %s have less than %d bytes of free disk space. Deletions of stored statements need %d, and free space after 'retention'"
+              .formatted(nodeIds, minDiskBytes, Heartbeat.MIN_DISK_BYTES));
     }
   }
 

@@ -1,5 +1,7 @@
 package org.nunatak.sequencer.leader;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import java.time.Duration;
@@ -31,7 +33,7 @@ public final class NodeTracker implements ClusterObservation {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeTracker.class);
 
   /** The free disk space that is left to deletions, and to the commits between two reports. */
-  public static final long MIN_DISK_BYTES_FOR_ADDS = 32 << 20;
+  public static final long MIN_DISK_BYTES_FOR_ADDS = 2 * Heartbeat.MIN_DISK_BYTES;
 
   private static final Duration SUSPICION_TIMEOUT = Duration.ofMillis(350);
   private static final Duration REACHABILITY_TIMEOUT = Duration.ofSeconds(1);
@@ -129,15 +131,22 @@ public final class NodeTracker implements ClusterObservation {
     return !fullDiskNodeIds.isEmpty();
   }
 
-  /** Returns those of {@code voterIds} with a full disk, unless a majority without them remains. */
-  public List<Long> findRequiredFullDiskNodeIds(List<Long> voterIds) {
+  /**
+   * Returns those of {@code voterIds} with less than {@code minDiskBytes}, which is at most {@link
+   * #MIN_DISK_BYTES_FOR_ADDS}, unless a majority without them remains.
+   */
+  public List<Long> findRequiredFullDiskNodeIds(List<Long> voterIds, long minDiskBytes) {
+    List<Long> fullIds =
+        voterIds.stream()
+            .filter(fullDiskNodeIds::contains)
+            .filter(
+                nodeId -> requireNonNull(getStatistics(nodeId)).usableDiskBytes() < minDiskBytes)
+            .toList();
     long usableCount =
         voterIds.stream()
-            .filter(nodeId -> !fullDiskNodeIds.contains(nodeId) && !silentNodeIds.contains(nodeId))
+            .filter(nodeId -> !fullIds.contains(nodeId) && !silentNodeIds.contains(nodeId))
             .count();
-    return 2 * usableCount > voterIds.size()
-        ? List.of()
-        : voterIds.stream().filter(fullDiskNodeIds::contains).toList();
+    return 2 * usableCount > voterIds.size() ? List.of() : fullIds;
   }
 
   private void updateSlowDiskNodes() {

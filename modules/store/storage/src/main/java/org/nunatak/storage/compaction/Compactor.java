@@ -189,9 +189,7 @@ public final class Compactor {
       }
       WorkAccount account = scheduler.getAccount(WorkClass.COMPACTION);
       long delayNanos = account.getDelayNanos();
-      if (delayNanos > 0
-          || !admission.test(
-              inputs.stream().mapToLong(entry -> entry.slice().getByteCount()).sum())) {
+      if (delayNanos > 0 || !admission.test(countBytes(inputs))) {
         requestCompactionAfter(
             delayNanos > 0 ? Duration.ofNanos(delayNanos) : ADMISSION_RETRY_DELAY);
         return;
@@ -210,7 +208,7 @@ public final class Compactor {
   private void mergeHistory(StateManager.Task task) {
     HistoryMerger merger = new HistoryMerger(directory, segmentRowCount);
     List<HistorySlice> inputs = merger.selectSlices(task.getIndex().getHistory());
-    if (!inputs.isEmpty()) {
+    if (!inputs.isEmpty() && admission.test(countBytes(inputs))) {
       List<SegmentFile> files = merger.mergeSlices(inputs);
       try {
         states.replaceHistory(task.order, inputs, Slice.ofAll(files, 0));
@@ -218,6 +216,10 @@ public final class Compactor {
         files.forEach(SegmentFile::release);
       }
     }
+  }
+
+  private static long countBytes(List<HistorySlice> slices) {
+    return slices.stream().mapToLong(entry -> entry.slice().getByteCount()).sum();
   }
 
   private int getPauseFactor(CompactionJob job) {
