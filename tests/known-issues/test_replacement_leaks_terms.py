@@ -1,10 +1,10 @@
-"""Each replacement of an unchanged graph adds one term per blank node to the lexicon."""
+"""Each PUT of an unchanged graph adds one term per blank node to the lexicon."""
 
 import re
 
 from harness import Harness
 from node import Node
-from preconditions import SetupError
+from preconditions import SetupError, require_condition
 
 
 def count_terms(harness: Harness, node: Node) -> int:
@@ -16,17 +16,21 @@ def count_terms(harness: Harness, node: Node) -> int:
 
 def run_test(harness: Harness) -> None:
     (node,) = harness.start_cluster(1)
-    path = harness.directory / "ontology.nt"
-    with path.open("w") as output:
-        for index in range(20_000):
-            subject = f"<urn:restriction:r{index}x>" if harness.is_control else f"_:r{index}"
-            output.write(f"<urn:class:{index}> <urn:subClassOf> {subject} .\n")
-            output.write(f"{subject} <urn:onProperty> <urn:property:{index % 7}> .\n")
-    arguments = ["load", "--endpoint", node.url, "--graph", "urn:ontology", "--replace", str(path)]
-    harness.require_cli(*arguments)
+    document = ""
+    for index in range(20_000):
+        subject = f"<urn:restriction:r{index}x>" if harness.is_control else f"_:r{index}"
+        document += f"<urn:class:{index}> <urn:subClassOf> {subject} .\n"
+        document += f"{subject} <urn:onProperty> <urn:property:{index % 7}> .\n"
+
+    def replace_graph() -> None:
+        headers = {"Content-Type": "text/turtle"}
+        response = node.send_request("PUT", "/data?graph=urn:ontology", document, headers, 60)
+        require_condition(response.is_successful(), f"the PUT failed: {response}")
+
+    replace_graph()
     first_count = count_terms(harness, node)
     for _ in range(5):
-        harness.require_cli(*arguments)
+        replace_graph()
 
     last_count = count_terms(harness, node)
     assert last_count <= 1.1 * first_count, f"{first_count} terms have grown to {last_count}"
