@@ -26,6 +26,9 @@ The header precedes the old encoding of the arguments, so the methods keep their
 A request is executed only in the term that its sender knew, and only until the log has been beyond its first attempt for 30 s. The leader has no other measure of
 a sender's time. An idle log advances with each checkpoint, which adds a sixteenth of `retention`.
 
+A restore job's changes of names, roles and bindings also name the job's version, which the leader checks. Otherwise a delayed request, or an owner that was paused between two calls,
+could bring them in after a cancellation or a takeover (`LateChangeTest.aLateChangeOfAJobDoesNotFollowItsCancellation`).
+
 A decommission does not pass the write guard, because it is the remedy when members are unreachable.
 
 **Cost.** Two more small log entries for each change, also for each checkpoint of a job, and one round of the log for a refusal. Nothing on the path of a commit.
@@ -47,6 +50,8 @@ From reading the code, except where a test is named.
 | Staged segment, seal | Refused, or deleted when the node applies the end of the load |
 | Staged terms | Stay until the watermark passes them, which is when the leader stops accepting their reference |
 | Discard of staged terms | Sent only for a batch or a part to which no record can refer |
+| Join | Refused unless the leader reaches that identity at its address, if it is new or has been replaced. In 0.4.0 it displaced the successor (`LateChangeTest`) |
+| Heartbeat | A node without a leader follows it for 600 ms, and its requests are refused for their term. One from before a stop of all nodes would keep a new process from forking the timeline; TCP does not deliver to a new process, and this was not tried |
 | Progress report | Ignored, by its sequence number or by the heartbeat that it names (`StaleReportTest`) |
 | Statistics | Misleads the placement until the next one |
 | Copy of terms or versions | Only reads. Its response belongs to one copy of one gap |

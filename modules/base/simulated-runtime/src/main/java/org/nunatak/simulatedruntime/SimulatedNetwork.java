@@ -95,7 +95,8 @@ public final class SimulatedNetwork {
    * Holds the messages from {@code sender} to {@code receiver} for {@code duration}, also in a
    * partition. Then their calls fail, as when the sender closes a silent connection.
    *
-   * @return the action that delivers the held messages, in order, even if the sender has restarted
+   * @return the action that delivers the held messages, in order, even if the sender has restarted.
+   *     While the link is blocked, it keeps them for another call
    */
   public Runnable stallLink(SimulatedNode sender, SimulatedNode receiver, Duration duration) {
     Link link = new Link(sender, receiver);
@@ -111,8 +112,8 @@ public final class SimulatedNetwork {
       stallsByLink.remove(link, stall);
       if (!blockedLinks.contains(link)) {
         stall.deliveries.forEach(Runnable::run);
+        stall.deliveries.clear();
       }
-      stall.deliveries.clear();
     };
   }
 

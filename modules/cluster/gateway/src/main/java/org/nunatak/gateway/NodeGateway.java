@@ -103,7 +103,7 @@ public final class NodeGateway implements Gateway {
             this::getReadCopies);
     snapshots = new SnapshotService(context, maximumQueryAge);
     timelines = new TimelineService(context, snapshots);
-    access = new AccessService(context, snapshots);
+    access = new AccessService(context, snapshots, null);
     reader = new RoutingRangeReader(context);
     quadPages = new QuadPageService(context, reader);
     copies = copyFactory.apply(reader);
@@ -281,7 +281,7 @@ public final class NodeGateway implements Gateway {
 
   @Override
   public NamedSnapshotService getNamedSnapshots() {
-    return new NamedSnapshotService(context, snapshots);
+    return new NamedSnapshotService(context, snapshots, null);
   }
 
   @Override
@@ -296,7 +296,7 @@ public final class NodeGateway implements Gateway {
 
   @Override
   public ShapeRuleService getShapeRules() {
-    return new ShapeRuleService(context, snapshots);
+    return new ShapeRuleService(context, snapshots, null);
   }
 
   @Override

@@ -23,6 +23,9 @@ record NodeJoinGuard(long clusterId, NodeSettings settings, Discovery discovery)
     if (recorded == null) {
       settings.checkPeersAllowed();
       return discovery.checkReachable(joining);
+    } else if (recorded.state() == NodeInfo.State.LOST && recorded.peer().equals(joining)) {
+      // A late request of this identity would displace its successor at that address.
+      return discovery.checkReachable(joining);
     } else if (!recorded.peer().equals(joining)) {
       return discovery.checkVacated(clusterId, recorded.peer(), state.getNodes().size() > 1);
     }

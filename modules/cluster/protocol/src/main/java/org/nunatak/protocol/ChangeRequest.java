@@ -21,7 +21,11 @@ public record ChangeRequest<Q>(@Nullable Header header, Q arguments) {
   /**
    * Identifies a request in all of its attempts, like the same components of a {@link Submission}.
    */
-  public record Header(TransactionId id, long firstAttemptPosition, long senderTerm) {}
+  public record Header(
+      TransactionId id,
+      long firstAttemptPosition,
+      long senderTerm,
+      ClusterJob.@Nullable Fence fence) {}
 
   /** Encodes a request without a header as its arguments alone, as release 0.4.0 does. */
   record RequestCodec<Q>(Codec<Q> argumentCodec) implements Codec<ChangeRequest<Q>> {

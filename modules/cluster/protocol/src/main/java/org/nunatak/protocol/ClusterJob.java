@@ -16,6 +16,12 @@ import org.jspecify.annotations.Nullable;
 public record ClusterJob(long id, long version, long ownerNodeId, long heldPosition, byte[] state) {
   public static final long NO_HOLD = Long.MAX_VALUE;
 
+  /**
+   * Makes a change of the metadata fail with {@code CANCELLED} unless the job has this version, so
+   * that none follows a cancellation or a takeover. Ignored before cluster version 5.
+   */
+  public record Fence(long jobId, long version) {}
+
   @Override
   public boolean equals(@Nullable Object other) {
     return other instanceof ClusterJob job

@@ -17,7 +17,8 @@ final class ChangeRequestTest {
   void aRequestWithoutAHeaderHasTheEncodingOfItsArguments(long jobId) {
     ChangeRequest<Long> plain = new ChangeRequest<>(null, jobId);
     ChangeRequest<Long> identified =
-        new ChangeRequest<>(new ChangeRequest.Header(new TransactionId(1, 2, false), 3, 4), jobId);
+        new ChangeRequest<>(
+            new ChangeRequest.Header(new TransactionId(1, 2, false), 3, 4, null), jobId);
 
     assertThat(CODEC.encode(plain)).isEqualTo(Codecs.of(Long.class).encode(jobId));
     assertThat(CODEC.decode(CODEC.encode(plain))).isEqualTo(plain);

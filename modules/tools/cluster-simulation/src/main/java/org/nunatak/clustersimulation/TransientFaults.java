@@ -14,6 +14,7 @@ import org.nunatak.simulatedruntime.SimulatedNode;
 final class TransientFaults {
   private static final Latency NORMAL_IO_LATENCY = Latency.ofMicros(100, 2000);
   private static final Duration POWER_LOSS_DEADLINE = Duration.ofMillis(500);
+  private static final Duration SUSPICION_DELAY = Duration.ofMillis(500);
   private static final long MAX_DURATION_MILLIS = 8000;
 
   private final RunContext context;
@@ -21,6 +22,10 @@ final class TransientFaults {
   private final RandomGenerator random;
   private final MinorityRefusal minorityRefusal;
   private final StalledConnections stalledConnections;
+
+  /** High in some runs, whose leaders then last until the late requests arrive. */
+  private final int stallWeight;
+
   private long healCount;
   private int pendingStopCount;
   private List<Member> partitionedSide = List.of();
@@ -32,6 +37,7 @@ final class TransientFaults {
     this.minorityRefusal = minorityRefusal;
     network = context.simulation().getNetwork();
     random = context.getRandom();
+    stallWeight = context.scenario().seed() % 3 == 0 ? 100 : 4;
     stalledConnections = new StalledConnections(context);
   }
 
@@ -43,7 +49,7 @@ final class TransientFaults {
             ? Duration.ofMillis(random.nextLong(MAX_DURATION_MILLIS, 2 * MAX_DURATION_MILLIS))
             : Choices.drawDuration(random, MAX_DURATION_MILLIS);
     SimulatedNode machine = target.getMachine();
-    switch (random.nextInt(16)) {
+    switch (random.nextInt(12 + stallWeight)) {
       case 0 -> stopMembers("power loss", List.of(target), SimulatedNode::crash, duration);
       case 1 -> stopMembers("kill", List.of(target), SimulatedNode::kill, duration);
       case 2 -> losePowerDuringIo(target, duration);
@@ -69,8 +75,8 @@ final class TransientFaults {
         context.simulation().schedule(duration, () -> machine.setIoLatency(NORMAL_IO_LATENCY));
       }
       case 10 -> degradeNetwork();
-      case 11, 12, 13, 14 -> stallConnection(duration, hasFormed);
-      default -> restartGracefully(target);
+      case 11 -> restartGracefully(target);
+      default -> stallConnection(hasFormed);
     }
   }
 
@@ -128,19 +134,34 @@ final class TransientFaults {
             });
   }
 
-  /** Holds a request alone, or through a partition or a restart of its sender. */
-  private void stallConnection(Duration duration, boolean hasFormed) {
+  /**
+   * Holds a request alone, or through a partition or a restart of its sender. In half of the cases
+   * a random machine is cut off before, so that the operation depends on a bare majority.
+   */
+  private void stallConnection(boolean hasFormed) {
+    Duration duration = Duration.ofMillis(random.nextLong(MAX_DURATION_MILLIS / 2));
     long startHealCount = healCount;
-    stalledConnections.scheduleStall(
-        duration,
-        () -> healCount == startHealCount,
-        sender -> {
-          switch (random.nextInt(4)) {
-            case 0 -> {}
-            case 1 -> stopMembers("kill", List.of(sender), SimulatedNode::kill, duration);
-            default -> partitionNetwork(pickGroup(sender), duration, hasFormed);
-          }
-        });
+    Runnable stall =
+        () ->
+            stalledConnections.scheduleStall(
+                duration,
+                () -> healCount == startHealCount,
+                sender -> {
+                  switch (random.nextInt(4)) {
+                    case 0 -> {}
+                    case 1 -> stopMembers("kill", List.of(sender), SimulatedNode::kill, duration);
+                    default -> partitionNetwork(List.of(sender), duration, hasFormed);
+                  }
+                });
+    if (random.nextBoolean()) {
+      stall.run();
+    } else {
+      partitionNetwork(
+          Choices.pickSeveral(random, context.cluster().listMembers(), 1),
+          Duration.ofMillis(MAX_DURATION_MILLIS / 2),
+          hasFormed);
+      context.simulation().schedule(SUSPICION_DELAY, stall);
+    }
   }
 
   private void pauseMember(Member member, Duration duration) {

@@ -11,14 +11,18 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.clustersimulation.TappedTransport.HeldCall;
+import org.nunatak.gateway.Gateway;
 import org.nunatak.protocol.AccessRules;
 import org.nunatak.protocol.ChangeMethod;
 import org.nunatak.protocol.ClusterJob;
 import org.nunatak.protocol.ClusterMetadata;
 import org.nunatak.protocol.ClusterSettings;
+import org.nunatak.protocol.ClusterState;
+import org.nunatak.protocol.JoinRequest;
 import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.protocol.NamedSnapshot;
 import org.nunatak.protocol.NamedSnapshotMethods;
+import org.nunatak.protocol.NodeInfo;
 import org.nunatak.protocol.Submission;
 import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.ProgramVersion;
@@ -146,6 +150,50 @@ final class LateChangeTest {
 
     deliverLateRequest(change);
     assertThat(fetchMetadata().getTimeline()).isEqualTo(metadata.getTimeline());
+  }
+
+  @Test
+  void aLateChangeOfAJobDoesNotFollowItsCancellation() {
+    startCluster(3);
+    submitChange(LeaderMethods.PUT_JOB, JOB);
+    Session sender = followers.getFirst().getSession();
+    CompletableFuture<HeldCall> call =
+        sender.getTransport().holdNextCall(LeaderMethods.SET_ACCESS_RULES.rpcMethod());
+    CompletableFuture<Boolean> result =
+        sender.call(
+            "change",
+            gateway ->
+                gateway
+                    .getAccess()
+                    .withFence(new ClusterJob.Fence(JOB.id(), JOB.version()))
+                    .commitRules(AccessRulesTest.createRules(1), TIMEOUT));
+    HeldCall firstAttempt = simulation.await(call);
+    submitChange(LeaderMethods.PUT_JOB, createJob(2));
+    firstAttempt.breakConnection();
+
+    assertFailure(result, Code.CANCELLED);
+    assertThat(fetchMetadata().roles()).isEmpty();
+  }
+
+  @Test
+  void aLateJoinOfAReplacedIdentityDoesNotDisplaceItsSuccessor() {
+    startCluster(3);
+    Member member = followers.getFirst();
+    NodeInfo replaced = ClusterState.of(fetchMetadata()).findNode(member.getNodeId());
+    settled.context().cluster().startWipedMember(member);
+    Gateway gateway = leader.getSession().getNode().getGateway();
+    simulation.runUntil(
+        () ->
+            gateway.getClusterState().findNode(replaced.getNodeId()).state() == NodeInfo.State.LOST,
+        TIMEOUT);
+
+    assertFailure(
+        leader
+            .getSession()
+            .getTransport()
+            .callHandler(
+                LeaderMethods.JOIN, new JoinRequest(replaced, List.of(replaced.getNodeId()))),
+        Code.FORBIDDEN);
   }
 
   @Test

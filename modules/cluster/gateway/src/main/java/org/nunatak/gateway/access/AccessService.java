@@ -7,20 +7,28 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.context.GatewayContext;
 import org.nunatak.gateway.snapshot.SnapshotService;
 import org.nunatak.protocol.AccessRules;
 import org.nunatak.protocol.AccessRules.GraphRole;
+import org.nunatak.protocol.ClusterJob;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
 
 /** Reads and changes the cluster's {@link AccessRules}. Thread-safe. */
-public record AccessService(GatewayContext context, SnapshotService snapshots)
+public record AccessService(
+    GatewayContext context, SnapshotService snapshots, ClusterJob.@Nullable Fence fence)
     implements RuleSource {
   /** Every checkpoint of the log and of a replica repeats the rules. */
   private static final int RULE_BYTE_LIMIT = 512 << 10;
+
+  /** Returns this service for the changes of a job. */
+  public AccessService withFence(ClusterJob.Fence jobFence) {
+    return new AccessService(context, snapshots, jobFence);
+  }
 
   @Override
   public CompletableFuture<AccessRules> requestRules(long ticket, Duration timeout) {
@@ -93,6 +101,6 @@ public record AccessService(GatewayContext context, SnapshotService snapshots)
           "the roles would take %d bytes, and the limit is %d; grant prefixes in place of single graphs"
               .formatted(byteCount, RULE_BYTE_LIMIT));
     }
-    return context.leader().submitChange(LeaderMethods.SET_ACCESS_RULES, rules, timeout);
+    return context.leader().submitChange(LeaderMethods.SET_ACCESS_RULES, rules, fence, timeout);
   }
 }

@@ -7,8 +7,10 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.context.GatewayContext;
 import org.nunatak.gateway.snapshot.SnapshotService;
+import org.nunatak.protocol.ClusterJob;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.protocol.ShapeRules;
@@ -16,7 +18,13 @@ import org.nunatak.protocol.Submission;
 import org.nunatak.runtime.Deadline;
 
 /** Reads and changes the cluster's {@link ShapeRules}. Thread-safe; methods block. */
-public record ShapeRuleService(GatewayContext context, SnapshotService snapshots) {
+public record ShapeRuleService(
+    GatewayContext context, SnapshotService snapshots, ClusterJob.@Nullable Fence fence) {
+  /** Returns this service for the changes of a job. */
+  public ShapeRuleService withFence(ClusterJob.Fence jobFence) {
+    return new ShapeRuleService(context, snapshots, jobFence);
+  }
+
   /** Returns the current rules. */
   public ShapeRules fetchRules(Deadline deadline) {
     return fetchRules(
@@ -98,6 +106,7 @@ public record ShapeRuleService(GatewayContext context, SnapshotService snapshots
                         bindings,
                         new Submission.ShapeCheck(current.position(), patterns, position),
                         reservationId),
+                    fence,
                     deadline.getRemaining()));
   }
 }

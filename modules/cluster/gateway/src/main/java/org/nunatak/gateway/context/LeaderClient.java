@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.Backoff;
 import org.nunatak.protocol.ChangeMethod;
 import org.nunatak.protocol.ChangeRequest;
+import org.nunatak.protocol.ClusterJob;
 import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.protocol.LeaderMonitor;
 import org.nunatak.protocol.LeaderTracker;
@@ -147,6 +148,12 @@ public final class LeaderClient {
    */
   public <Q, R> CompletableFuture<R> submitChange(
       ChangeMethod<Q, R> method, Q arguments, Duration timeout) {
+    return submitChange(method, arguments, null, timeout);
+  }
+
+  /** Like the other form, for a change that a job makes if {@code fence} is present. */
+  public <Q, R> CompletableFuture<R> submitChange(
+      ChangeMethod<Q, R> method, Q arguments, ClusterJob.@Nullable Fence fence, Duration timeout) {
     TransactionId id =
         transport.getClusterVersion().getActiveVersion() >= ChangeRequest.HEADER_VERSION
             ? TransactionId.createRandom(random)
@@ -159,7 +166,7 @@ public final class LeaderClient {
                 new ChangeRequest<>(
                     id == null
                         ? null
-                        : new ChangeRequest.Header(id, position, leaderTracker.getTerm()),
+                        : new ChangeRequest.Header(id, position, leaderTracker.getTerm(), fence),
                     arguments),
             id == null ? CallKind.UNIDENTIFIED : CallKind.DEDUPLICATED,
             new SubmissionAttempts(new Deadline(timeout, loop::getNanoTime), null),

@@ -4,7 +4,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.context.GatewayContext;
+import org.nunatak.protocol.ClusterJob;
 import org.nunatak.protocol.NamedSnapshot;
 import org.nunatak.protocol.NamedSnapshotMethods;
 import org.nunatak.runtime.Empty;
@@ -13,17 +15,23 @@ import org.nunatak.runtime.Empty;
  * Creates, resolves and drops the names of snapshots. Each call sees all completed ones, from any
  * node. Thread-safe.
  */
-public record NamedSnapshotService(GatewayContext context, SnapshotService snapshots) {
+public record NamedSnapshotService(
+    GatewayContext context, SnapshotService snapshots, ClusterJob.@Nullable Fence fence) {
+  /** Returns this service for the changes of a job. */
+  public NamedSnapshotService withFence(ClusterJob.Fence jobFence) {
+    return new NamedSnapshotService(context, snapshots, jobFence);
+  }
+
   /**
    * Names an issued snapshot. Fails with {@code CONFLICT} if an unequal {@link NamedSnapshot} has
    * the name, and with {@code SNAPSHOT_COLLECTED} if the position is no longer readable.
    */
   public CompletableFuture<Empty> createSnapshot(NamedSnapshot snapshot, Duration timeout) {
-    return context.leader().submitChange(NamedSnapshotMethods.CREATE, snapshot, timeout);
+    return context.leader().submitChange(NamedSnapshotMethods.CREATE, snapshot, fence, timeout);
   }
 
   public CompletableFuture<Empty> dropSnapshot(NamedSnapshot snapshot, Duration timeout) {
-    return context.leader().submitChange(NamedSnapshotMethods.DROP, snapshot, timeout);
+    return context.leader().submitChange(NamedSnapshotMethods.DROP, snapshot, fence, timeout);
   }
 
   /**

@@ -5,8 +5,10 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.ChangeMethod;
 import org.nunatak.protocol.ChangeRequest;
+import org.nunatak.protocol.ClusterJob;
 import org.nunatak.protocol.Heartbeat;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.TransactionId;
@@ -92,6 +94,7 @@ public final class ChangeAdmission {
     LogRecord.EndChange outcome;
     appendMarker(header.id(), new LogRecord.BeginChange(header.id()));
     try {
+      checkFence(header.fence());
       outcome =
           new LogRecord.EndChange(
               header.id(), codec.encode(handler.apply(request.arguments())), null);
@@ -108,6 +111,18 @@ public final class ChangeAdmission {
   private void checkWritable(Policy policy) {
     if (policy != Policy.UNGUARDED) {
       guard.checkWritable();
+    }
+  }
+
+  private void checkFence(ClusterJob.@Nullable Fence fence) {
+    if (fence == null) {
+      return;
+    }
+    ClusterJob job = context.getState().getMetadata().findJob(fence.jobId());
+    if (job == null || job.version() != fence.version()) {
+      throw new StoreException(
+          StoreException.Code.CANCELLED,
+          "job %d has ended, or has another owner".formatted(fence.jobId()));
     }
   }
 

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.admin.AdminReads;
+import org.nunatak.admin.job.RunningJob;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.snapshot.NamedSnapshotService;
 import org.nunatak.gateway.snapshot.Snapshot;
@@ -70,8 +71,8 @@ record ClusterCatalog(Gateway gateway, Deadline deadline) {
   }
 
   /** Gives {@code name} to the current snapshot, unless an earlier attempt has created it. */
-  void restoreName(SnapshotName name) {
-    NamedSnapshotService names = gateway.getNamedSnapshots();
+  void restoreName(SnapshotName name, RunningJob job) {
+    NamedSnapshotService names = gateway.getNamedSnapshots().withFence(job.getFence());
     if (Futures.await(names.findSnapshot(name.name(), AdminReads.READ_TIMEOUT)).isEmpty()) {
       try (Snapshot snapshot = Futures.await(gateway.openSnapshot(AdminReads.READ_TIMEOUT))) {
         Futures.await(
@@ -168,13 +169,17 @@ record ClusterCatalog(Gateway gateway, Deadline deadline) {
    * Must follow the last commit of a restore: its earlier snapshots need not conform to the shapes,
    * and one that fails before must leave no grant.
    */
-  void restoreRules(AccessRules accessRules, List<ShapeRules.Binding> bindings) {
+  void restoreRules(AccessRules accessRules, List<ShapeRules.Binding> bindings, RunningJob job) {
     gateway
         .getShapeRules()
+        .withFence(job.getFence())
         .changeBindings(
             bindingsByIri ->
                 bindings.forEach(binding -> bindingsByIri.put(binding.shapesIri(), binding)),
             new Deadline(AdminReads.READ_TIMEOUT));
-    gateway.getAccess().restoreRules(accessRules, new Deadline(AdminReads.READ_TIMEOUT));
+    gateway
+        .getAccess()
+        .withFence(job.getFence())
+        .restoreRules(accessRules, new Deadline(AdminReads.READ_TIMEOUT));
   }
 }

@@ -105,7 +105,7 @@ final class RestoreAttempt {
               0);
     }
     job.checkOwned();
-    catalog.restoreRules(target.accessRules(), target.shapeBindings());
+    catalog.restoreRules(target.accessRules(), target.shapeBindings(), job);
     return result;
   }
 
@@ -203,7 +203,7 @@ final class RestoreAttempt {
   private void restoreNames(List<SnapshotName> names) {
     for (SnapshotName name : names) {
       job.checkOwned();
-      catalog.restoreName(name);
+      catalog.restoreName(name, job);
       job.recordWork(1);
     }
   }

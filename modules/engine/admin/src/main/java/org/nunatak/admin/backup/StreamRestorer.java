@@ -72,7 +72,7 @@ final class StreamRestorer implements AutoCloseable {
     BackupFrame.EndRestore end =
         RestoreStream.readFrames(pacedInput, admin.getReads().getNodeCount(), this::applyFrame);
     commitStatements();
-    catalog.restoreRules(rules.accessRules(), rules.shapeBindings());
+    catalog.restoreRules(rules.accessRules(), rules.shapeBindings(), job);
     return new RestoreReport(
         admin.getReads().toTimestamp(lastCommitPosition), statementCount, end.getTermCount());
   }
@@ -105,7 +105,7 @@ final class StreamRestorer implements AutoCloseable {
           statementCount -= addRows(segment, writer::retractQuads);
       case BackupFrame.EndSnapshot(SnapshotName name) -> {
         commitStatements();
-        catalog.restoreName(name);
+        catalog.restoreName(name, job);
         writer.close();
         writer = bulkWriters.createWriter();
       }

@@ -52,6 +52,12 @@ public final class RunningJob {
     return stored.version();
   }
 
+  /** Returns the condition of a change that must not follow the loss of this job. */
+  public ClusterJob.Fence getFence() {
+    ClusterJob job = stored;
+    return new ClusterJob.Fence(job.id(), job.version());
+  }
+
   public long getHeldPosition() {
     return stored.heldPosition();
   }
