@@ -117,6 +117,34 @@ class IdempotencyTest {
     assertThat(CLUSTER.createClient(2).sendRequest("GET", target).statusCode()).isEqualTo(200);
   }
 
+  /** A smaller body with the same key stands for the same body on a node with a higher limit. */
+  @Test
+  void aBodyThatExceedsTheLimitOfOneNodeRespectsItsKey() throws Exception {
+    assertThat(sendOversizedUpdate("refused")).startsWith("HTTP/1.1 413");
+    assertThat(
+            createClient(1, "refused")
+                .sendUpdate("INSERT DATA { <urn:oversized> <urn:p> 1 }")
+                .statusCode())
+        .isEqualTo(413);
+
+    assertThat(
+            createClient(1, "committed")
+                .sendUpdate("INSERT DATA { <urn:oversized> <urn:p> 2 }")
+                .statusCode())
+        .isEqualTo(204);
+    assertThat(sendOversizedUpdate("committed")).startsWith("HTTP/1.1 504");
+    assertThat(CLUSTER.createClient(2).selectRows("SELECT ?o { <urn:oversized> ?p ?o }"))
+        .containsExactly("2");
+  }
+
+  private static String sendOversizedUpdate(String key) throws Exception {
+    return CLUSTER
+        .createClient(0)
+        .sendRaw(
+            "POST /update HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\nContent-Type: application/sparql-update\r\n"
+                + "Idempotency-Key: %s\r\nContent-Length: 100000000\r\n\r\n".formatted(key));
+  }
+
   private static TestClient createClient(int nodeIndex, String key) {
     return CLUSTER.createClient(nodeIndex).withHeaders("Idempotency-Key", key);
   }

@@ -6,6 +6,7 @@ import org.apache.jena.graph.NodeFactory;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.load.parse.RdfSource;
+import org.nunatak.runtime.StoreException;
 import org.nunatak.sparql.evaluation.Evaluation;
 import org.nunatak.sparql.evaluation.QueryRunner;
 import org.nunatak.sparql.results.ResultWriters;
@@ -68,6 +69,11 @@ public final class GraphStore {
   /** Applies an RDF Patch to any graphs, and returns the commit timestamp. */
   public long applyPatch(RdfDocument patch, RequestOptions options) {
     return updateRunner.applyPatch(patch, options);
+  }
+
+  /** See {@link UpdateRunner#refuseUnreadWrite}. */
+  public StoreException refuseUnreadWrite(StoreException failure, RequestOptions options) {
+    return updateRunner.refuseUnreadWrite(failure, options);
   }
 
   private static Node toNode(@Nullable String graphIri) {

@@ -132,7 +132,10 @@ public record GraphStoreRoutes(
       throw new HttpException(
           415, "Content-Type is '%s', expected %s".formatted(mediaType, PatchParser.MEDIA_TYPE));
     }
-    RdfDocument patch = new RdfDocument(openBody(exchange, RdfFormat.NQUADS), mediaType);
+    RdfDocument patch =
+        new RdfDocument(
+            WriteBodies.readBody(exchange, store, () -> openBody(exchange, RdfFormat.NQUADS)),
+            mediaType);
     exchange.setSnapshot(timelines.toTimestamp(store.applyPatch(patch, options)));
     exchange.setStatus(204);
   }
@@ -189,14 +192,12 @@ public record GraphStoreRoutes(
   private void replaceGraph(
       HttpExchange exchange, @Nullable String graphIri, RequestOptions options) throws IOException {
     reportChange(
-        exchange,
-        graphIri,
-        store.replaceGraph(graphIri, openDocuments(exchange, bodyByteLimit), options));
+        exchange, graphIri, store.replaceGraph(graphIri, openWrittenDocuments(exchange), options));
   }
 
   private void appendGraph(HttpExchange exchange, @Nullable String graphIri, RequestOptions options)
       throws IOException {
-    List<RdfDocument> documents = openDocuments(exchange, bodyByteLimit);
+    List<RdfDocument> documents = openWrittenDocuments(exchange);
     reportChange(
         exchange,
         graphIri,
@@ -249,6 +250,10 @@ public record GraphStoreRoutes(
                 : UUID.nameUUIDFromBytes(key.getBytes(StandardCharsets.UTF_8)));
     exchange.setHeader("Location", graphIri);
     return graphIri;
+  }
+
+  private List<RdfDocument> openWrittenDocuments(HttpExchange exchange) throws IOException {
+    return WriteBodies.readBody(exchange, store, () -> openDocuments(exchange, bodyByteLimit));
   }
 
   /** Also reserves the memory for parsing the documents one after another. */

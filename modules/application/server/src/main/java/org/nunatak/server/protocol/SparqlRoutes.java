@@ -98,10 +98,16 @@ public record SparqlRoutes(
     Parameters parameters = exchange.getParameters();
     String mediaType = readMediaType(exchange);
     if (mediaType.equals(FORM_TYPE)) {
-      parameters.addEncoded(exchange.readBytes(bodyByteLimit));
-    } else if (mediaType.equals(QUERY_TYPE) || mediaType.equals(UPDATE_TYPE)) {
+      parameters.addEncoded(
+          WriteBodies.readBody(
+              exchange, service.getGraphStore(), () -> exchange.readBytes(bodyByteLimit)));
+    } else if (mediaType.equals(UPDATE_TYPE)) {
       parameters.addValue(
-          mediaType.equals(QUERY_TYPE) ? "query" : "update", exchange.readText(bodyByteLimit));
+          "update",
+          WriteBodies.readBody(
+              exchange, service.getGraphStore(), () -> exchange.readText(bodyByteLimit)));
+    } else if (mediaType.equals(QUERY_TYPE)) {
+      parameters.addValue("query", exchange.readText(bodyByteLimit));
     } else {
       throw new HttpException(
           415,

@@ -50,21 +50,33 @@ record RefusalHandler(Gateway gateway, RequestOptions options) {
           || Refusal.findByCode(failure.getCode()) == null) {
         throw failure;
       }
-      IdempotencyKey key = findKey(documents, digest, failure);
-      try {
-        Futures.await(
-            refuseKey(
-                key != null ? key : new IdempotencyKey(keyValue, RequestBinding.UNKNOWN_DIGEST),
-                failure));
-      } catch (StoreException outcome) {
-        if (key != null || outcome.getCode() != StoreException.Code.KEY_REUSED) {
-          throw outcome;
-        }
-      }
-      throw new StoreException(
-          StoreException.Code.TIMEOUT,
-          "another request with this Idempotency-Key has ended meanwhile; retry to get its outcome");
+      throw refuseWrite(keyValue, findKey(documents, digest, failure), failure);
     }
+  }
+
+  /**
+   * Returns the answer to a write that has failed with {@code failure}. Blocks.
+   *
+   * @param key null if the body was not read completely
+   */
+  StoreException refuseWrite(
+      String keyValue, @Nullable IdempotencyKey key, StoreException failure) {
+    try {
+      Futures.await(
+          refuseKey(
+              key != null ? key : new IdempotencyKey(keyValue, RequestBinding.UNKNOWN_DIGEST),
+              failure));
+    } catch (StoreException outcome) {
+      if (key != null || outcome.getCode() != StoreException.Code.KEY_REUSED) {
+        return outcome;
+      }
+    }
+    return new StoreException(
+        StoreException.Code.TIMEOUT,
+        "another request with this Idempotency-Key has ended meanwhile; retry to get its outcome"
+            + (key == null
+                ? ", on a node that accepts its size. This one failed: " + failure.getMessage()
+                : ""));
   }
 
   /** Returns null if the rest of a body that exceeds a limit would have to be read. */

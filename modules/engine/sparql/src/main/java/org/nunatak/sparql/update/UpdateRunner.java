@@ -230,6 +230,12 @@ public final class UpdateRunner {
             options.deadline());
   }
 
+  /** Returns the answer to a keyed write whose body this node cannot read. Blocks. */
+  public StoreException refuseUnreadWrite(StoreException failure, RequestOptions options) {
+    return new RefusalHandler(runner.getGateway(), options)
+        .refuseWrite(requireNonNull(options.idempotencyKey()), null, failure);
+  }
+
   /** Applies an RDF Patch, and returns the commit timestamp. */
   public long applyPatch(RdfDocument patch, RequestOptions options) {
     RequestDigest digest = new RequestDigest("patch", "", options);
