@@ -55,3 +55,10 @@ From reading the code, except where a test is named.
 | Progress report | Ignored, by its sequence number or by the heartbeat that it names (`StaleReportTest`) |
 | Statistics | Misleads the placement until the next one |
 | Copy of terms or versions | Only reads. Its response belongs to one copy of one gap |
+
+## The simulation
+
+It had missed all of this. It now stalls a link at a chosen request, duplicates calls, changes roles, bindings, jobs and names (`TruthfulChanges`), and checks that no record refers to deleted staged data (`KeptStagedData`).
+
+With the fix of bug 1 removed, `KeptStagedData` failed in 1 of 270 seeds that mostly stall connections (multiples of 3 from 3,000; seed 3,162). The bug needs a bare majority, a missed batch and one leader throughout.
+Earlier forms of the fault did not find it in a few hundred seeds: with stalls as a quarter of the faults, there were only 0.3 of a reference per run, and held messages were dropped if a partition was in force when they were due.

@@ -1,7 +1,10 @@
 package org.nunatak.server;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.net.Socket;
+import java.net.URI;
 import java.net.http.HttpResponse;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -137,12 +140,16 @@ class IdempotencyTest {
         .containsExactly("2");
   }
 
+  /** Returns the start of the response to a request whose body is never sent. */
   private static String sendOversizedUpdate(String key) throws Exception {
-    return CLUSTER
-        .createClient(0)
-        .sendRaw(
-            "POST /update HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\nContent-Type: application/sparql-update\r\n"
-                + "Idempotency-Key: %s\r\nContent-Length: 100000000\r\n\r\n".formatted(key));
+    URI uri = URI.create(CLUSTER.createClient(0).url());
+    String head =
+        "POST /update HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/sparql-update\r\n"
+            + "Idempotency-Key: %s\r\nContent-Length: 100000000\r\n\r\n".formatted(key);
+    try (Socket socket = new Socket(uri.getHost(), uri.getPort())) {
+      socket.getOutputStream().write(head.getBytes(UTF_8));
+      return new String(socket.getInputStream().readNBytes("HTTP/1.1 200".length()), UTF_8);
+    }
   }
 
   private static TestClient createClient(int nodeIndex, String key) {
