@@ -12,7 +12,12 @@ partial aggregation.
 **Fix.** `SlotCorrelation` finds whether anything but the grouping's keys connects the sampled variables. If not, each group has all
 combinations of their values, so the least values are in one row, and there is no sort.
 
-**Not fixed.** `SAMPLE`s of connected variables, and a `GROUP_CONCAT` without `DISTINCT` beside another such aggregate, still sort their input.
-Avoiding that takes an accumulator of tuples, with partial results for stages and eager aggregation.
+That first fix left a variant with two `SAMPLE`s of one variable at 504. For connected variables, `EagerAggregation.groupBeforeSort` now
+aggregates the rows with equal samples first, and sorts only those partial groups. A `DISTINCT` aggregate that is not connected to the samples is
+computed in each partial group. One that is connected adds its argument to their keys.
 
-**Test.** `DeterministicAggregateTest.onlyCorrelatedSamplesSortTheirInput`, which failed without the fix.
+**Cost.** One more grouping where the samples are connected. Not measured. A grouping over a sorted subquery, or with a `GROUP_CONCAT` without
+`DISTINCT` beside another such aggregate, still sorts its input.
+
+**Test.** `DeterministicAggregateTest.onlyCorrelatedSamplesSortTheirInput`, which failed without the fix, and `correlatedSamplesSortPartialGroups`,
+which compares 30 queries with their unpaged forms.

@@ -180,6 +180,48 @@ class DeterministicAggregateTest {
     }
   }
 
+  /** The same query without a LIMIT has one grouping, and so is the oracle. */
+  @ParameterizedTest
+  @EnumSource(names = {"NEVER", "ALWAYS"})
+  void correlatedSamplesSortPartialGroups(DistributionMode mode) {
+    DifferentialTest.setMode(cluster, mode);
+    String query =
+        """
+        SELECT %s (STRLEN(CONCAT(SAMPLE(?n), SAMPLE(UCASE(?c)))) AS ?length) {
+          ?s :panel ?panel; :name ?n; :code ?c; :double ?d FILTER(?n < 'n009' && ?panel IN (:panel1, :panel2))
+          %s
+        } %s ORDER BY ?panel\
+        """;
+    String aggregates =
+        """
+        (COUNT(*) AS ?rows) (COUNT(?t) AS ?bound) (SUM(?d) AS ?sum) (AVG(?d) AS ?mean) (MAX(?m) AS ?max)
+        (COUNT(DISTINCT ?t) AS ?others) (COUNT(DISTINCT ?d) AS ?doses) (SUM(DISTINCT ?f) AS ?floats)
+        (STRLEN(GROUP_CONCAT(DISTINCT ?m)) AS ?names) (STRLEN(GROUP_CONCAT(DISTINCT ?c)) AS ?codes)\
+        """;
+    String otherPattern = "?t :panel ?panel; :name ?m; :float ?f FILTER(?m < 'n006')";
+
+    for (String pattern :
+        List.of(
+            otherPattern,
+            otherPattern + " FILTER(?m > ?n)",
+            otherPattern + " FILTER(?m = 'none')",
+            "OPTIONAL { %s }".formatted(otherPattern),
+            "OPTIONAL { %s FILTER(?m > ?n) }".formatted(otherPattern))) {
+      for (String grouping : List.of("GROUP BY ?panel", "GROUP BY ?panel ?m", "")) {
+        for (String rowCount : List.of("", " (COUNT(DISTINCT *) AS ?distinctRows)")) {
+          String unpagedQuery = query.formatted(aggregates + rowCount, pattern, grouping);
+          assertThat(cluster.selectLines(unpagedQuery + " LIMIT 100"))
+              .as(unpagedQuery)
+              .containsExactlyInAnyOrderElementsOf(cluster.selectLines(unpagedQuery));
+        }
+      }
+    }
+    assertThat(
+            cluster.explainQuery(
+                query.formatted(aggregates, otherPattern, "GROUP BY ?panel") + " LIMIT 100"))
+        .matches("(?s).*Sort \\?c \\?n.*Group by.*");
+  }
+
   private static String createQuery(String function, String pattern) {
     return "SELECT (%s(?v) AS ?value) { %s; :panel ?panel } GROUP BY ?panel"
         .formatted(function, pattern);

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.nunatak.query.algebra.SlotFormulas.createVariable;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -41,7 +42,6 @@ public final class EagerAggregation {
 
   private final Symbols symbols;
   private final Pattern.Group group;
-  private final Pattern.Join join;
   private final IntSupplier newSlots;
 
   /** The BINDs above the join that are not moved into the part, innermost first. */
@@ -56,7 +56,6 @@ public final class EagerAggregation {
   private EagerAggregation(Symbols symbols, Pattern.Group group, IntSupplier newSlots) {
     this.symbols = symbols;
     this.group = group;
-    this.join = requireNonNull(findJoin(group));
     this.newSlots = newSlots;
   }
 
@@ -103,6 +102,25 @@ public final class EagerAggregation {
     return new EagerAggregation(symbols, group, newSlots).createPattern(part);
   }
 
+  /**
+   * Returns {@code group} over an input that {@code sortRows} sorts by the arguments of its
+   * SAMPLEs. The rows with equal arguments are aggregated first, so that the sort holds only one of
+   * them. Each GROUP_CONCAT of {@code group} must have DISTINCT.
+   */
+  static Pattern groupBeforeSort(
+      Symbols symbols, Pattern.Group group, UnaryOperator<Pattern> sortRows) {
+    return new EagerAggregation(symbols, group, symbols::createHiddenSlot)
+        .createSortedPattern(sortRows);
+  }
+
+  /** Reserves the slots for the planner's rewrites of {@code group}, and returns it. */
+  static Pattern.Group reserveSlots(Symbols symbols, Pattern.Group group) {
+    if (findJoin(group) != null) {
+      symbols.addSpareSlots(2 * countNewSlots(group));
+    }
+    return group;
+  }
+
   /** Returns the join below the BINDs below {@code group}, or null if the rewrite is not valid. */
   public static Pattern.@Nullable Join findJoin(Pattern.Group group) {
     Pattern input = group.input();
@@ -125,6 +143,7 @@ public final class EagerAggregation {
   }
 
   private Pattern createPattern(SlotSet part) {
+    Pattern.Join join = requireNonNull(findJoin(group));
     List<Pattern> outerItems = new ArrayList<>(selectItems(join.items(), part, false));
     List<Pattern> innerItems = selectItems(join.items(), part, true);
     SlotSet outerSlots = getPossibleSlots(outerItems);
@@ -162,6 +181,49 @@ public final class EagerAggregation {
     for (Pattern.Extend bind : outerBinds) {
       result = Patterns.createExtend(result, bind.slot(), bind.formula());
     }
+    return createFinalGroup(result);
+  }
+
+  private Pattern createSortedPattern(UnaryOperator<Pattern> sortRows) {
+    SlotSet keySlots = SlotSet.of(group.keySlots());
+    SlotSet sampledSlots =
+        SlotSet.of(
+            group.calls().stream()
+                .filter(call -> call.readsRowOrder() && !call.isDistinct())
+                .mapToInt(call -> call.argumentSlots()[0])
+                .toArray());
+    SlotCorrelation correlation = new SlotCorrelation(group.input(), keySlots);
+    // COUNT(DISTINCT *) makes every variable an inner key.
+    boolean hasDistinctRowCount =
+        group.calls().stream().anyMatch(call -> call.isDistinct() && call.countsRows());
+    SlotSet readSlots = keySlots;
+    for (AggregateCall call : group.calls()) {
+      if (!call.isDistinct() && !call.readsRowOrder()) {
+        addCombinedCall(call);
+      } else if (call.isDistinct()
+          && !keySlots.isEmpty()
+          && !hasDistinctRowCount
+          && !correlation.areCorrelated(SlotSet.of(call.argumentSlots()), sampledSlots)) {
+        // Without a correlation to the inner keys, all partial groups of a group have one result.
+        int partialSlot = newSlots.getAsInt();
+        partialCalls.add(
+            new AggregateCall(
+                    partialSlot, call.function(), call.argumentSlots(), true, call.countsRows())
+                .ignoreRowOrder());
+        finalCalls.add(createCall(call.resultSlot(), Aggregate.SAMPLE, partialSlot));
+      } else {
+        readSlots = readSlots.add(call.argumentSlots());
+        finalCalls.add(call);
+      }
+    }
+    int[] innerKeys = readSlots.toArray();
+    Arrays.stream(innerKeys).forEach(symbols::recordUse);
+    Pattern.Group partialGroup = Patterns.createGroup(group.input(), innerKeys, partialCalls);
+    return createFinalGroup(sortRows.apply(reserveSlots(symbols, partialGroup)));
+  }
+
+  private Pattern createFinalGroup(Pattern input) {
+    Pattern result = input;
     for (UnaryOperator<Pattern> bind : argumentBinds) {
       result = bind.apply(result);
     }

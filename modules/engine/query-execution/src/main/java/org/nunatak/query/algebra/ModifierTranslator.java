@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.apache.jena.query.Query;
 import org.apache.jena.query.SortCondition;
 import org.apache.jena.sparql.algebra.Op;
@@ -121,25 +122,19 @@ final class ModifierTranslator {
     if (!keySlots.isEmpty()) {
       Arrays.stream(names.graphSlots().toArray()).forEach(keySlots::add);
     }
-    boolean hasSortedInput = makeCallsDeterministic(calls, SlotSet.of(keySlots.toIntArray()));
-    Pattern.Group result = Patterns.createGroup(pattern, keySlots.toIntArray(), calls);
-    if (EagerAggregation.findJoin(result) != null) {
-      names.symbols().addSpareSlots(2 * EagerAggregation.countNewSlots(result));
-    }
-    // No join or filter moves below a slice, where it could reorder the input.
-    Pattern output =
-        hasSortedInput ? Patterns.createSlice(result, List.of(), 0, Long.MAX_VALUE) : result;
+    Pattern output = createDeterministicGroup(keySlots.toIntArray(), calls);
     return keySlots.isEmpty() ? repeatPerGraph(output) : output;
   }
 
   /**
-   * Makes SAMPLE and GROUP_CONCAT independent of the plan, for a restricted user and for the pages
-   * of a sorted result. Returns whether that takes a sort of the input.
+   * Groups the pattern. SAMPLE and GROUP_CONCAT are independent of the plan for a restricted user
+   * and for the pages of a sorted result, which can take a sort of the input.
    */
-  private boolean makeCallsDeterministic(List<AggregateCall> calls, SlotSet keySlots) {
+  private Pattern createDeterministicGroup(int[] keySlots, List<AggregateCall> calls) {
     boolean isRestricted = names.symbols().isDeterministic();
     if (!isRestricted && !names.symbols().isInPagedQuery()) {
-      return false;
+      return EagerAggregation.reserveSlots(
+          names.symbols(), Patterns.createGroup(pattern, keySlots, calls));
     }
     Predicate<AggregateCall> followsSort =
         isRestricted ? AggregateCall::isConcatenation : AggregateCall::readsRowOrder;
@@ -151,20 +146,28 @@ final class ModifierTranslator {
     // Queries rely on the order of a sorted subquery, and on several calls seeing one order.
     boolean needsSort =
         keys.isEmpty()
-            ? !isRestricted && needsCommonOrder(sortedCalls, keySlots)
+            ? !isRestricted && needsCommonOrder(sortedCalls, SlotSet.of(keySlots))
             : !sortedCalls.isEmpty();
     calls.replaceAll(call -> needsSort && followsSort.test(call) ? call : call.ignoreRowOrder());
     if (!needsSort) {
-      return false;
+      return EagerAggregation.reserveSlots(
+          names.symbols(), Patterns.createGroup(pattern, keySlots, calls));
     }
     int[] argumentSlots = sortedCalls.stream().mapToInt(call -> call.argumentSlots()[0]).toArray();
-    pattern =
-        Patterns.createSlice(
-            pattern,
-            TotalOrder.appendKeys(keys, Arrays.stream(argumentSlots), pattern),
-            0,
-            Long.MAX_VALUE);
-    return true;
+    UnaryOperator<Pattern> sortRows =
+        input ->
+            Patterns.createSlice(
+                input,
+                TotalOrder.appendKeys(keys, Arrays.stream(argumentSlots), input),
+                0,
+                Long.MAX_VALUE);
+    Pattern result =
+        keys.isEmpty() && sortedCalls.stream().allMatch(AggregateCall::ignoresDuplicates)
+            ? EagerAggregation.groupBeforeSort(
+                names.symbols(), Patterns.createGroup(pattern, keySlots, calls), sortRows)
+            : Patterns.createGroup(sortRows.apply(pattern), keySlots, calls);
+    // No join or filter moves below a slice, where it could reorder the input.
+    return Patterns.createSlice(result, List.of(), 0, Long.MAX_VALUE);
   }
 
   /**
@@ -177,7 +180,7 @@ final class ModifierTranslator {
         SlotSet.of(alignedCalls.stream().mapToInt(call -> call.argumentSlots()[0]).toArray());
     return alignedCalls.size() > 1
         && (alignedCalls.stream().anyMatch(AggregateCall::isConcatenation)
-            || SlotCorrelation.hasCorrelatedSlots(pattern, keySlots, argumentSlots));
+            || new SlotCorrelation(pattern, keySlots).hasCorrelatedSlots(argumentSlots));
   }
 
   private AggregateCall translateAggregate(

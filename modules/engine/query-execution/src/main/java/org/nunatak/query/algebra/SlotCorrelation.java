@@ -8,45 +8,54 @@ import org.nunatak.query.table.SlotSet;
 final class SlotCorrelation {
   private final SlotSet keySlots;
 
-  /** Disjoint sets of the slots that patterns and conditions connect other than by a key. */
+  /** Disjoint sets of the slots that patterns and conditions connect other than by a bound key. */
   private final List<SlotSet> components = new ArrayList<>();
 
-  private SlotCorrelation(SlotSet keySlots) {
+  /** Analyzes the sets of the solutions of {@code input} that have the same {@code keySlots}. */
+  SlotCorrelation(Pattern input, SlotSet keySlots) {
     this.keySlots = keySlots;
+    addPattern(input);
   }
 
-  /**
-   * Returns whether two of {@code slots} can depend on each other among the solutions of {@code
-   * input} that have the same {@code keySlots}.
-   */
-  static boolean hasCorrelatedSlots(Pattern input, SlotSet keySlots, SlotSet slots) {
-    SlotCorrelation correlation = new SlotCorrelation(keySlots.intersect(input.scope().certain()));
-    correlation.addPattern(input);
-    return correlation.components.stream()
+  /** Returns whether two of {@code slots} can depend on each other. */
+  boolean hasCorrelatedSlots(SlotSet slots) {
+    return components.stream()
         .anyMatch(component -> component.intersect(slots).subtract(keySlots).toArray().length > 1);
+  }
+
+  /** Returns whether one of {@code leftSlots} can depend on one of {@code rightSlots}. */
+  boolean areCorrelated(SlotSet leftSlots, SlotSet rightSlots) {
+    return components.stream()
+        .anyMatch(component -> component.intersects(leftSlots) && component.intersects(rightSlots));
   }
 
   private void addPattern(Pattern pattern) {
     CompilationDeadline.countStep();
     switch (pattern) {
+      // A random value or a LIMIT can differ between any two rows.
+      case Pattern _ when !Repeatability.hasRepeatableRoot(pattern) ->
+          connectSlots(pattern.scope().mentioned(), pattern);
       case Pattern.Join join -> {
         join.items().forEach(this::addPattern);
-        join.conditions().forEach(condition -> connectSlots(condition.getSlots()));
+        join.conditions().forEach(condition -> connectSlots(condition.getSlots(), join));
       }
       case Pattern.LeftJoin join -> {
         addPattern(join.left());
-        connectSlots(join.right().scope().mentioned().union(Patterns.getSlots(join.conditions())));
+        connectSlots(
+            join.right().scope().mentioned().union(Patterns.getSlots(join.conditions())),
+            join.left());
       }
       case Pattern.Extend extend -> {
         addPattern(extend.input());
-        connectSlots(extend.formula().slots().add(extend.slot()));
+        connectSlots(extend.formula().slots().add(extend.slot()), extend.input());
       }
-      default -> connectSlots(pattern.scope().mentioned());
+      default -> connectSlots(pattern.scope().mentioned(), pattern);
     }
   }
 
-  private void connectSlots(SlotSet slots) {
-    SlotSet newSlots = slots.subtract(keySlots);
+  /** Connects {@code slots}, except for the keys that every solution of {@code input} binds. */
+  private void connectSlots(SlotSet slots, Pattern input) {
+    SlotSet newSlots = slots.subtract(keySlots.intersect(input.scope().certain()));
     SlotSet mergedComponent =
         components.stream().filter(newSlots::intersects).reduce(newSlots, SlotSet::union);
     components.removeIf(newSlots::intersects);
