@@ -36,3 +36,17 @@ def cancel_job(node: Node, job_id: int) -> None:
     response = node.send_request("DELETE", f"/jobs?id={job_id}", timeout_seconds=60)
     is_cancelled = get_job(node, job_id)["status"] == "cancelled"
     require_condition(is_cancelled, f"job {job_id} was not cancelled: {response}")
+
+
+def wait_for_archive(node: Node, job_id: int, snapshot: str | None) -> bool:
+    """Returns whether the archive has reached snapshot within 30 s."""
+    timestamp = int(snapshot or 0)
+    return wait_until(
+        lambda: int(get_job(node, job_id)["archivedTimestamp"] or -1) >= timestamp, 30
+    )
+
+
+def start_archive(node: Node, location: str) -> int:
+    job_id = start_job(node, "archive", location=location)
+    require_condition(wait_for_archive(node, job_id, None), "the archive did not begin")
+    return job_id
