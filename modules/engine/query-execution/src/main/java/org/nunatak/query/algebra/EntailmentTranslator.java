@@ -196,9 +196,8 @@ final class EntailmentTranslator {
           // Deeper derivations add instances, but no further class that has one.
           case INVERSE_TYPE ->
               typeDepth > 0
-                  ? matchTypes(other, subject, 1, false)
-                  : StatedPatterns.excludeLiterals(
-                      createTypeEntailment(0, false).matchDirectTypes(other, subject), other);
+                  ? createTypeEntailment(1, false).matchClasses(subject)
+                  : createTypeEntailment(0, false).matchDirectClasses(subject);
           default ->
               stated.matchNodes(
                   subject,
@@ -225,7 +224,9 @@ final class EntailmentTranslator {
 
   private void addTypes(int instance, int type, int typeDepth, List<Pattern> branches) {
     if (typeDepth >= 0) {
-      branches.add(matchTypes(instance, type, typeDepth, false));
+      branches.add(
+          StatedPatterns.excludeLiterals(
+              createTypeEntailment(typeDepth, false).matchLinks(instance, type), instance));
     }
   }
 

@@ -225,7 +225,8 @@ final class StatedPatterns {
     return branches;
   }
 
-  private Pattern selectDistinct(int node, List<Pattern> branches) {
+  /** Returns each value of {@code node} in {@code branches} once per graph. */
+  Pattern selectDistinct(int node, List<Pattern> branches) {
     return Patterns.createDistinct(uniteBranches(branches), SlotSet.of(node, graph));
   }
 

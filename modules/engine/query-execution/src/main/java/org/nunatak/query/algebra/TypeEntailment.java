@@ -66,10 +66,7 @@ final class TypeEntailment {
       return matchInstances(instance, fixedClass);
     }
     int directType = symbols.createHiddenSlot();
-    if (isNested
-        && Operands.isVariable(type)
-        && typeDerivations.stream()
-            .allMatch(derivation -> derivation.rule() == Derivation.Rule.TRANSITIVE)) {
+    if (canSearchFromDirectTypes(type)) {
       return JoinFlattening.joinItems(
           matchDirectTypes(instance, directType), searchFromDirectTypes(directType, type));
     }
@@ -81,6 +78,53 @@ final class TypeEntailment {
     return isParameter
         ? inherited
         : uniteBranches(List.of(matchDirectTypes(instance, type), inherited));
+  }
+
+  /**
+   * Like {@link #matchTypes}, for the links of a chain. Domains and ranges get searches of their
+   * own: after a shared one, the planner would expect each subclass to be a domain, and so would
+   * compute all types of the store instead of looking up those of a bound end.
+   */
+  Pattern matchLinks(int instance, int type) {
+    if (!canSearchFromDirectTypes(type)) {
+      return matchTypes(instance, type);
+    }
+    int directType = symbols.createHiddenSlot();
+    List<Pattern> branches = listDomainBranches(instance, directType);
+    branches.add(matchStatedTypes(instance, directType));
+    branches.replaceAll(
+        branch -> JoinFlattening.joinItems(branch, searchFromDirectTypes(directType, type)));
+    return uniteBranches(branches);
+  }
+
+  /** Matches the classes that have an instance, without a solution for each instance. */
+  Pattern matchClasses(int type) {
+    if (!canSearchFromDirectTypes(type)) {
+      int instance = symbols.createHiddenSlot();
+      return selectClasses(instance, type, matchTypes(instance, type));
+    }
+    int directType = symbols.createHiddenSlot();
+    Pattern classes =
+        JoinFlattening.joinItems(
+            matchDirectClasses(directType), searchFromDirectTypes(directType, type));
+    return stated.selectDistinct(type, List.of(classes));
+  }
+
+  /** Like {@link #matchClasses}, for the types that do not depend on the class hierarchy. */
+  Pattern matchDirectClasses(int typeSlot) {
+    int instance = symbols.createHiddenSlot();
+    return selectClasses(instance, typeSlot, matchDirectTypes(instance, typeSlot));
+  }
+
+  private Pattern selectClasses(int instance, int type, Pattern types) {
+    return stated.selectDistinct(type, List.of(StatedPatterns.excludeLiterals(types, instance)));
+  }
+
+  private boolean canSearchFromDirectTypes(int type) {
+    return isNested
+        && Operands.isVariable(type)
+        && typeDerivations.stream()
+            .allMatch(derivation -> derivation.rule() == Derivation.Rule.TRANSITIVE);
   }
 
   private Pattern matchInstances(int instance, Node fixedClass) {
@@ -126,10 +170,15 @@ final class TypeEntailment {
   /** Matches the types that do not depend on the class hierarchy. */
   Pattern matchDirectTypes(int instance, int typeSlot) {
     List<Pattern> branches = listStatedTypeBranches(instance, typeSlot);
+    branches.addAll(listDomainBranches(instance, typeSlot));
+    return uniteBranches(branches);
+  }
+
+  private List<Pattern> listDomainBranches(int instance, int typeSlot) {
     Domains domains = findDomains(schema.findTerms(Relation.ALL_DOMAINS_AND_RANGES));
-    branches.addAll(
+    List<Pattern> branches =
         stated.createMappedSteps(
-            instance, domains.byProperty, symbols.createHiddenSlot(), typeSlot));
+            instance, domains.byProperty, symbols.createHiddenSlot(), typeSlot);
     domains
         .byDerivation
         .asMap()
@@ -138,7 +187,7 @@ final class TypeEntailment {
                 JoinFlattening.joinItems(
                     translator.matchSubjects(instance, derivation, premiseDepth),
                     stated.createValues(typeSlot, classes))));
-    return uniteBranches(branches);
+    return branches;
   }
 
   /** A range is an inverse's domain. Those of rdf:type itself apply only to stated types. */
