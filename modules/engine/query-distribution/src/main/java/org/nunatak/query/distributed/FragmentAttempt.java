@@ -195,6 +195,15 @@ final class FragmentAttempt {
         || run.listSuppliers().stream().allMatch(input -> canRecompute(input, nodes));
   }
 
+  /** Returns whether each stage that {@code run} needs has nodes besides {@code excludedNodes}. */
+  private static boolean hasRemainingNodes(StageRun run, BitSet excludedNodes) {
+    if (run.isFinished() && !findHolders(run).intersects(excludedNodes)) {
+      return true;
+    }
+    return (!run.isStarted() || run.getTasks().canFinishWithout(excludedNodes))
+        && run.listSuppliers().stream().allMatch(input -> hasRemainingNodes(input, excludedNodes));
+  }
+
   private static BitSet findHolders(StageRun run) {
     return StageTasks.findHolders(run.isStarted() ? run.getTasks().getOutputs() : List.of());
   }
@@ -267,7 +276,8 @@ final class FragmentAttempt {
     BitSet nodes = (BitSet) lostNodes.clone();
     nodes.set(node);
     if (nodes.cardinality() > Math.min(MAX_LOST_NODE_COUNT, (participants.getNodeCount() - 1) / 2)
-        || !canRecompute(stages.getLast(), nodes)) {
+        || !canRecompute(stages.getLast(), nodes)
+        || !hasRemainingNodes(stages.getLast(), nodes)) {
       return false;
     }
     lostNodes.set(node);

@@ -154,7 +154,7 @@ final class StageTasks {
 
   /**
    * Returns whether the stage can finish without {@code task}, and changes nothing otherwise. A
-   * partition survives one failed task.
+   * partition survives one failed task, if another node can repeat it.
    */
   boolean recordFailure(Task task) {
     if (!isAwaited(task)) {
@@ -162,8 +162,11 @@ final class StageTasks {
     }
     Partition partition = partitions.get(task.partition);
     long failedCount = 1 + openPartitions.stream().filter(open -> open.hasFailed).count();
+    BitSet failedNodes = new BitSet();
+    failedNodes.set(task.node);
     // With more failures, a new attempt on the remaining nodes divides the work better.
     if (partition.hasFailed
+        || !canFinishWithout(failedNodes)
         || ((failedCount > 1 || partition.replicas.isEmpty())
             && 2 * failedCount >= partitions.size())) {
       return false;
@@ -172,6 +175,20 @@ final class StageTasks {
     avoidedNodes.set(task.node);
     abandonTask(task);
     return true;
+  }
+
+  /**
+   * Returns whether a node is left for each partition that is open or has rows on {@code
+   * excludedNodes}. Backups run only on replicas and on nodes that have had a task of this stage.
+   */
+  boolean canFinishWithout(BitSet excludedNodes) {
+    IntPredicate isUsable = node -> !avoidedNodes.get(node) && !excludedNodes.get(node);
+    return tasks.stream().mapToInt(Task::node).anyMatch(isUsable)
+        || partitions.stream()
+            .filter(partition ->
+                openPartitions.contains(partition)
+                    || findHolders(partition.outputs).intersects(excludedNodes))
+            .allMatch(partition -> partition.replicas.stream().anyMatch(isUsable));
   }
 
   /** Repeats {@code task} through no fault of its node. */

@@ -177,6 +177,20 @@ class StageSimulationTest {
     assertThat(coordinator.rows.exceptionNow()).hasMessageContaining("does not answer");
   }
 
+  /** With a {@code slowdown} of 0 the node pauses after its task and holds rows, else during it. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void attemptSurvivesAPauseOfTheOnlyReplicaOfAStage(int slowdown) {
+    startCluster(9);
+    inlineProbability = 0;
+    slowdowns[5] = slowdown;
+    List<StagePlacement> stages = new ArrayList<>(placeStages(2, true));
+    stages.set(0, restrictToNode(stages.getFirst(), 5));
+    simulation.schedule(Duration.ofMillis(50), () -> nodes.get(5).pause(Duration.ofMillis(500)));
+
+    checkRows(simulation.await(startAttempt(stages)), 2);
+  }
+
   /** {@code -DseedCount} selects a longer run. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -326,6 +340,23 @@ class StageSimulationTest {
         true,
         1,
         forcesRelay);
+  }
+
+  /** Returns {@code stage} with one task for all slices, whose only replica is {@code node}. */
+  private static StagePlacement restrictToNode(StagePlacement stage, int node) {
+    return new StagePlacement(
+        stage.key(),
+        stage.inputStages(),
+        stage.hasSource(),
+        node,
+        Collections.nCopies(
+            NODE_COUNT, stage.slicesByNode().stream().flatMap(List::stream).toList()),
+        Collections.nCopies(NODE_COUNT, KeyDividerTest.createNodes(1L << node)),
+        stage.output(),
+        stage.outputRouting(),
+        stage.isRepeatable(),
+        stage.minSplitRowCount(),
+        stage.forcesRelay());
   }
 
   private CompletableFuture<long[]> startAttempt(List<StagePlacement> stages) {
