@@ -19,3 +19,23 @@ rows is closed by its last task.
 
 **Test.** `DelegatedStagesTest` (3 failed attempts without the fix) and `SessionTableTest`. `agreesWithJenaOnSlicedStages` is unchanged. It
 was not seen to fail during this work, so these causes are likely, not proven.
+
+## A third cause: a short silence of the only node of a stage
+
+**How it showed.** After both fixes the test failed again with one failed attempt, in a CI run with a load of 70 on 32 cores. That run
+logged no reason. Six runs with a print of the reason passed; two more, on far too few cores, lost their majority. With the silence limit
+of `Participants` cut from 100 ms to 5 ms in a scratch build, 6 of 11 runs failed, each with "no node is left to repeat a failed task",
+three times in a relay.
+
+**Cause.** The coordinator abandoned the tasks and rows of a silent node without checking that the stage had another node. A relay with one
+task, or a small scan whose ranges share one replica, has none. So the attempt failed after 100 ms of silence, instead of stalling for 2 s
+beside a hedge ([stalled stages](../../stalled-stages.md)).
+
+**Wrong guess.** That a read copy reports an old snapshot as `WRONG_NODE`. All of the more than 20,000 refusals were `SNAPSHOT_COLLECTED`.
+
+**Fix.** A node is replaced only if `StageTasks.canFinishWithout` holds for the stages that would be repeated.
+
+**Cost.** If that node has really failed, the hedge answers the query, and the stalled attempt holds its rows until then.
+
+**Test.** `StageSimulationTest.attemptSurvivesAPauseOfTheOnlyReplicaOfAStage` fails in both cases without the fix. With the fix and the 5 ms
+limit, 27 of 27 runs passed. The failure was not reproduced with the real limit, so it is likely, not proven, that CI met this cause.
