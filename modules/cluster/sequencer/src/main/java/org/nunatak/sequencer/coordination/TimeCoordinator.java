@@ -34,11 +34,14 @@ public final class TimeCoordinator {
     clock = context.appender().getClock();
   }
 
-  /** Records a jump of the voters' median, its correction, or the end of unknown times. */
+  /**
+   * Records a jump of the voters' median, its correction, the end of unknown times, or the time of
+   * an idle cluster.
+   */
   public void tick() {
     boolean isKnown = clock.readRecordTime().isPresent();
     clock.checkRecordedTime().ifPresent(this::correctTime);
-    if (isKnown && context.committedLog().getTimes().hasOpenInterval()) {
+    if (isKnown && (clock.isRecordDue() || context.committedLog().getTimes().hasOpenInterval())) {
       context.appender().appendClockState();
     } else {
       context.appender().appendClockChange();

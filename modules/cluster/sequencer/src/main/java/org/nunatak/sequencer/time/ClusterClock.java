@@ -13,6 +13,13 @@ public final class ClusterClock {
   /** A smaller error is not corrected: the times of records stand still until it has elapsed. */
   private static final long MINIMUM_JUMP_MILLIS = Duration.ofMinutes(1).toMillis();
 
+  /**
+   * A new leader sees the time since the last record as a jump, so this is less than {@link
+   * #MINIMUM_JUMP_MILLIS} by more than an election takes. It exceeds the default interval of
+   * checkpoints, which also have a time.
+   */
+  private static final long MAXIMUM_RECORD_INTERVAL_MILLIS = Duration.ofSeconds(40).toMillis();
+
   /** Clocks that differ by no more than this agree. */
   public static final long SKEW_LIMIT_MILLIS = 1000;
 
@@ -91,6 +98,11 @@ public final class ClusterClock {
         .ifPresentOrElse(
             nowMillis -> lastRecordMillis = Math.max(lastRecordMillis, nowMillis),
             () -> state = state.withUnknownTime(true));
+  }
+
+  /** Returns whether the log needs a record of the time that {@link #readTime} last returned. */
+  public boolean isRecordDue() {
+    return lastReadMillis - lastRecordMillis >= MAXIMUM_RECORD_INTERVAL_MILLIS;
   }
 
   public long getLastRecordMillis() {
