@@ -112,6 +112,18 @@ final class JobCluster implements AutoCloseable {
     }
   }
 
+  /** Waits until a job of {@code kind} is listed. */
+  JobReport awaitJobOfKind(String kind) throws Exception {
+    while (true) {
+      for (JobReport job : Json.MAPPER.readValue(sendRequest("GET", "/jobs"), JobReport[].class)) {
+        if (job.kind().equals(kind)) {
+          return job;
+        }
+      }
+      Thread.sleep(20);
+    }
+  }
+
   /** Waits until the watermark has passed {@code timestamp}. */
   void awaitCollected(String timestamp) throws InterruptedException {
     while (nodes

@@ -87,6 +87,22 @@ class RestoredCatalogTest {
   }
 
   @Test
+  void startsAnotherBackupForANameIfTheFirstIsCancelled() throws Exception {
+    String earlierTimestamp = source.putGraph("urn:g", 0, 1);
+    source.putGraph("urn:g", 1, 2);
+    long jobId = startArchive();
+    // A regular file at the path of the directory of backup 2 keeps that backup retrying.
+    Path conflictingFile = Files.createFile(mount.resolve("2"));
+    source.sendRequest("POST", "/snapshots?name=paper&snapshot=" + earlierTimestamp);
+
+    source.sendRequest("DELETE", "/jobs?id=" + source.awaitJobOfKind("backup").id());
+    Files.delete(conflictingFile);
+
+    source.awaitArchived(jobId, source.putGraph("urn:g", 2, 3));
+    assertRestored("latest", ClusterContents.readContents(source));
+  }
+
+  @Test
   void restoresASourceThatReplacesOneOfTheMaximumNumberOfNames() throws Exception {
     String timestamp = source.putGraph("urn:g", 0, 1);
     for (int index = 0; index < NamedSnapshot.MAX_COUNT; index++) {

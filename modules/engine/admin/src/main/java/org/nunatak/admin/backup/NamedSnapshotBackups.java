@@ -41,8 +41,11 @@ record NamedSnapshotBackups(RunningJob archiveJob, JobService jobs, AdminReads r
       JobReport backup = awaitEnd(startBackup());
       List<SnapshotName> absentNames = listAbsentNames(chain, names);
       if (!absentNames.isEmpty()) {
+        // A failed backup has exhausted its retries. The archive's next attempt replaces any other.
         throw new StoreException(
-            StoreException.Code.INVALID_INPUT,
+            backup.status().equals("failed")
+                ? StoreException.Code.INVALID_INPUT
+                : StoreException.Code.UNAVAILABLE,
             "the name '%s' has a snapshot before the archive, and the status of job %d, which was to back it up, is '%s'. %s"
                 .formatted(
                     absentNames.getFirst().name(), backup.id(), backup.status(), backup.problem())
@@ -86,6 +89,10 @@ record NamedSnapshotBackups(RunningJob archiveJob, JobService jobs, AdminReads r
           jobs.listJobs().stream().filter(other -> other.id() == started.id()).findFirst();
       if (job.isEmpty() || !isRunning(job.get())) {
         return job.orElse(started);
+      }
+      // The backup's own outage timeout ends it if it stalls without a problem.
+      if (job.get().problem().isEmpty()) {
+        archiveJob.recordWork(1);
       }
     }
   }
