@@ -59,7 +59,7 @@ final class LeaderSearch {
   private void reportOtherCluster(Discovery.Announcement answer, NodeIdentity identity) {
     if (answer.leader() != null && !hasReportedOtherCluster.getAndSet(true)) {
       LOGGER.warn(
-          "{} is in cluster {}, and this node in cluster {}, for which it finds no leader; to join the other cluster, empty the data directory",
+          "{} is in cluster {}, and this node in cluster {}, for which it finds no leader. If this node is a survivor of a recovery, keep its data directory and stop the removed nodes. Otherwise, to join the other cluster, start this node with a new data directory",
           answer.self(),
           Long.toHexString(answer.clusterId()),
           Long.toHexString(identity.clusterId()));

@@ -57,6 +57,7 @@ final class ForcedRecoveryTest {
     Member replacement = cluster.addMember();
     simulation.runFor(Duration.ofSeconds(10));
 
+    assertThat(members.getFirst().getSession()).as("the session of the removed node").isNotNull();
     assertThat(replacement.getSession().getNode().isReady()).isTrue();
   }
 
