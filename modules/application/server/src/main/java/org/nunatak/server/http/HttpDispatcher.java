@@ -335,6 +335,8 @@ public final class HttpDispatcher {
   private void runHandler(
       HttpServerRequest request, Routes.Route route, HttpExchange exchange, Context context) {
     try {
+      // The handler may start long after the headers: at the end of a short body, or after a queue.
+      exchange.getRequestAuthorization().checkToken();
       if (exchange.getPrincipal().role() == Role.RESTRICTED) {
         requireNonNull(routes).authorizeRestrictedUser(exchange, route);
       }

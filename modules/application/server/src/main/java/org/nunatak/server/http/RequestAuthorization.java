@@ -37,7 +37,7 @@ final class RequestAuthorization implements Authorization {
     return grants.allowsStorageOrder();
   }
 
-  private void checkToken() {
+  void checkToken() {
     if (isTokenRevoked()) {
       throw new StoreException(
           StoreException.Code.FORBIDDEN, "the credentials were revoked during this request");
