@@ -232,6 +232,7 @@ final class LoadCommand implements Callable<Integer> {
                 new HttpLoadConnection(endpoint.createClient(), warningListener),
                 inputs,
                 PipedInput.openStandardInput(),
+                PipedInput::new,
                 options,
                 warningListener);
         ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {

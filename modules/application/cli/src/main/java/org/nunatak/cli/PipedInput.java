@@ -20,7 +20,7 @@ final class PipedInput extends FilterInputStream {
 
   private boolean hasEnded;
 
-  private PipedInput(InputStream input) {
+  PipedInput(InputStream input) {
     super(input);
   }
 

@@ -1,6 +1,7 @@
 package org.nunatak.cli;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -59,9 +60,15 @@ final class SparqlOptions {
     if (text != null || file == null) {
       throw new CommandException("expected either TEXT or --file FILE");
     }
-    return file.toString().equals("-")
-        ? TextFiles.decodeText(
-            (isWrite ? PipedInput.openStandardInput() : System.in).readAllBytes(), "standard input")
-        : TextFiles.readText(file);
+    boolean isStandardInput = file.toString().equals("-");
+    if (!isWrite) {
+      return isStandardInput
+          ? TextFiles.decodeText(System.in.readAllBytes(), "standard input")
+          : TextFiles.readText(file);
+    }
+    try (InputStream input = PipedInput.openFile(file)) {
+      return TextFiles.decodeText(
+          input.readAllBytes(), isStandardInput ? "standard input" : file.toString());
+    }
   }
 }

@@ -33,6 +33,7 @@ final class UpdateCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    CommandOutcome.setSignalHandler(() -> CommandOutcome.Statement.NOT_APPLIED);
     NodeClient.Request request = options.createRequest("/update", "application/sparql-update");
     if (isDryRun) {
       System.out.println(readReport(request.addParameter("dry-run", true)));

@@ -2,6 +2,7 @@ package org.nunatak.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -43,14 +44,23 @@ class CommandOutcomeTest {
         """
         seq 20000 | sed 's/.*/%s<urn:s> <urn:p> <urn:o&> ./' >rows
         rm -f pipe; mkfifo pipe
-        bin/nunatak %s - <pipe & command_pid=$!
+        bin/nunatak %s <pipe & command_pid=$!
         cat rows >pipe; kill -TERM $command_pid; wait $command_pid
         """;
 
-    assertThat(program.runFailing(script.formatted("A ", "patch")))
+    assertThat(program.runFailing(script.formatted("A ", "patch -")))
         .contains("interrupted. Nothing was applied.");
-    assertThat(program.runFailing(script.formatted("", "load")))
-        .contains("interrupted. Nothing was loaded.");
+    for (String command : List.of("load -", "load --format ntriples /dev/stdin")) {
+      assertThat(program.runFailing(script.formatted("", command)))
+          .contains("interrupted. Nothing was loaded.");
+    }
+    String updateScript =
+        """
+        (seq 20000 | sed 's/.*/# a comment/'; echo 'INSERT DATA { <urn:s> <urn:p> 1 }') >rows
+        bin/nunatak update --file /dev/stdin <pipe & command_pid=$!
+        cat rows >pipe; kill -TERM $command_pid; wait $command_pid
+        """;
+    assertThat(program.runFailing(updateScript)).contains("interrupted. Nothing was applied.");
     assertThat(program.runSuccessfully("bin/nunatak export")).isEmpty();
   }
 

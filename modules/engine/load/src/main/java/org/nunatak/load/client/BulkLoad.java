@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.nunatak.runtime.StoreException;
 
 /** One loader: sends files to the nodes of a cluster and commits them atomically. */
@@ -33,11 +34,7 @@ public final class BulkLoad implements AutoCloseable {
   private volatile LoadAttempt attempt;
   private boolean isAborted;
 
-  /**
-   * Lists the input and contacts the cluster.
-   *
-   * @param arguments files, directories, or "-" for {@code standardInput}
-   */
+  /** Like the other form, and reads pipes as they are. */
   public BulkLoad(
       LoadConnection endpoint,
       List<String> arguments,
@@ -45,10 +42,28 @@ public final class BulkLoad implements AutoCloseable {
       LoadOptions options,
       Consumer<String> warningListener)
       throws IOException {
+    this(endpoint, arguments, standardInput, UnaryOperator.identity(), options, warningListener);
+  }
+
+  /**
+   * Lists the input and contacts the cluster.
+   *
+   * @param arguments files, directories, or "-" for {@code standardInput}
+   * @param pipeWrapper applied to the stream of each argument that is no regular file
+   */
+  public BulkLoad(
+      LoadConnection endpoint,
+      List<String> arguments,
+      InputStream standardInput,
+      UnaryOperator<InputStream> pipeWrapper,
+      LoadOptions options,
+      Consumer<String> warningListener)
+      throws IOException {
     this.endpoint = endpoint;
     this.options = options;
     this.warningListener = warningListener;
-    documents = InputFiles.listDocuments(arguments, standardInput, options, warningListener);
+    documents =
+        InputFiles.listDocuments(arguments, standardInput, pipeWrapper, options, warningListener);
     attempt = new LoadAttempt(endpoint, documents, options, false, warningListener);
   }
 

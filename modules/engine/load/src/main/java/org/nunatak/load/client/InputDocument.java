@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
 import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.input.ProxyInputStream;
 import org.jspecify.annotations.Nullable;
@@ -48,11 +49,12 @@ final class InputDocument implements AutoCloseable {
     this.spool = spool;
   }
 
-  static InputDocument ofPath(Path path, LoadOptions options) throws IOException {
+  static InputDocument ofPath(
+      Path path, UnaryOperator<InputStream> pipeWrapper, LoadOptions options) throws IOException {
     BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
     return attributes.isRegularFile()
         ? new InputDocument(path.toString(), options, path, attributes, null)
-        : ofStream(path.toString(), new FileInputStream(path.toFile()), options);
+        : ofStream(path.toString(), pipeWrapper.apply(new FileInputStream(path.toFile())), options);
   }
 
   static InputDocument ofStream(String name, InputStream input, LoadOptions options) {

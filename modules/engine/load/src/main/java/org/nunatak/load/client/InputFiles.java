@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -33,6 +34,7 @@ final class InputFiles {
   static List<InputDocument> listDocuments(
       List<String> arguments,
       InputStream standardInput,
+      UnaryOperator<InputStream> pipeWrapper,
       LoadOptions options,
       Consumer<String> warningListener)
       throws IOException {
@@ -54,7 +56,7 @@ final class InputFiles {
       for (Path file :
           Files.isDirectory(path) ? listDirectory(path, options, warningListener) : List.of(path)) {
         if (listedPaths.add(FilePaths.normalizePath(file))) {
-          documents.add(InputDocument.ofPath(file, options));
+          documents.add(InputDocument.ofPath(file, pipeWrapper, options));
         }
       }
     }

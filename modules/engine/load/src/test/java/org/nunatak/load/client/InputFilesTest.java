@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -113,6 +114,10 @@ class InputFilesTest {
     LoadOptions options =
         new LoadOptions(null, null, null, List.of(), isReplacement, false, null, null, null, 1024);
     return InputFiles.listDocuments(
-        List.of(argument), InputStream.nullInputStream(), options, _ -> {});
+        List.of(argument),
+        InputStream.nullInputStream(),
+        UnaryOperator.identity(),
+        options,
+        _ -> {});
   }
 }
