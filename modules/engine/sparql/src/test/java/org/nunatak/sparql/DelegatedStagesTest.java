@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -52,6 +53,41 @@ class DelegatedStagesTest {
 
       assertThat(leader.getFailedAttemptCount()).isZero();
       assertThat(leader.getSlicedFragmentCount()).isEqualTo(1);
+    }
+  }
+
+  /** The second fragment fails on any node, because its term is larger than a block. */
+  @Test
+  void failureOfALaterFragmentOnReadCopiesRepeatsAllOnTheOwners(@TempDir Path directory)
+      throws InterruptedException {
+    try (TestCluster cluster =
+        new TestCluster(
+            directory,
+            NODE_COUNT,
+            DifferentialTest.createSettings(16 << 10, 1 << 30),
+            _ -> false)) {
+      cluster.runUpdate(
+          IntStream.range(0, 100)
+              .mapToObj(":s%d :p %<d ."::formatted)
+              .collect(Collectors.joining(" ", "INSERT DATA {", "}")));
+      DifferentialTest.setMode(cluster, DistributionMode.ALWAYS);
+      requestCopies(cluster.getCluster());
+      cluster.waitForCopyHolders();
+
+      assertThat(
+              cluster.selectLines(
+                  """
+                  SELECT ?n ?length {
+                    { SELECT (COUNT(*) AS ?n) { ?s :p ?o } }
+                    { SELECT (STRLEN(GROUP_CONCAT(CONCAT('%s', STR(?x + ?y + 100)); SEPARATOR='')) AS ?length)
+                      { ?a :p ?x . ?b :p ?y } }
+                  }
+                  """
+                      .formatted("x".repeat(1997))))
+          .containsExactly("100 20000000");
+      assertThat(cluster.getCoordinators())
+          .as("coordinators that have finished a fragment on the owners")
+          .anyMatch(node -> node.getFinishedFragmentCount() > node.getSlicedFragmentCount());
     }
   }
 

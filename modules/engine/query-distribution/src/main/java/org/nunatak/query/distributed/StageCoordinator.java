@@ -275,12 +275,13 @@ public final class StageCoordinator {
 
   /**
    * Runs the fragments {@code plan} of {@code planned} and makes {@code execution} continue from
-   * their rows. If they fail on read copies, they run on the owners. A fragment that fails there
-   * too runs as it would without stages.
+   * their rows. If one fails on read copies, all run on the owners. A fragment that fails there too
+   * runs as it would without stages.
    */
   public StagedRun runFragments(
       PlannedQuery planned, StagedPlan plan, long snapshot, Execution execution) {
     List<Fragment> finished = new ArrayList<>();
+    List<BlockBuffer> finishedRows = new ArrayList<>();
     Map<Step, StageReport> reports = new HashMap<>();
     for (int index : plan.pipelineIndexes()) {
       // After a wrong estimate, a fragment can include a join that was left to the coordinator.
@@ -296,7 +297,8 @@ public final class StageCoordinator {
         result = runner.runFragment(plan, context, execution, execution.getMemory());
       } catch (StoreException _) {
         execution.getTerms().getDeadline().checkActive();
-        if (finished.isEmpty() && plan.shape().isFullyReplicated() && !runner.isFullyReplicated()) {
+        if (plan.shape().isFullyReplicated() && !runner.isFullyReplicated()) {
+          finishedRows.forEach(BlockBuffer::close);
           StagedPlan onOwners = getStagedPlan(planned, plan.shape().basis(), false);
           return runFragments(planned, onOwners, snapshot, execution);
         }
@@ -312,6 +314,7 @@ public final class StageCoordinator {
         slicedFragmentCount.increment();
       }
       finished.add(fragment);
+      finishedRows.add(rows);
       reports.putAll(result.reports());
     }
     if (!reports.isEmpty()
