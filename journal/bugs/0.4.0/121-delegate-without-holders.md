@@ -24,7 +24,7 @@ was not seen to fail during this work, so these causes are likely, not proven.
 
 **How it showed.** After both fixes the test failed again with one failed attempt, in a CI run with a load of 70 on 32 cores. That run
 logged no reason. Six runs with a print of the reason passed; two more, on far too few cores, lost their majority. With the silence limit
-of `Participants` cut from 100 ms to 5 ms in a scratch build, 6 of 11 runs failed, each with "no node is left to repeat a failed task",
+of `Participants` cut from 100 ms to 5 ms in a scratch build, 6 of 13 runs had a failed attempt, each with "no node is left to repeat a failed task",
 three times in a relay.
 
 **Cause.** The coordinator abandoned the tasks and rows of a silent node without checking that the stage had another node. A relay with one
@@ -38,4 +38,18 @@ beside a hedge ([stalled stages](../../stalled-stages.md)).
 **Cost.** If that node has really failed, the hedge answers the query, and the stalled attempt holds its rows until then.
 
 **Test.** `StageSimulationTest.attemptSurvivesAPauseOfTheOnlyReplicaOfAStage` fails in both cases without the fix. With the fix and the 5 ms
-limit, 27 of 27 runs passed. The failure was not reproduced with the real limit, so it is likely, not proven, that CI met this cause.
+limit, none of 79 runs had a failed attempt. The failure was not reproduced with the real limit, so it is likely, not proven, that CI met this cause.
+
+## A fourth cause: only the first fragment fell back to the owners
+
+**How it showed.** In those loops, 5 of 92 runs failed on "fragments that ran without stages". The two that printed a reason had
+`SNAPSHOT_COLLECTED` in the second fragment of a query on read copies.
+
+**Cause.** The test reads one snapshot until the copies collect it. If that happened between two fragments of a query, the second ran on the
+coordinator alone, because `StageCoordinator.runFragments` tried the owners only while no fragment had finished.
+
+**Fix.** It discards the finished fragments and runs all on the owners.
+
+**Cost.** Their work is repeated, and `--analyze` counts their rows twice.
+
+**Test.** `DelegatedStagesTest.failureOfALaterFragmentOnReadCopiesRepeatsAllOnTheOwners` fails without the fix.
