@@ -1,4 +1,6 @@
-# What the fixes of 0.3.0 cost
+# What the fixes cost
+
+## In 0.3.0
 
 Several fixes are on the path of every query or commit: the watch of idempotency keys, the voters' versions in log messages, reserved reads of terms,
 the check of repeatable patterns and the tie-break of sorts. They were measured only together.
@@ -22,7 +24,7 @@ Three alternating runs of 3937eeb6 (0.2.0) and fd880136 on an otherwise idle vir
 The median of the analytic queries is 10% slower and the p99 at 400 clients 4%; both lie outside the range of 0.2.0, the first only just. The other medians lie inside it.
 In one run of each version, the host withheld three times as much CPU time as in the others, which gave the low rates of queries.
 
-## With the later fixes
+### With the later fixes
 
 These add bounds on parsed requests, reserved messages between nodes, a leadership ID in remote reads, timed writes and a second reference to each key's watch. The method is the same.
 
@@ -50,7 +52,7 @@ tails and the order of probes as well, shows none:
 | Peak commits/s | 16,764 (16,659-18,397) | 17,933 (16,756-18,459) |
 | p99 at 2,000 commits/s, ms | 5.3 (4.9-6.6) | 5.9 (5.1-6.1) |
 
-## With remote reads, and the synced run file
+### With remote reads, and the synced run file
 
 The same method with `nunatak-6` and `SERVER_OPTIONS=--max-local-copy-size=0`. This build adds a [directory fsync per group commit](bugs/new-restore-in-place-without-times.md), the shared limit on operators,
 the detection of slow disks, adaptive timeouts of appends, and a position in remote reads.
@@ -69,7 +71,7 @@ the detection of slow disks, adaptive timeouts of appends, and a position in rem
 One client commits 17% less often, which is 0.4 ms per commit and fits the fsync. Queries of 32 clients are 13% slower: that is inside the range of 0.2.0, but each of the three pairs was slower,
 so it may be real. Its cause was not sought. The other medians are inside the range or better.
 
-## The final build
+### The final build
 
 The first method again, on three nodes.
 
@@ -88,3 +90,31 @@ One client commits 27% less often, which is 0.5 ms per commit, and the p99 at 2,
 The other medians are 3 to 10% worse, but inside it.
 
 Not measured: read copies near their limit, and the second lookup of a keyed Graph Store write.
+
+## In 0.5.0
+
+On the path of every request are the confirmations of a request's rights, the leader's filter of duplicated calls and its check for full disks. A load has one more log record and one more round of reports.
+They were measured only together, without credentials, with the command above: three alternating runs of 270f7caa (0.4.0) and d4fb8639 on 32 cores. No answer was wrong.
+
+| | 0.4.0 | d4fb8639 |
+|---|---|---|
+| Load, s | 9.3 (8.2-9.9) | 8.6 (7.9-9.6) |
+| Queries/s, 32 clients | 29,771 (23,793-30,685) | 27,456 (27,183-27,649) |
+| Queries/s, 400 clients | 62,974 (53,976-65,731) | 61,583 (57,429-62,793) |
+| p99 at 400 clients, ms | 25.2 (23.3-26.6) | 25.3 (24.8-26.4) |
+| Analytic geometric mean, ms | 8.0 (7.9-9.4) | 8.2 (7.6-8.5) |
+| Peak commits/s | 13,662 (12,333-13,834) | 13,263 (12,056-13,708) |
+| p50 at 2,000 commits/s, ms | 3.4 (3.2-3.9) | 3.8 (3.4-4.4) |
+| p99 at 2,000 commits/s, ms | 10.1 (8.8-12.7) | 12.3 (10.3-15.5) |
+
+Every median lies inside the range of 0.4.0. But that range is wide because of one run in which the host withheld 67 s of CPU time. All three new runs with 32 clients are 7 to 11% below the other two, so a real cost there is not ruled out.
+
+The SHACL evaluator is new. These are three alternating runs of `benchmarks/shacl.sh DIRECTORY 2000 3 2000000`, each with three measurements:
+
+| | 0.4.0 | 7b7dec4e |
+|---|---|---|
+| Commit p50 with shapes bound, ms | 12.4 (12.3-12.9) | 12.4 (12.2-16.3) |
+| Its p99, ms | 25.1 (23.0-81.9) | 26.0 (22.3-36.1) |
+| First `bind`, s | 3.5 (3.1-3.5) | 2.7 (2.6-2.7) |
+
+Not measured: requests with credentials, which hash their token up to three more times; backups with the new S3 client; and replacements with many blank nodes. Each bug's file has its cost in availability.

@@ -2,6 +2,153 @@
 
 One file per bug. Those that are still open, wholly or in part, are in the [known issues](../../README.md#known-issues).
 
+## Found in 0.4.0
+
+| # | Bug |
+|---|---|
+| 1 | [A late reference to staged terms disabled the lexicon](0.4.0/001-delayed-term-reference.md) |
+| 2 | [Backup tasks joined slices of different values](0.4.0/002-misaligned-slices.md) |
+| 3 | [A dry run committed if the endpoint had a query string](0.4.0/003-endpoint-query-string.md) |
+| 4 | [A load committed the term IDs of another cluster](0.4.0/004-load-into-other-cluster.md) |
+| 5 | [An archive that ran during a restore could not be restored](0.4.0/005-archive-during-restore.md) |
+| 6 | [The SIGTERM of a rolling restart ended the archive](0.4.0/006-sigterm-ends-jobs.md) |
+| 7 | [An owner without its mount completed a backup on its local disk](0.4.0/007-job-outside-mount.md) |
+| 8 | [A brief remount lost objects of a job that succeeded](0.4.0/008-remount-loses-objects.md) |
+| 9 | [The retries of an archive filled its storage](0.4.0/009-archive-retries-fill-storage.md) |
+| 10 | [One cut S3 response shortened a restore](0.4.0/010-cut-s3-response.md) |
+| 11 | [A revert without effect reported another client's commit](0.4.0/011-revert-foreign-timestamp.md) |
+| 12 | [An empty path meant the working directory](0.4.0/012-empty-path.md) |
+| 13 | [A replacement retracted the statements of a file that it skipped](0.4.0/013-replacement-skips-file.md) |
+| 14 | [A change of roles or bindings was applied twice](0.4.0/014-change-applied-twice.md) |
+| 15 | [Roles and names were acknowledged before they were replicated](0.4.0/015-change-without-write-guard.md) |
+| 16 | [A delayed request ran a finished restore again](0.4.0/016-delayed-job-start.md) |
+| 17 | [A restore to a time before a drop lacked the name](0.4.0/017-restore-loses-dropped-name.md) |
+| 18 | [An archive that had lost its last records passed `verify`](0.4.0/018-archive-lost-last-records.md) |
+| 19 | [A local backup after a rollback made the archive impossible to restore](0.4.0/019-local-backup-blocks-archive.md) |
+| 20 | [A job confirmed a manifest that was never synced](0.4.0/020-unsynced-manifest-adopted.md) |
+| 21 | [Nodes that `recover` removed served as a second cluster](0.4.0/021-removed-nodes-second-cluster.md) |
+| 22 | [A second cluster on emptied seeds kept serving after the partition](0.4.0/022-init-on-emptied-seeds.md) |
+| 23 | [A copy from the time of a single member served alone](0.4.0/023-copy-of-only-member.md) |
+| 25 | [A word search of `STR(?o)` lost IRIs and typed literals](0.4.0/025-word-search-of-str.md) |
+| 26 | [Templates beyond the limit cancelled other candidates](0.4.0/026-templates-beyond-limit.md) |
+| 27 | [Floating-point sums depended on the thread schedule](0.4.0/027-order-dependent-sums.md) |
+| 28 | [A search without a limit left its score unbound](0.4.0/028-unbound-score.md) |
+| 29 | [A free-standing `bif:contains` ignored its `GRAPH`](0.4.0/029-contains-ignores-graph.md) |
+| 30 | [A hyphen between spaces excluded the next word](0.4.0/030-spaced-hyphen.md) |
+| 31 | [`A OR NOT B` was evaluated as `A AND NOT B`](0.4.0/031-or-not.md) |
+| 32 | [A restored name had other data than in the source](0.4.0/032-names-of-earlier-snapshots.md) |
+| 33 | [A cancelled export wrote into the next one](0.4.0/033-cancelled-export-writes-into-next.md) |
+| 34 | [A backup that ran across a recovery held half of a commit](0.4.0/034-backup-across-recovery.md) |
+| 35 | [Administrative changes got 503 and took effect](0.4.0/035-503-applied.md) |
+| 36 | [A start of a job got 409, and the job ran](0.4.0/036-job-start-409.md) |
+| 37 | [A keyed retry got a final 400 or 410, and the first attempt then committed](0.4.0/037-refused-key-commits-later.md) |
+| 38 | [SHACL misordered dates and times with zones](0.4.0/038-shacl-temporal-comparison.md) |
+| 39 | [A class that is a shape through a subclass of `sh:NodeShape` was not enforced](0.4.0/039-shacl-implicit-target-of-subclass.md) |
+| 40 | [`sh:pattern` with the flag `q` matched nothing](0.4.0/040-shacl-pattern-q-flag.md) |
+| 41 | [An interrupted load exited silently, and committed later](0.4.0/041-interrupted-load.md) |
+| 42 | [The web page committed twice, misreported outcomes, and kept a user's text](0.4.0/042-web-page-outcomes.md) |
+| 43 | [Two concurrent restores left the union of their backups](0.4.0/043-concurrent-restores-merge.md) |
+| 44 | [A restore of a graph was reported as failed, and then committed](0.4.0/044-failed-restore-commits.md) |
+| 45 | [During a change of voters, the leader's clock alone set the commit times](0.4.0/045-voter-change-trusts-leader-clock.md) |
+| 46 | [While the clock was behind, a read by time included later commits](0.4.0/046-clock-behind-includes-later-commits.md) |
+| 47 | [A restore to a time lacked the commits since a jump of the clock](0.4.0/047-restore-after-clock-jump.md) |
+| 48 | [After a start from copies, a time named another snapshot](0.4.0/048-time-after-start-from-copies.md) |
+| 50 | [A recovery that rewound kept later bindings and jobs](0.4.0/050-recover-keeps-later-metadata.md) |
+| 51 | [After a recovery without a voter, a keyed retry committed twice](0.4.0/051-key-commits-twice-after-recover.md) |
+| 52 | [Mixed directories without `removed-terms` gave wrong terms](0.4.0/052-mixed-generations-wrong-terms.md) |
+| 53 | [A page of another index file passed its checksums](0.4.0/053-page-of-another-file.md) |
+| 54 | [Inference connected classes and properties through a literal](0.4.0/054-literal-joins-classes.md) |
+| 55 | [Rules were not applied to some inferred statements](0.4.0/055-rules-skip-inferred-statements.md) |
+| 56 | [Eager aggregation rounded partial sums](0.4.0/056-rounded-partial-sums.md) |
+| 57 | [A duration with over nine fraction digits had no value](0.4.0/057-long-duration-fraction.md) |
+| 58 | [An update was ordered before acknowledged commits](0.4.0/058-small-update-reordered.md) |
+| 59 | [A conditional update got a final 400 from replaced data](0.4.0/059-stale-condition-gets-400.md) |
+| 60 | [`sh:datatype` refused valid URLs, years and durations](0.4.0/060-shacl-datatype-refuses-valid.md) |
+| 61 | [A dry run of `LOAD` stored its terms, and miscounted](0.4.0/061-dry-run-load-stores-terms.md) |
+| 62 | [A delayed request of a failed restore renumbered all snapshots](0.4.0/062-delayed-timeline.md) |
+| 63 | [A delayed request created a refused or dropped name](0.4.0/063-delayed-name.md) |
+| 64 | [A duplicate of a refused submission committed](0.4.0/064-duplicated-submission.md) |
+| 65 | [Ctrl-C on a pipe into `patch` committed a prefix](0.4.0/065-interrupted-patch.md) |
+| 66 | [A cancelled backup became the last backup](0.4.0/066-cancelled-backup-completes.md) |
+| 67 | [A 404 of a gateway was taken for a damaged backup](0.4.0/067-gateway-404-as-damage.md) |
+| 68 | [A cut-off node answered `/jobs` from old metadata](0.4.0/068-stale-job-list.md) |
+| 69 | [`backup --verify` without `--shared` passed a damaged archive](0.4.0/069-local-verify-skips-archive.md) |
+| 70 | [A restore changed a cluster that it then refused](0.4.0/070-refused-restore-changes-cluster.md) |
+| 71 | [A restore to a point reported the count of its backup](0.4.0/071-restore-reports-count-of-backup.md) |
+| 72 | [`snapshot drop` reported 404 for its own change](0.4.0/072-repeated-delete.md) |
+| 73 | [With a failing output, commands exited with the wrong status](0.4.0/073-exit-status-after-output-failure.md) |
+| 74 | [A quoted `data-dir` started an empty node](0.4.0/074-quoted-setting.md) |
+| 75 | [A request that was held open kept revoked grants](0.4.0/075-held-request-keeps-grants.md) |
+| 76 | [A removed user committed a body that was sent after the removal](0.4.0/076-removed-user-commits.md) |
+| 77 | [Large writes, loads and restores committed after a revocation](0.4.0/077-large-write-commits-after-revocation.md) |
+| 78 | [A restore kept the roles of a cancelled one](0.4.0/078-roles-of-cancelled-restore.md) |
+| 79 | [A restore to the timestamp of a backup got later grants](0.4.0/079-backup-timestamp-later-roles.md) |
+| 80 | [After an outage of the storage, a restore got later grants](0.4.0/080-released-point-later-roles.md) |
+| 81 | [An error message revealed whether a hidden graph has a term](0.4.0/081-error-reveals-hidden-terms.md) |
+| 82 | [A 409 revealed whether a hidden graph has a term](0.4.0/082-conflict-reveals-hidden-terms.md) |
+| 83 | [After a clock step, a withdrawn OIDC key kept working](0.4.0/083-oidc-keys-after-clock-step.md) |
+| 84 | [With shapes bound, loads without retractions failed on a cluster older than `retention`](0.4.0/084-shapes-break-loads-after-retention.md) |
+| 85 | [One small write to a bound graph exhausted the heap](0.4.0/085-shacl-validation-exhausts-heap.md) |
+| 86 | [A deep property hierarchy exhausted the heap](0.4.0/086-property-hierarchy-exhausts-heap.md) |
+| 87 | [Three added nodes behind a firewall stopped all writes](0.4.0/087-unreachable-joiners.md) |
+| 88 | [Small commits filled all disks, and no node could start again](0.4.0/088-small-commits-fill-disks.md) |
+| 90 | [A slow validation never committed, and stalled other commits](0.4.0/090-slow-validation-stalls-commits.md) |
+| 91 | [Held commits made unrelated writes wait and fail](0.4.0/091-held-commits-block-unrelated-writes.md) |
+| 92 | [A repeated path took quadratic time](0.4.0/092-shacl-repeated-path-quadratic.md) |
+| 93 | [Bound sibling shapes made every write fail with 500](0.4.0/093-shacl-sibling-shape.md) |
+| 94 | [Long seconds gave 500 in a validation](0.4.0/094-shacl-long-seconds.md) |
+| 95 | [A deep class hierarchy gave 500 in a validation](0.4.0/095-shacl-deep-hierarchy.md) |
+| 96 | [An ill-typed number in shapes gave 500](0.4.0/096-bind-ill-typed-number.md) |
+| 97 | [A phrase search ignored its timeout](0.4.0/097-search-ignores-timeout.md) |
+| 98 | [A dead loader kept a node's parser threads](0.4.0/098-dead-loader-keeps-threads.md) |
+| 100 | [A restore did not continue if its node failed while it minted terms](0.4.0/100-restore-stalls-after-node-failure.md) |
+| 101 | [A restore that could not read one object never timed out](0.4.0/101-restore-never-times-out.md) |
+| 102 | [A stalled HTTPS upload blocked a backup](0.4.0/102-stalled-tls-upload.md) |
+| 105 | [A damaged flush halted a node that could repair it](0.4.0/105-damaged-flush-halts-node.md) |
+| 107 | [Planning stages failed on a range that the query did not read](0.4.0/107-planning-needs-unread-ranges.md) |
+| 108 | [A healthy restore failed if one step was long](0.4.0/108-long-restore-step-times-out.md) |
+| 110 | [Each replacement left one term per blank node in the lexicon](0.4.0/110-replacement-leaks-labels.md) |
+| 112 | [A restore to a released time committed the backup, and then failed](0.4.0/112-released-time-fails-late.md) |
+| 113 | [A source with 1,000 names could not be restored to a point](0.4.0/113-names-exceed-limit-in-restore.md) |
+| 114 | [A slow local backup lost its snapshot](0.4.0/114-slow-backup-loses-snapshot.md) |
+| 115 | [One wrong clock hid the lag of the archive](0.4.0/115-archive-lag-by-node-clock.md) |
+| 116 | [An S3 export accepted a location that was in use](0.4.0/116-s3-export-into-used-location.md) |
+| 117 | [A report of a node's previous process released its snapshots](0.4.0/117-stale-report.md) |
+| 118 | [A large update could not be cancelled after one conflict](0.4.0/118-cancel-refused-after-conflict.md) |
+| 119 | [One 503 for lack of memory discarded a load session](0.4.0/119-overload-fails-load.md) |
+| 120 | [SIGTERM aborted results that a node computed for another](0.4.0/120-sigterm-aborts-forwarded-results.md) |
+| 121 | [A delegate refused stages because its directory was old](0.4.0/121-delegate-without-holders.md) |
+| 122 | [Literals used up the match limit of completion](0.4.0/122-completion-limited-by-literals.md) |
+| 123 | [Helper threads outlived an abandoned query](0.4.0/123-helpers-outlive-request.md) |
+| 124 | [One unusable key spoiled the whole key set](0.4.0/124-unusable-oidc-key.md) |
+| 125 | [`/status` omitted a user's own requests on a busy node](0.4.0/125-status-omits-own-requests.md) |
+| 126 | [Conflicts and reports named blank nodes by labels that the store lacks](0.4.0/126-messages-name-wrong-blank-label.md) |
+| 127 | [The 409 of a racing `undo` named no commit](0.4.0/127-undo-conflict-names-no-commit.md) |
+| 128 | [An upload resolved relative IRIs against a base that the manual did not name](0.4.0/128-upload-base.md) |
+
+Found while those were fixed:
+
+- [Two different reports of one load made its replicas diverge](0.4.0/new-altered-report-diverges-replicas.md)
+- [A restricted user chose what the audit log said about a load](0.4.0/new-altered-report-falsifies-audit.md)
+- [Cancelling the backup that an archive had started ended the archive](0.4.0/new-cancelled-name-backup-ends-archive.md)
+- [`data-dir = ../data` ignored a symbolic link](0.4.0/new-data-dir-symbolic-link.md)
+- [`load DIRECTORY` loaded `old.nt_`](0.4.0/new-directory-loads-disabled-file.md)
+- [Paged aggregates ignored the order of a DISTINCT subquery](0.4.0/new-distinct-subquery-order.md)
+- [A change of leader made the times of an idle period impossible to restore](0.4.0/new-idle-time-refused-after-leader-change.md)
+- [With an axiom about rdf:type, selective inferred queries computed all types](0.4.0/new-inferred-types-scan.md)
+- [Ctrl-C on a pipe into `update --file /dev/stdin` committed a prefix](0.4.0/new-interrupted-pipe-by-path.md)
+- [A keyed write got a final 413 although its key committed](0.4.0/new-keyed-413-before-key-lookup.md)
+- [A large update changed a trial after a query had read it as locked](0.4.0/new-large-update-reordered.md)
+- [Two SAMPLEs in a paged query sorted the whole join](0.4.0/new-paged-samples-sort.md)
+- [A recovery that rewound applied later grants to earlier data](0.4.0/new-recover-later-grants.md)
+- [After `recover`, a pending decommission removed the survivor](0.4.0/new-recover-pending-decommission.md)
+- [A removed administrator's request with a short body succeeded](0.4.0/new-removed-user-short-body.md)
+- [A replacement of over 1,024 graphs held back the writers of all graphs](0.4.0/new-replacement-holds-unrelated-writers.md)
+- [A rewound survivor ignored a recovered member](0.4.0/new-rewound-survivor-members.md)
+- [A file that was rewritten during a load committed as a mixture](0.4.0/new-rewritten-input-file.md)
+- [A recovered survivor advised emptying its data directory](0.4.0/new-survivor-advised-to-empty-directory.md)
+- [A typographic quote ended a phrase that an ASCII quote began](0.4.0/new-typographic-quotes.md)
+
 ## Found in 0.2.0, worst first
 
 | # | Bug |
