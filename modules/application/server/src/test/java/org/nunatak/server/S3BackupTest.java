@@ -25,6 +25,9 @@ import org.nunatak.server.settings.Ports;
 /** Runs against SeaweedFS, whose program {@code NUNATAK_TEST_WEED} names. */
 @Timeout(240)
 class S3BackupTest {
+  /** The server binds its ports seconds after they are chosen, and other tests use 127.0.0.1. */
+  private static final String HOST = "127.0.83.1";
+
   @TempDir static Path directory;
 
   private static Process server;
@@ -46,8 +49,8 @@ class S3BackupTest {
                 program,
                 "server",
                 "-dir=" + directory,
-                "-ip=127.0.0.1",
-                "-ip.bind=127.0.0.1",
+                "-ip=" + HOST,
+                "-ip.bind=" + HOST,
                 "-master.telemetry=false",
                 "-master.peers=none",
                 "-master.volumeSizeLimitMB=64",
@@ -70,7 +73,7 @@ class S3BackupTest {
             .start();
     settings =
         new S3Settings(
-            URI.create("http://127.0.0.1:" + firstPort),
+            URI.create("http://" + HOST + ":" + firstPort),
             "us-east-1",
             Files.writeString(directory.resolve("keys"), "id\nsecret\n"));
     try (StorageRoots roots = new StorageRoots(List.of("s3://bucket"), settings)) {
