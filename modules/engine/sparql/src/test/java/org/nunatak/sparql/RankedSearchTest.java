@@ -132,6 +132,33 @@ class RankedSearchTest {
           GRAPH ?s { FILTER EXISTS { ?l bif:contains 'orphan' } } | two
           ?s :title ?x BIND(UCASE(?x) AS ?l) ?l bif:contains 'kinase' | f
           VALUES ?s { :a :f } OPTIONAL { ?s :title ?l } ?l bif:contains 'kinase' | f
+          ?s :label ?l FILTER(bif:contains(?l, 'orphan') IN (1)) | h
+          ?s :label ?l FILTER(bif:contains(?l, 'orphan') NOT IN (0, :x)) | h
+          ?s :label ?l FILTER(1 IN (bif:contains(?l, 'orphan'))) | h
+          ?s :label ?l FILTER(bif:contains(?l, 'orphan') = '1'^^<http://www.w3.org/2001/XMLSchema#int>) | h
+          ?s :label ?l FILTER(bif:contains(?l, 'orphan') = true) | h
+          ?s :label ?l FILTER(bif:contains(?l, 'orphan') = (STRLEN(?l) > 0)) | h
+          ?s :label ?l FILTER(bif:contains(?l, 'orphan') = 2 - 1) | h
+          ?s :label ?l . :a :group ?one FILTER(bif:contains(?l, 'orphan') = ?one) | h
+          ?s :label ?l FILTER(bif:contains(?l, 'orphan') + bif:contains(?l, 'receptor') = 2) | h
+          ?s :label ?l FILTER((bif:contains(?l, 'orphan') && true) > 0) | h
+          ?s :label ?l FILTER(COALESCE(bif:contains(?l, 'orphan'), 0) > 0) | h
+          ?s :label ?l BIND(bif:contains(?l, 'orphan') AS ?m) BIND(?m AS ?n) FILTER(?n = 1) | h
+          ?s :label ?l BIND(bif:contains(?l, 'orphan') AS ?m) FILTER(?m = true && STR(?m) = 'true') | h
+          { SELECT ?s { ?s :label ?l } GROUP BY ?s HAVING(SUM(bif:contains(?l, 'orphan')) = 1) } | h
+          { SELECT ?s { ?s :label ?l } GROUP BY ?s HAVING(MAX(bif:contains(?l, 'orphan')) > 0) } | h
+          ?s :group ?n ; :label ?x BIND(CONCAT(?x, ' z') AS ?l) ?s :absent* ?e . ?l bif:contains 'tyrosine' | b
+          ?s :group ?n ; :label ?x BIND(CONCAT(?x, ' z') AS ?l) ?l bif:contains 'tyrosine' . ?s :absent* ?e | b
+          ?s :group ?n ; :label ?x BIND(CONCAT(?x, ' z') AS ?l) { ?l bif:contains 'tyrosine' . ?s :group ?k FILTER(?k > 0) } | b
+          ?l bif:contains 'tyrosine' { ?s :group ?n ; :label ?x BIND(CONCAT(?x, ' z') AS ?l) } | b
+          ?s :group ?n ; :label ?x BIND(CONCAT(?x, ' z') AS ?l) { ?l bif:contains 'tyrosine' } UNION { ?l bif:contains 'z' } | a b b
+          { SELECT DISTINCT * { ?s :group ?n ; :label ?x BIND(CONCAT(?x, ' z') AS ?l) { ?l bif:contains 'tyrosine' } UNION {} } } | a b
+          ?l bif:contains 'new' VALUES (?s ?l) { (:a 'new') (:b 'old') } | a
+          ?s :group ?n ; :label ?x BIND(CONCAT(?x, ' z') AS ?l) OPTIONAL { ?l bif:contains 'tyrosine' BIND(1 AS ?m) } FILTER(?m) | b
+          ?s :group ?n ; :label ?x BIND(CONCAT(?x, ' z') AS ?l) FILTER EXISTS { ?l bif:contains 'tyrosine' } | b
+          ?s :group ?n ; :label ?x BIND(CONCAT(?x, ' z') AS ?l) FILTER NOT EXISTS { ?s :group ?k . ?l bif:contains 'tyrosine' } | a
+          { ?l bif:contains 'orphan' { ?s :label ?l } } UNION { VALUES (?s ?l) { (:a 'x') } } | a h
+          VALUES ?s { :a :f } OPTIONAL { ?s :title ?l } ?s :absent* ?e . ?l bif:contains 'kinase' | f
           ?s ?p ?l FILTER(REGEX(STR(?l), '\\u0301.*nie')) | f
           """)
   void findsExpectedSubjects(String pattern, String expectedNames) {
@@ -248,6 +275,9 @@ class RankedSearchTest {
           ?s text:query (:label ?words) | ?words
           ?s text:query ('a' 'highlight:') | highlight:
           (?s 1) text:query 'a' | subject of text:query
+          BIND('a' AS ?l) { ?l bif:contains 'a' FILTER(STRLEN(?l) > 0) } | cannot search ?l
+          BIND('a' AS ?l) MINUS { ?l bif:contains 'a' } | cannot search ?l
+          SERVICE <http://localhost/> { ?s ?p ?l } GRAPH ?g { ?l bif:contains 'a' } | cannot search ?l
           ?s ?p ?o . ?o bif:contains 'a near b' | NEAR
           ?s :absent ?o FILTER(bif:contains(?o, 'a or')) | 'a or'
           """)

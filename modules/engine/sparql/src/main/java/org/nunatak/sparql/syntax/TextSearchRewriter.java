@@ -9,14 +9,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.apache.jena.datatypes.xsd.XSDDatatype;
 import org.apache.jena.graph.Node;
 import org.apache.jena.graph.Triple;
 import org.apache.jena.query.Query;
 import org.apache.jena.query.SortCondition;
 import org.apache.jena.sparql.ARQConstants;
 import org.apache.jena.sparql.algebra.Op;
-import org.apache.jena.sparql.algebra.OpVars;
 import org.apache.jena.sparql.algebra.Transform;
 import org.apache.jena.sparql.algebra.TransformCopy;
 import org.apache.jena.sparql.algebra.op.OpBGP;
@@ -34,10 +32,8 @@ import org.apache.jena.sparql.algebra.op.OpUnion;
 import org.apache.jena.sparql.core.BasicPattern;
 import org.apache.jena.sparql.core.Var;
 import org.apache.jena.sparql.expr.E_Function;
-import org.apache.jena.sparql.expr.E_If;
 import org.apache.jena.sparql.expr.E_OneOf;
 import org.apache.jena.sparql.expr.Expr;
-import org.apache.jena.sparql.expr.ExprFunction2;
 import org.apache.jena.sparql.expr.ExprFunctionN;
 import org.apache.jena.sparql.expr.ExprList;
 import org.apache.jena.sparql.expr.ExprTransformCopy;
@@ -84,7 +80,16 @@ final class TextSearchRewriter extends TransformCopy {
     TextSearchRewriter rewriter = new TextSearchRewriter();
     CallChecker checker = new CallChecker();
     Op rewritten = LocalTransformer.transformPattern(rewriter, checker, pattern);
-    return rewriter.searchCount == 0 && !checker.hasConvertedCall ? pattern : rewritten;
+    if (!rewriter.namedGraphVariables.isEmpty()) {
+      // Only a search of all strings depends on the patterns around it.
+      rewritten =
+          LocalTransformer.transformPattern(
+              new TextSearchRewriter(), ContainsScopes.resolveSearches(pattern));
+    }
+    if (checker.hasContainsCall) {
+      return ContainsNumbers.convertResults(rewritten);
+    }
+    return rewriter.searchCount == 0 ? pattern : rewritten;
   }
 
   @Override
@@ -100,15 +105,7 @@ final class TextSearchRewriter extends TransformCopy {
           "the query exceeds the limit of %d text searches".formatted(MAX_SEARCH_COUNT));
     }
 
-    return rewriteTriples(OpTable.unit(), bgp);
-  }
-
-  /** A {@code bif:contains} tests the variable that an earlier part of its group binds. */
-  @Override
-  public Op transform(OpJoin join, Op left, Op right) {
-    return join.getRight() instanceof OpBGP bgp && !listSearches(bgp).isEmpty()
-        ? rewriteTriples(left, bgp)
-        : super.transform(join, left, right);
+    return rewriteTriples(bgp, searches);
   }
 
   /** Inside GRAPH, a search of all strings reads only the active graph. */
@@ -133,14 +130,12 @@ final class TextSearchRewriter extends TransformCopy {
     return bgp.getPattern().getList().stream().filter(TextSearchRewriter::isSearch).toList();
   }
 
-  /** Returns the join of {@code precedingPattern} and {@code bgp}, which has searches. */
-  private Op rewriteTriples(Op precedingPattern, OpBGP bgp) {
-    List<Triple> searches = listSearches(bgp);
+  private Op rewriteTriples(OpBGP bgp, List<Triple> searches) {
     Set<Triple> triples = new LinkedHashSet<>(bgp.getPattern().getList());
     searches.forEach(triples::remove);
-    Set<Node> boundNodes = new HashSet<>(OpVars.visibleVars(precedingPattern));
+    Set<Node> boundNodes = new HashSet<>();
     triples.forEach(triple -> boundNodes.add(triple.getObject()));
-    Op result = precedingPattern;
+    Op result = OpTable.unit();
     ExprList conditions = new ExprList();
     for (Triple search : searches) {
       CompilationDeadline.checkActive();
@@ -163,9 +158,12 @@ final class TextSearchRewriter extends TransformCopy {
   }
 
   private static boolean isSearch(Triple triple) {
+    return triple.getPredicate().hasURI(TextQueryCall.IRI) || isContainsSearch(triple);
+  }
+
+  static boolean isContainsSearch(Triple triple) {
     Node predicate = triple.getPredicate();
-    return predicate.hasURI(TextQueryCall.IRI)
-        || (predicate.isURI() && WordFunction.VIRTUOSO_IRIS.contains(predicate.getURI()));
+    return predicate.isURI() && WordFunction.VIRTUOSO_IRIS.contains(predicate.getURI());
   }
 
   /**
@@ -197,7 +195,7 @@ final class TextSearchRewriter extends TransformCopy {
     return List.copyOf(members);
   }
 
-  private static Expr createContainsCondition(Triple search) {
+  static Expr createContainsCondition(Triple search) {
     if (!search.getSubject().isVariable()) {
       throw TextQueryCall.createError("the subject of bif:contains must be a variable");
     }
@@ -314,38 +312,7 @@ final class TextSearchRewriter extends TransformCopy {
    * strings.
    */
   private static final class CallChecker extends ExprTransformCopy {
-    private static final Set<String> NUMBER_DATATYPES =
-        Set.of(
-            XSDDatatype.XSDinteger.getURI(),
-            XSDDatatype.XSDdecimal.getURI(),
-            XSDDatatype.XSDdouble.getURI());
-
-    private boolean hasConvertedCall;
-
-    /** In Virtuoso, bif:contains returns a number, so queries compare it with 0 or 1. */
-    @Override
-    public Expr transform(ExprFunction2 function, Expr left, Expr right) {
-      return super.transform(
-          function, convertForOperand(left, right), convertForOperand(right, left));
-    }
-
-    private Expr convertForOperand(Expr expression, Expr otherOperand) {
-      if (!(expression instanceof E_Function call
-              && WordFunction.VIRTUOSO_IRIS.contains(call.getFunctionIRI()))
-          || !otherOperand.isConstant()) {
-        return expression;
-      }
-      Node constant = otherOperand.getConstant().asNode();
-      if (ParameterLifter.findMarker(constant) >= 0) {
-        // The request is then compiled with its constants.
-        throw TextQueryCall.createError("bif:contains cannot be compared with a parameter");
-      }
-      if (!constant.isLiteral() || !NUMBER_DATATYPES.contains(constant.getLiteralDatatypeURI())) {
-        return expression;
-      }
-      hasConvertedCall = true;
-      return new E_If(expression, NodeValue.nvONE, NodeValue.nvZERO);
-    }
+    private boolean hasContainsCall;
 
     @Override
     public Expr transform(ExprFunctionN function, ExprList arguments) {
@@ -353,11 +320,11 @@ final class TextSearchRewriter extends TransformCopy {
         throw TextQueryCall.createError(
             "the function <%s> is internal; use text:query".formatted(call.getFunctionIRI()));
       }
-      if (function instanceof E_Function call
-          && WordFunction.VIRTUOSO_IRIS.contains(call.getFunctionIRI())
-          && arguments.size() == 2
-          && arguments.get(1).isConstant()) {
-        checkContainsSearch(arguments.get(1).getConstant().asNode());
+      if (ContainsNumbers.isContainsCall(function)) {
+        hasContainsCall = true;
+        if (arguments.size() == 2 && arguments.get(1).isConstant()) {
+          checkContainsSearch(arguments.get(1).getConstant().asNode());
+        }
       }
       return Calls.replaceArguments(function, arguments.getList());
     }
