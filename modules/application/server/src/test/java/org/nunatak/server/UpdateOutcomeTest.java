@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.server.http.Json;
@@ -87,6 +88,39 @@ class UpdateOutcomeTest {
     }
 
     assertThat(statuses).containsExactly(410, 410, 422);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "/sparql?, application/sparql-update, INSERT DATA { <urn:early> <urn:p> 1 }",
+    "/data?default&, text/turtle, <urn:early> <urn:p> 2 .",
+    "/patch?, application/rdf-patch, A <urn:early> <urn:p> <urn:o> ."
+  })
+  void aKeyThatWasRefusedForAFutureSnapshotNeverCommits(String path, String mediaType, String body)
+      throws Exception {
+    long futureTimestamp = commitCounter(0) + 50;
+    String target = path + "snapshot=" + futureTimestamp;
+    TestClient keyedClient = client.withHeaders("Idempotency-Key", "future " + path);
+    HttpResponse<String> refusal = keyedClient.sendText("POST", target, mediaType, body);
+    for (long timestamp = 0; timestamp < futureTimestamp; ) {
+      timestamp = commitCounter(timestamp);
+    }
+
+    HttpResponse<String> delayedAttempt = keyedClient.sendText("POST", target, mediaType, body);
+
+    assertThat(List.of(refusal.statusCode(), delayedAttempt.statusCode())).containsOnly(400);
+    assertThat(delayedAttempt.body()).isEqualTo(refusal.body()).contains("is newer than");
+    assertThat(client.selectRows("SELECT * { <urn:early> ?p ?o }")).isEmpty();
+  }
+
+  @Test
+  void aFutureSnapshotWithTheKeyOfAnotherRequestIsAReuse() throws Exception {
+    TestClient keyedClient = client.withHeaders("Idempotency-Key", "reused");
+    String update = "INSERT DATA { <urn:s> <urn:p> 3 }";
+    keyedClient.sendUpdate(update);
+
+    assertThat(keyedClient.sendUpdate(update, "snapshot=" + Long.MAX_VALUE).statusCode())
+        .isEqualTo(422);
   }
 
   @Test
@@ -181,6 +215,15 @@ class UpdateOutcomeTest {
     assertThat(
             client.selectRows("SELECT ?count { <urn:report> <urn:count:" + isLarge + "> ?count }"))
         .containsExactly("20");
+  }
+
+  /** Returns the commit timestamp. */
+  private long commitCounter(long value) throws Exception {
+    return client
+        .sendUpdate("INSERT DATA { <urn:counter> <urn:p> %d }".formatted(value))
+        .headers()
+        .firstValueAsLong("Nunatak-Snapshot")
+        .orElseThrow();
   }
 
   private static HttpServer startServer() {

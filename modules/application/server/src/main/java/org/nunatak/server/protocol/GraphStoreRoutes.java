@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -94,25 +95,29 @@ public record GraphStoreRoutes(
       GraphHandler handler)
       throws IOException {
     try (var registration = runningRequests.registerRequest(exchange, defaultTimeout)) {
-      if (exchange.getMethod().equals("GET") || exchange.getMethod().equals("HEAD")) {
+      boolean isRead = exchange.getMethod().equals("GET") || exchange.getMethod().equals("HEAD");
+      if (isRead) {
         timeResolver.resolveParameter(
             exchange.getParameters(), "snapshot", registration.getDeadline());
       }
       String baseIri =
           graphIri != null && namesGraph(exchange) ? graphIri : ProtocolOptions.BASE_IRI;
+      Supplier<RequestOptions> parser =
+          () ->
+              ProtocolOptions.createOptions(
+                  timelines,
+                  exchange,
+                  exchange.getAccess(),
+                  registration.getDeadline(),
+                  List.of(),
+                  List.of(),
+                  /* isUnionTheDefault= */ false,
+                  baseIri,
+                  settings.maximumQueryAge);
       handler.handle(
           exchange,
           graphIri,
-          ProtocolOptions.createOptions(
-              timelines,
-              exchange,
-              exchange.getAccess(),
-              registration.getDeadline(),
-              List.of(),
-              List.of(),
-              /* isUnionTheDefault= */ false,
-              baseIri,
-              settings.maximumQueryAge));
+          isRead ? parser.get() : WriteBodies.readOptions(exchange, store, parser));
     }
   }
 

@@ -298,8 +298,16 @@ public record SparqlRoutes(
 
   private RequestOptions createUpdateOptions(
       HttpExchange exchange, RunningRequests.Registration registration) {
-    return createOptions(
-        exchange, exchange.getAccess(), registration, "using-graph-uri", "using-named-graph-uri");
+    return WriteBodies.readOptions(
+        exchange,
+        service.getGraphStore(),
+        () ->
+            createOptions(
+                exchange,
+                exchange.getAccess(),
+                registration,
+                "using-graph-uri",
+                "using-named-graph-uri"));
   }
 
   private void recordLatency(HttpExchange exchange, Deadline deadline) {

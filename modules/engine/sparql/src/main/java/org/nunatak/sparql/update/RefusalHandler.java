@@ -67,7 +67,10 @@ record RefusalHandler(Gateway gateway, RequestOptions options) {
               key != null ? key : new IdempotencyKey(keyValue, RequestBinding.UNKNOWN_DIGEST),
               failure));
     } catch (StoreException outcome) {
-      if (key != null || outcome.getCode() != StoreException.Code.KEY_REUSED) {
+      // Only a limit can refuse a request that has had another outcome on another node.
+      if (key != null
+          || outcome.getCode() != StoreException.Code.KEY_REUSED
+          || failure.getCode() == StoreException.Code.INVALID_INPUT) {
         return outcome;
       }
     }
