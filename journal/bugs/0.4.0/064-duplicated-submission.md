@@ -10,8 +10,12 @@
 A restarted leader has forgotten the calls, but has a later term, in which it refuses them. The simulation duplicates calls too.
 A filter per connection, which the report suggested, misses a copy on another connection. A record of each refusal is impossible when the log is what is unavailable.
 
-**Not covered.** A copy that reaches a relay after that has restarted within the term, and a sender of 0.4.0.
+A restarted relay has forgotten the calls too, and passed a copy on as a new call of its own. It now refuses a submission whose first attempt is not after the first heartbeat that it forwarded,
+and the sender repeats that directly. The refusal counts as no answer, since it could reach a sender whose original was passed on. The relay's boot ID in each submission would be exact, but needs cluster version 5.
+
+**Not covered.** A sender of 0.4.0, whose call IDs do not identify its process.
 
 **Cost.** One insertion into a sorted set of 128 IDs for each submission, on the leader. A call that 128 later ones have overtaken is repeated.
+Between the start of a relay and the next log entry, its members repeat their first attempts, and get 504 in place of 503 if the leader refuses them.
 
-**Test.** `DuplicateCallTest`, and the scenario.
+**Test.** `DuplicateCallTest`, `RelayFailureTest.aRestartedRelayPassesOnNoCopyOfAnEarlierSubmission`, and the scenario.

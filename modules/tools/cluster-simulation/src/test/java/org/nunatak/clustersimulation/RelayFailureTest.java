@@ -1,13 +1,19 @@
 package org.nunatak.clustersimulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.LeaderTracker;
+import org.nunatak.protocol.LogRecord;
+import org.nunatak.protocol.RelayMethods;
+import org.nunatak.protocol.Submission;
+import org.nunatak.protocol.TransactionId;
 import org.nunatak.rpc.Peer;
 import org.nunatak.simulatedruntime.Simulation;
 
@@ -70,6 +76,36 @@ final class RelayFailureTest {
     }
     settled.workload().stop();
     settled.recovery().checkRecovery();
+  }
+
+  @Test
+  void aRestartedRelayPassesOnNoCopyOfAnEarlierSubmission() {
+    Member relay =
+        cluster.listMembers().stream()
+            .filter(member -> getRelayId(member) == member.getNodeId())
+            .findFirst()
+            .orElseThrow();
+    Submission earlierSubmission = createSubmission(1, relay);
+    cluster.startMember(relay);
+    settled.recovery().awaitSettled();
+
+    assertThatThrownBy(() -> relaySubmission(relay, earlierSubmission))
+        .hasMessageContaining("may precede the start of the relay");
+    simulation.await(settled.workload().getWriters().runPlainTransaction(leader.getSession()));
+    settled.recovery().awaitSettled();
+    assertThat(relaySubmission(relay, createSubmission(2, relay)))
+        .isInstanceOf(Submission.Aborted.class);
+  }
+
+  /** Returns the submission of an abort, which the history of the workload need not know. */
+  private static Submission createSubmission(long number, Member sender) {
+    LogRecord.Abort abort = new LogRecord.Abort(new TransactionId(1, number, false), "conflict");
+    return new Submission(abort, null, "user", getTracker(sender).getCommittedPosition(), 0, null);
+  }
+
+  private Submission.Result relaySubmission(Member relay, Submission submission) {
+    return simulation.await(
+        relay.getSession().getTransport().callHandler(RelayMethods.FORWARD_SUBMISSION, submission));
   }
 
   private void injectFault(Fault fault, Member relay, List<Member> members) {

@@ -44,6 +44,9 @@ public final class Relay {
   private @Nullable Cancellable flushTimer;
   private long flushNanos;
 
+  /** The committed position in the first heartbeat that this process has forwarded. */
+  private long startPosition = Long.MAX_VALUE;
+
   private Relay(
       EventLoop loop,
       Transport transport,
@@ -77,6 +80,9 @@ public final class Relay {
   }
 
   private CompletableFuture<Empty> forwardHeartbeat(RelayMethods.GroupHeartbeat group) {
+    if (startPosition == Long.MAX_VALUE) {
+      startPosition = group.heartbeat().committedPosition();
+    }
     reports.setMembers(
         group.members().stream()
             .map(Peer::nodeId)
@@ -95,6 +101,13 @@ public final class Relay {
   }
 
   private CompletableFuture<Submission.Result> addSubmission(Submission submission) {
+    // An earlier process may have passed this call on, and the leader could not recognize a copy.
+    if (submission.firstAttemptPosition() <= startPosition) {
+      throw new StoreException(
+          StoreException.Code.TIMEOUT,
+          "the submission at position %d may precede the start of the relay"
+              .formatted(submission.firstAttemptPosition()));
+    }
     HeldSubmission held = new HeldSubmission(submission, new CompletableFuture<>());
     submissions.add(held);
     flushWithin(getRoundInterval());
