@@ -26,6 +26,8 @@ The header precedes the old encoding of the arguments, so the methods keep their
 A request is executed only in the term that its sender knew, and only until the log has been beyond its first attempt for 30 s. The leader has no other measure of
 a sender's time. An idle log advances with each checkpoint, which adds a sixteenth of `retention`.
 
+A request without the header has no known age, so the leader refuses it from version 5 on. A sender that the finalization has overtaken repeats it with one.
+
 A restore job's changes of names, roles and bindings also name the job's version, which the leader checks. Otherwise a delayed request, or an owner that was paused between two calls,
 could bring them in after a cancellation or a takeover (`LateChangeTest.aLateChangeOfAJobDoesNotFollowItsCancellation`).
 

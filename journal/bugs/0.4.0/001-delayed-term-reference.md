@@ -11,6 +11,9 @@ That refusal was temporary, so the leader ordered the first copy when it arrived
 Before cluster version 5 the leader words it as the old refusal. After that answer, which a leader of 0.4.0 gives too, a new sender discards the terms only if no attempt is unanswered.
 Keeping the terms in that case was the suggested fix. Alone it would hold them until the watermark passes, and would not protect an old sender. Resetting abandoned connections was not tried, as it only narrows the window.
 
+If a leader of 0.4.0 takes over before a sender of 0.4.0 has that answer, the repetition gets the abort itself. By the code, that sender fails the upload with 500, commits nothing and keeps the terms until the watermark passes.
+Both programs are released, and omitting the abort before version 5 would bring the bug back. This was not run.
+
 **Cost.** One small log entry for each refused reference.
 
 **Test.** `DelayedTermReferenceTest`: without the fix the cluster does not settle. Its first version did not show that, because its retention of 8 s had expired the late copy. Both scenarios failed on 0.4.0, and pass with their controls.

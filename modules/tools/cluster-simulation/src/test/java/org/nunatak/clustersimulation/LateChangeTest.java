@@ -234,6 +234,52 @@ final class LateChangeTest {
     assertFailure(startChange(leader, LeaderMethods.PUT_JOB, JOB), Code.CONFLICT);
   }
 
+  @Test
+  void aLateChangeFromBeforeTheFinalizationDoesNotFollowIt() {
+    startClusterBeforeFinalization();
+    HeldChange<Empty> start = holdChange(LeaderMethods.PUT_JOB, JOB);
+    start.firstAttempt.breakConnection();
+    simulation.await(start.result);
+    submitChange(LeaderMethods.REMOVE_JOB, JOB.id());
+    finalizeUpgrade();
+
+    deliverLateRequest(start);
+    assertThat(fetchMetadata().jobs()).isEmpty();
+  }
+
+  @Test
+  void aChangeThatTheFinalizationOvertakesIsSentAgainWithAHeader() {
+    startClusterBeforeFinalization();
+    Member sender = followers.getFirst();
+    CompletableFuture<Void> delay = new CompletableFuture<>();
+    sender
+        .getSession()
+        .getTransport()
+        .setCallDelay(LeaderMethods.PUT_JOB.rpcMethod().name(), () -> delay);
+    CompletableFuture<Empty> start = startChange(sender, LeaderMethods.PUT_JOB, JOB);
+    simulation.runFor(Duration.ofMillis(10));
+    finalizeUpgrade();
+    delay.complete(null);
+
+    simulation.await(start);
+    assertThat(fetchMetadata().jobs()).containsExactly(JOB);
+  }
+
+  private void startClusterBeforeFinalization() {
+    SettledCluster started =
+        SettledCluster.startCluster(createScenario(3), new ProgramVersion("old", 4, 4));
+    SimulatedCluster cluster = started.context().cluster();
+    for (Member member : cluster.listMembers()) {
+      member.getMachine().setProgram(new ProgramVersion("new", 4, 5));
+      cluster.startMember(member);
+    }
+    startCluster(started, started.recovery().awaitSettled().leaderId());
+  }
+
+  private void finalizeUpgrade() {
+    simulation.await(leader.getSession().getNode().getUpgrades().finalizeUpgrade());
+  }
+
   private static Scenario createScenario(int nodeCount) {
     return Scenario.createLarge(1, nodeCount, ClusterSettings.DEFAULTS);
   }
@@ -247,10 +293,14 @@ final class LateChangeTest {
   }
 
   private void startCluster(SettledCluster started) {
+    startCluster(started, started.status().leaderId());
+  }
+
+  private void startCluster(SettledCluster started, long leaderId) {
     settled = started;
     simulation = settled.context().simulation();
     SimulatedCluster cluster = settled.context().cluster();
-    leader = cluster.findMember(settled.status().leaderId());
+    leader = cluster.findMember(leaderId);
     followers = cluster.listMembers().stream().filter(member -> !member.equals(leader)).toList();
   }
 

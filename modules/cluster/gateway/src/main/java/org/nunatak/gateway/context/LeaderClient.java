@@ -154,10 +154,29 @@ public final class LeaderClient {
   /** Like the other form, for a change that a job makes if {@code fence} is present. */
   public <Q, R> CompletableFuture<R> submitChange(
       ChangeMethod<Q, R> method, Q arguments, ClusterJob.@Nullable Fence fence, Duration timeout) {
-    TransactionId id =
-        transport.getClusterVersion().getActiveVersion() >= ChangeRequest.HEADER_VERSION
-            ? TransactionId.createRandom(random)
-            : null;
+    Deadline deadline = new Deadline(timeout, loop::getNanoTime);
+    if (hasChangeHeaders()) {
+      return startChange(method, arguments, fence, TransactionId.createRandom(random), deadline);
+    }
+    // The leader refuses a request that the finalization has overtaken.
+    return startChange(method, arguments, fence, null, deadline)
+        .exceptionallyCompose(failure ->
+            StoreException.from(failure).getCode() == StoreException.Code.UNAVAILABLE
+                    && hasChangeHeaders()
+                ? submitChange(method, arguments, fence, deadline.getRemaining())
+                : CompletableFuture.failedFuture(failure));
+  }
+
+  private boolean hasChangeHeaders() {
+    return transport.getClusterVersion().getActiveVersion() >= ChangeRequest.HEADER_VERSION;
+  }
+
+  private <Q, R> CompletableFuture<R> startChange(
+      ChangeMethod<Q, R> method,
+      Q arguments,
+      ClusterJob.@Nullable Fence fence,
+      @Nullable TransactionId id,
+      Deadline deadline) {
     return start(
         new Call<>(
             method.rpcMethod(),
@@ -169,7 +188,7 @@ public final class LeaderClient {
                         : new ChangeRequest.Header(id, position, leaderTracker.getTerm(), fence),
                     arguments),
             id == null ? CallKind.UNIDENTIFIED : CallKind.DEDUPLICATED,
-            new SubmissionAttempts(new Deadline(timeout, loop::getNanoTime), null),
+            new SubmissionAttempts(deadline, null),
             ATTEMPT_TIMEOUT));
   }
 
