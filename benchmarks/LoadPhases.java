@@ -119,7 +119,9 @@ public final class LoadPhases {
             ? List.of()
             : event.getStackTrace().getFrames().stream().map(frame -> frame.getMethod()).toList();
     List<RecordedMethod> loadMethods =
-        methods.stream().filter(method -> isLoadClass(method.getType().getName())).toList();
+        methods.stream()
+            .filter(method -> isLoadClass(method.getType().getName()) && !method.getName().startsWith("lambda$new"))
+            .toList();
     if (type.equals("jdk.CPUTimeSample")) {
       String threadGroup = event.getThread() == null ? "" : String.valueOf(event.getThread().getOSName());
       node.samples.add(

@@ -60,7 +60,8 @@ trap 'kill $sampler_id; run_steps stop' EXIT
 run_steps start
 for ((index = 0; index < node_count; index++)); do start_recording "$index" >/dev/null; done
 run_steps load
-du -smc "$directory"/node-*/ | tail -n 1 | sed 's/\stotal/ MiB stored after the first load/' >>"$directory/loads.txt"
+# Files are deleted while du reads the directories.
+{ du -smc "$directory"/node-*/ 2>/dev/null || :; } | tail -n 1 | sed 's/\stotal/ MiB stored after the first load/' >>"$directory/loads.txt"
 
 # The nightly load adds a twentieth, and its input is not paced.
 status=0
