@@ -195,6 +195,9 @@ final class LoadCommand implements Callable<Integer> {
     }
     Membership membership = null;
     if (group != null) {
+      if (group.name.isBlank()) {
+        throw new CommandException("--join is empty, expected a name for the load");
+      }
       Shard shard = Shard.parse(group.shard);
       membership = new Membership(group.name, shard.index(), shard.count());
     }

@@ -34,6 +34,12 @@ class LoadCommandTest {
   }
 
   @Test
+  void refusesAnEmptyJoinName() throws Exception {
+    assertThat(program.runFailing("bin/nunatak load --join '' --shard 0/2 -"))
+        .contains("--join is empty");
+  }
+
+  @Test
   void concurrentLoadsShareARejectFile() throws Exception {
     // A write of more than a pipe's capacity returns only once its loader is reading.
     program.runSuccessfully(

@@ -1,5 +1,6 @@
 package org.nunatak.load.client;
 
+import java.util.Iterator;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -40,6 +41,7 @@ final class InputFiles {
       throws IOException {
     List<InputDocument> documents = new ArrayList<>();
     Set<Path> listedPaths = new HashSet<>();
+    List<Path> skippedFiles = new ArrayList<>();
     for (String argument : new LinkedHashSet<>(arguments)) {
       if (argument.equals(STANDARD_INPUT)) {
         documents.add(InputDocument.ofStream("standard input", standardInput, options));
@@ -54,17 +56,40 @@ final class InputFiles {
             StoreException.Code.INVALID_INPUT, "no such file or directory: " + argument);
       }
       for (Path file :
-          Files.isDirectory(path) ? listDirectory(path, options, warningListener) : List.of(path)) {
+          Files.isDirectory(path) ? listDirectory(path, skippedFiles) : List.of(path)) {
         if (listedPaths.add(FilePaths.normalizePath(file))) {
           documents.add(InputDocument.ofPath(file, pipeWrapper, options));
         }
       }
     }
+    for (Iterator<Path> files = skippedFiles.iterator(); files.hasNext(); ) {
+      if (listedPaths.contains(FilePaths.normalizePath(files.next()))) {
+        files.remove();
+      }
+    }
+    // Another loader of a joined load may replace the graphs that this one fills.
+    if (options.isReplacement() || options.getLoaderCount() > 1) {
+      skippedFiles.forEach(InputFiles::checkSkippable);
+    }
+    if (!skippedFiles.isEmpty()) {
+      warningListener.accept(
+          "skipping %d file(s) without the extension of an RDF format, such as %s"
+              .formatted(skippedFiles.size(), skippedFiles.getFirst()));
+    }
     return documents;
   }
 
-  private static List<Path> listDirectory(
-      Path directory, LoadOptions options, Consumer<String> warningListener) throws IOException {
+  private static void checkSkippable(Path file) {
+    if (SkippedFiles.mayHoldStatements(file)) {
+      throw new StoreException(
+          StoreException.Code.INVALID_INPUT,
+          "%s may hold statements, but lacks the extension of an RDF format, so a replacement would retract them; rename or remove it, or list the files to load instead of their directory"
+              .formatted(file));
+    }
+  }
+
+  private static List<Path> listDirectory(Path directory, List<Path> allSkippedFiles)
+      throws IOException {
     Map<Boolean, List<Path>> filesByKnownExtension;
     try (Stream<Path> paths = Files.walk(directory, FileVisitOption.FOLLOW_LINKS)) {
       filesByKnownExtension =
@@ -101,22 +126,7 @@ final class InputFiles {
           StoreException.Code.INVALID_INPUT,
           "the directory %s has no file with the extension of an RDF format".formatted(directory));
     }
-    // Another loader of a joined load may replace the graphs that this one fills.
-    if (options.isReplacement() || options.getLoaderCount() > 1) {
-      for (Path file : skippedFiles) {
-        if (SkippedFiles.mayHoldStatements(file)) {
-          throw new StoreException(
-              StoreException.Code.INVALID_INPUT,
-              "%s may hold statements, but lacks the extension of an RDF format, so a replacement would retract them; rename or remove it"
-                  .formatted(file));
-        }
-      }
-    }
-    if (!skippedFiles.isEmpty()) {
-      warningListener.accept(
-          "skipping %d file(s) without the extension of an RDF format, such as %s"
-              .formatted(skippedFiles.size(), skippedFiles.getFirst()));
-    }
+    allSkippedFiles.addAll(skippedFiles);
     return files;
   }
 

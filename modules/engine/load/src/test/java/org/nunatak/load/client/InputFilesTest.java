@@ -46,6 +46,12 @@ class InputFilesTest {
           b.txt|PREFIX u: <urn:> u:s u:p u:o .
           b|<?xml version="1.0"?><r:RDF xmlns:r="http://www.w3.org/1999/02/22-rdf-syntax-ns#">
           b|{"@id": "urn:s"}
+          b.zip|PK
+          b.tar.gz|x
+          b.txt|A title before the statements
+          b|[] <urn:p> 1 .
+          readme_data.zip|PK
+          b.log.part|x
           """)
   void onlyAReplacementRefusesASkippedFileOfStatements(String name, String text)
       throws IOException {
@@ -67,11 +73,23 @@ class InputFilesTest {
           count.rq|PREFIX u: <urn:> SELECT * { ?s u:p ?o }
           index.html|<html><a href="http://www.w3.org/1999/02/22-rdf-syntax-ns#">
           _SUCCESS|''
+          README|<urn:s> <urn:p> <urn:o> .
+          LICENSE.txt|x
+          SHA256SUMS|0123abcd  a.nt
+          ontology.owl.html|<html>
+          load.nt.log|x
           """)
   void aReplacementSkipsFilesThatAccompanyTheData(String name, String text) throws IOException {
     Files.writeString(directory.resolve(name), text);
 
     assertThat(listDocuments(directory.toString(), true)).hasSize(1);
+  }
+
+  @Test
+  void aReplacementLoadsASkippedFileThatIsAlsoAnArgument() throws IOException {
+    Path file = Files.writeString(directory.resolve("part-00001"), STATEMENT);
+
+    assertThat(listDocuments(List.of(directory.toString(), file.toString()), true)).hasSize(2);
   }
 
   @ParameterizedTest
@@ -111,13 +129,14 @@ class InputFilesTest {
 
   private static List<InputDocument> listDocuments(String argument, boolean isReplacement)
       throws IOException {
+    return listDocuments(List.of(argument), isReplacement);
+  }
+
+  private static List<InputDocument> listDocuments(List<String> arguments, boolean isReplacement)
+      throws IOException {
     LoadOptions options =
         new LoadOptions(null, null, null, List.of(), isReplacement, false, null, null, null, 1024);
     return InputFiles.listDocuments(
-        List.of(argument),
-        InputStream.nullInputStream(),
-        UnaryOperator.identity(),
-        options,
-        _ -> {});
+        arguments, InputStream.nullInputStream(), UnaryOperator.identity(), options, _ -> {});
   }
 }
