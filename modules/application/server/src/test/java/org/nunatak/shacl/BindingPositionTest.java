@@ -44,7 +44,7 @@ class BindingPositionTest {
       List<ShapeChecker> checkers =
           List.of(
               loadChecker.createChecker(
-                  new LogRecord.Publish(new TransactionId(1, 1, false), 1, List.of())),
+                  new LogRecord.Publish(new TransactionId(1, 1, false), 1, List.of()), null),
               new TransactionChecker(
                   context,
                   new Transaction(null, 0, new long[0], new long[0]),

@@ -111,7 +111,7 @@ public final class NodeGateway implements Gateway {
     dictionary = new BlockingDictionary(resolver);
     committer = new Committer(context, reader, resolver, snapshots);
     transactions = new TransactionService(context, reader, snapshots, resolver, committer);
-    bulkCommits = new BulkCommitService(context, reader, committer);
+    bulkCommits = new BulkCommitService(context, reader, quadPages, committer);
     leaderTracker.addListener(
         heartbeat -> replica.reportProgress(heartbeat, snapshots.findOldestPin()));
   }

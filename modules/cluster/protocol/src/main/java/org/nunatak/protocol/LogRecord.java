@@ -84,9 +84,20 @@ public sealed interface LogRecord extends LogPayload {
   @Tag(0x19B7)
   record InternStaged(TransactionId id, List<Span> spans) implements Outcome {}
 
-  /** Makes the staged segments of a load visible. */
+  /**
+   * Makes the staged segments of a load visible.
+   *
+   * @param correction present if the load is a rebased replacement: further changes at the same
+   *     timestamp, of statements for which the segments have no row
+   */
   @Tag(0xCF9A)
-  record Publish(TransactionId id, long loadId, List<StagedSpan> spans) implements Outcome {}
+  record Publish(
+      TransactionId id, long loadId, List<StagedSpan> spans, @Since(5) @Nullable Commit correction)
+      implements Outcome {
+    public Publish(TransactionId id, long loadId, List<StagedSpan> spans) {
+      this(id, loadId, spans, null);
+    }
+  }
 
   /** A record that only log voters read. */
   sealed interface VoterRecord extends LogRecord {}

@@ -253,6 +253,9 @@ final class CopySession implements AutoCloseable {
         case LogRecord.Intern intern -> recentTerms.addTerms(intern.predictedIds(), intern.terms());
         case LogRecord.Publish publish -> {
           loadPrefetcher.publishLoad(publish, entry.position());
+          if (publish.correction() != null) {
+            statements.addCommit(publish.correction(), entry.position());
+          }
           columnTermFetcher.requestPass();
           changes.addLoad(entry.position());
         }

@@ -420,6 +420,9 @@ final class RecordApplier {
           SpanSet.of(publish.spans().stream().map(LogRecord.StagedSpan::span).toList());
       dropStatements(loaded.subtract(stored).getSpans());
     }
+    if (publish.correction() != null) {
+      state.coverage().addVersions(publish.correction(), position, versions);
+    }
   }
 
   /**

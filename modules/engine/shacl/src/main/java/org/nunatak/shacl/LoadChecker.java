@@ -4,12 +4,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.gateway.bulk.BulkCommits.RetractionCheck;
 import org.nunatak.gateway.commit.ShapeChecker;
 import org.nunatak.protocol.GraphScope;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.ShapeRules;
 import org.nunatak.protocol.Submission;
 import org.nunatak.runtime.Deadline;
+import org.nunatak.runtime.StoreException;
 
 /**
  * Validates one sealed load. Its progress outlasts the attempts to publish the load. Thread-safe.
@@ -20,6 +22,7 @@ final class LoadChecker {
   private final Deadline deadline;
   private @Nullable LongValidation validation;
   private List<ShapeRules.Binding> validatedBindings = List.of();
+  private boolean isRebased;
 
   LoadChecker(ShapeContext context, String user, GraphScope readableGraphs, Duration timeout) {
     this.context = context;
@@ -29,7 +32,7 @@ final class LoadChecker {
   }
 
   /** Returns the checker of one attempt. */
-  ShapeChecker createChecker(LogRecord.Publish load) {
+  ShapeChecker createChecker(LogRecord.Publish load, @Nullable RetractionCheck check) {
     return new ShapeChecker() {
       // The leader first confirms that no earlier attempt has published the load.
       @Override
@@ -43,12 +46,15 @@ final class LoadChecker {
       @Override
       public CompletableFuture<Submission.ShapeCheck> validateChanges(long position) {
         return CompletableFuture.supplyAsync(
-            () -> validateLoad(load, position), Thread::startVirtualThread);
+            () -> validateLoad(load, load.correction() == null ? null : check, position),
+            Thread::startVirtualThread);
       }
     };
   }
 
-  private synchronized Submission.ShapeCheck validateLoad(LogRecord.Publish load, long position) {
+  /** {@code rebasedCheck} is present if {@code load} has a correction. */
+  private synchronized Submission.ShapeCheck validateLoad(
+      LogRecord.Publish load, @Nullable RetractionCheck rebasedCheck, long position) {
     deadline.checkActive();
     ShapeRules rules = context.gateway.getShapeRules().fetchRules(position, deadline);
     if (rules.bindings().isEmpty()) {
@@ -57,10 +63,25 @@ final class LoadChecker {
     if (rules.position() > position) {
       return Submission.ShapeCheck.PENDING;
     }
-    if (validation == null || !rules.bindings().equals(validatedBindings)) {
+    if (rebasedCheck != null && rules.position() > rebasedCheck.baseSnapshot()) {
+      // Only the changes are validated, so the base snapshot must be known to conform.
+      throw new StoreException(
+          StoreException.Code.CONFLICT,
+          "a replaced graph and the bound shapes were both changed during the load");
+    }
+    if (validation == null
+        || !rules.bindings().equals(validatedBindings)
+        || isRebased != (rebasedCheck != null)) {
       closeValidation();
-      validation = new LongValidation(context, rules.bindings(), load, readableGraphs, deadline);
+      LongValidation newValidation =
+          new LongValidation(context, rules.bindings(), load, readableGraphs, deadline);
+      if (rebasedCheck != null) {
+        newValidation.validateRebasedLoad(
+            rebasedCheck.baseSnapshot(), rebasedCheck.replacedGraphIds());
+      }
+      validation = newValidation;
       validatedBindings = rules.bindings();
+      isRebased = rebasedCheck != null;
     }
     long validatedPosition = validation.validateThrough(position);
     return new Submission.ShapeCheck(

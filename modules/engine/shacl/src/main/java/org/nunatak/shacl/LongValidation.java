@@ -41,6 +41,7 @@ final class LongValidation implements AutoCloseable {
   private final GraphScope readableGraphs;
   private final Deadline deadline;
   private long[] graphPatterns = PatternSet.createUniversalPattern();
+  private long[] rebasedGraphIds = {};
   private @Nullable Transaction transaction;
   private @Nullable Snapshot validatedSnapshot;
 
@@ -64,6 +65,15 @@ final class LongValidation implements AutoCloseable {
   void resumeTransaction(Transaction validTransaction, long position) {
     transaction = validTransaction;
     validatedSnapshot = Futures.await(context.gateway.openPeerSnapshot(position));
+  }
+
+  /**
+   * Runs the first step for a load whose correction inverts all changes to the ascending {@code
+   * graphIds} after {@code baseSnapshot}. Later steps ignore those changes.
+   */
+  void validateRebasedLoad(long baseSnapshot, long[] graphIds) {
+    rebasedGraphIds = graphIds;
+    runStep(baseSnapshot);
   }
 
   /**
@@ -152,7 +162,7 @@ final class LongValidation implements AutoCloseable {
       } else if (previous == null) {
         graphPatterns = scan.validateLoad(requireNonNull(load).loadId());
       } else if (graphPatterns.length > 0) {
-        scan.validateDifference(previous.getTimestamp(), graphPatterns);
+        scan.validateDifference(previous.getTimestamp(), graphPatterns, rebasedGraphIds);
       }
     }
     report.checkConforming(

@@ -62,6 +62,8 @@ final class ParallelScan {
   /** Covers the bound graphs of the scanned quads. Guarded by itself. */
   private final PatternSet scannedGraphs = PatternSet.createScope();
 
+  private long[] ignoredGraphIds = {};
+
   ParallelScan(
       ShapeContext context,
       Map<ShapeRules.Binding, ShapeModel> models,
@@ -105,10 +107,11 @@ final class ParallelScan {
 
   /**
    * Validates the focus nodes that commits after {@code afterTimestamp} affect in the graphs of
-   * {@code graphPatterns}. It scans by subject, so that the changes of a node share a page and one
-   * validation.
+   * {@code graphPatterns}, except in the ascending {@code ignoredGraphIds}. It scans by subject, so
+   * that the changes of a node share a page and one validation.
    */
-  void validateDifference(long afterTimestamp, long[] graphPatterns) {
+  void validateDifference(long afterTimestamp, long[] graphPatterns, long[] ignoredGraphIds) {
+    this.ignoredGraphIds = ignoredGraphIds;
     long[] graphIds = DataSource.listQuads(graphPatterns).stream().mapToLong(Key::fourth).toArray();
     boolean includesAll = Longs.contains(graphIds, PatternSet.WILDCARD);
     scanBoundGraphs(
@@ -257,9 +260,15 @@ final class ParallelScan {
         : data.isGraphEmpty(graphId, Set.of());
   }
 
+  private List<Key> listValidatedQuads(long[] quads) {
+    return DataSource.listQuads(quads).stream()
+        .filter(quad -> Arrays.binarySearch(ignoredGraphIds, quad.fourth()) < 0)
+        .toList();
+  }
+
   private void validatePage(QuadPages.Source source, QuadPages.Page page) {
-    List<Key> adds = DataSource.listQuads(page.adds());
-    List<Key> retractions = DataSource.listQuads(page.retractions());
+    List<Key> adds = listValidatedQuads(page.adds());
+    List<Key> retractions = listValidatedQuads(page.retractions());
     Changes changes =
         new Changes(
             adds,

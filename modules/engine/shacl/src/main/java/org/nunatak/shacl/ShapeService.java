@@ -52,7 +52,9 @@ public final class ShapeService {
       Duration timeout) {
     LoadChecker checker = new LoadChecker(context, publication.user(), readableGraphs, timeout);
     CompletableFuture<Long> outcome =
-        commit.publishLoad(publication.withShapeCheckers(checker::createChecker));
+        commit.publishLoad(
+            publication.withShapeCheckers(
+                load -> checker.createChecker(load, publication.check())));
     // Cancelling the result also stops the validation.
     outcome.whenCompleteAsync((_, _) -> checker.releaseResources(), Thread::startVirtualThread);
     return outcome;

@@ -12,6 +12,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.nunatak.gateway.commit.Committer;
 import org.nunatak.gateway.context.GatewayContext;
+import org.nunatak.gateway.read.QuadPages;
 import org.nunatak.gateway.read.RangeReader;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.KeySample;
@@ -29,11 +30,12 @@ public final class BulkCommitService implements BulkCommits {
   private final LoadRequests requests;
   private final Committer committer;
 
-  public BulkCommitService(GatewayContext context, RangeReader reader, Committer committer) {
+  public BulkCommitService(
+      GatewayContext context, RangeReader reader, QuadPages quadPages, Committer committer) {
     this.context = context;
     this.committer = committer;
     staging = new StagingClient(context);
-    requests = new LoadRequests(context, reader, committer, staging);
+    requests = new LoadRequests(context, reader, quadPages, committer, staging);
   }
 
   @Override

@@ -1,5 +1,7 @@
 package org.nunatak.gateway.bulk;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -62,6 +64,8 @@ public interface BulkCommits {
    * @param shapeCheckers gives the checker of the sealed load; null if it cannot be validated
    * @param isReported whether a client has chosen the receipts, and so may give others to another
    *     node
+   * @param isRebasable whether the load is a replacement that has read all graphs at one snapshot,
+   *     and that may invert the changes of other commits to them instead of failing with a conflict
    * @param authorization is confirmed before each submission, and so after the seal and validation
    */
   record Publication(
@@ -73,6 +77,7 @@ public interface BulkCommits {
       String user,
       @Nullable Function<LogRecord.Publish, ShapeChecker> shapeCheckers,
       boolean isReported,
+      boolean isRebasable,
       Authorization authorization) {
     /** Creates a publication that is refused while any shapes are bound. */
     public Publication(
@@ -82,22 +87,88 @@ public interface BulkCommits {
         @Nullable ReadSet reads,
         @Nullable IdempotencyKey key,
         String user) {
-      this(receipts, addScope, check, reads, key, user, null, false, Authorization.IRREVOCABLE);
+      this(
+          receipts,
+          addScope,
+          check,
+          reads,
+          key,
+          user,
+          null,
+          false,
+          false,
+          Authorization.IRREVOCABLE);
     }
 
     public Publication withShapeCheckers(Function<LogRecord.Publish, ShapeChecker> checkers) {
       return new Publication(
-          receipts, addScope, check, reads, key, user, checkers, isReported, authorization);
+          receipts,
+          addScope,
+          check,
+          reads,
+          key,
+          user,
+          checkers,
+          isReported,
+          isRebasable,
+          authorization);
     }
 
     public Publication withAuthorization(Authorization newAuthorization) {
       return new Publication(
-          receipts, addScope, check, reads, key, user, shapeCheckers, isReported, newAuthorization);
+          receipts,
+          addScope,
+          check,
+          reads,
+          key,
+          user,
+          shapeCheckers,
+          isReported,
+          isRebasable,
+          newAuthorization);
     }
 
     public Publication markReported() {
       return new Publication(
-          receipts, addScope, check, reads, key, user, shapeCheckers, true, authorization);
+          receipts,
+          addScope,
+          check,
+          reads,
+          key,
+          user,
+          shapeCheckers,
+          true,
+          isRebasable,
+          authorization);
+    }
+
+    public Publication withRebase(boolean isAllowed) {
+      return new Publication(
+          receipts,
+          addScope,
+          check,
+          reads,
+          key,
+          user,
+          shapeCheckers,
+          isReported,
+          isAllowed,
+          authorization);
+    }
+
+    /**
+     * Returns the scope of a replacement that has read everything in its graphs at {@code
+     * position}.
+     */
+    Submission.LoadScope createRebasedScope(long position) {
+      long[] graphIds = requireNonNull(check).replacedGraphIds();
+      PatternSet graphs = PatternSet.createScope();
+      long[] pattern = PatternSet.createUniversalPattern();
+      for (long graphId : graphIds) {
+        pattern[pattern.length - 1] = graphId;
+        graphs.addPattern(pattern, 0);
+      }
+      return new Submission.LoadScope(addScope, graphs.toArray(), position, graphIds);
     }
 
     Submission.LoadScope createScope() {

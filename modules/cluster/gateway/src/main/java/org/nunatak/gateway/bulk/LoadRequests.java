@@ -1,5 +1,7 @@
 package org.nunatak.gateway.bulk;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import java.time.Duration;
@@ -11,7 +13,9 @@ import org.nunatak.gateway.bulk.BulkCommits.RetractionCheck;
 import org.nunatak.gateway.commit.CollisionFinder;
 import org.nunatak.gateway.commit.CommitAttempt;
 import org.nunatak.gateway.commit.Committer;
+import org.nunatak.gateway.commit.ShapeChecker;
 import org.nunatak.gateway.context.GatewayContext;
+import org.nunatak.gateway.read.QuadPages;
 import org.nunatak.gateway.read.RangeReader;
 import org.nunatak.protocol.Attribution;
 import org.nunatak.protocol.Futures;
@@ -49,12 +53,18 @@ final class LoadRequests {
   record CollisionQuery(long loadId, long afterTimestamp, List<GraphReplacement> replacements) {}
 
   private final GatewayContext context;
+  private final QuadPages quadPages;
   private final Committer committer;
   private final StagingClient staging;
   private final RangeReader.Operation<CollisionQuery, CollisionFinder.Changes> collisionRead;
 
   LoadRequests(
-      GatewayContext context, RangeReader reader, Committer committer, StagingClient staging) {
+      GatewayContext context,
+      RangeReader reader,
+      QuadPages quadPages,
+      Committer committer,
+      StagingClient staging) {
+    this.quadPages = quadPages;
     this.context = context;
     this.committer = committer;
     this.staging = staging;
@@ -169,8 +179,37 @@ final class LoadRequests {
                                   // Without retractions, the base snapshot is unpinned or 0.
                                   scope.retractions().length == 0
                                       ? CompletableFuture.completedFuture(List.of())
-                                      : findCollisions(record, after, through, replacements))));
+                                      : findCollisions(record, after, through, replacements),
+                              createRebaser(record, publication))));
         });
+  }
+
+  private CommitAttempt.@Nullable Rebaser createRebaser(
+      LogRecord.Publish record, BulkCommits.Publication publication) {
+    if (!publication.isRebasable()
+        || context.transport().getClusterVersion().getActiveVersion() < 5) {
+      return null;
+    }
+    ReplacementRebaser rebaser =
+        new ReplacementRebaser(
+            quadPages,
+            staging.getBackgroundExecutor(),
+            record,
+            requireNonNull(publication.check()));
+    return position ->
+        rebaser
+            .rebaseLoad(position)
+            .thenApply(result ->
+                result.map(rebased ->
+                    new CommitAttempt.RebasedLoad(
+                        rebased,
+                        publication.createRebasedScope(position),
+                        createShapeChecker(rebased, publication))));
+  }
+
+  private static @Nullable ShapeChecker createShapeChecker(
+      LogRecord.Publish record, BulkCommits.Publication publication) {
+    return publication.shapeCheckers() == null ? null : publication.shapeCheckers().apply(record);
   }
 
   private CommitAttempt startAttempt(
@@ -179,9 +218,7 @@ final class LoadRequests {
     deadline.setAuthorization(publication.authorization());
     CommitAttempt attempt =
         committer.startAttempt(record.id(), publication.key(), publication.user(), deadline);
-    if (publication.shapeCheckers() != null) {
-      attempt.setShapeChecker(publication.shapeCheckers().apply(record));
-    }
+    attempt.setShapeChecker(createShapeChecker(record, publication));
     return attempt;
   }
 

@@ -6,7 +6,9 @@ import com.google.common.base.Ascii;
 import com.google.common.primitives.Longs;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -45,6 +47,16 @@ public final class CommitAttempt {
         long afterTimestamp, long throughTimestamp, List<GraphReplacement> replacements);
   }
 
+  /** Resolves the collisions of a load by computing it anew. */
+  public interface Rebaser {
+    /** Returns the load that is right at the committed {@code position}, if there is one. */
+    CompletableFuture<Optional<RebasedLoad>> rebaseLoad(long position);
+  }
+
+  /** The next submission after a collision. */
+  public record RebasedLoad(
+      LogRecord.Publish record, Submission.LoadScope scope, @Nullable ShapeChecker shapeChecker) {}
+
   /**
    * A record and its condition.
    *
@@ -55,7 +67,17 @@ public final class CommitAttempt {
       long baseSnapshot,
       Submission.@Nullable LoadScope scope,
       @Nullable ReadSet reads,
-      Validator validator) {
+      Validator validator,
+      @Nullable Rebaser rebaser) {
+    public Request(
+        LogRecord.Outcome record,
+        long baseSnapshot,
+        Submission.@Nullable LoadScope scope,
+        @Nullable ReadSet reads,
+        Validator validator) {
+      this(record, baseSnapshot, scope, reads, validator, null);
+    }
+
     /** Returns the patterns whose changes invalidate the record. */
     long[] listDependencies() {
       long[] retractions =
@@ -143,7 +165,7 @@ public final class CommitAttempt {
     holdListener = listener;
   }
 
-  /** Must precede the first submission. */
+  /** Must precede the first submission of a record. */
   public void setShapeChecker(@Nullable ShapeChecker checker) {
     shapeChecker = checker;
     shapeCheck = checker == null ? null : checker.getInitialCheck();
@@ -317,21 +339,51 @@ public final class CommitAttempt {
 
     CompletableFuture<List<Key>> staleReads = findStaleReads(request.reads(), progress, validation);
 
+    Function<Request, CompletableFuture<Long>> submitValidated =
+        validRequest ->
+            staleReads.thenCompose(differences ->
+                differences.isEmpty()
+                    ? validateShapes(
+                        validation.position(),
+                        () ->
+                            submitUntilFinal(
+                                validRequest, progress.addValidation(validation), startNanos))
+                    : handleConflict(validRequest, differences.getFirst(), Conflict.READ));
     return request
         .validator()
         .findCollisions(
             progress.retractionPosition(), validation.position(), validation.replacements())
         .thenCompose(collisions ->
             collisions.isEmpty()
-                ? staleReads.thenCompose(differences ->
-                    differences.isEmpty()
-                        ? validateShapes(
-                            validation.position(),
-                            () ->
-                                submitUntilFinal(
-                                    request, progress.addValidation(validation), startNanos))
-                        : handleConflict(request, differences.getFirst(), Conflict.READ))
-                : handleConflict(request, collisions.getFirst(), Conflict.RETRACTION));
+                ? submitValidated.apply(request)
+                : rebaseRequest(request, collisions, validation.position())
+                    .thenCompose(rebased ->
+                        rebased
+                            .map(submitValidated)
+                            .orElseGet(() ->
+                                handleConflict(
+                                    request, collisions.getFirst(), Conflict.RETRACTION))));
+  }
+
+  /** The result keeps {@code collisions}, so that each of its validations rebases it again. */
+  private CompletableFuture<Optional<Request>> rebaseRequest(
+      Request request, List<Key> collisions, long position) {
+    Rebaser rebaser = request.rebaser();
+    return rebaser == null
+        ? CompletableFuture.completedFuture(Optional.empty())
+        : rebaser
+            .rebaseLoad(position)
+            .thenApply(result ->
+                result.map(rebased -> {
+                  setShapeChecker(rebased.shapeChecker());
+                  return new Request(
+                      rebased.record(),
+                      request.baseSnapshot(),
+                      rebased.scope(),
+                      request.reads(),
+                      (_, _, _) -> CompletableFuture.completedFuture(collisions),
+                      rebaser);
+                }));
   }
 
   /** Omits the patterns of a shape validation that would outlast the hold of their commits. */

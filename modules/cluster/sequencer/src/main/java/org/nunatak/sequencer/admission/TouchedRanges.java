@@ -34,6 +34,10 @@ final class TouchedRanges {
           int first = rangeMap.findIndex(staged.span().keyspace(), staged.span().getStart());
           indexes.set(first, first + rangeMap.findRanges(staged.span()).size());
         }
+        if (publish.correction() != null) {
+          addQuads(publish.correction().adds(), rangeMap, indexes, shards);
+          addQuads(publish.correction().retractions(), rangeMap, indexes, shards);
+        }
         shards.set(0, TermIds.SHARD_COUNT);
       }
       default -> {}

@@ -461,6 +461,11 @@ final class LoadGroup {
             new BulkCommits.Publication(
                     receipts, PatternSet.createUniversalPattern(), check, null, null, user)
                 .markReported()
+                .withRebase(
+                    check != null
+                        && check.isReplacement()
+                        && checks.stream()
+                            .allMatch(other -> other.baseSnapshot() == check.baseSnapshot()))
                 .withAuthorization(authorization),
             readableGraphs,
             VALIDATION_TIMEOUT);

@@ -215,7 +215,7 @@ class BulkLoadTest {
   }
 
   @Test
-  void aReplacementSucceedsWhileAStatementIsWrittenAfterEachRead() {
+  void aReplacementStartsAgainIfTheEditsExceedItsCorrection() {
     List<String> statements = createStatements(0, 100);
     loadText(createOptions(false, null, null), toDocument(statements));
     Gateway gateway = cluster.getWriters(0).getGateway();
@@ -233,6 +233,11 @@ class BulkLoadTest {
     List<CompletableFuture<Long>> edits = new CopyOnWriteArrayList<>();
     cluster.setRequestListener((_, methodName) -> {
       if (methodName.equals(LoadMethods.RETRACT_GRAPHS.name())) {
+        if (edits.isEmpty()) {
+          loadText(
+              createOptions(false, null, null),
+              toDocument(createStatements(200, 201 + Transaction.QUAD_LIMIT)));
+        }
         edits.add(gateway.commit(rewrite, Deadline.createUnlimited()));
         // The second edit waits for the load, and would otherwise commit within this time.
         edits.getFirst().join();

@@ -1,0 +1,257 @@
+package org.nunatak.load.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayInputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.jena.graph.NodeFactory;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.NullSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.nunatak.gateway.Gateway;
+import org.nunatak.gateway.commit.Transaction;
+import org.nunatak.gateway.read.QuadPages;
+import org.nunatak.load.TestCluster;
+import org.nunatak.load.protocol.LoadMethods;
+import org.nunatak.protocol.Futures;
+import org.nunatak.protocol.GraphScope;
+import org.nunatak.protocol.Keyspace;
+import org.nunatak.protocol.ShapeRules;
+import org.nunatak.protocol.Span;
+import org.nunatak.runtime.Deadline;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.storage.key.IndexOrder;
+import org.nunatak.storage.key.Key;
+import org.nunatak.term.TermBatch;
+
+/**
+ * A replacement beside edits of its graph. The input is a pipe without a copy, so the loader cannot
+ * start again. A statement is written as "SUBJECT OBJECT".
+ */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class ReplacementRebaseTest {
+  private static final String GRAPH = "urn:graph";
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
+  private TestCluster cluster;
+  private Gateway gateway;
+
+  @BeforeEach
+  void startCluster(@TempDir Path directory) {
+    cluster = new TestCluster(directory, 3);
+    gateway = cluster.getWriters(0).getGateway();
+  }
+
+  @AfterEach
+  void stopCluster() {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @NullSource
+  @ValueSource(strings = GRAPH)
+  void leavesExactlyTheInputAfterEveryKindOfEdit(String graph) throws Exception {
+    replaceGraph(graph, List.of("kept 1", "kept 2", "old 1", "old 2"));
+    // These take several pages.
+    List<String> inserted = IntStream.range(0, 5000).mapToObj("inserted %d"::formatted).toList();
+    runAfterRead(() -> {
+      commitEdit(
+          graph, List.of("kept 2", "old 2", "new 1", "temporary 1"), List.of("kept 1", "old 1"));
+      commitEdit(graph, inserted, List.of("temporary 1", "new 2"));
+      commitEdit("urn:other", List.of("other 1"), List.of());
+    });
+    List<String> input = List.of("kept 1", "kept 2", "new 1", "new 2");
+
+    long position = replaceGraph(graph, input);
+
+    assertGraphEquals(graph, position, input);
+    assertGraphEquals("urn:other", position, List.of("other 1"));
+    // The load has written this statement, although it has no new version.
+    Transaction retraction =
+        new Transaction(null, position - 1, new long[0], internQuads(graph, List.of("kept 2")));
+    assertThatThrownBy(() -> Futures.await(gateway.commit(retraction, new Deadline(TIMEOUT))))
+        .hasMessageContaining("was changed after snapshot");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,0", "false,-1", "true,0", "true,-1"})
+  void commitsBesideSteadyEdits(boolean hasShapes, int inputRevision) throws Exception {
+    replaceGraph(GRAPH, List.of("edited 0"));
+    if (hasShapes) {
+      bindMaxCount();
+    }
+    AtomicBoolean isEditing = new AtomicBoolean(true);
+    CompletableFuture<Void> editor = new CompletableFuture<>();
+    runAfterRead(() -> {
+      commitEdit(GRAPH, List.of("edited 1"), List.of("edited 0"));
+      editor.completeAsync(() -> editUntilStopped(isEditing), Thread::startVirtualThread);
+    });
+    List<String> input = List.of("edited " + inputRevision, "new 1");
+
+    long position;
+    try {
+      position = replaceGraph(GRAPH, input);
+    } finally {
+      isEditing.set(false);
+    }
+
+    editor.join();
+    assertGraphEquals(GRAPH, position, input);
+  }
+
+  /** Each edit retracts all values that the subject may have, so it conforms in any order. */
+  private Void editUntilStopped(AtomicBoolean isEditing) {
+    for (int revision = 1; isEditing.get(); revision++) {
+      try {
+        commitEdit(
+            GRAPH,
+            List.of("edited " + (revision + 1)),
+            List.of("edited -1", "edited 0", "edited " + revision));
+      } catch (StoreException failure) {
+        // Only the load can overtake an edit.
+        assertThat(failure.getCode()).isEqualTo(StoreException.Code.CONFLICT);
+      }
+    }
+    return null;
+  }
+
+  @Test
+  void validatesTheStatementsThatTheCorrectionAdds() throws Exception {
+    replaceGraph(GRAPH, List.of("edited 0"));
+    bindMaxCount();
+    runAfterRead(() -> commitEdit(GRAPH, List.of(), List.of("edited 0")));
+
+    assertThatThrownBy(() -> replaceGraph(GRAPH, List.of("edited 0", "edited 1")))
+        .hasMessageContaining("violate the bound shapes");
+  }
+
+  @Test
+  void doesNotRestoreAStateThatPrecedesTheShapes() throws Exception {
+    List<String> input = List.of("edited 0", "edited 1");
+    replaceGraph(GRAPH, input);
+    runAfterRead(() -> {
+      commitEdit(GRAPH, List.of(), List.of("edited 0"));
+      bindMaxCount();
+    });
+
+    assertThatThrownBy(() -> replaceGraph(GRAPH, input)).hasMessageContaining("bound shapes");
+  }
+
+  private void bindMaxCount() {
+    ShapeRules.Binding binding =
+        new ShapeRules.Binding(
+            "urn:shapes",
+            GraphScope.ALL,
+            "PREFIX sh: <http://www.w3.org/ns/shacl#> [] sh:targetSubjectsOf <urn:p>; sh:property [ sh:path <urn:p>; sh:maxCount 1 ] .");
+    gateway
+        .getShapeRules()
+        .changeBindings(
+            bindings -> bindings.put(binding.shapesIri(), binding), new Deadline(TIMEOUT));
+  }
+
+  private void runAfterRead(Runnable action) {
+    cluster.setResponseListener((_, methodName, _) -> {
+      if (methodName.equals(LoadMethods.RETRACT_GRAPHS.name())) {
+        action.run();
+      }
+    });
+  }
+
+  /** Returns the position of the commit. */
+  private long replaceGraph(String graph, List<String> statements) throws Exception {
+    String document =
+        statements.stream()
+            .map(statement -> "<urn:%s> .\n".formatted(statement.replace(" ", "> <urn:p> <urn:")))
+            .collect(Collectors.joining());
+    try (BulkLoad load =
+        new BulkLoad(
+            cluster.connect(1),
+            List.of("-"),
+            new ByteArrayInputStream(document.getBytes(StandardCharsets.UTF_8)),
+            new LoadOptions(null, graph, null, List.of(), true, false, null, null, null, 1 << 15),
+            _ -> {})) {
+      return gateway.getTimelines().getTimeline().toPosition(load.run().timestamp());
+    }
+  }
+
+  private void commitEdit(String graph, List<String> adds, List<String> retractions) {
+    Transaction edit =
+        new Transaction(
+            null,
+            Transaction.CURRENT_SNAPSHOT,
+            internQuads(graph, adds),
+            internQuads(graph, retractions));
+    Futures.await(
+        cluster
+            .getWriters(0)
+            .getShapes()
+            .commitTransaction(edit, null, GraphScope.ALL, new Deadline(TIMEOUT)));
+  }
+
+  private long[] internQuads(String graph, List<String> statements) {
+    long[] ids =
+        internIris(
+            statements.stream()
+                .flatMap(statement -> Stream.of(statement.replace(" ", " p ").split(" ")))
+                .map(name -> "urn:" + name));
+    long graphId = internGraph(graph);
+    return IntStream.range(0, statements.size())
+        .mapToObj(index -> new Key(ids[3 * index], ids[3 * index + 1], ids[3 * index + 2], graphId))
+        .flatMapToLong(quad -> Arrays.stream(quad.toArray()))
+        .toArray();
+  }
+
+  private long internGraph(String graph) {
+    return graph == null ? IndexOrder.DEFAULT_GRAPH : internIris(Stream.of(graph))[0];
+  }
+
+  private long[] internIris(Stream<String> iris) {
+    return gateway
+        .getDictionary()
+        .internTerms(TermBatch.fromNodes(iris.map(NodeFactory::createURI).toList()));
+  }
+
+  /** Compares each index order, through each node. */
+  private void assertGraphEquals(String graph, long position, List<String> expected) {
+    QuadPages.Query query =
+        new QuadPages.Query(new QuadPages.Stored(), new long[] {internGraph(graph)}, true);
+    for (IndexOrder order : IndexOrder.values()) {
+      for (int index = 0; index < 3 && (graph != null || order != IndexOrder.GSPO); index++) {
+        List<Key> quads = new ArrayList<>();
+        cluster
+            .getWriters(index)
+            .getGateway()
+            .getQuadPages()
+            .readPages(query, List.of(Span.ofAll(Keyspace.of(order))), position, TIMEOUT)
+            .join()
+            .forEach(page -> quads.addAll(listQuads(page.adds())));
+        assertThat(quads)
+            .as("%s through node %d", order, index)
+            .containsExactlyInAnyOrderElementsOf(listQuads(internQuads(graph, expected)));
+      }
+    }
+  }
+
+  private static List<Key> listQuads(long[] quads) {
+    return IntStream.range(0, quads.length / IndexOrder.COLUMN_COUNT)
+        .mapToObj(index -> Key.of(quads, index * IndexOrder.COLUMN_COUNT))
+        .toList();
+  }
+}
