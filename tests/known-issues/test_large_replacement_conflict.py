@@ -1,4 +1,4 @@
-"""A replacement that takes over 10 s fails every time while a client keeps editing its graph."""
+"""A long replacement fails if clients change over 50,000 statements of its graph meanwhile."""
 
 import itertools
 import os
@@ -10,6 +10,7 @@ from node import Node
 from preconditions import run_command
 
 STATEMENT_COUNT = 8_000_000
+STATEMENTS_PER_EDIT = 20_000
 
 
 def run_test(harness: Harness) -> None:
@@ -33,7 +34,13 @@ def run_test(harness: Harness) -> None:
             f"INSERT DATA {{ GRAPH <{edited_graph}> {{ <urn:s> <urn:revision> {revision + 1} }} }}",
             timeout_seconds=30,
         )
-        time.sleep(0.05)
+        first_value = revision * STATEMENTS_PER_EDIT
+        values = ",".join(map(str, range(first_value, first_value + STATEMENTS_PER_EDIT)))
+        node.send_update(
+            f"INSERT DATA {{ GRAPH <{edited_graph}> {{ <urn:s> <urn:value> {values} }} }}",
+            timeout_seconds=30,
+        )
+        time.sleep(0.5)
 
     with run_clients([node], edit_graph):
         time.sleep(3)

@@ -6,9 +6,12 @@
 
 **Cause.** Only skipped lines counted as missing input.
 
-**Fix.** `SkippedFiles` takes a file for data if its name contains a format's extension and none of a checksum or signature, or if it starts like RDF. The name alone would miss `part-00001`, and the
-contents alone a download that is still empty. A joined loader does not know whether another replaces its graphs, so it always checks.
+**Fix.** A replacement is refused for every skipped file, unless `SkippedFiles` lists its name as that of a document, log, script, checksum or signature.
+A joined loader does not know whether another replaces its graphs, so it always checks.
 
-**Cost.** A copy such as `a.nt.bak` in the directory refuses a replacement. Hidden files are still ignored.
+The first fix took a file for data if its name contained a format's extension, or if it started like RDF. It still skipped `b.zip`, `b.tar.gz`, a text file whose statements start late and most Turtle
+without an extension, and it refused `ontology.owl.html` and `load.nt.log`. A wrong guess of that rule loses data, and one of the list only refuses a load.
+
+**Cost.** Any unlisted file, such as `notes.txt` or `a.nt.bak`, refuses a replacement from its directory. Hidden files are still ignored.
 
 **Test.** `InputFilesTest`.
