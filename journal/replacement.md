@@ -63,3 +63,5 @@ Three nodes on a busy machine, one run each: the Relation Ontology now changes n
 An edit each second made every replacement conflict. Skipping the check was rejected: beside an edit of a label, the graph would end with both labels. Applying only the edits' difference would need
 a record that publishes a load and a commit at once, and was not built. So the load starts again, stages its input, and takes a [reservation](serializable-updates.md#starvation) before it reads the graph.
 With ten edits a second, the replacement above took 4.5 s, and as a `PUT` 3.0 s. No edit failed, and the longest took 1.2 s. A graph that takes over 10 s to read, stage and merge can still fail every time.
+
+That record was built for [bug 109](bugs/0.4.0/109-replacement-always-conflicts.md). The second attempt remains for edits that exceed it.
