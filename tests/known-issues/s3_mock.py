@@ -1,5 +1,6 @@
 """An in-memory S3 server with path-style requests and conditional writes."""
 
+import hashlib
 import io
 from collections.abc import Callable
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -11,10 +12,11 @@ ROOT_LOCATION = "s3://bucket/root"
 
 
 class S3Mock(ThreadingHTTPServer):
-    """Calls put_listener with the key of each received object, before it stores the object."""
+    """Calls put_listener with the key of each received object, before it checks the conditions."""
 
-    def __init__(self, put_listener: Callable[[str], None]) -> None:
+    def __init__(self, put_listener: Callable[[str], None], supports_if_match: bool) -> None:
         super().__init__(("127.0.0.1", 0), S3Handler)
+        self.supports_if_match = supports_if_match
         self.objects: dict[str, bytes] = {}
         self.put_listener = put_listener
         Thread(target=self.serve_forever, daemon=True).start()
@@ -37,6 +39,10 @@ def decode_chunks(body: bytes) -> bytes:
     return b"".join(chunks)
 
 
+def compute_entity_tag(contents: bytes) -> str:
+    return f'"{hashlib.md5(contents).hexdigest()}"'
+
+
 class S3Handler(BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
     server: S3Mock
@@ -45,25 +51,35 @@ class S3Handler(BaseHTTPRequestHandler):
         pass
 
     def do_PUT(self) -> None:
-        body = self.rfile.read(int(self.headers["Content-Length"]))
+        body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         if self.headers.get("x-amz-content-sha256", "").startswith("STREAMING"):
             body = decode_chunks(body)
         key = self._parse_key()
         self.server.put_listener(key)
-        if key in self.server.objects:
-            self._send_body(412, b"<Error><Code>PreconditionFailed</Code></Error>")
+        objects = self.server.objects
+        expected_tag = self.headers.get("If-Match")
+        source_key = unquote(self.headers.get("x-amz-copy-source", "")).partition("/")[2]
+        if expected_tag and not self.server.supports_if_match:
+            self._send_error(501, "NotImplemented")
+        elif (expected_tag and key not in objects) or (source_key and source_key not in objects):
+            self._send_error(404, "NoSuchKey")
+        elif key in objects and (
+            "If-None-Match" in self.headers
+            or expected_tag not in (None, compute_entity_tag(objects[key]))
+        ):
+            self._send_error(412, "PreconditionFailed")
         else:
-            self.server.objects[key] = body
-            self._send_body(200, b"")
+            objects[key] = objects[source_key] if source_key else body
+            self._send_body(200, b"<CopyObjectResult/>" if source_key else b"", objects[key])
 
     def do_GET(self) -> None:
         parameters = parse_qs(urlsplit(self.path).query)
         if "list-type" in parameters:
             self._send_listing(parameters["prefix"][0])
         elif (body := self.server.objects.get(self._parse_key())) is None:
-            self._send_body(404, b"<Error><Code>NoSuchKey</Code></Error>")
+            self._send_error(404, "NoSuchKey")
         else:
-            self._send_body(200, body)
+            self._send_body(200, body, body)
 
     do_HEAD = do_GET
 
@@ -81,8 +97,13 @@ class S3Handler(BaseHTTPRequestHandler):
         listing = "".join(sorted(entries)) + "<IsTruncated>false</IsTruncated>"
         self._send_body(200, f"<ListBucketResult>{listing}</ListBucketResult>".encode())
 
-    def _send_body(self, status: int, body: bytes) -> None:
+    def _send_error(self, status: int, code: str) -> None:
+        self._send_body(status, f"<Error><Code>{code}</Code></Error>".encode())
+
+    def _send_body(self, status: int, body: bytes, stored_object: bytes | None = None) -> None:
         self.send_response(status)
+        if stored_object is not None:
+            self.send_header("ETag", compute_entity_tag(stored_object))
         self.send_header("Content-Length", str(len(body)))
         self.end_headers()
         if self.command != "HEAD":

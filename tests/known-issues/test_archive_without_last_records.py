@@ -1,4 +1,4 @@
-"""Without its source cluster, an archive that has lost its last records restores as complete."""
+"""Without its source, an archive whose last records and receipts are lost seems complete."""
 
 import shutil
 
@@ -20,12 +20,12 @@ def run_test(harness: Harness) -> None:
         require_condition(wait_for_archive(source, job_id, snapshot), "the archive lags")
 
     archive_commit(1)
-    earlier_paths = set(location.glob("archive/*"))
+    earlier_paths = set(location.glob("archive*/*"))
     archive_commit(2)
     source.stop_process()
     shutil.rmtree(source.data_directory.parent)
     if not harness.is_control:
-        for path in set(location.glob("archive/*")) - earlier_paths:
+        for path in set(location.glob("archive*/*")) - earlier_paths:
             path.unlink()
     (target,) = harness.start_cluster(1, options)
 

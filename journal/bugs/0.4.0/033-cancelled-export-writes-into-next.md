@@ -10,6 +10,30 @@
 
 **Fix.** The marker and the results have the job's ID, and each write checks the marker. In a directory the check follows the temporary file, which an emptying deletes too. An existing file counts only if its text is equal. Before `_SUCCESS`, the listing must have exactly the files of the tasks, which they count from cluster version 5 on.
 
-**Cost.** One `HEAD` for each S3 write. S3 has no write that depends on another key, so a `PUT` that was in flight before the emptying, arrives after the next export has ended, and has a name that this lacks, still adds a file.
+**Cost.** One `HEAD` for each S3 write.
 
 **Test.** The three cases of `SharedStorageJobTest.anExportAdoptsNoFileOfAnotherJob` failed without the two comparisons.
+
+## A request in flight
+
+A `PUT` that had passed the check of the marker, arrived after the next export had ended, and had a name that this lacked, still added a file: 7,136 statements in an export of one.
+The first fix assumed that no S3 write can depend on the emptying. That was wrong:
+
+| Option | Result |
+|---|---|
+| A multipart upload, which the next export aborts | Rejected: it needs two permissions that the manual of 0.4.0 did not ask for |
+| A `PUT` to a name with the job's ID, and then a copy | Chosen for `_SUCCESS`. For data it would double the storage, since the nodes may not delete |
+| A placeholder, and then a `PUT` with `If-Match` | Chosen for data |
+| Refusing a location that an earlier job has used | Rejected: another cluster does not know that job |
+
+The placeholder is a gzip file without text, whose comment has the job's ID. The task checks the marker between the two requests, so the emptying deletes the placeholder, and the second request fails. A late first request adds no statement.
+
+A server that ignored `If-Match` would let a late request overwrite a file of the next export. So each job first probes that header and the copy, and stores the result in its plan.
+A node of 0.4.0 would adopt a placeholder as a complete file, so both need cluster version 5.
+
+**Cost.** One more `PUT` and `HEAD` for each file of 32 MiB, and five requests for the probe. A versioned bucket keeps each placeholder as an old version.
+
+**What remains.** Without `If-Match`, the storage executes a `PUT` of an absent key whatever has happened since it was sent, and the next export cannot know the key: `late_s3_export_write`.
+With it, a late write needs two delayed requests for one file: a repetition of the placeholder, and then the contents.
+
+**Test.** `delayed_s3_export_requests` failed without the fix. `S3BackupTest` runs the requests against SeaweedFS, and `S3StoreTest` the probe against servers that lack them.

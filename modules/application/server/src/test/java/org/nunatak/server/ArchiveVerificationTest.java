@@ -44,6 +44,32 @@ class ArchiveVerificationTest {
   }
 
   @Test
+  void theLocationAloneShowsThatItsLastRecordsAreLost() throws Exception {
+    String firstTimestamp;
+    List<Path> firstRecords;
+    try (JobCluster source = startCluster()) {
+      long jobId = source.startJob("archive?location=" + root);
+      firstTimestamp = source.putGraph("urn:g", 0, 1);
+      source.awaitArchived(jobId, firstTimestamp);
+      firstRecords = listRecords();
+      source.awaitArchived(jobId, source.putGraph("urn:g", 0, 2));
+    }
+    for (Path record : listRecords()) {
+      if (!firstRecords.contains(record)) {
+        Files.delete(record);
+      }
+    }
+
+    assertThatThrownBy(new BackupDirectory(root)::verifyBackups).hasMessageContaining("has lost");
+    try (JobCluster target = startCluster()) {
+      String restore = "restore?location=" + root + "&until=";
+      assertThat(target.getClient().sendRequest("POST", "/jobs/" + restore + "latest").body())
+          .contains("has lost");
+      assertThat(target.runJob(restore + firstTimestamp).statementCount()).isEqualTo(1);
+    }
+  }
+
+  @Test
   void aLocalVerificationReadsTheArchive() throws Exception {
     try (JobCluster source = startCluster()) {
       archiveCommits(source);

@@ -4,13 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -112,6 +116,25 @@ class S3BackupTest {
   }
 
   @Test
+  void aFileReplacesOnlyThePlaceholderOfItsJob() {
+    try (StorageRoots roots = new StorageRoots(List.of("s3://bucket"), settings)) {
+      ObjectStore store = roots.openStore("s3://bucket/placeholders");
+      byte[] placeholder = {1};
+      store.createObject("interrupted", placeholder);
+      store.createObject("foreign", new byte[] {1, 2});
+
+      assertThat(store.probeDependentWrites("probe-")).isTrue();
+      for (String name : List.of("new", "interrupted")) {
+        assertThat(store.createOverPlaceholder(name, placeholder, new byte[] {3})).isTrue();
+        assertThat(store.createOverPlaceholder(name, placeholder, new byte[] {4})).isFalse();
+        assertThat(store.readObject(name)).containsExactly(3);
+      }
+      assertThat(store.createOverPlaceholder("foreign", placeholder, new byte[] {3})).isFalse();
+      assertThat(store.readObject("foreign")).containsExactly(1, 2);
+    }
+  }
+
+  @Test
   void refusesWrongKeys() throws IOException {
     Path keys = Files.writeString(directory.resolve("wrong-keys"), "id\nother\n");
     try (StorageRoots roots =
@@ -141,11 +164,28 @@ class S3BackupTest {
       long jobId = source.startJob("archive" + query);
       source.awaitArchived(jobId, source.putGraph("urn:g", 1000, 3000));
       expectedLines = source.exportLines("");
+      source.runJob("export?location=s3://bucket/backups/export");
+      assertThat(readExport("s3://bucket/backups/export")).isEqualTo(expectedLines);
     }
     try (JobCluster target = new JobCluster(clusters, 1, values)) {
       target.runJob("verify" + query);
       target.runJob("restore" + query + "&until=latest");
       assertThat(target.exportLines("")).isEqualTo(expectedLines);
+    }
+  }
+
+  /** Returns the sorted lines of a complete export. */
+  private static List<String> readExport(String location) throws IOException {
+    try (StorageRoots roots = new StorageRoots(List.of(location), settings)) {
+      ObjectStore store = roots.openStore(location);
+      assertThat(store.readObject("_SUCCESS")).isEmpty();
+      ByteArrayOutputStream text = new ByteArrayOutputStream();
+      for (String name : store.listNames("")) {
+        if (name.endsWith(".nq.gz")) {
+          new GZIPInputStream(new ByteArrayInputStream(store.readObject(name))).transferTo(text);
+        }
+      }
+      return text.toString(StandardCharsets.UTF_8).lines().sorted().toList();
     }
   }
 

@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.nunatak.lexicon.ShardDigest;
 import org.nunatak.protocol.AccessRules;
+import org.nunatak.protocol.ClusterJob;
 import org.nunatak.protocol.ClusterMetadata;
 import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.Keyspace;
@@ -231,7 +232,7 @@ final class RecoveryPlanner {
             Math.min(watermark, lastPosition),
             metadata.finalizedVersion(),
             metadata.forks(),
-            metadata.jobs(),
+            metadata.jobs().stream().map(ClusterJob::withoutOwner).toList(),
             accessRules.revision(),
             accessRules.roles(),
             listKeptSnapshots(),

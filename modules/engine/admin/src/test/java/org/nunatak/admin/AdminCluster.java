@@ -60,6 +60,9 @@ final class AdminCluster implements AutoCloseable {
   /** Runs on each thread of the administration services that converts a timestamp. */
   volatile Runnable timelineListener = () -> {};
 
+  /** Runs on each thread of the administration services that reads or changes the roles. */
+  volatile Runnable accessListener = () -> {};
+
   private final Path directory;
   private final Path backupRoot;
   private final List<AdminService> services = new ArrayList<>();
@@ -108,7 +111,7 @@ final class AdminCluster implements AutoCloseable {
   void startServices(int index) {
     Gateway gateway = nodes.getGateway(index);
     Disk scratch = new FileDisk(directory.resolve("scratch-" + index));
-    bulkWriters.add(index, new BulkWriters(observeLoads(gateway), scratch, 64 << 20));
+    bulkWriters.add(index, new BulkWriters(observeLoads(observeCalls(gateway)), scratch, 64 << 20));
     MemoryLimits limits = MemoryLimits.forNode(gateway.getMemory(), directory);
     ArrayPool arrayPool = new ArrayPool(gateway.getMemory());
     OutputOrder order =
@@ -116,7 +119,7 @@ final class AdminCluster implements AutoCloseable {
     services.add(
         index,
         new AdminService(
-            observeTimelines(gateway), bulkWriters.get(index), order, CHANGE_BUFFER_LIMIT));
+            observeCalls(gateway), bulkWriters.get(index), order, CHANGE_BUFFER_LIMIT));
     backupServices.add(
         index,
         new BackupService(
@@ -133,12 +136,14 @@ final class AdminCluster implements AutoCloseable {
     bulkWriters.remove(index).close();
   }
 
-  private Gateway observeTimelines(Gateway gateway) {
+  private Gateway observeCalls(Gateway gateway) {
     return Reflection.newProxy(
         Gateway.class,
         (_, method, arguments) -> {
           if (method.getName().equals("getTimelines")) {
             timelineListener.run();
+          } else if (method.getName().equals("getAccess")) {
+            accessListener.run();
           }
           return method.invoke(gateway, arguments);
         });

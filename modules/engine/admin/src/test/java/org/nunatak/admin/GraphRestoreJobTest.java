@@ -125,8 +125,7 @@ class GraphRestoreJobTest {
             "",
             state.tasks(),
             state.checkpoint(),
-            null,
-            state.clusterId());
+            null);
     ClusterJob transferred =
         new ClusterJob(
             jobId,

@@ -33,6 +33,7 @@ import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.protocol.Attribution;
 import org.nunatak.protocol.ClusterJob;
 import org.nunatak.runtime.Deadline;
+import org.nunatak.runtime.FileDisk;
 
 /** A job reports success only for its own objects on its own storage. */
 @Timeout(120)
@@ -157,6 +158,95 @@ class SharedStorageJobTest {
   }
 
   @Test
+  void aBackupFollowsTheLateManifestOfAnEarlierJob() throws Exception {
+    assertThat(awaitEnd(startJob(new JobRequest.Backup(location.toString(), position))).result())
+        .isNotNull();
+    Path manifest = location.resolve("1.manifest");
+    Path delayedManifest = Files.move(manifest, directory.resolve("delayed"));
+    Path delayedObjects = Files.move(location.resolve("1"), directory.resolve("objects"));
+    position = cluster.commitText("<urn:s> <urn:p> <urn:later> .", "");
+    long jobId = startBlockedBackup();
+
+    Files.move(delayedManifest, manifest);
+    storage.unmount();
+    Files.move(
+        delayedObjects,
+        storage.detachedPath.resolve("main/1"),
+        StandardCopyOption.REPLACE_EXISTING);
+    storage.mount();
+
+    JobReport job = awaitEnd(jobId);
+    assertThat(job.status()).as(job.problem()).isEqualTo("succeeded");
+    assertThat(job.result().backupNumber()).isEqualTo(2);
+    assertThat(job.result().statementCount()).isEqualTo(2);
+    new BackupDirectory(location).verifyBackups();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBackupStoresNoManifestIfAReusedObjectIsDeletedWhileItRuns(boolean isStreamed)
+      throws Exception {
+    cluster.addBackup(new BackupDirectory(Files.createDirectory(location)));
+    position = cluster.commitText("<urn:s> <urn:p> <urn:later> .", "");
+    List<Path> reusedFiles =
+        MoreFiles.listFiles(location.resolve("1")).stream()
+            .filter(file -> file.toString().endsWith(".data"))
+            .toList();
+    // After its last task, a backup converts its position to a timestamp.
+    cluster.timelineListener =
+        () -> {
+          if (Arrays.toString(Thread.currentThread().getStackTrace()).contains("writeIndexes")) {
+            reusedFiles.forEach(file -> file.toFile().delete());
+          }
+        };
+
+    if (isStreamed) {
+      assertThatThrownBy(() -> cluster.addBackup(new BackupDirectory(location)))
+          .hasMessageContaining("is truncated or missing");
+    } else {
+      assertThat(awaitEnd(startJob(new JobRequest.Backup(location.toString(), position))).problem())
+          .contains("is truncated or missing");
+    }
+    assertThat(location.resolve("2.manifest")).doesNotExist();
+  }
+
+  /** Before cluster version 5, the leader does not compare a change of roles with its job. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRestoreThatSetsTheRolesCannotBeCancelled(boolean isStreamed) throws Exception {
+    BackupDirectory backups = new BackupDirectory(Files.createDirectory(location));
+    cluster.addBackup(backups);
+    Path targetDirectory = Files.createDirectory(directory.resolve("target"));
+    try (AdminCluster target = new AdminCluster(targetDirectory, directory, 1, FileDisk::new)) {
+      JobService targetJobs = target.getBackupService().getJobs();
+      CompletableFuture<JobReport> cancellation = new CompletableFuture<>();
+      target.accessListener =
+          () ->
+              cancellation
+                  .completeAsync(() -> targetJobs.cancelJob(targetJobs.listJobs().getLast().id()))
+                  .exceptionally(_ -> null)
+                  .join();
+
+      if (isStreamed) {
+        ByteArrayOutputStream stream = new ByteArrayOutputStream();
+        backups.writeRestoreStream(1, true, stream, _ -> {});
+        target.restoreStream(stream.toByteArray());
+      } else {
+        JobRequest request = new JobRequest.Restore(location.toString(), 1, null);
+        targetJobs.startJob(request, ClusterJob.NO_HOLD, "admin", AdminCluster.TIMEOUT);
+      }
+
+      assertThat(cancellation)
+          .failsWithin(AdminCluster.TIMEOUT)
+          .withThrowableThat()
+          .withMessageContaining("has begun to commit");
+      long jobId = targetJobs.listJobs().getLast().id();
+      assertThat(JobStorage.awaitJob(targetJobs, jobId, _ -> false).status())
+          .isEqualTo("succeeded");
+    }
+  }
+
+  @Test
   void theRetriesOfAnArchiveStoreItsChangesOnce() throws Exception {
     long jobId = startJob(new JobRequest.Archive(location.toString(), position, 0));
     JobStorage.awaitJob(jobs, jobId, _ -> hasRecord());
@@ -224,7 +314,7 @@ class SharedStorageJobTest {
 
   /** A file in place of its directory keeps the backup from storing data. */
   private long startBlockedBackup() throws Exception {
-    Files.createFile(Files.createDirectory(location).resolve("1"));
+    Files.createFile(Files.createDirectories(location).resolve("1"));
     long jobId = startJob(new JobRequest.Backup(location.toString(), position));
     awaitProblem(jobId, "cannot access");
     return jobId;

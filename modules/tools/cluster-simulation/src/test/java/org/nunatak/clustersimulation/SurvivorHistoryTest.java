@@ -27,6 +27,7 @@ import org.nunatak.node.LogSummary;
 import org.nunatak.node.RecoveryPlan;
 import org.nunatak.node.SurvivorDirectory;
 import org.nunatak.protocol.AccessRules;
+import org.nunatak.protocol.ClusterJob;
 import org.nunatak.protocol.ClusterMetadata;
 import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.ClusterStatus;
@@ -253,6 +254,31 @@ final class SurvivorHistoryTest {
     simulation.runFor(Duration.ofSeconds(1));
 
     assertThat(recoverCluster(zone).metadata().roles()).isEmpty();
+  }
+
+  @Test
+  void aRecoveryLeavesNoJobAnOwner() {
+    startCluster(3);
+    Member leader = findLeader();
+    ClusterJob job = new ClusterJob(1, 1, leader.getNodeId(), ClusterJob.NO_HOLD, new byte[0]);
+    Session session = leader.getSession();
+    simulation.await(
+        session.call(
+            "put job",
+            _ ->
+                session
+                    .getNode()
+                    .getGateway()
+                    .getLeaderClient()
+                    .submitChange(LeaderMethods.PUT_JOB, job, AccessRulesTest.TIMEOUT)));
+    List<Member> survivors = cluster.listMembers();
+
+    recoverCluster(survivors);
+
+    for (Member member : survivors) {
+      assertThat(member.getSession().getNode().getGateway().getClusterState().getMetadata().jobs())
+          .containsExactly(job.withoutOwner());
+    }
   }
 
   @Test

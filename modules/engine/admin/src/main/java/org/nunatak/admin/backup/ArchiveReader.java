@@ -43,8 +43,9 @@ final class ArchiveReader {
     return ids.isEmpty() ? Optional.empty() : Optional.of(readRecord(ids.size() - 1));
   }
 
-  /** Fails if an archive lacks a record before its last one. */
+  /** Fails if an archive lacks a record. */
   void checkComplete() {
+    checkEnd(0);
     for (int index = 0; index < ids.size(); index++) {
       ArchiveRecord.Id previous = ids.get(index).getPrevious();
       if (previous.sequence() >= 0 && (index == 0 || !ids.get(index - 1).equals(previous))) {
@@ -57,9 +58,26 @@ final class ArchiveReader {
   JobRequest.Restore planLatest(String location) {
     int backupNumber = chain.getBackupCount();
     long backupTimestamp = chain.readManifest(backupNumber).snapshot();
+    checkEnd(backupTimestamp);
     return backupTimestamp > readLastRecord().getThroughTimestamp()
         ? new JobRequest.Restore(location, backupNumber, null)
         : planEnd(location, ids.size() - 1);
+  }
+
+  /** Fails if the last record is lost, unless it ended before {@code firstTimestamp}. */
+  private void checkEnd(long firstTimestamp) {
+    Optional<ArchiveReceipt> receipt = ArchiveReceipt.findUnmatchedEnd(store);
+    if (receipt.isPresent() && receipt.get().timestamp() >= firstTimestamp) {
+      throw createInputError(
+          "%s has lost %s, which ended at timestamp %d; put it back, or restore %s"
+              .formatted(
+                  store,
+                  receipt.get().recordId().getObjectName(),
+                  receipt.get().timestamp(),
+                  findLastRecord()
+                      .map(last -> "a backup or a timestamp up to " + last.getThroughTimestamp())
+                      .orElse("a backup")));
+    }
   }
 
   /**

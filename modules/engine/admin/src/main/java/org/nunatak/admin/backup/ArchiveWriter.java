@@ -95,11 +95,18 @@ final class ArchiveWriter {
   /** Ends only by a failure. */
   JobResult archiveChanges(ArchiveClock clock) {
     backupWriter.checkHistory(last);
+    long receiptCount = 0;
     while (true) {
       Stopwatch stopwatch = Stopwatch.createStarted();
       // A round that is repeated keeps its start time, as it keeps its window.
       long startMillis = job.retainValue("round start", Long.class, clock::fetchMillis);
       long position = runRound();
+      if (receiptCount < recordCount) {
+        new ArchiveReceipt(
+                new ArchiveRecord.Id(archiveId, recordCount - 1), last.getThroughTimestamp())
+            .storeReceipt(roots.openStore(location));
+        receiptCount = recordCount;
+      }
       job.saveCheckpoint(
           new JobCheckpoint.Archive(
               backupNumber, recordCount, last.getThroughTimestamp(), startMillis),

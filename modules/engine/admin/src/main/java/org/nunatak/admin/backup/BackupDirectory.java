@@ -79,8 +79,14 @@ public final class BackupDirectory {
         StreamedStore.readObjects(
             input,
             (name, contents) -> {
-              boolean isExpected =
-                  name.startsWith(number + "/") || name.equals(BackupChain.getManifestName(number));
+              boolean isManifest = name.equals(BackupChain.getManifestName(number));
+              if (isManifest) {
+                Manifest.FORMAT
+                    .decodeValue(contents, name)
+                    .groupIndexesBySpan()
+                    .forEach(frameReader::checkObjects);
+              }
+              boolean isExpected = isManifest || name.startsWith(number + "/");
               if (!isExpected || !store.createObject(name, contents)) {
                 throw new CorruptDataException(
                     "%s is not a new file of backup %d".formatted(name, number));

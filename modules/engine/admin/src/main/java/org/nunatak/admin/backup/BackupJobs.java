@@ -15,6 +15,7 @@ import org.nunatak.admin.storage.SharedLocation;
 import org.nunatak.admin.storage.StorageRoots;
 import org.nunatak.protocol.ClusterJob;
 import org.nunatak.rpc.RpcMethod;
+import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.WorkAccount;
 
@@ -32,6 +33,11 @@ final class BackupJobs {
       RpcMethod.ofBulk("admin.verifyBase", BaseTask.class, Long.class);
   private static final RpcMethod<BaseTask, Long> VERIFY_FRAMES =
       RpcMethod.ofBulk("admin.verifyFrames", BaseTask.class, Long.class);
+
+  /** A node of release 0.4.0 answers {@code WRONG_NODE}, which moves the task to another node. */
+  private static final RpcMethod<BaseTask, Empty> CHECK_OBJECTS =
+      RpcMethod.ofBulk("admin.checkObjects", BaseTask.class, Empty.class);
+
   private static final RpcMethod<WriteTask, IndexWriter.Result> WRITE_INDEX =
       RpcMethod.ofBulk("admin.writeIndex", WriteTask.class, IndexWriter.Result.class);
   private static final RpcMethod<VerifyTask, Long> VERIFY_OBJECT =
@@ -62,6 +68,12 @@ final class BackupJobs {
           return byteCount;
         });
     dispatcher.registerTask(
+        CHECK_OBJECTS,
+        task -> {
+          new FrameReader(roots.openStore(task.location())).checkObjects(task.indexes());
+          return Empty.INSTANCE;
+        });
+    dispatcher.registerTask(
         VERIFY_FRAMES,
         task -> new FrameReader(roots.openStore(task.location())).verifyIndexes(task.indexes()));
     dispatcher.registerTask(
@@ -83,14 +95,37 @@ final class BackupJobs {
     return JOB_DIRECTORY + job.getId() + ".plan";
   }
 
+  /**
+   * Plans again if the manifest of another job takes the planned number, as the delayed last write
+   * of a failed job can.
+   */
   JobResult writeBackup(RunningJob job, long position) {
     SharedLocation shared = findLocation(job);
     ObjectStore store = roots.openStore(shared);
-    BackupWriter.Plan plan =
-        BackupWriter.Plan.FORMAT.computeIfAbsent(
-            store,
-            getPlanName(job),
-            () -> writer.planBackup(store, job.getId(), position, job.getState().start()));
+    for (String planName = getPlanName(job); ; ) {
+      BackupWriter.Plan plan =
+          BackupWriter.Plan.FORMAT.computeIfAbsent(
+              store,
+              planName,
+              () -> writer.planBackup(store, job.getId(), position, job.getState().start()));
+      Manifest manifest = runPlan(job, shared, store, plan);
+      if (manifest.jobId() == job.getId()) {
+        return createResult(plan, manifest);
+      }
+      job.abandonCompletion(plan.number());
+      if (manifest.snapshot() > writer.reads().toTimestamp(position)) {
+        throw new StoreException(
+            StoreException.Code.CONFLICT,
+            "a backup of a later snapshot has become number %d of %s; start this one again"
+                .formatted(plan.number(), store));
+      }
+      planName = getPlanName(job) + "-" + plan.number();
+    }
+  }
+
+  /** Returns the manifest with the number of {@code plan}, which may be that of another job. */
+  private Manifest runPlan(
+      RunningJob job, SharedLocation shared, ObjectStore store, BackupWriter.Plan plan) {
     Manifest base = new BackupChain(store).findManifest(plan.number() - 1);
     if (base != null) {
       var _ =
@@ -103,18 +138,30 @@ final class BackupJobs {
               _ -> List.of());
     }
     Workers workers = new Workers(writer.reads().getGateway());
-    Manifest manifest =
-        writer.writeBackup(
-            store,
-            plan,
-            tasks ->
-                dispatcher.runTasks(
-                    job,
-                    WRITE_INDEX,
-                    tasks.stream().map(task -> new WriteTask(shared, task)).toList(),
-                    request -> workers.listReplicas(request.task().span())),
-            contents -> job.beginCompletion(createResult(plan, contents)));
-    return createResult(plan, manifest);
+    return writer.writeBackup(
+        store,
+        plan,
+        tasks ->
+            dispatcher.runTasks(
+                job,
+                WRITE_INDEX,
+                tasks.stream().map(task -> new WriteTask(shared, task)).toList(),
+                request -> workers.listReplicas(request.task().span())),
+        contents -> {
+          checkObjects(job, shared, contents);
+          job.beginCompletion(createResult(plan, contents));
+        });
+  }
+
+  /** The base was verified before the backup, which may have taken hours. */
+  private void checkObjects(RunningJob job, SharedLocation shared, Manifest manifest) {
+    var _ =
+        dispatcher.runUncachedTasks(
+            job,
+            CHECK_OBJECTS,
+            manifest.groupIndexesBySpan().stream()
+                .map(indexes -> new BaseTask(shared, indexes))
+                .toList());
   }
 
   private static JobResult createResult(BackupWriter.Plan plan, Manifest manifest) {

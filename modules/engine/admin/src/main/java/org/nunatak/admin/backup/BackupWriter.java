@@ -112,28 +112,21 @@ record BackupWriter(AdminReads reads, TermReader termReader, Deadline deadline) 
   }
 
   /**
+   * Returns the manifest with the number of {@code plan}, which another job may have stored first.
    * {@code completionGuard} sees the manifest before it is stored, and prevents that by throwing.
    */
   Manifest writeBackup(
       ObjectStore store, Plan plan, TaskRunner runner, Consumer<Manifest> completionGuard) {
-    Manifest manifest =
-        Manifest.FORMAT.computeIfAbsent(
-            store,
-            BackupChain.getManifestName(plan.number()),
-            () -> {
-              Manifest contents =
-                  new Attempt(plan, new BackupChain(store).findManifest(plan.number() - 1), runner)
-                      .writeIndexes();
-              completionGuard.accept(contents);
-              return contents;
-            });
-    if (manifest.jobId() != plan.jobId()) {
-      throw new StoreException(
-          StoreException.Code.CONFLICT,
-          "another backup has become number %d of %s; start this one again"
-              .formatted(plan.number(), store));
-    }
-    return manifest;
+    return Manifest.FORMAT.computeIfAbsent(
+        store,
+        BackupChain.getManifestName(plan.number()),
+        () -> {
+          Manifest contents =
+              new Attempt(plan, new BackupChain(store).findManifest(plan.number() - 1), runner)
+                  .writeIndexes();
+          completionGuard.accept(contents);
+          return contents;
+        });
   }
 
   private static StoreException createRefusal(String reason) {

@@ -5,10 +5,13 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.util.Locale;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorOutputStream;
+import org.apache.commons.compress.compressors.gzip.GzipParameters;
 import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.admin.storage.ObjectStore;
@@ -26,13 +29,16 @@ final class ExportFiles extends OutputStream {
 
   private final ObjectStore store;
   private final int taskNumber;
+  private final byte @Nullable [] placeholder;
   private final ByteArrayOutputStream contents = new ByteArrayOutputStream();
   private @Nullable OutputStream compressor;
   private int textByteCount;
   private int fileCount;
   private long byteCount;
 
-  ExportFiles(ObjectStore store, int taskNumber) {
+  /** With {@code placeholderComment}, each file replaces a gzip file that has only this comment. */
+  ExportFiles(ObjectStore store, int taskNumber, @Nullable String placeholderComment) {
+    placeholder = placeholderComment == null ? null : createPlaceholder(placeholderComment);
     this.store = store;
     this.taskNumber = taskNumber;
   }
@@ -99,7 +105,9 @@ final class ExportFiles extends OutputStream {
 
   /** Returns the file's size. An existing file counts only if it has the same text. */
   private long storeFile(String name, byte[] file) {
-    if (store.createObject(name, file)) {
+    if (placeholder == null
+        ? store.createObject(name, file)
+        : store.createOverPlaceholder(name, placeholder, file)) {
       return file.length;
     }
     byte[] storedFile = store.readObject(name);
@@ -107,6 +115,18 @@ final class ExportFiles extends OutputStream {
       throw createForeignFileError(store, name);
     }
     return storedFile.length;
+  }
+
+  private static byte[] createPlaceholder(String comment) {
+    GzipParameters parameters = new GzipParameters();
+    parameters.setComment(comment);
+    ByteArrayOutputStream file = new ByteArrayOutputStream();
+    try {
+      new GzipCompressorOutputStream(file, parameters).close();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+    return file.toByteArray();
   }
 
   /** Two nodes may compress one text differently. */

@@ -42,10 +42,17 @@ final class ExportJobs {
   /** The approximate CPU time of resolving, formatting and compressing. */
   private static final long NANOS_PER_ROW = 2000;
 
-  record Plan(long jobId, List<Span> spans) {}
+  /** For {@code usesDependentWrites}, see {@link ObjectStore#probeDependentWrites}. */
+  record Plan(long jobId, List<Span> spans, @Since(5) boolean usesDependentWrites) {}
 
   /** Empty {@code graphIds} select all graphs. */
-  record Task(SharedLocation location, int number, long position, Span span, long[] graphIds) {}
+  record Task(
+      SharedLocation location,
+      int number,
+      long position,
+      Span span,
+      long[] graphIds,
+      @Since(5) boolean usesDependentWrites) {}
 
   /**
    * What a task has stored.
@@ -108,7 +115,11 @@ final class ExportJobs {
               if (isUsed(store)) {
                 throw createRefusal(store);
               }
-              return new Plan(job.getId(), admin.getReads().getRangeSpans(Keyspace.SPO));
+              // A node of release 0.4.0 would adopt a placeholder as a complete file.
+              return new Plan(
+                  job.getId(),
+                  admin.getReads().getRangeSpans(Keyspace.SPO),
+                  hasClusterVersion5() && store.probeDependentWrites(JOB_DIRECTORY + "probe-"));
             });
     if (plan.jobId() != job.getId()) {
       throw createRefusal(store);
@@ -116,7 +127,13 @@ final class ExportJobs {
     List<Task> tasks =
         IntStream.range(0, plan.spans().size())
             .mapToObj(number ->
-                new Task(location, number, request.position(), plan.spans().get(number), graphIds))
+                new Task(
+                    location,
+                    number,
+                    request.position(),
+                    plan.spans().get(number),
+                    graphIds,
+                    plan.usesDependentWrites()))
             .toList();
     List<Result> results =
         dispatcher.runTasks(
@@ -138,7 +155,11 @@ final class ExportJobs {
             Arrays.stream(statementCounts).sum(),
             results.stream().mapToLong(Result::byteCount).sum());
     job.beginCompletion(result);
-    store.createObject(SUCCESS_NAME, new byte[0]);
+    if (plan.usesDependentWrites()) {
+      store.createEmptyCopy(SUCCESS_NAME, JOB_DIRECTORY + job.getId() + ".end");
+    } else {
+      store.createObject(SUCCESS_NAME, new byte[0]);
+    }
     return result;
   }
 
@@ -191,7 +212,9 @@ final class ExportJobs {
   }
 
   private Result exportSpan(ObjectStore store, Task task) {
-    ExportFiles files = new ExportFiles(store, task.number());
+    ExportFiles files =
+        new ExportFiles(
+            store, task.number(), task.usesDependentWrites() ? task.location().markerName() : null);
     QuadWriter writer =
         new QuadWriter(gateway, files, /* bracketsBlankNodes= */ false, Deadline.createUnlimited());
     long[] statementCounts = new long[Math.max(1, task.graphIds().length)];
@@ -219,8 +242,11 @@ final class ExportJobs {
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
-    boolean countsFiles = gateway.getTransport().getClusterVersion().getActiveVersion() >= 5;
     return new Result(
-        statementCounts, files.getByteCount(), countsFiles ? files.getFileCount() : 0);
+        statementCounts, files.getByteCount(), hasClusterVersion5() ? files.getFileCount() : 0);
+  }
+
+  private boolean hasClusterVersion5() {
+    return gateway.getTransport().getClusterVersion().getActiveVersion() >= 5;
   }
 }

@@ -62,8 +62,16 @@ record FrameReader(ObjectStore store) {
 
   /** Reads the frames of {@code indexes}, and returns their size. */
   long verifyIndexes(List<IndexReference> indexes) {
-    return verifyFrames(
-        indexes.stream().flatMap(index -> index.readFrames(store).stream()).distinct().toList());
+    return verifyFrames(listFrames(indexes));
+  }
+
+  /** Checks that {@code indexes} and their data objects exist, without reading a frame. */
+  void checkObjects(List<IndexReference> indexes) {
+    checkSizes(listFrames(indexes));
+  }
+
+  private List<FrameReference> listFrames(List<IndexReference> indexes) {
+    return indexes.stream().flatMap(index -> index.readFrames(store).stream()).distinct().toList();
   }
 
   /** Checks that the objects of {@code frames} exist and are long enough, without reading them. */

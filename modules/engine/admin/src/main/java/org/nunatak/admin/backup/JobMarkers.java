@@ -16,7 +16,7 @@ import org.nunatak.runtime.StoreException;
  * exists, so no other storage can have it. Methods block.
  */
 record JobMarkers(Gateway gateway, StorageRoots roots) {
-  /** The contents of a marker. A job's state has the cluster only from cluster version 5 on. */
+  /** The contents of a marker. They show a recovery that release 0.4.0 has applied. */
   record Origin(long clusterId) {}
 
   private static final ObjectFormat<Origin> FORMAT =
@@ -51,9 +51,7 @@ record JobMarkers(Gateway gateway, StorageRoots roots) {
       throw failure;
     }
     if (origin.clusterId() != gateway.getClusterId()) {
-      throw new StoreException(
-          StoreException.Code.INVALID_INPUT,
-          JobService.describeRecovery(origin.clusterId(), gateway.getClusterId()));
+      throw new StoreException(StoreException.Code.INVALID_INPUT, JobService.RECOVERY_PROBLEM);
     }
     return location;
   }

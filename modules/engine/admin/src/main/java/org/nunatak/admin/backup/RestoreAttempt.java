@@ -104,7 +104,7 @@ final class RestoreAttempt {
                   : countStatements(snapshot),
               0);
     }
-    job.checkOwned();
+    job.beginCompletion(result);
     catalog.restoreRules(target.accessRules(), target.shapeBindings(), job);
     return result;
   }

@@ -10,6 +10,7 @@ import org.nunatak.admin.AdminReads;
 import org.nunatak.admin.AdminService;
 import org.nunatak.admin.StatementReader;
 import org.nunatak.admin.job.JobCheckpoint;
+import org.nunatak.admin.job.JobResult;
 import org.nunatak.admin.job.RunningJob;
 import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.load.write.BulkWriter;
@@ -72,9 +73,10 @@ final class StreamRestorer implements AutoCloseable {
     BackupFrame.EndRestore end =
         RestoreStream.readFrames(pacedInput, admin.getReads().getNodeCount(), this::applyFrame);
     commitStatements();
+    long timestamp = admin.getReads().toTimestamp(lastCommitPosition);
+    job.beginCompletion(new JobResult(0, timestamp, statementCount, 0));
     catalog.restoreRules(rules.accessRules(), rules.shapeBindings(), job);
-    return new RestoreReport(
-        admin.getReads().toTimestamp(lastCommitPosition), statementCount, end.getTermCount());
+    return new RestoreReport(timestamp, statementCount, end.getTermCount());
   }
 
   @Override

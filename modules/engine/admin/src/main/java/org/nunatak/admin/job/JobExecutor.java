@@ -95,11 +95,6 @@ final class JobExecutor implements AutoCloseable {
 
   private void runJob(RunningJob job) {
     try {
-      long clusterId = job.getState().clusterId();
-      if (clusterId != 0 && clusterId != gateway.getClusterId()) {
-        // The positions and load IDs in its state may be those of an abandoned history.
-        saveFailure(job, JobService.describeRecovery(clusterId, gateway.getClusterId()));
-      }
       while (!job.isLost()) {
         runAttempt(job);
       }
@@ -177,9 +172,8 @@ final class JobExecutor implements AutoCloseable {
         saveResult(job, result.get());
         return;
       }
-      // With CONFLICT the storage has shown the object of another job under that name.
-      if (state.result() != null && cause.getCode() != StoreException.Code.CONFLICT) {
-        problem = "it is unknown whether the storage completes the job's last write: " + problem;
+      if (state.result() != null) {
+        problem = "it is unknown whether the job's last write takes effect: " + problem;
       }
       saveFailure(job, problem);
     }

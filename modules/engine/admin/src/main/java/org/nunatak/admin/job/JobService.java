@@ -31,6 +31,9 @@ import org.slf4j.LoggerFactory;
  * Methods block and are thread-safe.
  */
 public final class JobService implements AutoCloseable {
+  public static final String RECOVERY_PROBLEM =
+      "the job was started before the recovery of the cluster; start a new one";
+
   private static final Logger LOGGER = LoggerFactory.getLogger(JobService.class);
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
   private static final Duration TAKEOVER_TIMEOUT = Duration.ofSeconds(3);
@@ -107,9 +110,8 @@ public final class JobService implements AutoCloseable {
             "",
             new JobState.TaskCounts(0, 0),
             null,
-            null,
-            0);
-    table.putJob(jobId, 1, heldPosition, bindToCluster(state));
+            null);
+    table.putJob(jobId, 1, heldPosition, state);
     ClusterJob job = table.awaitVersion(jobId, 1);
     timer.execute(() -> checkJob(job));
     return describeJob(job);
@@ -166,12 +168,6 @@ public final class JobService implements AutoCloseable {
   public void close() {
     timer.shutdownNow();
     executor.close();
-  }
-
-  /** Returns the problem of a job whose cluster has received a new ID. */
-  public static String describeRecovery(long jobClusterId, long clusterId) {
-    return "the job was started in cluster %d, before the recovery that made this cluster %d; start a new one"
-        .formatted(jobClusterId, clusterId);
   }
 
   /** Treats damaged objects as bad input, and not as a defect. */
@@ -264,14 +260,7 @@ public final class JobService implements AutoCloseable {
       } else if (!executor.checkOutage(job.id())
           && gateway.getLeaderTracker().hasServingLeader()
           && isResponsible(job)) {
-        executor.startJob(
-            new RunningJob(
-                table,
-                table.putJob(
-                    job.id(),
-                    job.version() + 1,
-                    job.heldPosition(),
-                    bindToCluster(JobState.decodeState(job)))));
+        claimJob(job);
       }
     } catch (StoreException | RejectedExecutionException failure) {
       LOGGER.debug("could not claim job {}: {}", job.id(), failure.getMessage());
@@ -281,11 +270,20 @@ public final class JobService implements AutoCloseable {
     }
   }
 
-  private JobState bindToCluster(JobState state) {
-    return state.clusterId() == 0
-            && gateway.getTransport().getClusterVersion().getActiveVersion() >= 5
-        ? state.withClusterId(gateway.getClusterId())
-        : state;
+  private void claimJob(ClusterJob job) {
+    JobState state = JobState.decodeState(job);
+    if (job.ownerNodeId() == ClusterJob.NO_OWNER) {
+      table.putJob(
+          job.id(),
+          job.version() + 1,
+          ClusterJob.NO_HOLD,
+          state.withStatus(JobState.Status.FAILED, RECOVERY_PROBLEM, null));
+      LOGGER.error("{} job {} failed: {}", state.request().getKind(), job.id(), RECOVERY_PROBLEM);
+    } else {
+      executor.startJob(
+          new RunningJob(
+              table, table.putJob(job.id(), job.version() + 1, job.heldPosition(), state)));
+    }
   }
 
   private boolean isResponsible(ClusterJob job) {

@@ -6,7 +6,6 @@ import org.nunatak.protocol.Attribution;
 import org.nunatak.protocol.ClusterJob;
 import org.nunatak.runtime.Codec;
 import org.nunatak.runtime.Codecs;
-import org.nunatak.runtime.Since;
 
 /**
  * The content of {@link ClusterJob#state}.
@@ -15,7 +14,6 @@ import org.nunatak.runtime.Since;
  * @param outageTimeoutMillis the time without progress after which the job fails
  * @param problem the failure that ended the job, or that it is retrying; else empty
  * @param result a running job has one once it may have stored the object that completes its output
- * @param clusterId the cluster in which the job has run, or 0 before cluster version 5
  */
 public record JobState(
     JobRequest request,
@@ -25,8 +23,7 @@ public record JobState(
     String problem,
     TaskCounts tasks,
     @Nullable JobCheckpoint checkpoint,
-    @Nullable JobResult result,
-    @Since(5) long clusterId) {
+    @Nullable JobResult result) {
   static final Codec<JobState> CODEC = Codecs.of(JobState.class);
 
   private static final int PROBLEM_LENGTH_LIMIT = 1000;
@@ -55,33 +52,11 @@ public record JobState(
         Ascii.truncate(newProblem, PROBLEM_LENGTH_LIMIT, "..."),
         tasks,
         checkpoint,
-        newResult,
-        clusterId);
+        newResult);
   }
 
   JobState withProgress(TaskCounts newTasks, @Nullable JobCheckpoint newCheckpoint) {
     return new JobState(
-        request,
-        start,
-        outageTimeoutMillis,
-        status,
-        problem,
-        newTasks,
-        newCheckpoint,
-        result,
-        clusterId);
-  }
-
-  JobState withClusterId(long newClusterId) {
-    return new JobState(
-        request,
-        start,
-        outageTimeoutMillis,
-        status,
-        problem,
-        tasks,
-        checkpoint,
-        result,
-        newClusterId);
+        request, start, outageTimeoutMillis, status, problem, newTasks, newCheckpoint, result);
   }
 }

@@ -82,12 +82,20 @@ public final class RunningJob {
   }
 
   /**
-   * Precedes the object that completes a backup or an export. Either this call or a cancellation
-   * fails.
+   * Precedes the object that completes a backup or an export, and the roles of a restore. Either
+   * this call or a cancellation fails.
    */
   public synchronized void beginCompletion(JobResult result) {
     if (state.result() == null) {
       saveStatus(JobState.Status.RUNNING, "", result);
+    }
+  }
+
+  /** Permits a cancellation again, once another job has stored manifest {@code backupNumber}. */
+  public synchronized void abandonCompletion(int backupNumber) {
+    JobResult result = state.result();
+    if (result != null && result.backupNumber() == backupNumber) {
+      saveStatus(JobState.Status.RUNNING, "", null);
     }
   }
 

@@ -142,6 +142,13 @@ public final class TaskDispatcher implements AutoCloseable {
         .runTasks().stream().map(Completion::result).toList();
   }
 
+  /** Like {@link #runTasks} on any nodes, for checks whose earlier results prove nothing. */
+  public <Q, R> List<R> runUncachedTasks(RunningJob job, RpcMethod<Q, R> method, List<Q> tasks) {
+    TaskHistory history = getHistory(job);
+    tasks.forEach(task -> history.callsByTaskHash.remove(hashTask(method, task)));
+    return runTasks(job, method, tasks, _ -> List.of());
+  }
+
   /** Runs tasks that leave state on their nodes, so that the failure of one node fails all. */
   public <Q, R> List<Completion<R>> runStatefulTasks(
       RunningJob job,
@@ -164,6 +171,18 @@ public final class TaskDispatcher implements AutoCloseable {
         ? CompletableFuture.failedFuture(
             new StoreException(StoreException.Code.WRONG_NODE, "it has left"))
         : gateway.getTransport().call(node.peer(), method, request, timeout);
+  }
+
+  private static TaskHistory getHistory(RunningJob job) {
+    return job.retainValue(TaskHistory.class, TaskHistory.class, TaskHistory::new);
+  }
+
+  private static <Q> HashCode hashTask(RpcMethod<Q, ?> method, Q task) {
+    return Hashing.sha256()
+        .newHasher()
+        .putInt(method.getId())
+        .putBytes(method.requestCodec().encode(task))
+        .hash();
   }
 
   private record Call<R>(int taskIndex, long nodeId, CompletableFuture<R> response) {}
@@ -203,8 +222,9 @@ public final class TaskDispatcher implements AutoCloseable {
       this.tasks = tasks;
       this.preferredNodes = preferredNodes;
       this.isRepeatable = isRepeatable;
-      history = job.retainValue(TaskHistory.class, TaskHistory.class, TaskHistory::new);
-      taskHashes = isRepeatable ? tasks.stream().map(this::hashTask).toList() : List.of();
+      history = getHistory(job);
+      taskHashes =
+          isRepeatable ? tasks.stream().map(task -> hashTask(method, task)).toList() : List.of();
     }
 
     List<Completion<R>> runTasks() {
@@ -220,14 +240,6 @@ public final class TaskDispatcher implements AutoCloseable {
         calls.removeIf(this::tryEndCall);
       }
       return List.copyOf(completionsByIndex.values());
-    }
-
-    private HashCode hashTask(Q task) {
-      return Hashing.sha256()
-          .newHasher()
-          .putInt(method.getId())
-          .putBytes(method.requestCodec().encode(task))
-          .hash();
     }
 
     private void enqueueTask(int taskIndex) {

@@ -19,6 +19,28 @@ public interface ObjectStore {
   boolean createObject(String name, byte[] contents);
 
   /**
+   * Returns whether the storage needs and supports the conditional requests of {@link
+   * #createOverPlaceholder} and {@link #createEmptyCopy}, which fail if they arrive after the
+   * location was emptied. It may store objects whose names start with {@code namePrefix}.
+   */
+  default boolean probeDependentWrites(String namePrefix) {
+    return false;
+  }
+
+  /**
+   * Like {@link #createObject}, but a delayed request can store only {@code placeholder}, which
+   * must be unique to the job.
+   */
+  default boolean createOverPlaceholder(String name, byte[] placeholder, byte[] contents) {
+    return createObject(name, contents);
+  }
+
+  /** Stores an empty object, but a delayed request can store only {@code sourceName}. */
+  default void createEmptyCopy(String name, String sourceName) {
+    createObject(name, new byte[0]);
+  }
+
+  /**
    * Makes an existing object durable, since its writer may have died before doing so. The default
    * suits storage that shows only durable objects.
    */

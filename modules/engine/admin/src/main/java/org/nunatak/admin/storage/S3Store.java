@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -15,9 +17,11 @@ import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CommonPrefix;
+import software.amazon.awssdk.services.s3.model.CopyObjectResponse;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.PutObjectResponse;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
 
@@ -35,17 +39,60 @@ record S3Store(S3Client client, String bucket, String prefix, @Nullable String m
   private static final int PRECONDITION_FAILED = 412;
   private static final int RANGE_NOT_SATISFIABLE = 416;
 
+  /** Those of a feature that the server lacks, or that the bucket's policy denies. */
+  private static final Set<Integer> REFUSAL_STATUSES = Set.of(400, 403, 405, 501);
+
+  private static final String OTHER_ENTITY_TAG = '"' + "0".repeat(32) + '"';
+
   @Override
   public boolean createObject(String name, byte[] contents) {
+    return putIfAbsent(name, contents).isPresent();
+  }
+
+  /** A server may refuse {@code If-Match} or a copy, or ignore that header and overwrite. */
+  @Override
+  public boolean probeDependentWrites(String namePrefix) {
+    String name = namePrefix + UUID.randomUUID();
+    return sendRequest(() -> {
+      try {
+        String entityTag = putIfAbsent(name, new byte[0]).map(PutObjectResponse::eTag).orElse(null);
+        if (entityTag == null
+            || putIfMatch(name + "-absent", entityTag, new byte[0])
+            || putIfMatch(name, OTHER_ENTITY_TAG, new byte[0])
+            || !putIfMatch(name, entityTag, new byte[0])) {
+          return false;
+        }
+        copyObject(name, name + "-copy");
+        return true;
+      } catch (S3Exception response) {
+        if (!REFUSAL_STATUSES.contains(response.statusCode())) {
+          throw response;
+        }
+        return false;
+      }
+    });
+  }
+
+  @Override
+  public boolean createOverPlaceholder(String name, byte[] placeholder, byte[] contents) {
+    Optional<String> entityTag =
+        putIfAbsent(name, placeholder)
+            .map(PutObjectResponse::eTag)
+            .or(() ->
+                sendRead(() -> getRange(name, 0, placeholder.length + 1))
+                    .flatMap(response -> response)
+                    .filter(response -> Arrays.equals(response.asByteArrayUnsafe(), placeholder))
+                    .map(response -> response.response().eTag()));
+    // If the location is emptied after this check, the placeholder is deleted with it.
     checkMarker();
-    return sendRequest(() ->
-        catchStatus(
-                PRECONDITION_FAILED,
-                () ->
-                    client.putObject(
-                        request -> request.bucket(bucket).key(toKey(name)).ifNoneMatch("*"),
-                        RequestBody.fromBytes(contents)))
-            .isPresent());
+    return entityTag.isPresent() && sendRequest(() -> putIfMatch(name, entityTag.get(), contents));
+  }
+
+  @Override
+  public void createEmptyCopy(String name, String sourceName) {
+    createObject(sourceName, new byte[0]);
+    checkMarker();
+    var _ = sendRequest(() -> copyObject(sourceName, name));
   }
 
   @Override
@@ -85,6 +132,42 @@ record S3Store(S3Client client, String bucket, String prefix, @Nullable String m
   @Override
   public String toString() {
     return "s3://" + bucket + "/" + prefix;
+  }
+
+  /** Returns nothing if the object exists. */
+  private Optional<PutObjectResponse> putIfAbsent(String name, byte[] contents) {
+    checkMarker();
+    return sendRequest(() ->
+        catchStatus(
+            PRECONDITION_FAILED,
+            () ->
+                client.putObject(
+                    request -> request.bucket(bucket).key(toKey(name)).ifNoneMatch("*"),
+                    RequestBody.fromBytes(contents))));
+  }
+
+  /** Returns false if the object is absent, or has another entity tag. */
+  private boolean putIfMatch(String name, String entityTag, byte[] contents) {
+    try {
+      return catchStatus(
+              PRECONDITION_FAILED,
+              () ->
+                  client.putObject(
+                      request -> request.bucket(bucket).key(toKey(name)).ifMatch(entityTag),
+                      RequestBody.fromBytes(contents)))
+          .isPresent();
+    } catch (NoSuchKeyException _) {
+      return false;
+    }
+  }
+
+  private CopyObjectResponse copyObject(String sourceName, String name) {
+    return client.copyObject(request ->
+        request
+            .sourceBucket(bucket)
+            .sourceKey(toKey(sourceName))
+            .destinationBucket(bucket)
+            .destinationKey(toKey(name)));
   }
 
   private List<String> listPages(String keyPrefix) {

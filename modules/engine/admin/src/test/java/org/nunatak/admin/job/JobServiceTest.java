@@ -14,8 +14,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.nunatak.admin.GraphSelection;
+import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.bulk.BulkCommit;
 import org.nunatak.protocol.ClusterJob;
+import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.runtime.StoreException;
 
 /** Retries, timeouts and the end of a job, with attempts that the test supplies. */
@@ -144,14 +146,18 @@ class JobServiceTest {
     try (JobHarness harness = new JobHarness(directory, 1)) {
       long jobId = harness.startJob(GRAPH_RESTORE, LONG_TIMEOUT, _ -> JobHarness.RESULT);
       harness.awaitEnd(jobId);
-      JobTable table = new JobTable(harness.nodes.getGateway(0));
-      JobState state = JobState.decodeState(table.awaitVersion(jobId, 1));
-      assertThat(state.clusterId()).isEqualTo(harness.nodes.getGateway(0).getClusterId());
-      table.putJob(
-          jobId + 1,
-          1,
-          ClusterJob.NO_HOLD,
-          state.withStatus(JobState.Status.RUNNING, "", null).withClusterId(state.clusterId() + 1));
+      Gateway gateway = harness.nodes.getGateway(0);
+      JobState state = JobState.decodeState(new JobTable(gateway).awaitVersion(jobId, 1));
+      byte[] running = JobState.CODEC.encode(state.withStatus(JobState.Status.RUNNING, "", null));
+
+      gateway
+          .getLeaderClient()
+          .submitChange(
+              LeaderMethods.PUT_JOB,
+              new ClusterJob(jobId + 1, 1, ClusterJob.NO_OWNER, ClusterJob.NO_HOLD, running),
+              LONG_TIMEOUT)
+          .join();
+
       assertThat(harness.awaitEnd(jobId + 1).problem()).contains("before the recovery");
     }
   }

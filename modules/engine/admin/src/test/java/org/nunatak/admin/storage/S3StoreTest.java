@@ -108,6 +108,17 @@ class S3StoreTest {
   }
 
   @Test
+  void usesNoPlaceholderIfTheServerIgnoresOrRefusesIfMatch() throws IOException {
+    String success = formatResponse(200, "").replace("Connection:", "ETag: \"1\"\r\nConnection:");
+    assertThat(startServer(_ -> success).probeDependentWrites("probe-")).isFalse();
+
+    ObjectStore store =
+        startServer(request -> request.contains("-absent") ? formatResponse(501, "") : success);
+    assertThat(store.probeDependentWrites("probe-")).isFalse();
+    assertUnavailable(() -> startServer(_ -> formatResponse(503, "")).probeDependentWrites("a"));
+  }
+
+  @Test
   void abortsATlsUploadThatTheServerStopsReading() throws Exception {
     Path keyStoreFile = directory.resolve("server.p12");
     ServerSocket server = createTlsServer(keyStoreFile);

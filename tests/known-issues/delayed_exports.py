@@ -1,0 +1,76 @@
+"""Exports to S3 whose requests arrive after their location was emptied."""
+
+import gzip
+import itertools
+import os
+import shutil
+import time
+from threading import Event
+
+from harness import Harness
+from jobs import cancel_job, start_job, wait_for_job
+from preconditions import require_condition
+from s3_mock import ROOT_LOCATION, S3Mock
+
+LOCATION = f"{ROOT_LOCATION}/export"
+SECOND_FILE_SUFFIX = "-00001.nq.gz"
+
+os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
+
+
+def check_delayed_file(harness: Harness, request_index: int, supports_if_match: bool) -> None:
+    """Delays a cancelled export's request for its second file, until the next export has ended."""
+    received_event, release_event = Event(), Event()
+    request_indexes = itertools.count()
+
+    def delay_second_file(key: str) -> None:
+        if key.endswith(SECOND_FILE_SUFFIX) and next(request_indexes) >= request_index:
+            received_event.set()
+            release_event.wait()
+
+    storage = S3Mock(delay_second_file, supports_if_match)
+    (node,) = harness.start_cluster(1, storage.create_node_options(harness.directory))
+    # Over 32 MiB of text, so the first export has a file name that the second one lacks.
+    node.commit_upload("".join(f'<urn:s> <urn:p> "{index:01000}" .\n' for index in range(40_000)))
+    job_id = start_job(node, "export", location=LOCATION)
+    require_condition(received_event.wait(60), "the export wrote no second file")
+    cancel_job(node, job_id)
+    if harness.is_control:
+        release_event.set()
+        time.sleep(2)
+    storage.objects.clear()
+    node.commit_update("CLEAR DEFAULT; INSERT DATA { <urn:s> <urn:p> 1 }")
+    job = wait_for_job(node, start_job(node, "export", location=LOCATION))
+    require_condition(job["status"] == "succeeded", f"the second export failed: {job}")
+    release_event.set()
+    time.sleep(2)
+    node.stop_process()
+    shutil.rmtree(node.data_directory.parent)
+
+    files = [body for key, body in storage.objects.items() if key.endswith(".nq.gz")]
+    line_count = sum(len(gzip.decompress(body).splitlines()) for body in files)
+    assert line_count == 1, f"the finished export of 1 statement has {line_count}"
+
+
+def check_delayed_success(harness: Harness) -> None:
+    """Delays the request for _SUCCESS until its job has failed and the location is empty."""
+    release_event = Event()
+
+    def delay_success(key: str) -> None:
+        if key.endswith("_SUCCESS"):
+            release_event.wait()
+
+    storage = S3Mock(delay_success, supports_if_match=True)
+    (node,) = harness.start_cluster(1, storage.create_node_options(harness.directory))
+    node.commit_update("INSERT DATA { <urn:s> <urn:p> 1 }")
+    parameters = {"location": LOCATION, "outage-timeout": "10"}
+    job = wait_for_job(node, start_job(node, "export", **parameters))
+    require_condition("unknown whether" in job["problem"], f"the export ended early: {job}")
+    if harness.is_control:
+        release_event.set()
+        time.sleep(2)
+    storage.objects.clear()
+    release_event.set()
+    time.sleep(2)
+
+    assert not storage.objects, f"the emptied location has {list(storage.objects)}"
