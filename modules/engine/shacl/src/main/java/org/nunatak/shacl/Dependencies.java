@@ -4,6 +4,7 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -68,7 +69,13 @@ final class Dependencies {
   final ListMultimap<Node, State> statesByTargetNode = ArrayListMultimap.create();
   final ListMultimap<Node, Transition> transitionsByPredicate = ArrayListMultimap.create();
 
+  /** The arguments on which the reads of a shape depend. */
+  private record ShapeUse(Node shape, boolean isMonotonic) {}
+
   private final ShapeGraph graph;
+
+  /** A shape can be nested in exponentially many ways, which all share its state. */
+  private final Map<ShapeUse, State> statesByNestedShape = new HashMap<>();
 
   Dependencies(ShapeGraph graph, Map<Shape, List<ShapeGraph.Target>> targetsByShape) {
     this.graph = graph;
@@ -121,14 +128,25 @@ final class Dependencies {
     }
     graph
         .listValues(shape, SHACL.property)
-        .forEach(property -> addShape(property, valueState, isMonotonic));
+        .forEach(property -> addNestedShape(property, valueState, isMonotonic));
     graph
         .listOperandsByParameter(shape)
         .forEach((parameter, operand) ->
-            addShape(
+            addNestedShape(
                 operand,
                 valueState,
                 isMonotonic && List.of(SHACL.node, SHACL.and, SHACL.or).contains(parameter)));
+  }
+
+  private void addNestedShape(Node shape, State origin, boolean isMonotonic) {
+    ShapeUse use = new ShapeUse(shape, isMonotonic);
+    State focusState = statesByNestedShape.get(use);
+    if (focusState == null) {
+      focusState = new State();
+      statesByNestedShape.put(use, focusState);
+      addShape(shape, focusState, isMonotonic);
+    }
+    focusState.includedStates.add(origin);
   }
 
   private void addClassReads(State origin, State classState, Trigger trigger) {

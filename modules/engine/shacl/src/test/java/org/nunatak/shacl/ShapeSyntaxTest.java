@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.jena.graph.Triple;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -50,6 +52,21 @@ class ShapeSyntaxTest {
                 .checkWellFormed())
         .isInstanceOf(StoreException.class)
         .hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void aSharedShapeHasItsDependenciesOnce() {
+    int levelCount = 14;
+    String levels =
+        IntStream.range(0, levelCount)
+            .mapToObj(level ->
+                ":S%d sh:property [ sh:path :p; sh:node :S%d ], [ sh:path :q; sh:node :S%<d ] ."
+                    .formatted(level, level + 1))
+            .collect(Collectors.joining("\n"));
+
+    ShapeModel model = new MemoryData().createModel(":S0 sh:targetNode :a . " + levels);
+
+    assertThat(model.dependencies.transitionsByPredicate.size()).isEqualTo(2 * levelCount);
   }
 
   @Test
