@@ -10,9 +10,10 @@
 slower scan.
 
 **Fix.** The request carries the remaining time, from which the time in the queue is subtracted. The replica checks it for each segment and
-each verified candidate, and the coordinator waits with its deadline.
+each verified candidate, and the coordinator waits with its deadline. That left a replica running until the timeout after a disconnect, so a
+coordinator that is cancelled now sends the ID of its search to all nodes (`RunningSearches`).
 
-**Cost.** Until cluster version 5 is active, other nodes get no timeout, so only the response is on time. After a disconnect, a replica
-continues until the timeout.
+**Cost.** Until cluster version 5 is active, other nodes get neither the timeout nor the ID, so only the response is on time. One message
+to each node for a cancelled search.
 
-**Test.** `TextIndexTest.searchStopsAtItsDeadline`.
+**Test.** `TextIndexTest.searchStopsAtItsDeadline` and `SearchCancellationTest`.

@@ -12,7 +12,9 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -23,11 +25,14 @@ import org.nunatak.gateway.read.RangeReader;
 import org.nunatak.lexicon.Lexicon;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.Keyspace;
+import org.nunatak.protocol.NodeInfo;
 import org.nunatak.protocol.Span;
 import org.nunatak.replica.LocalRead;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.runtime.Deadline;
+import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.Since;
+import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.ThreadClass;
 import org.nunatak.runtime.ThreadPools;
 import org.nunatak.runtime.memory.MemoryAccount;
@@ -48,6 +53,10 @@ public final class TextSearch implements AutoCloseable {
   /** When the search that runs on this thread was queued. */
   private static final ScopedValue<Long> ARRIVAL_NANOS = ScopedValue.newInstance();
 
+  /** Takes the ID of a search. Release 0.4.0 ignores it. */
+  private static final RpcMethod<Long, Empty> CANCEL_SEARCH =
+      RpcMethod.ofControl("lexicon.cancelSearch", Long.class, Empty.class);
+
   /** The terms that a search tests. */
   public enum Scope {
     STRINGS,
@@ -64,18 +73,23 @@ public final class TextSearch implements AutoCloseable {
   record Request(
       TextQuery query,
       int matchLimit,
-      @Since(value = 5, ignorable = true) @Nullable Duration timeout) {}
+      @Since(value = 5, ignorable = true) @Nullable Duration timeout,
+      @Since(value = 5, ignorable = true) long searchId) {}
 
   /** {@code bounds} is null if there are too many matches, or if the index is unusable. */
   record Matches(long @Nullable [] bounds, boolean isIndexed) implements Answer {}
 
   record WordRequest(
-      List<WordSearch> searches, @Since(value = 5, ignorable = true) @Nullable Duration timeout) {}
+      List<WordSearch> searches,
+      @Since(value = 5, ignorable = true) @Nullable Duration timeout,
+      @Since(value = 5, ignorable = true) long searchId) {}
 
   /** {@code hits} is null if the index is unusable. */
   record WordResponse(@Nullable List<WordHits> hits, boolean isIndexed) implements Answer {}
 
+  private final Gateway gateway;
   private final NodeMemory memory;
+  private final RunningSearches runningSearches = new RunningSearches();
   private final IndexMaintainer maintainer;
   private final ExecutorService searchExecutor =
       ThreadPools.createElasticPool(
@@ -93,6 +107,7 @@ public final class TextSearch implements AutoCloseable {
    */
   public TextSearch(
       Gateway gateway, Path directory, int coreCount, BooleanSupplier hasRunningQueries) {
+    this.gateway = gateway;
     memory = gateway.getMemory();
     maintainer = new IndexMaintainer(gateway, directory, coreCount, hasRunningQueries);
     RangeReader reader = gateway.getRangeReader();
@@ -106,6 +121,15 @@ public final class TextSearch implements AutoCloseable {
             RpcMethod.ofBulk("lexicon.searchWords", WordRequest.class, WordResponse.class),
             this::enqueueSearch,
             this::rankWords);
+    gateway
+        .getTransport()
+        .register(
+            CANCEL_SEARCH,
+            Runnable::run,
+            searchId -> {
+              runningSearches.cancelSearch(searchId);
+              return CompletableFuture.completedFuture(Empty.INSTANCE);
+            });
   }
 
   private void enqueueSearch(Runnable search) {
@@ -145,7 +169,7 @@ public final class TextSearch implements AutoCloseable {
     for (Matches part :
         readAllShards(
             fragmentOperation,
-            timeout -> new Request(query, matchLimit, timeout),
+            (timeout, searchId) -> new Request(query, matchLimit, timeout, searchId),
             snapshot,
             deadline)) {
       if (part.bounds == null) {
@@ -212,7 +236,10 @@ public final class TextSearch implements AutoCloseable {
     List<List<WordHits>> parts = new ArrayList<>();
     for (WordResponse part :
         readAllShards(
-            wordOperation, timeout -> new WordRequest(searches, timeout), snapshot, deadline)) {
+            wordOperation,
+            (timeout, searchId) -> new WordRequest(searches, timeout, searchId),
+            snapshot,
+            deadline)) {
       if (part.hits == null) {
         return null;
       }
@@ -240,13 +267,38 @@ public final class TextSearch implements AutoCloseable {
         .countUnindexedTerms(maintainer.findOwnShards(/* includesStandby= */ false));
   }
 
-  /** Asks the primaries, and in a second round the standbys of those that are still indexing. */
+  /** {@code requestFactory} takes the timeout and the ID of the search. */
   private <Q, R extends Answer> List<R> readAllShards(
       RangeReader.Operation<Q, R> operation,
-      Function<Duration, Q> requestFactory,
+      BiFunction<Duration, Long, Q> requestFactory,
       long snapshot,
       Deadline deadline) {
-    Function<List<Span>, Q> createRequest = _ -> requestFactory.apply(deadline.getRemaining());
+    // A request before cluster version 5 has the ID 0.
+    long searchId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
+    try {
+      return readIndexers(
+          operation,
+          _ -> requestFactory.apply(deadline.getRemaining(), searchId),
+          snapshot,
+          deadline);
+    } catch (StoreException failure) {
+      if (deadline.isCancelled()) {
+        for (NodeInfo node : gateway.getClusterState().getNodes()) {
+          if (node.state() != NodeInfo.State.LOST) {
+            gateway.getTransport().send(node.peer(), CANCEL_SEARCH, searchId);
+          }
+        }
+      }
+      throw failure;
+    }
+  }
+
+  /** Asks the primaries, and in a second round the standbys of those that are still indexing. */
+  private <Q, R extends Answer> List<R> readIndexers(
+      RangeReader.Operation<Q, R> operation,
+      Function<List<Span>, Q> createRequest,
+      long snapshot,
+      Deadline deadline) {
     searchCount.increment();
     IndexAssignment assignment = maintainer.getAssignment();
     var primaries = operation.withPreferredReplicas(assignment::listIndexers);
@@ -287,6 +339,7 @@ public final class TextSearch implements AutoCloseable {
         searchShards(
             read.getLexicon(),
             shards,
+            request.searchId,
             createDeadline(request.timeout),
             reader -> FragmentMatcher.findMatches(reader, request.query, matchLimit)),
         isIndexed(shards));
@@ -303,6 +356,7 @@ public final class TextSearch implements AutoCloseable {
           searchShards(
               read.getLexicon(),
               shards,
+              request.searchId,
               createDeadline(request.timeout),
               reader ->
                   WordRanker.findHits(
@@ -321,7 +375,8 @@ public final class TextSearch implements AutoCloseable {
 
   /** Returns null if the index is stale or damaged, so that the query scans. */
   private <R> @Nullable R searchShards(
-      Lexicon lexicon, BitSet shards, Deadline deadline, ShardSearch<R> search) {
+      Lexicon lexicon, BitSet shards, long searchId, Deadline deadline, ShardSearch<R> search) {
+    runningSearches.addSearch(searchId, deadline);
     try (IndexVersion version = maintainer.getIndex().acquireVersion()) {
       BitSet invalidShards = version.findInvalidShards(lexicon, shards);
       if (invalidShards.isEmpty()) {
@@ -333,6 +388,8 @@ public final class TextSearch implements AutoCloseable {
         Throwables.throwIfUnchecked(failure);
       }
       maintainer.reportDamage(failure);
+    } finally {
+      runningSearches.removeSearch(searchId, deadline);
     }
     return null;
   }
