@@ -431,6 +431,12 @@ public final class Sequencer implements AutoCloseable {
     @Override
     public void onCommitted(List<LogEntry> entries) {
       committedLog.apply(entries, log);
+      if (leadership != null) {
+        leadership
+            .getAdmission()
+            .getTerms()
+            .releaseThrough(committedLog.getHead().state().getWatermark());
+      }
       memory.forceSetBytes(
           RecentRecords.BYTE_LIMIT
               + committedLog.getOutcomes().estimateBytes()

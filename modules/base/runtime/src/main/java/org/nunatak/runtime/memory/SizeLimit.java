@@ -48,7 +48,11 @@ public enum SizeLimit {
   /** The bytes of the terms that a replica records while it copies their shards. */
   RECORDED_TERMS(16),
   /** The bytes of the leader's fingerprints of the terms that loads have minted. */
-  RECENT_TERMS(32, 24 << 20, 256 << 20);
+  RECENT_TERMS(32, (int) Math.min(24 << 20, NodeMemory.getProcessHeapBytes() / 16), 256 << 20),
+  /** The bytes of each of the sequencer's windows of recent statements, terms and transactions. */
+  POSITION_WINDOW(64, 0, 8 << 20),
+  /** The bytes of the unexpired idempotency keys up to which a leader admits further ones. */
+  UNEXPIRED_KEYS(8, 0, 64 << 20);
 
   private final int value;
 

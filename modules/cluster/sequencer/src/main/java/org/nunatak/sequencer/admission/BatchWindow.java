@@ -144,6 +144,14 @@ final class BatchWindow {
     }
   }
 
+  /** Forgets the batches through {@code position}. The horizon rises only to the last of them. */
+  void releaseThrough(long position) {
+    while (!generations.isEmpty()
+        && generations.getLast().batches.getLast().position() <= position) {
+      removeOldestBatch();
+    }
+  }
+
   private void removeOldestBatch() {
     Generation oldest = generations.getLast();
     Batch batch = oldest.batches.getLast();

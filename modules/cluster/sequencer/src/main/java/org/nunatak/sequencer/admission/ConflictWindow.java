@@ -25,7 +25,7 @@ final class ConflictWindow {
     PatternSet.GRAPH
   };
 
-  private final PositionWindow statements = new PositionWindow(1 << 15, 8);
+  private final PositionWindow statements = PositionWindow.createForHeap(1 << 15);
 
   /** For each of {@link #MASKS}, the position of the last change in each hash slot. */
   private final long[][] lastChanges = new long[MASKS.length][SLOT_COUNT];

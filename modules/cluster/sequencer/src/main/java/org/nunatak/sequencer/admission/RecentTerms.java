@@ -44,7 +44,7 @@ final class RecentTerms {
   private record Search(
       long[] fingerprints, long afterPosition, long lastPosition, LongSet matches) {}
 
-  private final PositionWindow smallBatches = new PositionWindow(3 << 13, 16);
+  private final PositionWindow smallBatches = PositionWindow.createForHeap(3 << 13);
 
   private final BatchWindow largeBatches;
 
@@ -71,6 +71,18 @@ final class RecentTerms {
     return Math.max(smallBatches.getHorizon(), largeBatches.getHorizon());
   }
 
+  /** Frees the large batches and the records through {@code position}. */
+  void releaseThrough(long position) {
+    largeBatches.releaseThrough(position);
+    while (!recordsByPosition.isEmpty() && recordsByPosition.firstEntry().getKey() <= position) {
+      removeOldestRecord();
+    }
+  }
+
+  private void removeOldestRecord() {
+    recordByteCount -= getByteCount(recordsByPosition.pollFirstEntry().getValue());
+  }
+
   /** Adds the batch at {@code position}, which must not decrease. */
   void addBatch(long[] fingerprints, long position) {
     if (fingerprints.length <= SMALL_BATCH_SIZE) {
@@ -89,7 +101,7 @@ final class RecentTerms {
       recordsByPosition.put(position, record);
       recordByteCount += getByteCount(record);
       while (recordByteCount > RECORD_BYTE_LIMIT) {
-        recordByteCount -= getByteCount(recordsByPosition.pollFirstEntry().getValue());
+        removeOldestRecord();
       }
     }
   }

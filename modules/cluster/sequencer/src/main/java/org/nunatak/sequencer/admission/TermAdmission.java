@@ -194,6 +194,11 @@ public final class TermAdmission {
         .thenApply(_ -> new Submission.Committed(position, null));
   }
 
+  /** Frees the recent terms through {@code watermark}. An older lookup may have to be repeated. */
+  public void releaseThrough(long watermark) {
+    predictor.getRecentTerms().releaseThrough(watermark);
+  }
+
   /** Returns the heap that the window of recent terms holds. */
   public long estimateBytes() {
     return predictor.estimateBytes();

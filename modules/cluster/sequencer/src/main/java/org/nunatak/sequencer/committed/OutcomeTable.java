@@ -13,6 +13,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.TransactionId;
+import org.nunatak.runtime.memory.SizeLimit;
 
 /**
  * Decides whether a transaction ID has an outcome after a log position. It is a function of the log
@@ -39,8 +40,14 @@ public final class OutcomeTable {
 
   private final int clientGenerationSize;
 
-  /** About a quarter of a million IDs. */
-  private final PositionWindow internalIds = new PositionWindow(1 << 16, 4);
+  /**
+   * Only the admission of keys follows the heap. A voter holds all that a larger leader has
+   * admitted, because a displaced key would count as expired.
+   */
+  private final int admittedGenerationLimit;
+
+  /** Up to a quarter of a million IDs. */
+  private final PositionWindow internalIds = PositionWindow.createForHeap(1 << 16);
 
   /** The records of the retained log that repeat keys. */
   private final NavigableMap<Long, LogRecord.RetainKeys> repetitionsByPosition = new TreeMap<>();
@@ -67,10 +74,14 @@ public final class OutcomeTable {
   private long lastUnknownKeyPosition;
 
   public OutcomeTable() {
-    this(CLIENT_GENERATION_SIZE);
+    this(CLIENT_GENERATION_SIZE, SizeLimit.UNEXPIRED_KEYS.getValue());
   }
 
-  OutcomeTable(int clientGenerationSize) {
+  OutcomeTable(int clientGenerationSize, int keyByteLimit) {
+    admittedGenerationLimit =
+        Math.min(
+            CLIENT_GENERATION_LIMIT - SPARE_GENERATION_COUNT,
+            PositionWindow.countGenerations(clientGenerationSize, keyByteLimit));
     this.clientGenerationSize = clientGenerationSize;
     clientKeys = new PositionWindow(clientGenerationSize, CLIENT_GENERATION_LIMIT);
   }
@@ -147,12 +158,15 @@ public final class OutcomeTable {
     return Math.min(position, lastKeyPosition) > forgottenPosition;
   }
 
-  /** Returns whether further client keys could displace one after {@code expiredPosition}. */
+  /**
+   * Returns whether further client keys could exceed the heap's limit, or displace one after {@code
+   * expiredPosition}.
+   */
   public boolean isFull(long expiredPosition) {
     int skippedKeyCount = expiredPosition < skippedPosition ? skippedKeys.size() : 0;
     return clientKeys.countGenerationsAfter(expiredPosition)
             + skippedKeyCount / clientGenerationSize
-        > CLIENT_GENERATION_LIMIT - SPARE_GENERATION_COUNT;
+        > admittedGenerationLimit;
   }
 
   /** Passes on each unexpired key's hash, and a position at or after its outcome. */
@@ -217,6 +231,7 @@ public final class OutcomeTable {
   private void applyExpiry(LogRecord.ExpireKeys expiry, long position) {
     forgottenPosition = expiry.position();
     expiryRecordPosition = position;
+    clientKeys.releaseGenerations(forgottenPosition);
     repetitionsByPosition
         .values()
         .removeIf(keys -> keys.lastOutcomePosition() <= forgottenPosition);

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongLongBiConsumer;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import org.nunatak.runtime.memory.SizeLimit;
 
 /** Maps hashes to the latest position at which they occurred, forgetting the oldest in bulk. */
 public final class PositionWindow {
@@ -33,11 +34,23 @@ public final class PositionWindow {
     this.generationLimit = generationLimit;
   }
 
+  /** Returns a window of about {@link SizeLimit#POSITION_WINDOW}. */
+  public static PositionWindow createForHeap(int generationSize) {
+    return new PositionWindow(
+        generationSize, countGenerations(generationSize, SizeLimit.POSITION_WINDOW.getValue()));
+  }
+
+  /** Returns how many generations fit in {@code byteLimit}, but at least two. */
+  static int countGenerations(int generationSize, int byteLimit) {
+    return (int) Math.max(2, byteLimit / computeGenerationBytes(generationSize));
+  }
+
+  private static long computeGenerationBytes(int generationSize) {
+    return 2L * Long.BYTES * HashCommon.arraySize(generationSize, Hash.DEFAULT_LOAD_FACTOR);
+  }
+
   public long estimateBytes() {
-    return (long) generations.size()
-        * HashCommon.arraySize(generationSize, Hash.DEFAULT_LOAD_FACTOR)
-        * 2
-        * Long.BYTES;
+    return generations.size() * computeGenerationBytes(generationSize);
   }
 
   /** Records an occurrence. Positions must not decrease. */
@@ -112,6 +125,16 @@ public final class PositionWindow {
   /** Returns the position after which no occurrence has been forgotten. */
   public long getHorizon() {
     return horizon;
+  }
+
+  /**
+   * Frees the full generations that end at or before {@code position}. The horizon rises only to
+   * their last occurrence.
+   */
+  void releaseGenerations(long position) {
+    while (generations.size() > 1 && generations.getLast().lastPosition <= position) {
+      horizon = Math.max(horizon, generations.removeLast().lastPosition);
+    }
   }
 
   public void forgetThrough(long position) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -51,5 +52,21 @@ class BatchWindowTest {
       // The oldest and the newest generation have whole filters for a part of their terms.
       assertThat(window.estimateBytes()).isLessThan(BYTE_LIMIT * 7 / 6);
     }
+  }
+
+  @Test
+  void releasesBatchesAndRaisesItsHorizonOnlyToTheLastOfThem() {
+    BatchWindow window = new BatchWindow(0, () -> BYTE_LIMIT);
+    window.addBatch(new long[] {1}, 10);
+    window.addBatch(new long[] {2}, 20);
+
+    window.releaseThrough(15);
+
+    assertThat(window.getHorizon()).isEqualTo(10);
+    LongSet matches = new LongOpenHashSet();
+    window.collectMatches(new long[] {2, 3}, 10, matches);
+    assertThat(matches.toLongArray()).containsExactly(2);
+    window.releaseThrough(20);
+    assertThat(window.estimateBytes()).isZero();
   }
 }

@@ -20,7 +20,7 @@ final class OutcomeTableTest {
   /** The record at position p has the index p - 1. */
   private final List<LogRecord> log = new ArrayList<>();
 
-  private OutcomeTable table = new OutcomeTable(GENERATION_SIZE);
+  private OutcomeTable table = new OutcomeTable(GENERATION_SIZE, Integer.MAX_VALUE);
   private int releasedPosition;
 
   @Test
@@ -51,6 +51,37 @@ final class OutcomeTableTest {
     assertThat(log).hasSizeGreaterThan(GENERATION_SIZE * 30);
     assertThat(table.findOutcome(createId(1), 0)).isEqualTo(1);
     assertThat(table.isFull(GENERATION_SIZE)).isFalse();
+  }
+
+  @Test
+  void aSmallHeapAdmitsFewerKeysButKeepsThoseOfALargerLeader() {
+    while (!table.isFull(0)) {
+      appendOutcome();
+    }
+    OutcomeTable smallTable = new OutcomeTable(GENERATION_SIZE, 0);
+    for (int index = 0; index < log.size(); index++) {
+      assertThat(smallTable.isFull(0)).isEqualTo(index > 2 * GENERATION_SIZE);
+      smallTable.applyRecord(log.get(index), index + 1L);
+    }
+
+    assertThat(smallTable.getExpiredPosition()).isZero();
+    assertThat(smallTable.findOutcome(createId(1), 0)).isEqualTo(1);
+  }
+
+  @Test
+  void releasesTheMemoryOfForgottenKeys() {
+    for (int count = 0; count < 10 * GENERATION_SIZE; count++) {
+      appendOutcome();
+    }
+    long fullBytes = table.estimateBytes();
+    int expiredPosition = 8 * GENERATION_SIZE + 1;
+
+    appendRecord(new LogRecord.ExpireKeys(expiredPosition));
+
+    assertThat(table.estimateBytes()).isEqualTo(fullBytes / 5);
+    assertThat(table.findOutcome(createId(1), 0)).isEqualTo(UNKNOWN);
+    assertThat(table.findOutcome(createId(expiredPosition + 1), expiredPosition))
+        .isEqualTo(expiredPosition + 1);
   }
 
   @Test
@@ -133,7 +164,7 @@ final class OutcomeTableTest {
   }
 
   private void replayLog() {
-    table = new OutcomeTable(GENERATION_SIZE);
+    table = new OutcomeTable(GENERATION_SIZE, Integer.MAX_VALUE);
     table.skipThrough(releasedPosition);
     for (int index = releasedPosition; index < log.size(); index++) {
       table.applyRecord(log.get(index), index + 1L);

@@ -1,4 +1,4 @@
-"""After many writes with new terms, a small idle node refuses requests that it served before."""
+"""After many writes with new terms, a small idle node serves the requests that it served before."""
 
 import time
 from concurrent.futures import ThreadPoolExecutor
