@@ -153,6 +153,9 @@ public final class Server implements AutoCloseable {
     if (copyDirectory != null) {
       environment.setCopyDisk(copyDirectory.getDisk());
     }
+    environment.startReadProbe(
+        settings.getDataDirectory().resolve(NodeFactory.IDENTITY_FILE_NAME),
+        dispatcher::failBlockedRequests);
     environment.setCommitTimer(new CommitMetrics(registry));
     NettyTransport transport =
         new NettyTransport(

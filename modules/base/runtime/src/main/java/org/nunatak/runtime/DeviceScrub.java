@@ -31,10 +31,21 @@ final class DeviceScrub {
 
   static void scrubRange(Path path, long startOffset, long endOffset, SyncMonitor syncMonitor) {
     try (Arena arena = Arena.ofConfined()) {
-      ByteBuffer buffer = arena.allocate(CHUNK_BYTES, CHUNK_BYTES).asByteBuffer();
+      ByteBuffer buffer = allocateChunk(arena);
       scrubRange(
           path, startOffset, endOffset, syncMonitor, offset -> readChunk(path, offset, buffer));
     }
+  }
+
+  /** Returns once the device has answered a read of the start of {@code path}, if that exists. */
+  static void readFirstChunk(Path path) {
+    try (Arena arena = Arena.ofConfined()) {
+      var _ = readChunk(path, 0, allocateChunk(arena));
+    }
+  }
+
+  private static ByteBuffer allocateChunk(Arena arena) {
+    return arena.allocate(CHUNK_BYTES, CHUNK_BYTES).asByteBuffer();
   }
 
   /** {@code deviceReader} is like {@link #readChunk}. */
@@ -91,7 +102,7 @@ final class DeviceScrub {
         return Optional.of(buffer.limit(0));
       }
       if (!(failure instanceof NoSuchFileException) && !HAS_WARNED.getAndSet(true)) {
-        LOGGER.warn("the scrub cannot read {} past the page cache: {}", path, failure.toString());
+        LOGGER.warn("cannot read {} past the page cache: {}", path, failure.toString());
       }
       return Optional.empty();
     }

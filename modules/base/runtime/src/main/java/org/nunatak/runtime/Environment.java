@@ -30,6 +30,11 @@ public interface Environment {
     return getIoExecutor();
   }
 
+  /** Returns the executor for long work on read copies, which a stalled copy disk may block. */
+  default Executor getCopyExecutor() {
+    return getBackgroundExecutor();
+  }
+
   /** Returns the data directory of this node. */
   Disk getDisk();
 
@@ -41,7 +46,9 @@ public interface Environment {
   /** Returns the state of this run of the node, which {@link #halt} fences. */
   NodeLifecycle getLifecycle();
 
-  /** Returns whether an fsync does not return, in which case the node counts as failed. */
+  /**
+   * Returns whether an fsync or a read does not return, in which case the node counts as failed.
+   */
   default boolean isDiskStalled() {
     return getDisk().isStalled();
   }

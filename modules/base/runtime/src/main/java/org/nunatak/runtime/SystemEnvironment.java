@@ -51,6 +51,8 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   private final ThreadPoolExecutor ioExecutor;
   private final ThreadPoolExecutor backgroundExecutor;
   private final ThreadPoolExecutor bulkReadExecutor;
+  private final ThreadPoolExecutor copyExecutor;
+  private final ReadProbe readProbe = new ReadProbe(System::nanoTime);
   private volatile CommitTimer commitTimer = CommitTimer.NONE;
   private volatile @Nullable Disk copyDisk;
 
@@ -74,6 +76,7 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
     ioExecutor.prestartAllCoreThreads();
     backgroundExecutor = createPool("background-", BACKGROUND_THREAD_COUNT, ThreadClass.BACKGROUND);
     bulkReadExecutor = createPool("bulk-read-", IO_THREAD_COUNT, ThreadClass.BACKGROUND);
+    copyExecutor = createPool("copy-", BACKGROUND_THREAD_COUNT, ThreadClass.BACKGROUND);
   }
 
   @Override
@@ -104,6 +107,28 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   @Override
   public Executor getBackgroundExecutor() {
     return backgroundExecutor;
+  }
+
+  @Override
+  public Executor getCopyExecutor() {
+    return copyDisk == null ? backgroundExecutor : copyExecutor;
+  }
+
+  /**
+   * Starts to read {@code file} from its device regularly, so that stalled reads count as a stalled
+   * disk. {@code delayListener} runs repeatedly while a read is delayed, and must not block.
+   */
+  public void startReadProbe(Path file, Runnable delayListener) {
+    readProbe.start(
+        createEventLoop("read-probe"),
+        createEventLoop("read-monitor"),
+        () -> DeviceScrub.readFirstChunk(file),
+        delayListener);
+  }
+
+  @Override
+  public boolean isDiskStalled() {
+    return disk.isStalled() || readProbe.isStalled();
   }
 
   @Override
@@ -183,7 +208,7 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   public void close() {
     stopThreads();
     eventLoops.forEach(eventLoop -> eventLoop.awaitTermination(CLOSE_TIMEOUT));
-    for (ThreadPoolExecutor pool : List.of(ioExecutor, backgroundExecutor, bulkReadExecutor)) {
+    for (ThreadPoolExecutor pool : listPools()) {
       if (!Uninterruptibles.awaitTerminationUninterruptibly(pool, CLOSE_TIMEOUT)) {
         LOGGER.warn("{} tasks still run after {}", pool.getActiveCount(), CLOSE_TIMEOUT);
       }
@@ -195,11 +220,15 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
       return false;
     }
     eventLoops.forEach(ThreadEventLoop::stop);
-    for (ThreadPoolExecutor pool : List.of(ioExecutor, backgroundExecutor, bulkReadExecutor)) {
+    for (ThreadPoolExecutor pool : listPools()) {
       pool.shutdown();
       pool.getQueue().clear();
     }
     return true;
+  }
+
+  private List<ThreadPoolExecutor> listPools() {
+    return List.of(ioExecutor, backgroundExecutor, bulkReadExecutor, copyExecutor);
   }
 
   private ThreadPoolExecutor createPool(

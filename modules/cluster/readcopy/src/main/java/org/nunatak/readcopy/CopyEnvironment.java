@@ -72,7 +72,7 @@ final class CopyEnvironment implements Environment, EventLoop {
   @Override
   public Executor getBackgroundExecutor() {
     return task ->
-        node.getBackgroundExecutor()
+        node.getCopyExecutor()
             .execute(() -> {
               try {
                 task.run();

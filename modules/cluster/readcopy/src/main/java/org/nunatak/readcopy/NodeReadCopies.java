@@ -377,7 +377,7 @@ public final class NodeReadCopies implements ReadCopies {
 
   private CompletableFuture<Void> deleteFiles() {
     return CompletableFuture.runAsync(
-            () -> disk.delete(DIRECTORY_NAME), context.environment().getBackgroundExecutor())
+            () -> disk.delete(DIRECTORY_NAME), context.environment().getCopyExecutor())
         .whenComplete((_, failure) -> {
           if (failure != null) {
             LOGGER.warn("cannot delete {}", DIRECTORY_NAME, failure);

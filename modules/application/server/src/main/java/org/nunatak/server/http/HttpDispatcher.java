@@ -17,8 +17,10 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.ObjIntConsumer;
@@ -78,6 +80,12 @@ public final class HttpDispatcher {
   private final HandlerQueue handlers =
       new HandlerQueue(task -> threadFactory.newThread(task).start());
 
+  /** An admitted request. The first to claim it, its handler or a refusal, decides its outcome. */
+  private record ActiveRequest(
+      HttpServerRequest request, Context context, AtomicBoolean isClaimed) {}
+
+  private final Map<HttpExchange, ActiveRequest> activeRequests = new ConcurrentHashMap<>();
+
   private volatile @Nullable Routes routes;
 
   /**
@@ -119,6 +127,38 @@ public final class HttpDispatcher {
   /** Returns whether a request with this {@link HttpExchange#REQUEST_ID_HEADER} is in progress. */
   public boolean hasRequest(String requestId) {
     return activeRequestIds.contains(requestId);
+  }
+
+  /**
+   * Answers the requests whose threads a stalled disk may block: with 503 if the handler has not
+   * started, and with 504 if the deadline has passed. Their resources stay reserved until the
+   * handlers return. Thread-safe.
+   */
+  public void failBlockedRequests() {
+    activeRequests.forEach(
+        (exchange, active) -> active.context().runOnContext(_ -> failIfBlocked(exchange, active)));
+  }
+
+  private static void failIfBlocked(HttpExchange exchange, ActiveRequest active) {
+    HttpServerResponse response = active.request().response();
+    if (response.ended() || response.closed()) {
+      return;
+    }
+    boolean isRefused = active.isClaimed().compareAndSet(false, true);
+    if (!isRefused && !exchange.getDeadline().hasPassed()) {
+      return;
+    }
+    if (response.headWritten()) {
+      exchange.abortIfStreaming();
+    } else {
+      HttpListener.closeAfterResponse(active.request());
+      sendError(
+          response,
+          isRefused
+              ? new HttpException(503, "the disk of this node does not answer reads")
+              : new HttpException(
+                  504, "the timeout has passed, and the disk of this node does not answer reads"));
+    }
   }
 
   ConnectionMemory getConnectionMemory() {
@@ -287,7 +327,16 @@ public final class HttpDispatcher {
       activeRequestIds.add(requestId);
     }
     Context context = requireNonNull(Vertx.currentContext());
-    Runnable work = () -> runHandler(request, route, exchange, context);
+    ActiveRequest active = new ActiveRequest(request, context, new AtomicBoolean());
+    activeRequests.put(exchange, active);
+    Runnable work =
+        () -> {
+          if (active.isClaimed().compareAndSet(false, true)) {
+            runHandler(request, route, exchange, context);
+          } else {
+            finishRequest(request, exchange, () -> 503);
+          }
+        };
     Runnable handler =
         RequestFraming.getContentLength(request) < LARGE_BODY_BYTES
             ? work
@@ -298,7 +347,14 @@ public final class HttpDispatcher {
     }
     long queueStartNanos = System.nanoTime();
     Consumer<String> refuser =
-        reason -> finishRequest(request, exchange, () -> sendRefusal(request, reason));
+        reason ->
+            finishRequest(
+                request,
+                exchange,
+                () ->
+                    active.isClaimed().compareAndSet(false, true)
+                        ? sendRefusal(request, reason)
+                        : 503);
     admission.scheduleHandler(
         exchange.getMemory().getUser(),
         () -> {
@@ -373,6 +429,7 @@ public final class HttpDispatcher {
     try {
       completionListener.accept(exchange, responder.getAsInt());
     } finally {
+      activeRequests.remove(exchange);
       exchange.releaseResources();
       admission.finishRequest(exchange.getMemory());
       String requestId = request.getHeader(REQUEST_ID);

@@ -80,7 +80,7 @@ public final class HttpExchange {
   private @Nullable GrantPrediction grantPrediction;
   private @Nullable Parameters parameters;
   private @Nullable Continuation continuation;
-  private @Nullable Deadline deadline;
+  private volatile @Nullable Deadline deadline;
   private String operation = "other";
   private String description = "";
   private volatile Duration ownSnapshotLifetime = Duration.ZERO;

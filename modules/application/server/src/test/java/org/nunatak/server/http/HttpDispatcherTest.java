@@ -30,6 +30,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.memory.NodeMemory;
 import org.nunatak.server.TestClient;
@@ -41,6 +42,7 @@ class HttpDispatcherTest {
   private static final int REQUEST_LIMIT = 4;
 
   private final Routes routes = new Routes();
+  private HttpDispatcher dispatcher;
   private HttpListener listener;
   private TestClient client;
   private int port;
@@ -50,7 +52,7 @@ class HttpDispatcherTest {
     port = Ports.findFreeBasePort(1);
     AccessPolicy policy =
         new AccessPolicy(null, Role.ADMIN, Set.of("https://app.example"), Set.of("localhost"));
-    HttpDispatcher dispatcher =
+    dispatcher =
         new HttpDispatcher(policy, REQUEST_LIMIT, new NodeMemory(256 * MEBIBYTE), (_, _) -> {});
     dispatcher.setRoutes(routes);
     listener =
@@ -111,6 +113,37 @@ class HttpDispatcherTest {
     });
 
     assertThat(client.sendRequest("GET", "/test").statusCode()).isEqualTo(expectedStatus);
+  }
+
+  @Test
+  void answersABlockedHandlerOnlyOnceItsDeadlineHasPassed() throws Exception {
+    CompletableFuture<Boolean> resumption = new CompletableFuture<>();
+    addHandler(exchange -> {
+      exchange.setDeadline(new Deadline(Duration.ZERO));
+      dispatcher.failBlockedRequests();
+      resumption.join();
+    });
+    routes.add(
+        "GET",
+        "/unexpired",
+        Role.READ,
+        exchange -> {
+          dispatcher.failBlockedRequests();
+          // The single event loop has examined this request before it answers the next one.
+          exchange.sendText("text/plain", CompletableFuture.supplyAsync(this::readText).join());
+        });
+
+    assertThat(client.sendRequest("GET", "/test").statusCode()).isEqualTo(504);
+    assertThat(client.sendRequest("GET", "/unexpired").body()).isEqualTo("secret");
+    resumption.complete(true);
+  }
+
+  private String readText() {
+    try {
+      return client.sendRequest("GET", "/text").body();
+    } catch (Exception failure) {
+      throw new IllegalStateException(failure);
+    }
   }
 
   @Test

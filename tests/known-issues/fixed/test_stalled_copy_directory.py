@@ -1,4 +1,4 @@
-"""A stalled copy-dir on one node blocks loads through other nodes, although data-dir is healthy."""
+"""A stalled copy-dir on one node blocks no load through other nodes."""
 
 import random
 import time

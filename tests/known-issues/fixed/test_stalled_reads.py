@@ -1,4 +1,4 @@
-"""While the reads of a node's disk stall, its queries ignore their timeout and /health is 200."""
+"""While the reads of a node's disk stall, /health does not stay 200, and other nodes answer."""
 
 import random
 import time
