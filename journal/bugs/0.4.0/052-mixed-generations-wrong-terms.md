@@ -6,13 +6,13 @@
 
 **Cause.** The start compared only the number of terms in each shard.
 
-**Fix.** The checkpoint has a hash of each shard's last term. On a mismatch the node refuses to start. At first a replicated node copied its lexicon again, but `DivergedLexiconTest` requires that a node with foreign terms stops and keeps its files.
-A digest of the whole shard would be exact, but reads every term on the heap, on the loop that applies commits.
+**The first fix was not enough.** It stored a hash of each shard's last term, because a digest would have read every term on the heap, on the loop that applies commits. Two generations that end in the same terms still gave wrong ones.
 
-The first version read a last term of any length, which copies up to 32 MiB outside the memory accounts. Terms over 64 KiB now have no hash.
+**Fix.** The checkpoint has the digest of each shard. Segments already store theirs, and the runs on the heap now add up the hashes that interning computes anyway, so a checkpoint reads no term. A rewind stores the digests too.
+On a mismatch the node refuses to start. At first a replicated node copied its lexicon again, but `DivergedLexiconTest` requires that a node with foreign terms stops and keeps its files.
 
-**Cost.** One term per shard is read at each checkpoint and start. The protection begins with the first checkpoint under cluster version 5.
+**Cost.** Two integer hashes per new term. Each start reads the segments of release 0.2.0 and earlier that no merge has replaced, because they store no digests.
 
-**What remains.** Two generations whose shards all end in the same terms are not told apart.
+**What remains.** The protection begins with the first checkpoint under cluster version 5. A shard is not compared if its digest needs a damaged block.
 
-**Test.** `RemovedTermsTest.refusesTheTermsOfAnotherGenerationWithoutItsFile` failed without the fix. The scenario `staging-j6-mixed-generations-wrong-terms` failed on 0.4.0, and passes with its control.
+**Tests.** `LexiconRecoveryTest.refusesAnotherGenerationThatEndsInTheSameTerm` failed with the first fix, and `RemovedTermsTest.refusesTheTermsOfAnotherGenerationWithoutItsFile` without any. `test_mixed_lexicon_generations` has real processes.

@@ -107,6 +107,17 @@ public final class RecordFile implements AutoCloseable {
     }
   }
 
+  /**
+   * Visits all intact records of a damaged file, and calls {@code tailCheck} after each sequence of
+   * consecutive ones. It ignores the header, and changes nothing.
+   */
+  public static void salvageRecords(
+      Disk disk, String fileName, Visitor visitor, TailCheck tailCheck) {
+    try (DiskFile file = disk.openFileForReading(fileName)) {
+      new RecordFileScanner(file, fileName).salvageRecords(visitor, tailCheck);
+    }
+  }
+
   /** Returns the version in the file's header. */
   public int getVersion() {
     return version;

@@ -61,6 +61,19 @@ final class RecordFileScanner {
     return offset;
   }
 
+  /** Implements {@link RecordFile#salvageRecords}. */
+  void salvageRecords(RecordFile.Visitor visitor, RecordFile.TailCheck tailCheck) {
+    long validSize = visitRecords(FileFormat.HEADER_BYTES, visitor);
+    for (long offset = validSize + 1; offset < fileSize; offset++) {
+      if (readFrame(offset) != null) {
+        tailCheck.checkTail(validSize, true);
+        validSize = visitRecords(offset, visitor);
+        offset = validSize;
+      }
+    }
+    tailCheck.checkTail(validSize, !isUnwrittenAt(validSize));
+  }
+
   /** Returns the size through which the visited frames prove that a sync succeeded. */
   long getProvenSize() {
     return provenSize;

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.Codec;
@@ -131,6 +132,39 @@ final class LogFiles implements AutoCloseable, VerifiableFiles {
     commitPosition = segments.containsKey(mark.segmentNumber()) ? mark.commitPosition() : 0;
     LogEvidence evidence = inspector.readEvidence(createMark(mark.stampHash()));
     integrity.beginRun(TrustPolicy.classifyLog(evidence), inspector.hasBeenUnverified());
+  }
+
+  /**
+   * In place of {@link #recoverSegments}, visits the intact entries in write order, and returns
+   * whether the last of them is the last that was synced. Later entries go to a new segment.
+   */
+  boolean salvageSegments(StateFile stateFile, Consumer<Entry> visitor) {
+    SyncMark mark = new LogInspector(directory).getMark();
+    AtomicBoolean hasIntactEnd = new AtomicBoolean();
+    nextSegmentNumber = stateFile.firstSegmentNumber();
+    for (long number : listSegmentNumbers()) {
+      if (number >= nextSegmentNumber) {
+        String name = getSegmentName(number);
+        long syncedSize = number == mark.segmentNumber() ? mark.segmentSize() : 0;
+        RecordFile.salvageRecords(
+            directory,
+            name,
+            (_, payload) -> {
+              for (Entry entry : decodeRecord(name, payload)) {
+                hasIntactEnd.set(true);
+                visitor.accept(entry);
+              }
+            },
+            (validSize, isDamaged) -> {
+              if (isDamaged || validSize < syncedSize) {
+                hasIntactEnd.set(false);
+              }
+            });
+        nextSegmentNumber = number + 1;
+      }
+    }
+    return hasIntactEnd.get()
+        && nextSegmentNumber >= mark.segmentNumber() + (mark.segmentSize() > 0 ? 1 : 0);
   }
 
   /** Returns why the log may lack entries or votes that it had synced, or null if it cannot. */
@@ -334,14 +368,11 @@ final class LogFiles implements AutoCloseable, VerifiableFiles {
     String name = getSegmentName(number);
     RecordFile.Visitor recordVisitor =
         (offset, payload) -> {
-          // An entry is longer than a node ID.
-          if (payload.length == Long.BYTES) {
-            checkOwner(name, Longs.fromByteArray(payload));
-            return;
+          Entry[] entries = decodeRecord(name, payload);
+          if (entries.length > 0) {
+            indexRecord(entries, number, offset);
+            Arrays.asList(entries).forEach(visitor);
           }
-          Entry[] entries = RECORD_CODEC.decode(payload);
-          indexRecord(entries, number, offset);
-          Arrays.asList(entries).forEach(visitor);
         };
     RecordFile.TailCheck tailCheck =
         (validSize, isDamaged) -> {
@@ -357,6 +388,16 @@ final class LogFiles implements AutoCloseable, VerifiableFiles {
         };
     segments.put(
         number, RecordFile.open(directory, name, SEGMENT_FORMAT, recordVisitor, tailCheck));
+  }
+
+  /** Returns no entries for the record that names the owner. */
+  private Entry[] decodeRecord(String fileName, byte[] payload) {
+    // An entry is longer than a node ID.
+    if (payload.length == Long.BYTES) {
+      checkOwner(fileName, Longs.fromByteArray(payload));
+      return new Entry[0];
+    }
+    return RECORD_CODEC.decode(payload);
   }
 
   private void indexRecord(Entry[] run, long segmentNumber, long offset) {

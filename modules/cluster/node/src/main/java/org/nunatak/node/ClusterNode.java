@@ -210,7 +210,7 @@ final class ClusterNode implements Node {
    * Opens the log. If that is damaged or missing, the node keeps its replicas and copies the log.
    *
    * @param isNew whether the log has yet to be created
-   * @throws CorruptDataException if the node knows no peer to copy from
+   * @throws SoleLogRepair.DamageException if the node knows no peer to copy from
    */
   private Sequencer openLog(
       Disk directory,
@@ -226,7 +226,7 @@ final class ClusterNode implements Node {
       return sequencerFactory.apply(logDirectory);
     } catch (CorruptDataException failure) {
       if (!hasPeers) {
-        throw failure;
+        throw new SoleLogRepair.DamageException(failure);
       }
       LOGGER.error("replacing the log from the other nodes: {}", failure.getMessage());
       storage.quarantineDirectory(LOG_DIRECTORY_NAME);

@@ -32,6 +32,9 @@ import org.slf4j.LoggerFactory;
  * is standalone, it creates a cluster only on request, because an empty disk may be a replaced one.
  */
 public final class NodeFactory implements StartingNode {
+  /** A small file that the directory of each member has. */
+  public static final String IDENTITY_FILE_NAME = NodeIdentity.FILE_NAME;
+
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeFactory.class);
   private static final Duration DISCOVERY_INTERVAL = Duration.ofMillis(100);
   private static final String STARTING_MESSAGE = "the node is starting";
@@ -353,9 +356,21 @@ public final class NodeFactory implements StartingNode {
     NodeStateFile.convertMarkers(disk);
     openedClusterId = identity.clusterId();
     waitDescription = STARTING_MESSAGE;
-    future.complete(
-        new ClusterNode(
-            environment, loop, transport, settings, identity, discovery, placementFactory));
+    Supplier<ClusterNode> constructor =
+        () ->
+            new ClusterNode(
+                environment, loop, transport, settings, identity, discovery, placementFactory);
+    try {
+      future.complete(constructor.get());
+    } catch (SoleLogRepair.DamageException damage) {
+      // The directory may be a copy from before other nodes joined, whose log has gone on.
+      if (!SoleMemberFile.checkSoleMember(disk) && !settings.isStandalone()) {
+        throw damage.createRefusal();
+      }
+      SoleLogRepair.repairLog(
+          disk.openDirectory(identity.getStoreDirectoryName()), identity.nodeId(), damage);
+      future.complete(constructor.get());
+    }
   }
 
   private Peer createPeer(long nodeId) {

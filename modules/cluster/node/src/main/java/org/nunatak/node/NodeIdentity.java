@@ -43,7 +43,7 @@ record NodeIdentity(
 
   static final int KNOWN_PEER_LIMIT = 8;
 
-  private static final String FILE_NAME = "identity";
+  static final String FILE_NAME = "identity";
   private static final String DIRECTORY_PREFIX = "store-";
   private static final FileFormat FIRST_FORMAT = new FileFormat("node-identity", 1);
   private static final FileFormat SECOND_FORMAT = new FileFormat("node-identity", 2);

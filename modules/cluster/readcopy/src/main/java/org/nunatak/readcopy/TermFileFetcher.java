@@ -181,7 +181,7 @@ final class TermFileFetcher {
             runInBackground(
                 hasFailed
                     ? () -> files.deleteFile(localNumber)
-                    : () -> hasFailed = !files.addFile(localNumber)),
+                    : () -> hasFailed = !files.addFile(localNumber, file)),
             context.loop(),
             _ -> endDownload(),
             _ -> {});

@@ -28,6 +28,7 @@ import org.nunatak.term.TermIds;
  */
 record RemovedTerms(Disk directory) {
   private static final FileFormat FORMAT = new FileFormat("removed-terms", 1);
+  private static final int CHUNK_BYTES = 4 << 20;
   private static final String NAME_PREFIX = "removed-terms.";
   private static final String TEMPORARY_NAME = NAME_PREFIX + "tmp";
   private static final Codec<SharedPrefix> PREFIX_CODEC = Codecs.of(SharedPrefix.class);
@@ -85,7 +86,7 @@ record RemovedTerms(Disk directory) {
       file.append(PREFIX_CODEC.encode(new SharedPrefix(sharedCounts)));
       for (int shard = 0; shard < TermIds.SHARD_COUNT; shard++) {
         for (long index = sharedCounts[shard]; index < lexicon.getTermCount(shard); ) {
-          TermBatch terms = lexicon.readTerms(shard, index, LexiconTruncation.CHUNK_BYTES);
+          TermBatch terms = lexicon.readTerms(shard, index, CHUNK_BYTES);
           file.append(TERMS_CODEC.encode(terms));
           file.flush();
           index += terms.getCount();

@@ -138,7 +138,9 @@ final class ReplicaRecovery {
 
     suspectNames = ReplicaDirectory.ALL;
     ReplicaDamage damage = ReplicaDamage.find(store, lexicon);
-    if (!damage.isEmpty()) {
+    // An only copy serves the lexicon's other blocks, and each read of a damaged one fails.
+    boolean isOnlyCopy = !isReplicated || hasSingleReplicas;
+    if (isOnlyCopy ? !damage.statements().isEmpty() : !damage.isEmpty()) {
       checkReplaceable(applier.getState(), damage.getSpans(), damage.toString());
       damage.replaceByGaps(applier, store, lexicon);
     }

@@ -134,13 +134,13 @@ final class ReplicaRewinder {
   private void writeCheckpoint() {
     environment.checkSuccess(
         store.checkpoint(
-            new SavedCheckpoint(
+            SavedCheckpoint.of(
                     checkpoint,
+                    lexicon,
                     termCounts,
                     Lineage.UNKNOWN,
                     storage.nodeId,
-                    storage.lexiconGeneration,
-                    null)
+                    storage.lexiconGeneration)
                 .encode(),
             lexicon.checkpoint()));
   }

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.lexicon.Lexicon;
+import org.nunatak.lexicon.ShardDigest;
 import org.nunatak.protocol.Lineage;
 import org.nunatak.runtime.Codec;
 import org.nunatak.runtime.Codecs;
@@ -21,8 +22,8 @@ import org.nunatak.term.TermIds;
  * @param lineage see {@link AppliedState}
  * @param nodeId the node whose ranges the files hold, or 0 if a release before 0.4.0 wrote them
  * @param lexiconGeneration the generation whose terms the statements use; see {@link RemovedTerms}
- * @param lastTermHashes for each shard, the hash of the last of those terms, or {@link #NO_HASH};
- *     null before cluster version 5 and after a rewind
+ * @param hashSums for each shard, the {@link ShardDigest#hashSum} of those terms, or {@link
+ *     #NO_HASH}; null before cluster version 5
  */
 record SavedCheckpoint(
     ReplicaCheckpoint replica,
@@ -30,14 +31,11 @@ record SavedCheckpoint(
     Lineage lineage,
     @Since(4) long nodeId,
     @Since(4) long lexiconGeneration,
-    @Since(5) long @Nullable [] lastTermHashes) {
+    @Since(5) long @Nullable [] hashSums) {
   /** The contents of version 1. */
   private record FirstVersion(ReplicaCheckpoint replica, long @Nullable [] termCounts) {}
 
   private static final long NO_HASH = 0;
-
-  /** No memory account covers the copy of a term that a checkpoint hashes. */
-  private static final int HASHED_TERM_BYTE_LIMIT = 64 << 10;
 
   static final SavedCheckpoint INITIAL =
       new SavedCheckpoint(
@@ -55,37 +53,49 @@ record SavedCheckpoint(
       long lexiconGeneration) {
     long[] termCounts = new long[TermIds.SHARD_COUNT];
     Arrays.setAll(termCounts, lexicon::getTermCount);
-    long[] lastTermHashes =
-        replica.metadata().getClusterVersion() < 5
-            ? null
-            : IntStream.range(0, TermIds.SHARD_COUNT)
-                .mapToLong(shard -> hashLastTerm(lexicon, shard, termCounts[shard]))
-                .toArray();
-    return new SavedCheckpoint(
-        replica, termCounts, lineage, nodeId, lexiconGeneration, lastTermHashes);
+    return of(replica, lexicon, termCounts, lineage, nodeId, lexiconGeneration);
+  }
+
+  /** Returns a checkpoint that uses only the first {@code termCounts} terms of each shard. */
+  static SavedCheckpoint of(
+      ReplicaCheckpoint replica,
+      Lexicon lexicon,
+      long[] termCounts,
+      Lineage lineage,
+      long nodeId,
+      long lexiconGeneration) {
+    long[] hashSums =
+        replica.metadata().getClusterVersion() < 5 ? null : computeHashSums(lexicon, termCounts);
+    return new SavedCheckpoint(replica, termCounts, lineage, nodeId, lexiconGeneration, hashSums);
   }
 
   /** Returns the number of shards in which {@code lexicon} has another term under a saved ID. */
   long countForeignShards(Lexicon lexicon) {
-    if (termCounts == null || lastTermHashes == null) {
+    if (termCounts == null) {
       return 0;
     }
-    return IntStream.range(0, TermIds.SHARD_COUNT)
-        .filter(shard -> {
-          long hash = hashLastTerm(lexicon, shard, termCounts[shard]);
-          return hash != NO_HASH
-              && lastTermHashes[shard] != NO_HASH
-              && hash != lastTermHashes[shard];
-        })
-        .count();
+    // Also without saved sums, so that no checkpoint has to read a segment that stores none.
+    long[] actualSums = computeHashSums(lexicon, termCounts);
+    return hashSums == null
+        ? 0
+        : IntStream.range(0, TermIds.SHARD_COUNT)
+            .filter(shard ->
+                actualSums[shard] != NO_HASH
+                    && hashSums[shard] != NO_HASH
+                    && actualSums[shard] != hashSums[shard])
+            .count();
   }
 
-  private static long hashLastTerm(Lexicon lexicon, int shard, long termCount) {
-    if (termCount == 0) {
-      return NO_HASH;
-    }
+  private static long[] computeHashSums(Lexicon lexicon, long[] termCounts) {
+    return IntStream.range(0, TermIds.SHARD_COUNT)
+        .mapToLong(shard -> computeHashSum(lexicon, shard, termCounts[shard]))
+        .toArray();
+  }
+
+  private static long computeHashSum(Lexicon lexicon, int shard, long termCount) {
     try {
-      return lexicon.hashTerm(shard, termCount - 1, HASHED_TERM_BYTE_LIMIT).orElse(NO_HASH);
+      ShardDigest digest = lexicon.computeDigest(shard, termCount);
+      return digest.termCount() == termCount ? digest.hashSum() : NO_HASH;
     } catch (CorruptDataException _) {
       // The lexicon has recorded the damage, and serves its other blocks.
       return NO_HASH;
@@ -93,7 +103,7 @@ record SavedCheckpoint(
   }
 
   SavedCheckpoint withLexiconGeneration(long generation) {
-    return new SavedCheckpoint(replica, termCounts, lineage, nodeId, generation, lastTermHashes);
+    return new SavedCheckpoint(replica, termCounts, lineage, nodeId, generation, hashSums);
   }
 
   static SavedCheckpoint decode(byte[] bytes) {

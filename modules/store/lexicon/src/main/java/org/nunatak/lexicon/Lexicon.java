@@ -3,7 +3,6 @@ package org.nunatak.lexicon;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +40,13 @@ public interface Lexicon extends VerifiableFiles, AutoCloseable {
 
   /** Empties a shard. Only a later checkpoint makes this durable. */
   void dropShard(int shard);
+
+  /**
+   * Keeps the first {@code termCount} terms of a longer shard. Only a later checkpoint makes this
+   * durable. It reads only the kept terms of the file that holds the first removed one. No
+   * checkpoint or merge may be running. Blocking.
+   */
+  void truncateShard(int shard, long termCount);
 
   /** Returns a number that changes whenever a shard is dropped. Thread-safe. */
   long getDropCount();
@@ -133,14 +139,10 @@ public interface Lexicon extends VerifiableFiles, AutoCloseable {
   TermBatch readTerms(int shard, long firstIndex, int byteLimit);
 
   /**
-   * Returns a term's hash, unless it is absent or has over {@code byteLimit} bytes. Thread-safe.
-   */
-  OptionalLong hashTerm(int shard, long index, int byteLimit);
-
-  /**
    * Returns the digest of the first {@code termCount} terms of {@code shard}, or of all its terms
-   * if it has fewer. It reads the terms on the heap and at most 1,023 others. A segment of version
-   * 2 stores no digests, so its terms are read once after each start. Blocking and thread-safe.
+   * if it has fewer. For a whole shard it reads no term, and otherwise those on the heap and at
+   * most 1,023 others. A segment of version 2 stores no digests, so its terms are read once after
+   * each start. Blocking and thread-safe.
    */
   ShardDigest computeDigest(int shard, long termCount);
 

@@ -1,13 +1,16 @@
 package org.nunatak.lexicon;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.MoreExecutors;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
@@ -22,6 +25,7 @@ import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.term.TermBatch;
+import org.nunatak.term.TermBytes;
 import org.nunatak.term.TermIds;
 
 /**
@@ -31,6 +35,8 @@ import org.nunatak.term.TermIds;
  * for {@link #findDamagedShards}.
  */
 public final class LexiconStore implements Lexicon {
+  private static final int REWRITE_CHUNK_BYTES = 4 << 20;
+
   private final Environment environment;
   private final Disk directory;
   private final long termByteLimit;
@@ -114,7 +120,7 @@ public final class LexiconStore implements Lexicon {
             : SearchStarts.NONE;
   }
 
-  private long mintId(byte[] bytes, int start, int end, int shard, int hash) {
+  private long mintId(byte[] bytes, int start, int end, int shard, long hash) {
     MemoryRun run = activeRuns[shard];
     if (run == null || run.isFull()) {
       run = runPool.createRun(shard, shards.getTermCount(shard));
@@ -130,10 +136,52 @@ public final class LexiconStore implements Lexicon {
 
   @Override
   public void dropShard(int shard) {
+    removeRuns(shard, 0);
+  }
+
+  @Override
+  public void truncateShard(int shard, long termCount) {
+    long firstIndex = findRewriteStart(shard, termCount);
+    Deque<TermBatch> batches = new ArrayDeque<>();
+    for (long index = firstIndex; index < termCount; index += batches.getLast().getCount()) {
+      long batchIndex = index;
+      batches.add(
+          read(lookup -> lookup.readTerms(shard, batchIndex, termCount, REWRITE_CHUNK_BYTES)));
+    }
+    removeRuns(shard, firstIndex);
+    while (!batches.isEmpty()) {
+      TermBatch terms = batches.removeFirst();
+      for (int index = 0; index < terms.getCount(); index++) {
+        int start = terms.getStart(index);
+        int end = terms.getEnd(index);
+        mintId(terms.data(), start, end, shard, TermBytes.computeHash(terms.data(), start, end));
+      }
+    }
+  }
+
+  /**
+   * Returns the first index of the file, or of the heap, that holds the term at {@code index}. The
+   * manifest lists either all runs of a shard in a file or none.
+   */
+  private long findRewriteStart(int shard, long index) {
+    TermRun cutRun = requireNonNull(shards.findRun(shard, index));
+    return Arrays.stream(shards.getRuns(shard))
+        .filter(run -> Objects.equals(findSegment(run), findSegment(cutRun)))
+        .findFirst()
+        .orElseThrow()
+        .getFirstIndex();
+  }
+
+  private static @Nullable LexiconSegment findSegment(TermRun run) {
+    return run instanceof SegmentRun stored ? stored.getSegment() : null;
+  }
+
+  /** Removes the runs from {@code firstIndex} on, which include all those on the heap. */
+  private void removeRuns(int shard, long firstIndex) {
     activeRuns[shard] = null;
-    unflushedChanges.dropShard(shard);
+    unflushedChanges.removeRuns(shard, firstIndex);
     dropCount.incrementAndGet();
-    shards.clearShard(shard);
+    shards.removeRuns(shard, firstIndex);
     dropCount.incrementAndGet();
   }
 
@@ -246,12 +294,7 @@ public final class LexiconStore implements Lexicon {
   @Override
   public TermBatch readTerms(int shard, long firstIndex, int byteLimit) {
     checkArgument(firstIndex >= 0, "firstIndex %s is negative", firstIndex);
-    return read(lookup -> lookup.readTerms(shard, firstIndex, byteLimit));
-  }
-
-  @Override
-  public OptionalLong hashTerm(int shard, long index, int byteLimit) {
-    return read(lookup -> lookup.hashTerm(shard, index, byteLimit));
+    return read(lookup -> lookup.readTerms(shard, firstIndex, Long.MAX_VALUE, byteLimit));
   }
 
   @Override
@@ -264,7 +307,7 @@ public final class LexiconStore implements Lexicon {
   public List<TermFile> listFiles() {
     return segments.listSegments().stream()
         .filter(segment -> segment.getDamagedRuns().isEmpty())
-        .map(TermFile::describeSegment)
+        .map(segment -> TermFile.describeSegment(segment, shards))
         .toList();
   }
 

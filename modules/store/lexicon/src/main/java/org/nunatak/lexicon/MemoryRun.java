@@ -2,6 +2,7 @@ package org.nunatak.lexicon;
 
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
  * The newest terms of a shard, on the heap. One thread appends while others read: a reader loads
@@ -23,6 +24,9 @@ final class MemoryRun implements TermRun {
   private volatile long[] slots;
 
   private final AtomicInteger termCount = new AtomicInteger();
+
+  /** The hash sum of the first {@code n} terms is at {@code n % 2} while there are {@code n}. */
+  private final AtomicLongArray hashSums = new AtomicLongArray(2);
 
   MemoryRun(long firstIndex) {
     this.firstIndex = firstIndex;
@@ -76,7 +80,7 @@ final class MemoryRun implements TermRun {
   }
 
   /** Appends an absent term and returns the growth of {@link #getCapacityBytes}. */
-  long append(byte[] bytes, int start, int end, int hash) {
+  long append(byte[] bytes, int start, int end, long hash) {
     long oldByteCount = getCapacityBytes();
     int count = termCount.getPlain();
     if (count + 1 == ends.length) {
@@ -89,7 +93,10 @@ final class MemoryRun implements TermRun {
     }
     System.arraycopy(bytes, start, data, currentEnds[count], end - start);
     currentEnds[count + 1] = dataLength;
-    insertSlot(slots, (long) hash << Integer.SIZE | (count + 1));
+    insertSlot(slots, hash << Integer.SIZE | (count + 1));
+    hashSums.setRelease(
+        (count + 1) % 2,
+        hashSums.getPlain(count % 2) + ShardDigest.hashEntry(firstIndex + count, hash));
     termCount.setRelease(count + 1);
     return getCapacityBytes() - oldByteCount;
   }
@@ -143,6 +150,13 @@ final class MemoryRun implements TermRun {
     }
     target.append(data, currentEnds[offset], length);
     return true;
+  }
+
+  @Override
+  public long sumPrefixHashes(int prefixTermCount, ReadBuffers buffers) {
+    long hashSum = hashSums.getAcquire(prefixTermCount % 2);
+    // The writer replaces that sum only after it has published a higher count.
+    return prefixTermCount == getTermCount() ? hashSum : hashTerms(0, prefixTermCount, buffers);
   }
 
   @Override

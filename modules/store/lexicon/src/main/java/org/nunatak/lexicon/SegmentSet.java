@@ -184,7 +184,7 @@ final class SegmentSet {
     Map<Integer, List<TermRun>> runsByShard = changes.memoryRunsByShard;
     LexiconSegment output = writeSegment(runsByShard, getNewestSymbolTables(), List.of());
     synchronized (this) {
-      changes.droppedShards.stream().forEach(durableShards::clearShard);
+      changes.removedIndexesByShard.forEach(durableShards::removeRuns);
       segments.addAll(changes.importedSegments);
       importedSegments.removeAll(changes.importedSegments);
       changes.importedRuns.forEach(run -> durableShards.appendRun(run.getShard(), run));

@@ -101,7 +101,10 @@ final class ShardTable {
     runsByShard.set(shard, runs.toArray(NO_RUNS));
   }
 
-  synchronized void clearShard(int shard) {
-    runsByShard.set(shard, NO_RUNS);
+  /** Removes the runs that start at or after {@code firstIndex}. */
+  synchronized void removeRuns(int shard, long firstIndex) {
+    setRuns(
+        shard,
+        Arrays.stream(getRuns(shard)).filter(run -> run.getFirstIndex() < firstIndex).toList());
   }
 }

@@ -45,6 +45,7 @@ public final class TermFileSet implements AutoCloseable {
 
   // Guarded by this.
   private final List<LexiconSegment> segments = new ArrayList<>();
+  private final List<SegmentRun> listedRuns = new ArrayList<>();
   private IntPredicate isRetained = _ -> true;
   private boolean isClosed;
 
@@ -81,8 +82,11 @@ public final class TermFileSet implements AutoCloseable {
     directory.delete(LexiconSegment.getFileName(number));
   }
 
-  /** Starts to use a completely written file, or returns false if it is of no use. Blocking. */
-  public boolean addFile(long number) {
+  /**
+   * Starts to use a completely written copy of {@code file}, or returns false if it is of no use.
+   * It ignores the runs that {@code file} omits, whose IDs may have been minted again. Blocking.
+   */
+  public boolean addFile(long number, TermFile file) {
     LexiconSegment segment;
     try {
       segment = LexiconSegment.open(directory, number);
@@ -93,6 +97,9 @@ public final class TermFileSet implements AutoCloseable {
     }
     synchronized (this) {
       segments.add(segment);
+      segment.getRuns().stream()
+          .filter(run -> file.runs().contains(TermFile.describeRun(run)))
+          .forEach(listedRuns::add);
       selectRuns();
       return segments.contains(segment);
     }
@@ -176,9 +183,8 @@ public final class TermFileSet implements AutoCloseable {
   /** Covers the longest prefix of each shard with the fewest runs, and removes the unused files. */
   private void selectRuns() {
     Map<Integer, List<SegmentRun>> runsByShard =
-        segments.stream()
-            .filter(segment -> !isClosed && segment.getDamagedRuns().isEmpty())
-            .flatMap(segment -> segment.getRuns().stream())
+        listedRuns.stream()
+            .filter(run -> !isClosed && run.getSegment().getDamagedRuns().isEmpty())
             .filter(run -> isRetained.test(run.getShard()))
             .collect(Collectors.groupingBy(SegmentRun::getShard));
     List<LexiconSegment> unused = new ArrayList<>(segments);
@@ -190,6 +196,7 @@ public final class TermFileSet implements AutoCloseable {
       runLock.unlockWrite(stamp);
     }
     segments.removeAll(unused);
+    listedRuns.removeIf(run -> unused.contains(run.getSegment()));
     byteCount = segments.stream().mapToLong(LexiconSegment::getByteCount).sum();
     if (isClosed) {
       shards.releaseAfterReaders(() -> unused.forEach(LexiconSegment::close));

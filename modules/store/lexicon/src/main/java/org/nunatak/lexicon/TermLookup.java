@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBytes;
@@ -20,12 +19,13 @@ final class TermLookup {
   /** Decides the ID of a term that is absent. */
   @FunctionalInterface
   interface AbsentTermHandler {
-    long handleTerm(byte[] bytes, int start, int end, int shard, int hash);
+    long handleTerm(byte[] bytes, int start, int end, int shard, long hash);
   }
 
   /** The state of one term of a group. */
   private static final class Probe {
     int termIndex;
+    long fullHash;
     int hash;
     int shard;
     TermRun[] runs = {};
@@ -48,11 +48,11 @@ final class TermLookup {
 
   long[] findIds(TermBatch terms, SearchStarts starts, AbsentTermHandler absentTermHandler) {
     long[] probeKeys = new long[terms.getCount()];
-    int[] hashes = new int[probeKeys.length];
+    long[] hashes = new long[probeKeys.length];
     for (int index = 0; index < hashes.length; index++) {
       checkArgument(!terms.isUnbound(index), "term %s of the batch is empty", index);
       long hash = TermBytes.computeHash(terms.data(), terms.getStart(index), terms.getEnd(index));
-      hashes[index] = (int) hash;
+      hashes[index] = hash;
       probeKeys[index] =
           (long) TermBytes.getShard(terms.data()[terms.getStart(index)], hash) << Integer.SIZE
               | index;
@@ -68,7 +68,8 @@ final class TermLookup {
         Probe probe = probes[index];
         probe.termIndex = (int) probeKeys[groupStart + index];
         probe.shard = (int) (probeKeys[groupStart + index] >>> Integer.SIZE);
-        probe.hash = hashes[probe.termIndex];
+        probe.fullHash = hashes[probe.termIndex];
+        probe.hash = (int) probe.fullHash;
         probe.runs = shards.getRuns(probe.shard);
         skipRunsBefore(starts.indexByShard()[probe.shard], probe);
       }
@@ -163,7 +164,7 @@ final class TermLookup {
         return TermIds.createMintedId(data[start], run.getFirstIndex() + offset, probe.shard);
       }
     }
-    return absentTermHandler.handleTerm(data, start, end, probe.shard, probe.hash);
+    return absentTermHandler.handleTerm(data, start, end, probe.shard, probe.fullHash);
   }
 
   TermBatch getTerms(long[] ids, int count, int byteLimit) {
@@ -237,14 +238,15 @@ final class TermLookup {
     return new ShardDigest(endIndex, hashSum);
   }
 
-  TermBatch readTerms(int shard, long firstIndex, int byteLimit) {
+  TermBatch readTerms(int shard, long firstIndex, long endIndex, int byteLimit) {
     ByteSink data = new ByteSink(1024);
     IntArrayList ends = IntArrayList.of(0);
     long index = firstIndex;
     for (TermRun run : shards.getRuns(shard)) {
       long runStart = index - run.getFirstIndex();
       for (;
-          index < run.getEndIndex() && (data.length < byteLimit || index == firstIndex);
+          index < Math.min(endIndex, run.getEndIndex())
+              && (data.length < byteLimit || index == firstIndex);
           index++) {
         int offset = (int) (index - run.getFirstIndex());
         run.prefetchScan((int) runStart, offset);
@@ -255,14 +257,5 @@ final class TermLookup {
     byte[] bytes =
         data.length == data.bytes.length ? data.bytes : Arrays.copyOf(data.bytes, data.length);
     return new TermBatch(bytes, ends.toIntArray());
-  }
-
-  OptionalLong hashTerm(int shard, long index, int byteLimit) {
-    TermRun run = shards.findRun(shard, index);
-    ByteSink data = new ByteSink(1024);
-    return run != null
-            && run.tryReadTerm((int) (index - run.getFirstIndex()), byteLimit, data, buffers)
-        ? OptionalLong.of(TermBytes.computeHash(data.bytes, 0, data.length))
-        : OptionalLong.empty();
   }
 }

@@ -37,9 +37,7 @@ sealed interface TermRun permits MemoryRun, SegmentRun {
   boolean tryReadTerm(int offset, int byteLimit, ByteSink target, ReadBuffers buffers);
 
   /** Returns the part of {@link ShardDigest#hashSum} for the first {@code termCount} terms. */
-  default long sumPrefixHashes(int termCount, ReadBuffers buffers) {
-    return hashTerms(0, termCount, buffers);
-  }
+  long sumPrefixHashes(int termCount, ReadBuffers buffers);
 
   /** Like {@link #sumPrefixHashes}, by reading the terms in {@code [firstOffset, endOffset)}. */
   default long hashTerms(int firstOffset, int endOffset, ReadBuffers buffers) {

@@ -1,7 +1,6 @@
 package org.nunatak.lexicon;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -11,7 +10,9 @@ import java.util.TreeMap;
  * this order.
  */
 final class UnflushedChanges {
-  final BitSet droppedShards = new BitSet();
+  /** For each dropped or truncated shard, the first index of its removed runs. */
+  final Map<Integer, Long> removedIndexesByShard = new TreeMap<>();
+
   final List<LexiconSegment> importedSegments = new ArrayList<>();
 
   /** The runs of {@link #importedSegments} whose shards were not dropped afterwards. */
@@ -19,9 +20,9 @@ final class UnflushedChanges {
 
   final Map<Integer, List<TermRun>> memoryRunsByShard = new TreeMap<>();
 
-  void dropShard(int shard) {
-    droppedShards.set(shard);
-    importedRuns.removeIf(run -> run.getShard() == shard);
+  void removeRuns(int shard, long firstIndex) {
+    removedIndexesByShard.merge(shard, firstIndex, Math::min);
+    importedRuns.removeIf(run -> run.getShard() == shard && run.getFirstIndex() >= firstIndex);
     memoryRunsByShard.remove(shard);
   }
 

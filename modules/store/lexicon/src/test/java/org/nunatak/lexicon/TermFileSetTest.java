@@ -89,6 +89,19 @@ class TermFileSetTest {
     assertThat(directory.listNames()).isEmpty();
   }
 
+  @Test
+  void ignoresTheTermsThatTheSourceHasRemovedFromAFile() {
+    TermBatch terms = createBatch(LongStream.range(0, 2000));
+    long[] ids = source.intern(terms);
+    source.checkpoint().join();
+    source.truncateShard(TermIds.getShard(ids[0]), 1);
+    source.checkpoint().join();
+
+    copyUsefulFiles();
+
+    assertThat(copies.findIds(terms)).isEqualTo(source.findIds(terms));
+  }
+
   private void copyUsefulFiles() {
     for (TermFile file : source.listFiles()) {
       if (copies.isUseful(file, _ -> true)) {
@@ -99,7 +112,7 @@ class TermFileSetTest {
           copyUsefulFiles();
           return;
         }
-        assertThat(copies.addFile(fileCount)).isTrue();
+        assertThat(copies.addFile(fileCount, file)).isTrue();
       }
     }
   }

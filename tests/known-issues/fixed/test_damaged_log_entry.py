@@ -1,4 +1,4 @@
-"""A single node does not start with a damaged log entry, although its checkpoint covers it."""
+"""A single node starts with a damaged log entry that its checkpoint covers."""
 
 import signal
 

@@ -1,4 +1,4 @@
-"""A single node with one damaged lexicon block does not start if it must truncate the lexicon.
+"""A single node with one damaged lexicon block starts although it must truncate the lexicon.
 
 Earlier statements and wal directories stand for a crash in a checkpoint, between the manifests of
 the lexicon and of the statements, that also loses the end of the write-ahead log.
