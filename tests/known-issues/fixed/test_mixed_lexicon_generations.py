@@ -1,4 +1,4 @@
-"""Directories of two generations give no wrong terms, even if their shards end in the same terms."""
+"""Directories of two generations give no wrong terms, even if their last terms are equal."""
 
 import shutil
 import signal
