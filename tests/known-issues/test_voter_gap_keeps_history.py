@@ -1,4 +1,4 @@
-"""A voter that has yet to copy a missed load collects no old versions."""
+"""A voter that has yet to copy a missed load collects no versions from after that load."""
 
 from harness import Harness, split_by_leadership
 from node import Node
@@ -11,9 +11,7 @@ def get_history_bytes(node: Node) -> float | None:
 
 def run_test(harness: Harness) -> None:
     leader, (voter, _) = split_by_leadership(harness.start_cluster(3, ["--retention", "15s"]))
-    harness.load_triples(leader, "repeated", 20_000)
-    harness.load_triples(leader, "repeated", 20_000)
-    require_condition(wait_until(lambda: bool(get_history_bytes(voter)), 10), "no history exists")
+    harness.load_triples(leader, "repeated", 200)
 
     voter.stop_process()
     if not harness.is_control:
@@ -26,6 +24,8 @@ def run_test(harness: Harness) -> None:
     run_command("nft", f"add rule ip copies input ip daddr {voter.host} meta length > 20000 drop")
     voter.start_process()
     require_condition(wait_until(voter.is_ready, 60), "the node did not start")
+    harness.load_triples(leader, "repeated", 200)
+    require_condition(wait_until(lambda: bool(get_history_bytes(voter)), 10), "no history exists")
     require_condition(wait_until(lambda: get_history_bytes(leader) == 0, 60), "no node collects")
 
     is_collected = wait_until(lambda: get_history_bytes(voter) == 0, 15)

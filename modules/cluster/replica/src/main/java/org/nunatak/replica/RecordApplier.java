@@ -2,7 +2,9 @@ package org.nunatak.replica;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +51,12 @@ final class RecordApplier {
   /** The versions of consecutive commits, which share one sort and one merge into the store. */
   private final VersionBatch versions = new VersionBatch();
 
-  private final long[] internedTermCounts = new long[TermIds.SHARD_COUNT];
+  /** By shard, the number of terms that the checkpoint and the applied records account for. */
+  private final long[] internedTermCounts;
+
+  /** The shards in which an applied record has skipped an ID. */
+  private final BitSet skippedShards = new BitSet();
+
   private final List<Long> watermarkPins = new ArrayList<>();
   private volatile AppliedState state;
   private volatile Lineage.Point visiblePoint;
@@ -76,6 +83,8 @@ final class RecordApplier {
     this.nodeId = nodeId;
     this.store = store;
     this.lexicon = lexicon;
+    internedTermCounts =
+        Objects.requireNonNullElse(saved.termCounts(), new long[TermIds.SHARD_COUNT]).clone();
     ReplicaCheckpoint checkpoint = saved.replica();
     ClusterState cluster = ClusterState.of(checkpoint.metadata());
     Coverage coverage =
@@ -92,9 +101,12 @@ final class RecordApplier {
     return state;
   }
 
-  /** Returns the length of {@code shard} through the last term that an applied record names. */
-  long getInternedTermCount(int shard) {
-    return internedTermCounts[shard];
+  /**
+   * Returns whether {@code shard} has other terms, or another order, than the checkpoint and the
+   * applied records give it. Valid until the first copy from a peer.
+   */
+  boolean hasForeignTerms(int shard) {
+    return skippedShards.get(shard) || lexicon.getTermCount(shard) > internedTermCounts[shard];
   }
 
   /** Returns the end of the delivery that is being applied, or else of the last one. */
@@ -349,7 +361,11 @@ final class RecordApplier {
     long[] ids = lexicon.intern(part.terms(), starts);
     for (long id : ids) {
       int shard = TermIds.getShard(id);
-      internedTermCounts[shard] = Math.max(internedTermCounts[shard], TermIds.getCounter(id) + 1);
+      if (TermIds.getCounter(id) == internedTermCounts[shard]) {
+        internedTermCounts[shard]++;
+      } else if (TermIds.getCounter(id) > internedTermCounts[shard]) {
+        skippedShards.set(shard);
+      }
     }
     if (part.predictedIds().length > 0 && !Arrays.equals(ids, part.predictedIds())) {
       throw new IllegalStateException(
@@ -477,16 +493,22 @@ final class RecordApplier {
     long watermark = state.cluster().getWatermark();
     List<Gap> gaps =
         state.coverage().gaps().stream().filter(gap -> !gap.span().isLexicon()).toList();
-    // Peers and a forced recovery may need each version after the gap of a filled replica.
+    long pin = watermarkPins.stream().reduce(watermark, Math::min);
     if (gaps.stream().allMatch(this::isLearnerGap)) {
       gaps.stream()
           .filter(gap -> gap.afterTimestamp() > 0 && gap.afterTimestamp() < watermark)
           .forEach(this::requireFullCopy);
-      long pin = watermarkPins.stream().reduce(watermark, Math::min);
       // Compaction moves an add up to the store's watermark, even if the gap retracts it. The full
       // copy then retracts it at its pin, which must be later, because an add wins a tie.
       store.limitRetention(
           state.cluster().getRetention().limitWatermark(gaps.isEmpty() ? pin : pin - 1));
+    } else {
+      // Peers and a forced recovery may need each version after the gap of a filled replica. The
+      // log could have set any earlier watermark before that gap, so they cannot rely on more.
+      long limit = gaps.stream().mapToLong(Gap::afterTimestamp).reduce(pin, Math::min) - 1;
+      if (limit > 0) {
+        store.limitRetention(state.cluster().getRetention().limitWatermark(limit));
+      }
     }
     stagedBatches.removeExpiredBatches(watermark);
   }

@@ -155,7 +155,7 @@ final class ReplicaRecovery {
             checkpoint.replica().walFileNumber(),
             record -> replayRecord(applier, record));
 
-    if (termCounts != null && planTruncation(applier, lexicon, termCounts)) {
+    if (termCounts != null && planTruncation(applier, termCounts)) {
       closeFiles();
       return openStorage();
     }
@@ -213,13 +213,9 @@ final class ReplicaRecovery {
    * there are any. The history check ends at the recovered position, so another replica may mint
    * their IDs for other terms.
    */
-  private boolean planTruncation(RecordApplier applier, Lexicon lexicon, long[] savedTermCounts) {
+  private boolean planTruncation(RecordApplier applier, long[] savedTermCounts) {
     int[] shards =
-        IntStream.range(0, TermIds.SHARD_COUNT)
-            .filter(shard ->
-                lexicon.getTermCount(shard)
-                    > Math.max(savedTermCounts[shard], applier.getInternedTermCount(shard)))
-            .toArray();
+        IntStream.range(0, TermIds.SHARD_COUNT).filter(applier::hasForeignTerms).toArray();
     if (shards.length == 0) {
       return false;
     }

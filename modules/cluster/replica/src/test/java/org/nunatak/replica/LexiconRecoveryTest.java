@@ -97,6 +97,21 @@ final class LexiconRecoveryTest {
         .hasMessageContaining("other terms than the statements use");
   }
 
+  @Test
+  void replaysTheWriteAheadLogWithoutTheTermsOfAnotherHistory() {
+    SimulatedDisk older = disk.copy();
+    internLabels(0, 1);
+    long[] expectedIds = storage.lexicon.findIds(createTerms(LABELS));
+    SimulatedDisk newer = disk.copy();
+    restartWithStatementsOf(older);
+    internLabels(2, 1, 0);
+    writeCheckpoint();
+
+    restartWithStatementsOf(newer);
+
+    assertThat(storage.lexicon.findIds(createTerms(LABELS))).isEqualTo(expectedIds);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void truncatesAShardBehindADamagedBlock(boolean verifiesAllFiles) {

@@ -18,6 +18,7 @@ import org.nunatak.runtime.EventLoop;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.simulatedruntime.SimulatedDisk;
 import org.nunatak.simulatedruntime.Simulation;
+import org.nunatak.storage.StoreMaintenance;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
 
@@ -61,6 +62,26 @@ final class CatchUpTest {
     transport.setCallDelay(TappedTransport.COPY_PREFIX, null);
     cluster.startMember(second);
 
+    settled.recovery().checkRecovery();
+  }
+
+  @Test
+  void aVoterCollectsTheVersionsBeforeItsGap() {
+    startCluster(LARGE_LOG_BYTES);
+    Change load = publishLoad(publishLoad(List.of()).adds().subList(1, 20));
+    simulation.await(first.getSession().getNode().prepareShutdown());
+    StoreMaintenance.Statistics before =
+        first.getSession().getNode().getStoreMaintenance().getStatistics();
+    first.getMachine().kill();
+    publishLoad(load.adds().subList(1, 20));
+
+    startWithoutCopies(first);
+    simulation.runFor(COLLECTION_TIME);
+
+    assertThat(before.historyBytes()).isPositive();
+    assertThat(first.getSession().getNode().getStoreMaintenance().getStatistics().historyBytes())
+        .isZero();
+    first.getSession().getTransport().setCallDelay(TappedTransport.COPY_PREFIX, null);
     settled.recovery().checkRecovery();
   }
 
