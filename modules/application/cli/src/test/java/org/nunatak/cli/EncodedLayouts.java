@@ -26,6 +26,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.runtime.Codecs;
+import org.nunatak.runtime.NestedEncoding;
 import org.nunatak.runtime.Since;
 import org.nunatak.runtime.Tag;
 
@@ -119,6 +120,7 @@ final class EncodedLayouts {
       if (rawType.isArray()) {
         addType(rawType.getComponentType(), isStored);
       } else if (rawType.getName().startsWith(PACKAGE_PREFIX)
+          && rawType != NestedEncoding.class
           && layoutsByName.putIfAbsent(formatType(rawType), describeLayout(rawType)) == null) {
         addNestedTypes(rawType, isStored);
       }
@@ -188,6 +190,8 @@ final class EncodedLayouts {
 
   /** The result has no space, so that {@code ", "} only separates components. */
   private static String formatType(Type type) {
-    return type.getTypeName().replace(PACKAGE_PREFIX, "").replaceAll("java\\.\\w+\\.| ", "");
+    // The two have the same encoding.
+    Type encodedType = type.equals(NestedEncoding.class) ? byte[].class : type;
+    return encodedType.getTypeName().replace(PACKAGE_PREFIX, "").replaceAll("java\\.\\w+\\.| ", "");
   }
 }

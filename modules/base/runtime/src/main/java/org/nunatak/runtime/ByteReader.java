@@ -8,15 +8,22 @@ import java.util.Arrays;
 /** Reads what a {@link ByteWriter} wrote. Malformed input is a {@link CorruptDataException}. */
 public final class ByteReader {
   private final byte[] bytes;
+  private final int end;
   private int offset;
 
   public ByteReader(byte[] bytes) {
+    this(bytes, 0, bytes.length);
+  }
+
+  ByteReader(byte[] bytes, int offset, int length) {
     this.bytes = bytes;
+    this.offset = offset;
+    end = offset + length;
   }
 
   /** Reads one unsigned byte. */
   public int readByte() {
-    if (offset == bytes.length) {
+    if (offset == end) {
       throw new CorruptDataException("unexpected end of input at offset " + offset);
     }
     return bytes[offset++] & 0xFF;
@@ -56,6 +63,12 @@ public final class ByteReader {
     return Arrays.copyOfRange(bytes, offset - length, offset);
   }
 
+  NestedEncoding readNested() {
+    int length = readCount(1);
+    offset += length;
+    return new NestedEncoding(ByteChunks.of(bytes), offset - length, length);
+  }
+
   public int[] readInts() {
     int[] values = new int[readCount(Integer.BYTES)];
     consumeBytes(values.length * Integer.BYTES).asIntBuffer().get(values);
@@ -75,7 +88,7 @@ public final class ByteReader {
   }
 
   public int getRemainingBytes() {
-    return bytes.length - offset;
+    return end - offset;
   }
 
   private ByteBuffer consumeBytes(int byteCount) {

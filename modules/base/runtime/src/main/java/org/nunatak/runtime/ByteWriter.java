@@ -61,6 +61,16 @@ public final class ByteWriter {
   /** Writes the length of {@code values}, then its elements, which must not change afterwards. */
   public void writeBytes(byte[] values) {
     writeVarLong(values.length);
+    appendChunk(values);
+  }
+
+  void writeNested(NestedEncoding encoding) {
+    ByteChunks chunks = encoding.toChunks();
+    writeVarLong(chunks.getByteCount());
+    chunks.chunks().forEach(this::appendChunk);
+  }
+
+  private void appendChunk(byte[] values) {
     if (values.length < MIN_SHARED_ARRAY_BYTES) {
       claimBytes(values.length).put(values);
     } else {

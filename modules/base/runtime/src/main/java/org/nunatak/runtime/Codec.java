@@ -1,5 +1,7 @@
 package org.nunatak.runtime;
 
+import java.util.Arrays;
+
 /** Converts values to bytes and back. Thread-safe. */
 public interface Codec<T> {
   byte[] encode(T value);
@@ -20,4 +22,10 @@ public interface Codec<T> {
   }
 
   T decode(byte[] bytes);
+
+  /** Decodes {@code bytes[offset, offset + length)}. */
+  default T decodeRange(byte[] bytes, int offset, int length) {
+    return decode(
+        length == bytes.length ? bytes : Arrays.copyOfRange(bytes, offset, offset + length));
+  }
 }

@@ -50,6 +50,7 @@ final class CodecDerivation {
         input -> Duration.ofNanos(input.readSignedVarLong()));
     addLeaf(String.class, ByteWriter::writeString, ByteReader::readString);
     addLeaf(byte[].class, ByteWriter::writeBytes, ByteReader::readBytes);
+    addLeaf(NestedEncoding.class, ByteWriter::writeNested, ByteReader::readNested);
     addLeaf(int[].class, ByteWriter::writeInts, ByteReader::readInts);
     addLeaf(long[].class, ByteWriter::writeLongs, ByteReader::readLongs);
   }

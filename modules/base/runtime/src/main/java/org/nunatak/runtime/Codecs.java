@@ -64,7 +64,12 @@ public final class Codecs {
 
     @Override
     public T decode(byte[] bytes) {
-      ByteReader input = new ByteReader(bytes);
+      return decodeRange(bytes, 0, bytes.length);
+    }
+
+    @Override
+    public T decodeRange(byte[] bytes, int offset, int length) {
+      ByteReader input = new ByteReader(bytes, offset, length);
       Object value;
       try {
         value = codec.read(input, 0);

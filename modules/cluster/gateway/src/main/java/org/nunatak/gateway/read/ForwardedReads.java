@@ -126,7 +126,7 @@ public final class ForwardedReads<Q, R> {
 
               R response =
                   handler.handleRead(
-                      read, address, method.requestCodec().decode(request.payload()));
+                      read, address, request.payload().decodeValue(method.requestCodec()));
               ReadEnvelope envelope =
                   new ReadEnvelope(
                       server.checkReader(request),
@@ -158,7 +158,7 @@ public final class ForwardedReads<Q, R> {
     if (mailbox != null) {
       mailbox.acceptReply(
           reply.ticket(),
-          answer == null ? null : method.responseCodec().decode(answer.envelope().payload()));
+          answer == null ? null : answer.envelope().payload().decodeValue(method.responseCodec()));
     }
     return CompletableFuture.completedFuture(true);
   }

@@ -76,7 +76,7 @@ final class ReadEndpoint<Q, R> {
                     .formatted(peer.nodeId(), reply.unpackSpans(), spans));
           }
           server.checkReplica(answer);
-          return method.responseCodec().decode(reply.payload());
+          return reply.payload().decodeValue(method.responseCodec());
         });
   }
 
@@ -87,7 +87,8 @@ final class ReadEndpoint<Q, R> {
         request.snapshot(),
         spans,
         read -> {
-          R response = handler.handle(read, spans, method.requestCodec().decode(request.payload()));
+          R response =
+              handler.handle(read, spans, request.payload().decodeValue(method.requestCodec()));
           // The wait for the snapshot may have revealed the end of the reader's leadership, and
           // this node's point must cover all that it has read.
           ReadEnvelope reply =

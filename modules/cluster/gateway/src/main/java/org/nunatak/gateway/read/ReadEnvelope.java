@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.Lineage;
 import org.nunatak.protocol.Span;
+import org.nunatak.runtime.NestedEncoding;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
 
@@ -19,7 +20,10 @@ import org.nunatak.storage.key.Key;
  * @param packedSpans the spans that the request asks for, or that the reply covers
  */
 record ReadEnvelope(
-    Lineage.@Nullable Point senderPoint, long snapshot, long[] packedSpans, byte[] payload) {
+    Lineage.@Nullable Point senderPoint,
+    long snapshot,
+    long[] packedSpans,
+    NestedEncoding payload) {
   private static final Keyspace[] KEYSPACES = Keyspace.values();
   private static final int LONGS_PER_SPAN = 1 + 2 * IndexOrder.COLUMN_COUNT;
 

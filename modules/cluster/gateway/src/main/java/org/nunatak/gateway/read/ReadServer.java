@@ -19,6 +19,7 @@ import org.nunatak.protocol.SpanSet;
 import org.nunatak.replica.LocalRead;
 import org.nunatak.replica.Replica;
 import org.nunatak.runtime.Codec;
+import org.nunatak.runtime.NestedEncoding;
 import org.nunatak.runtime.StoreException;
 
 /** The checks of history and coverage around a read between two nodes. */
@@ -55,9 +56,9 @@ final class ReadServer {
   }
 
   /** Encodes {@code value} in the protocol version that all nodes can decode. */
-  <T> byte[] encodePayload(Codec<T> codec, T value) {
+  <T> NestedEncoding encodePayload(Codec<T> codec, T value) {
     int version = context.transport().getClusterVersion().getActiveVersion();
-    return codec.encodeChunks(value, version).toByteArray();
+    return new NestedEncoding(codec.encodeChunks(value, version));
   }
 
   /** Waits briefly for {@code snapshot}, and fails unless all {@code spans} are served there. */
