@@ -18,6 +18,8 @@ import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.admin.backup.BackupDirectory;
 import org.nunatak.protocol.AccessRules;
 import org.nunatak.protocol.GraphPermissions;
@@ -29,8 +31,9 @@ class BackupJobTest {
   @TempDir Path directory;
   @TempDir Path root;
 
-  @Test
-  void keepsBoundShapesThroughRestartAndRestore() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsBoundShapesThroughRestartAndRestore(boolean isOlderThanRetention) throws Exception {
     String query = "?location=" + root + "/backups";
     Map<String, String> settings = Map.of("backup-roots", root.toString());
     try (JobCluster source = new JobCluster(directory, 1, settings)) {
@@ -42,7 +45,10 @@ class BackupJobTest {
       source.nodes.startNodes(0);
       source.runJob("backup" + query);
     }
-    try (JobCluster target = new JobCluster(directory, 1, settings)) {
+    try (JobCluster target =
+        isOlderThanRetention
+            ? JobCluster.startOlderThanRetention(directory, root)
+            : new JobCluster(directory, 1, settings)) {
       target.runJob("restore" + query);
       assertThat(target.getClient().sendUpdate("INSERT DATA { <urn:s> <urn:p> 2 }").statusCode())
           .isEqualTo(422);

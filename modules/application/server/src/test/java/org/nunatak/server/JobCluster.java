@@ -30,6 +30,17 @@ final class JobCluster implements AutoCloseable {
     client = new TestClient(nodes.getUrl(0));
   }
 
+  /** Returns a single node with a retention of one second, whose first snapshots have expired. */
+  static JobCluster startOlderThanRetention(Path directory, Path backupRoot) throws Exception {
+    JobCluster cluster =
+        new JobCluster(
+            directory, 1, Map.of("backup-roots", backupRoot.toString(), "retention", "1s"));
+    while (cluster.nodes.getNode(0).getGateway().getClusterState().getWatermark() == 0) {
+      Thread.sleep(20);
+    }
+    return cluster;
+  }
+
   /** Starts the only node from a copy of its data directory, as an operator confirms it. */
   void startCopiedNode() throws Exception {
     SoleMemberFile.writeConfirmation(new FileDisk(clusterDirectory.resolve("node-0")));

@@ -22,6 +22,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.admin.backup.BackupDirectory;
 import org.nunatak.admin.job.JobReport;
 import org.nunatak.server.http.Json;
@@ -85,9 +87,13 @@ class RestoreAdmissionTest {
     }
   }
 
-  @Test
-  void aStreamThatEndsEarlyLeavesNoRole() throws Exception {
-    try (JobCluster target = startCluster(1)) {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStreamThatEndsEarlyLeavesNoRole(boolean isOlderThanRetention) throws Exception {
+    try (JobCluster target =
+        isOlderThanRetention
+            ? JobCluster.startOlderThanRetention(directory, root)
+            : startCluster(1)) {
       byte[] stream = createStream(1);
       assertThat(sendStream(target, Arrays.copyOf(stream, stream.length - 1)).body())
           .contains("truncated");

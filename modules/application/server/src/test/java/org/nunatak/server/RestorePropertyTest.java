@@ -73,7 +73,10 @@ class RestorePropertyTest {
     }
     Collections.shuffle(points.subList(0, points.size() - 1), random);
     for (Point point : points.reversed().subList(0, RESTORE_COUNT)) {
-      assertRestored(point);
+      assertRestored(point, startCluster());
+    }
+    for (Point point : points.reversed().subList(0, 2)) {
+      assertRestored(point, JobCluster.startOlderThanRetention(directory, mount));
     }
   }
 
@@ -135,8 +138,9 @@ class RestorePropertyTest {
     return timestamp;
   }
 
-  private void assertRestored(Point point) throws Exception {
-    try (JobCluster target = startCluster()) {
+  /** Closes {@code target}. */
+  private void assertRestored(Point point, JobCluster target) throws Exception {
+    try (target) {
       HttpResponse<String> response =
           target
               .getClient()

@@ -78,10 +78,41 @@ final class AdminCluster implements AutoCloseable {
   }
 
   AdminCluster(Path directory, Path backupRoot, int nodeCount, Function<Path, Disk> diskFactory) {
+    this(directory, backupRoot, nodeCount, diskFactory, ClusterSettings.DEFAULTS);
+  }
+
+  private AdminCluster(
+      Path directory,
+      Path backupRoot,
+      int nodeCount,
+      Function<Path, Disk> diskFactory,
+      ClusterSettings settings) {
     this.backupRoot = backupRoot;
     this.directory = directory;
-    nodes = LocalCluster.start(directory, nodeCount, ClusterSettings.DEFAULTS, diskFactory);
+    nodes = LocalCluster.start(directory, nodeCount, settings, diskFactory);
     IntStream.range(0, nodeCount).forEach(this::startServices);
+  }
+
+  /** Returns a cluster with a retention of one second, whose first snapshots have expired. */
+  static AdminCluster startOlderThanRetention(Path directory, Path backupRoot, int nodeCount)
+      throws InterruptedException {
+    ClusterSettings defaults = ClusterSettings.DEFAULTS;
+    ClusterSettings settings =
+        new ClusterSettings(
+            defaults.replicationFactor(),
+            Duration.ofSeconds(1),
+            defaults.maximumQueryAge(),
+            defaults.logByteLimit(),
+            defaults.repairDelay(),
+            defaults.loadTimeout(),
+            defaults.rangeByteLimit(),
+            defaults.isBalancingEnabled());
+    AdminCluster cluster =
+        new AdminCluster(directory, backupRoot, nodeCount, FileDisk::new, settings);
+    while (cluster.getGateway().getClusterState().getWatermark() == 0) {
+      Thread.sleep(10);
+    }
+    return cluster;
   }
 
   /** Returns N-Quads with every kind of term, for the subjects [first, end). */

@@ -16,7 +16,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.nunatak.admin.job.JobReport;
 import org.nunatak.admin.job.JobRequest;
 import org.nunatak.admin.job.JobService;
@@ -45,12 +45,15 @@ class JobFaultTest {
 
   @TempDir Path directory;
   private Random random;
+  private boolean isOlderThanRetention;
   private JobStorage storage;
   private final List<Fault> remainingFaults = new ArrayList<>();
 
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 7})
-  void everyJobThatSucceedsHasExactlyItsSnapshot(long seed) throws Exception {
+  @CsvSource({"1, false", "2, false", "7, false", "3, true"})
+  void everyJobThatSucceedsHasExactlyItsSnapshot(long seed, boolean isOlderThanRetention)
+      throws Exception {
+    this.isOlderThanRetention = isOlderThanRetention;
     random = new Random(seed);
     storage = new JobStorage(directory);
     String location = storage.getLocation("main");
@@ -77,6 +80,7 @@ class JobFaultTest {
       restoreGraphs(source, location, expectedLinesByBackup);
       awaitArchived(source, archiveId, source.commitText("<urn:s> <urn:p> <urn:last> .", ""));
       latestLines = exportLines(source);
+      cancelJob(source.getBackupService().getJobs(), archiveId);
     }
     for (Map.Entry<Integer, List<String>> entry : expectedLinesByBackup.entrySet()) {
       try (AdminCluster target = startCluster("backup-" + entry.getKey(), 1)) {
@@ -92,24 +96,48 @@ class JobFaultTest {
       runJob(target, restore, ClusterJob.NO_HOLD, false);
       assertThat(exportLines(target)).isEqualTo(latestLines);
     }
+    for (Map.Entry<Integer, List<String>> entry : expectedLinesByBackup.entrySet()) {
+      cancelAndRepeatRestore(location, entry.getKey(), entry.getValue());
+    }
   }
 
-  private AdminCluster startCluster(String name, int nodeCount) throws IOException {
+  /** A backup without named snapshots is one commit, so a cancellation leaves all or nothing. */
+  private void cancelAndRepeatRestore(String location, int backupNumber, List<String> expectedLines)
+      throws Exception {
+    try (AdminCluster target = startCluster("cancelled-" + backupNumber, 1)) {
+      JobRequest restore = new JobRequest.Restore(location, backupNumber, null);
+      remainingFaults.add(Fault.CANCELLATION);
+      if (runJob(target, restore, ClusterJob.NO_HOLD, true).result() == null
+          && exportLines(target).isEmpty()) {
+        runJob(target, restore, ClusterJob.NO_HOLD, false);
+      }
+      assertThat(exportLines(target)).isEqualTo(expectedLines);
+    }
+  }
+
+  private AdminCluster startCluster(String name, int nodeCount)
+      throws IOException, InterruptedException {
+    Path clusterDirectory = Files.createDirectory(directory.resolve(name));
     AdminCluster cluster =
-        new AdminCluster(
-            Files.createDirectory(directory.resolve(name)), directory, nodeCount, FileDisk::new);
+        isOlderThanRetention
+            ? AdminCluster.startOlderThanRetention(clusterDirectory, directory, nodeCount)
+            : new AdminCluster(clusterDirectory, directory, nodeCount, FileDisk::new);
     cluster.nodes.waitUntilSettled();
     return cluster;
   }
 
   private static long startArchive(AdminCluster cluster, String location)
       throws InterruptedException {
-    long position = cluster.commitText("<urn:s> <urn:p> <urn:first> .", "");
+    cluster.commitText("<urn:s> <urn:p> <urn:first> .", "");
     JobService jobs = cluster.getBackupService().getJobs();
-    JobRequest request = new JobRequest.Archive(location, position, jobs.getClock().fetchMillis());
-    long jobId = jobs.startJob(request, position, "admin", OUTAGE_TIMEOUT).id();
-    awaitArchived(cluster, jobId, position);
-    return jobId;
+    try (Snapshot snapshot = cluster.openSnapshot()) {
+      long position = snapshot.getTimestamp();
+      JobRequest request =
+          new JobRequest.Archive(location, position, jobs.getClock().fetchMillis());
+      long jobId = jobs.startJob(request, position, "admin", OUTAGE_TIMEOUT).id();
+      awaitArchived(cluster, jobId, position);
+      return jobId;
+    }
   }
 
   private static void awaitArchived(AdminCluster cluster, long jobId, long position)
