@@ -250,16 +250,15 @@ record BackupRoutes(AdminRoutes admin, BackupService service) {
   }
 
   private void checkRestorable(HttpExchange exchange, @Nullable GraphSelection graphs) {
-    service.checkRestorable(
-        graphs, exchange.getPrincipal().name(), exchange.getPrincipal().groups());
+    if (graphs == null) {
+      service.checkRestorable(exchange.getPrincipal().name(), exchange.getPrincipal().groups());
+    }
   }
 
   private void restoreBackup(HttpExchange exchange, Deadline deadline) throws IOException {
     GraphSelection graphs = AdminRoutes.findGraphSelection(exchange);
     AdminRoutes.refuseIdempotencyKey(exchange);
-    if (graphs == null) {
-      checkRestorable(exchange, null);
-    }
+    checkRestorable(exchange, graphs);
     RestoreReport report =
         service.restoreStream(
             exchange.openRequestBody(),

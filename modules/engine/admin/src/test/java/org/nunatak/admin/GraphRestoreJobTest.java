@@ -3,7 +3,11 @@ package org.nunatak.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -12,6 +16,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.nunatak.admin.backup.BackupDirectory;
 import org.nunatak.admin.job.JobReport;
 import org.nunatak.admin.job.JobRequest;
 import org.nunatak.admin.job.JobService;
@@ -21,6 +28,7 @@ import org.nunatak.protocol.ClusterJob;
 import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.runtime.Codec;
 import org.nunatak.runtime.Codecs;
+import org.nunatak.runtime.Deadline;
 
 /** A job that restores graphs commits at most once, and only while it runs. */
 @Timeout(120)
@@ -87,6 +95,49 @@ class GraphRestoreJobTest {
     transferJob(first.id());
     assertThat(awaitSuccess(first.id()).result()).isEqualTo(first.result());
     assertThat(cluster.exportText(OptionalLong.empty())).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void translatesTheTermsThatTheClusterLacksOrHasUnderOtherIds(boolean isStreamed)
+      throws Exception {
+    Path location = Files.createDirectory(directory.resolve("other"));
+    BackupDirectory backups = new BackupDirectory(location);
+    String blankNodeQuad = "_:node <urn:p> <urn:o> <urn:graph> .\n";
+    String templatedGraphQuad = "<urn:s> <urn:p> \"a\" <http://example.org/graph/7> .\n";
+    List<String> expectedLines;
+    try (AdminCluster source = new AdminCluster(directory.resolve("source"), 1)) {
+      source.loadText(AdminCluster.generateQuads(0, 3000) + blankNodeQuad + templatedGraphQuad);
+      expectedLines = new ArrayList<>(source.exportText(OptionalLong.empty()).lines().toList());
+      source.commitText("<urn:s> <urn:p> \"unselected\" <urn:other> .", "");
+      source.addBackup(backups);
+    }
+    String keptQuad = "<http://example.org/kept/1> <urn:p> \"kept\" <urn:other> .";
+    expectedLines.add(keptQuad);
+    cluster.commitText(keptQuad, "");
+    cluster.loadText(AdminCluster.generateQuads(2000, 5000));
+    GraphSelection graphs =
+        new GraphSelection(true, List.of("urn:graph", "http://example.org/graph/7"));
+
+    if (isStreamed) {
+      ByteArrayOutputStream stream = new ByteArrayOutputStream();
+      backups.writeRestoreStream(1, false, stream, _ -> {});
+      cluster
+          .getBackupService()
+          .restoreStream(
+              new ByteArrayInputStream(stream.toByteArray()),
+              0,
+              graphs,
+              "admin",
+              Deadline.createUnlimited());
+    } else {
+      awaitSuccess(startJob(new JobRequest.RestoreGraphs(location.toString(), 1, graphs)));
+    }
+
+    assertThat(cluster.exportText(OptionalLong.empty()).lines().sorted().toList())
+        .isEqualTo(expectedLines.stream().sorted().toList());
+    assertThat(cluster.checkConsistency().problems()).isEmpty();
+    assertThat(directory.resolve("scratch-0")).isDirectoryNotContaining("glob:**.terms");
   }
 
   private long startJob(JobRequest request) {

@@ -7,6 +7,7 @@ import java.io.OutputStream;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -184,16 +185,9 @@ public final class BackupService implements AutoCloseable {
     return manifest.byteCount();
   }
 
-  /**
-   * Fails if the cluster cannot take a whole restore by {@code user}, or has never had one of
-   * {@code graphs}.
-   */
-  public void checkRestorable(@Nullable GraphSelection graphs, String user, List<String> groups) {
-    if (graphs == null) {
-      new RestoreAdmission(admin).checkRequest(user, groups);
-    } else {
-      var _ = findGraphIds(graphs);
-    }
+  /** Fails if the cluster cannot take a whole restore by {@code user}. */
+  public void checkRestorable(String user, List<String> groups) {
+    new RestoreAdmission(admin).checkRequest(user, groups);
   }
 
   /**
@@ -219,13 +213,9 @@ public final class BackupService implements AutoCloseable {
             }
           });
     }
-    try (BulkWriter writer = bulkWriters.createWriter()) {
-      GraphRestorer restorer = createGraphRestorer(graphs, writer);
+    try (GraphRestorer restorer = new GraphRestorer(admin, bulkWriters, graphs, deadline)) {
       return restorer.replaceGraphs(
-          RestoreStream.readFrames(input, reads.getNodeCount(), restorer::addFrame),
-          scanner,
-          user,
-          deadline);
+          RestoreStream.readFrames(input, reads.getNodeCount(), restorer::addFrame), scanner, user);
     } catch (StoreException refusal) {
       // The client reads the response only after it has sent the whole backup.
       input.transferTo(OutputStream.nullOutputStream());
@@ -290,42 +280,35 @@ public final class BackupService implements AutoCloseable {
             new SharedLocation(
                 request.location(), BackupChain.getManifestName(request.backupNumber())));
     Manifest manifest = new BackupChain(store).readManifest(request.backupNumber());
-    try (BulkWriter writer = bulkWriters.createWriter()) {
-      GraphRestorer restorer = createGraphRestorer(request.graphs(), writer);
+    Deadline deadline = Deadline.createUnlimited();
+    try (GraphRestorer restorer =
+        new GraphRestorer(admin, bulkWriters, request.graphs(), deadline)) {
+      BulkWriter writer = restorer.getWriter();
       job.watchWork(() -> writer.getSortedRowCount() + writer.getStagedRowCount());
-      for (IndexReference index : manifest.statementIndexes()) {
-        new FrameReader(store)
-            .readFrames(
-                index.readFrames(store),
-                BackupStream.FRAME_BYTE_LIMIT,
-                frame -> {
-                  restorer.addFrame(frame);
-                  job.recordWork(1);
-                  job.saveProgress();
-                });
+      BackupFrame.EndRestore end = new BackupFrame.EndRestore(manifest.getTermDigests());
+      Consumer<IndexReference> indexReader =
+          index ->
+              new FrameReader(store)
+                  .readFrames(
+                      index.readFrames(store),
+                      RestoreStream.getFrameByteLimit(reads.getNodeCount()),
+                      frame -> {
+                        restorer.addFrame(frame);
+                        job.recordWork(1);
+                        job.saveProgress();
+                      });
+      if (!admin.getTermReader().hasPrefixes(end.termDigests(), deadline)) {
+        manifest.termIndexes().forEach(indexReader);
+        restorer.addFrame(end);
       }
+      manifest.statementIndexes().forEach(indexReader);
       // The checkpoint fails after a cancellation, and if another node has taken the job over.
       writer.setPublicationGuard(loadId ->
           job.saveCheckpoint(
               new JobCheckpoint.RestoreGraphs(loadId, restorer.getStatementCount()),
               ClusterJob.NO_HOLD));
-      RestoreReport report =
-          restorer.replaceGraphs(
-              new BackupFrame.EndRestore(manifest.getTermDigests()),
-              scanner,
-              job.getState().start().user(),
-              Deadline.createUnlimited());
+      RestoreReport report = restorer.replaceGraphs(end, scanner, job.getState().start().user());
       return new JobResult(request.backupNumber(), report.timestamp(), report.statementCount(), 0);
-    }
-  }
-
-  private GraphRestorer createGraphRestorer(GraphSelection graphs, BulkWriter writer) {
-    return new GraphRestorer(reads, admin.getTermReader(), graphs, writer, findGraphIds(graphs));
-  }
-
-  private long[] findGraphIds(GraphSelection graphs) {
-    try (Snapshot snapshot = reads.openSnapshot(OptionalLong.empty())) {
-      return graphs.findGraphIds(reads.getGateway().getDictionary(), snapshot.getTimestamp());
     }
   }
 }

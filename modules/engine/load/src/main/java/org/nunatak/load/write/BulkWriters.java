@@ -92,11 +92,20 @@ public final class BulkWriters implements AutoCloseable {
   }
 
   public BulkWriter createWriter() {
-    RunFile file = new RunFile(directory, nextFileNumber.getAndIncrement() + ".runs");
+    RunFile file = new RunFile(directory, createFileName(".runs"));
     BulkWriter writer = new BulkWriter(this, file);
     rateShares.put(writer, 1.0);
     updateShares();
     return writer;
+  }
+
+  /** Returns the directory for files of {@link #createFileName}, which a restart deletes. */
+  public Disk getScratchDirectory() {
+    return directory;
+  }
+
+  public String createFileName(String extension) {
+    return nextFileNumber.getAndIncrement() + extension;
   }
 
   /** Sets the quads per second that a load always gets, on all of its nodes together. */
