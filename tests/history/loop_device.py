@@ -1,0 +1,1 @@
+../known-issues/loop_device.py
