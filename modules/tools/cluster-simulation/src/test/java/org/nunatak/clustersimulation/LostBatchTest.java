@@ -2,6 +2,10 @@ package org.nunatak.clustersimulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.read.ListAppender;
 import com.google.common.collect.Lists;
 import java.time.Duration;
 import java.util.Arrays;
@@ -20,6 +24,7 @@ import org.nunatak.protocol.TransactionId;
 import org.nunatak.simulatedruntime.Simulation;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermIds;
+import org.slf4j.LoggerFactory;
 
 /** Clusters whose log refers to staged terms that no replica has, as release 0.4.0 could leave. */
 final class LostBatchTest {
@@ -58,6 +63,33 @@ final class LostBatchTest {
             status.nodes().stream()
                 .filter(node -> range.isStoredOn(node.node().getNodeId()))
                 .allMatch(node -> node.progress().hasGap(range.span())));
+  }
+
+  @Test
+  void theLeaderLogsOnceThatRangesHaveNoUpToDateReplica() {
+    ListAppender<ILoggingEvent> appender = new ListAppender<>();
+    appender.start();
+    Logger logger =
+        (Logger) LoggerFactory.getLogger("org.nunatak.sequencer.coordination.GapMonitor");
+    logger.setLevel(Level.INFO);
+    logger.addAppender(appender);
+    try {
+      simulation.runFor(Duration.ofSeconds(30));
+      assertThat(appender.list).isEmpty();
+
+      orderLostBatchAndRestart();
+      simulation.runFor(Duration.ofSeconds(60));
+    } finally {
+      logger.detachAppender(appender);
+      logger.setLevel(null);
+    }
+
+    assertThat(appender.list)
+        .singleElement()
+        .satisfies(event -> {
+          assertThat(event.getLevel()).isEqualTo(Level.ERROR);
+          assertThat(event.getFormattedMessage()).contains("no up-to-date replica", "LEXICON");
+        });
   }
 
   /** Both batches were looked up in the empty lexicon. */
