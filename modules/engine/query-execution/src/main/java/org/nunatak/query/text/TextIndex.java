@@ -101,7 +101,11 @@ final class TextIndex {
         var _ = getFiles();
       } catch (IOException | RuntimeException failure) {
         Throwables.throwIfInstanceOf(failure, CancellationException.class);
-        LOGGER.info("rebuilding the text index, which cannot be opened: {}", failure.toString());
+        // The checksums differ between releases, so another format looks like damage.
+        LOGGER.info(
+            "rebuilding the text index from the lexicon, as is usual after an upgrade or a rollback;"
+                + " no data is lost, and searches are slower meanwhile");
+        LOGGER.debug("the stored text index cannot be opened", failure);
         deleteFiles();
       }
     }
