@@ -24,6 +24,7 @@ import org.apache.jena.riot.RDFParser;
 import org.apache.jena.riot.RDFWriter;
 import org.apache.jena.sparql.core.DatasetGraph;
 import org.apache.jena.sparql.core.DatasetGraphFactory;
+import org.apache.jena.sparql.exec.RowSetRewindable;
 import org.apache.jena.sparql.graph.GraphFactory;
 import org.apache.jena.update.UpdateAction;
 import org.apache.jena.vocabulary.OWL2;
@@ -35,6 +36,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.nunatak.query.distributed.DistributionMode;
+import org.nunatak.runtime.StoreException;
 
 /** Compares inference with Jena's reasoners. {@code -DseedCount} sets the number of schemas. */
 class InferenceDifferentialTest {
@@ -73,6 +75,7 @@ class InferenceDifferentialTest {
   void agreesWithTheRulesOnRandomSchemas(
       int nodeCount, DistributionMode mode, int seedOffset, boolean describesVocabulary) {
     List<String> differences = new ArrayList<>();
+    List<String> refusals = new ArrayList<>();
     try (TestCluster cluster =
         new TestCluster(directory, nodeCount, DifferentialTest.createSettings(1024), _ -> false)) {
       DifferentialTest.setMode(cluster, mode);
@@ -94,18 +97,26 @@ class InferenceDifferentialTest {
         applyRules(schema, merged);
         for (int index = 0; index < QUERIES_PER_SEED; index++) {
           String query = PREFIXES + generator.createQuery();
+          RowSetRewindable rows;
+          try {
+            rows = cluster.selectRows(query, TestCluster.createOptions().withInference());
+          } catch (StoreException failure) {
+            // Axioms about rdf:type can exceed a limit, which must not hide later differences.
+            refusals.add("\nseed " + seed + ": " + failure.getMessage());
+            continue;
+          }
           String difference =
               new JenaOracle(
                       query.replace(RandomInference.DATASET, ""),
                       query.contains(RandomInference.DATASET) ? merged : expected)
-                  .findDifference(
-                      cluster.selectRows(query, TestCluster.createOptions().withInference()));
+                  .findDifference(rows);
           if (!difference.isEmpty()) {
             differences.add("\nseed " + seed + ": " + difference.replace(PREFIXES, ""));
           }
         }
       }
       assertThat(differences).isEmpty();
+      assertThat(refusals).as("failed queries, beside no wrong answer").isEmpty();
       DifferentialTest.checkStages(cluster, mode);
     }
   }
