@@ -18,6 +18,11 @@ public interface Authorization {
         }
 
         @Override
+        public boolean dependsOnRoles() {
+          return false;
+        }
+
+        @Override
         public boolean allowsStorageOrder() {
           return true;
         }
@@ -29,6 +34,11 @@ public interface Authorization {
   /** Confirms the rights against at least the revocations up to the snapshot {@code position}. */
   default CompletableFuture<Void> confirmAt(long position) {
     return confirmCurrent();
+  }
+
+  /** Returns whether a change of the cluster's roles may revoke the rights. */
+  default boolean dependsOnRoles() {
+    return true;
   }
 
   /** Returns whether a message may depend on the order of term IDs, which all graphs share. */

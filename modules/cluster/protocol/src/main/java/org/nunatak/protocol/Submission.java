@@ -23,6 +23,8 @@ import org.nunatak.term.TermBatch;
  *     #NO_RESERVATION}
  * @param senderTerm the term of the sender's last heartbeat, or {@link #ANY_TERM}
  * @param shapeCheck required for a commit or a load while any shapes are bound
+ * @param unconfirmedRevision the first revision of the {@link AccessRules} against which the sender
+ *     has not confirmed the rights of {@code user}, or {@link #ANY_REVISION}
  */
 public record Submission(
     LogRecord.Outcome record,
@@ -34,13 +36,17 @@ public record Submission(
     @Nullable Reads reads,
     long reservationId,
     long senderTerm,
-    @Nullable ShapeCheck shapeCheck) {
+    @Nullable ShapeCheck shapeCheck,
+    @Since(value = 5, ignorable = true) long unconfirmedRevision) {
   public static final long NO_RESERVATION = 0;
 
   /** Like {@link #NO_RESERVATION}, from a sender that asks for {@link Held} instead of a wait. */
   public static final long REPORT_HOLD = -1;
 
   public static final long ANY_TERM = Long.MAX_VALUE;
+
+  /** The {@code unconfirmedRevision} of a submission that no change of roles affects. */
+  public static final long ANY_REVISION = 0;
 
   /** Creates a submission that has read no statement. */
   public Submission(
@@ -60,7 +66,8 @@ public record Submission(
         null,
         NO_RESERVATION,
         ANY_TERM,
-        null);
+        null,
+        ANY_REVISION);
   }
 
   public Submission withAttempt(long position, long term) {
@@ -74,7 +81,8 @@ public record Submission(
         reads,
         reservationId,
         term,
-        shapeCheck);
+        shapeCheck,
+        unconfirmedRevision);
   }
 
   /** Returns this submission of a commit with {@code ids} in place of its {@link NewTerms}. */
@@ -89,7 +97,8 @@ public record Submission(
         reads == null ? null : reads.resolvePlaceholders(ids),
         reservationId,
         senderTerm,
-        shapeCheck == null ? null : shapeCheck.resolvePlaceholders(ids));
+        shapeCheck == null ? null : shapeCheck.resolvePlaceholders(ids),
+        unconfirmedRevision);
   }
 
   /**
@@ -236,6 +245,10 @@ public record Submission(
   /** The record was not ordered. Its next submission will wait for another sender's reservation. */
   @Since(5)
   public record Held() implements Result {}
+
+  /** The record was not ordered, because the roles have changed since the sender confirmed them. */
+  @Since(5)
+  public record ConfirmationRequired() implements Result {}
 
   /** The record was not ordered. Its new terms must be looked up at the committed position. */
   public record LookupRequired(long position) implements Result {}

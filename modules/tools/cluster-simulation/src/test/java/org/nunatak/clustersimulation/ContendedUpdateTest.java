@@ -2,6 +2,7 @@ package org.nunatak.clustersimulation;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Comparators;
 import java.time.Duration;
@@ -18,12 +19,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.nunatak.gateway.access.AccessService;
 import org.nunatak.gateway.commit.Transaction;
 import org.nunatak.gateway.snapshot.SnapshotService;
 import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.IdempotencyKey;
 import org.nunatak.protocol.PatternSet;
 import org.nunatak.protocol.TermProbe;
+import org.nunatak.runtime.Authorization;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.simulatedruntime.Latency;
 import org.nunatak.simulatedruntime.Simulation;
@@ -65,9 +69,7 @@ final class ContendedUpdateTest {
     runCommitsDuring(startUpdate(List.of(createScan(READ_PREDICATE))), updater);
 
     assertThat(evaluationCount).isEqualTo(2);
-    assertThat(longestLatencyByPredicate.get(OTHER_PREDICATE)).isLessThan(USUAL_LATENCY);
-    assertThat(longestLatencyByPredicate.get(READ_PREDICATE))
-        .isBetween(EVALUATION_TIME, EVALUATION_TIME.plus(USUAL_LATENCY));
+    assertOnlyMatchingCommitsWaited();
   }
 
   /**
@@ -90,6 +92,10 @@ final class ContendedUpdateTest {
 
     assertThat(lastEvaluatedSnapshot).isGreaterThanOrEqualTo(simulation.await(guardCommit));
     assertThat(evaluationCount).isEqualTo(2);
+    assertThat(longestLatencyByPredicate.get(GUARD_PREDICATE)).isLessThan(USUAL_LATENCY);
+    if (hasContendedReads) {
+      assertOnlyMatchingCommitsWaited();
+    }
   }
 
   @Test
@@ -103,14 +109,14 @@ final class ContendedUpdateTest {
 
     simulation.await(update);
     assertThat(evaluationCount).isEqualTo(2);
+    // The second change arrives in the middle of the reserved evaluation.
+    assertThat(longestLatencyByPredicate.get(READ_PREDICATE))
+        .isLessThan(EVALUATION_TIME.dividedBy(2).plus(USUAL_LATENCY));
   }
 
   @Test
   void heldCommitsLeaveTheCommitWindowToOthers() {
-    CompletableFuture<Long> update = startUpdate(List.of(createScan(READ_PREDICATE)));
-    simulation.runFor(EVALUATION_TIME.dividedBy(2));
-    simulation.await(startCommit(updater, READ_PREDICATE));
-    simulation.runFor(EVALUATION_TIME.multipliedBy(3).dividedBy(4));
+    CompletableFuture<Long> update = startReservedUpdate();
     List<CompletableFuture<Long>> heldCommits =
         Stream.generate(() -> startCommit(updater, READ_PREDICATE)).limit(600).toList();
     simulation.runFor(USUAL_LATENCY);
@@ -122,6 +128,61 @@ final class ContendedUpdateTest {
     simulation.await(update);
     heldCommits.forEach(simulation::await);
     assertThat(evaluationCount).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aHeldCommitConfirmsItsGrantsAfterAChangeOfRoles(boolean isRevoked) {
+    CompletableFuture<Long> update = startReservedUpdate();
+    AccessService access = AccessRulesTest.getService(updater.getMember());
+    Deadline deadline = new Deadline(Readers.TIMEOUT, context::getNanoTime);
+    deadline.setAuthorization(new RoleAuthorization(access, isRevoked));
+    Transaction transaction = registerTransaction(READ_PREDICATE);
+    CompletableFuture<Long> commit =
+        updater.call("commit", gateway -> gateway.commit(transaction, deadline));
+    simulation.runFor(USUAL_LATENCY);
+    simulation.await(access.commitRules(AccessRulesTest.createRules(1), Readers.TIMEOUT));
+    assertThat(commit).isNotDone();
+
+    long updateTimestamp = simulation.await(update);
+
+    if (isRevoked) {
+      assertThatThrownBy(() -> simulation.await(commit))
+          .satisfies(failure ->
+              assertThat(StoreException.from(failure).getCode())
+                  .isEqualTo(StoreException.Code.FORBIDDEN));
+    } else {
+      assertThat(simulation.await(commit)).isGreaterThan(updateTimestamp);
+    }
+  }
+
+  /** Grants that the first change of roles revokes if {@code isRevoked}. */
+  private record RoleAuthorization(AccessService access, boolean isRevoked)
+      implements Authorization {
+    @Override
+    public CompletableFuture<Void> confirmCurrent() {
+      return access
+          .requestRules(SnapshotService.NO_TICKET, Readers.TIMEOUT)
+          .thenAccept(rules -> {
+            if (isRevoked && rules.revision() > 0) {
+              throw new StoreException(StoreException.Code.FORBIDDEN, "revoked");
+            }
+          });
+    }
+
+    @Override
+    public boolean allowsStorageOrder() {
+      return true;
+    }
+  }
+
+  /** Returns an update that holds {@link #READ_PREDICATE} for three quarters of an evaluation. */
+  private CompletableFuture<Long> startReservedUpdate() {
+    CompletableFuture<Long> update = startUpdate(List.of(createScan(READ_PREDICATE)));
+    simulation.runFor(EVALUATION_TIME.dividedBy(2));
+    simulation.await(startCommit(updater, READ_PREDICATE));
+    simulation.runFor(EVALUATION_TIME.multipliedBy(3).dividedBy(4));
+    return update;
   }
 
   @Test
@@ -225,6 +286,17 @@ final class ContendedUpdateTest {
     assertThat(lastEvaluatedSnapshot).isGreaterThanOrEqualTo(missedTimestamp);
     // Only the conflict of a current evaluation leads to a reservation.
     assertThat(evaluationCount).isEqualTo(hasContendedReads ? 3 : 2);
+    if (hasContendedReads) {
+      assertOnlyMatchingCommitsWaited();
+    } else {
+      assertThat(longestLatencyByPredicate.get(READ_PREDICATE)).isLessThan(USUAL_LATENCY);
+    }
+  }
+
+  private void assertOnlyMatchingCommitsWaited() {
+    assertThat(longestLatencyByPredicate.get(OTHER_PREDICATE)).isLessThan(USUAL_LATENCY);
+    assertThat(longestLatencyByPredicate.get(READ_PREDICATE))
+        .isBetween(EVALUATION_TIME, EVALUATION_TIME.plus(USUAL_LATENCY));
   }
 
   private CompletableFuture<Long> startSpeculativeUpdate(Duration timeout) {
@@ -271,15 +343,19 @@ final class ContendedUpdateTest {
   }
 
   private CompletableFuture<Long> startCommit(Session session, long predicate) {
-    Change change = createChange(0, predicate);
-    context.history().registerCommit(change);
-    Transaction transaction = new Transaction(null, 0, Quads.flatten(change.adds()), new long[0]);
+    Transaction transaction = registerTransaction(predicate);
     long startNanos = context.getNanoTime();
     return session
         .call("commit", gateway -> gateway.commit(transaction, Readers.TIMEOUT))
         .whenComplete((_, _) ->
             longestLatencyByPredicate.merge(
                 predicate, Duration.ofNanos(context.getNanoTime() - startNanos), Comparators::max));
+  }
+
+  private Transaction registerTransaction(long predicate) {
+    Change change = createChange(0, predicate);
+    context.history().registerCommit(change);
+    return new Transaction(null, 0, Quads.flatten(change.adds()), new long[0]);
   }
 
   private Change createChange(long snapshot, long predicate) {

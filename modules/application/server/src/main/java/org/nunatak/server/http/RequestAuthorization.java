@@ -33,6 +33,11 @@ final class RequestAuthorization implements Authorization {
   }
 
   @Override
+  public boolean dependsOnRoles() {
+    return grants.dependsOnRoles();
+  }
+
+  @Override
   public boolean allowsStorageOrder() {
     return grants.allowsStorageOrder();
   }

@@ -22,6 +22,7 @@ import org.nunatak.protocol.Refusal;
 import org.nunatak.protocol.RequestBinding;
 import org.nunatak.protocol.Submission;
 import org.nunatak.protocol.TransactionId;
+import org.nunatak.runtime.Authorization;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.storage.key.IndexOrder;
@@ -236,19 +237,26 @@ public final class CommitAttempt {
       Submission.@Nullable Condition condition,
       @Nullable ReadSet reads,
       Progress progress) {
-    return record instanceof LogRecord.Abort
-        ? submitAuthorizedRecord(record, condition, reads, progress)
-        : getDeadline()
-            .getAuthorization()
-            .confirmCurrent()
-            .thenCompose(_ -> submitAuthorizedRecord(record, condition, reads, progress));
+    Authorization authorization =
+        record instanceof LogRecord.Abort
+            ? Authorization.IRREVOCABLE
+            : getDeadline().getAuthorization();
+    long unconfirmedRevision =
+        authorization.dependsOnRoles()
+            ? context.getState().getMetadata().getAccessRules().revision() + 1
+            : Submission.ANY_REVISION;
+    return authorization
+        .confirmCurrent()
+        .thenCompose(
+            _ -> submitAuthorizedRecord(record, condition, reads, progress, unconfirmedRevision));
   }
 
   private CompletableFuture<Submission.Result> submitAuthorizedRecord(
       LogRecord.Outcome record,
       Submission.@Nullable Condition condition,
       @Nullable ReadSet reads,
-      Progress progress) {
+      Progress progress,
+      long unconfirmedRevision) {
     long reservationId = getReservation(reads).getId();
     Runnable listener = holdListener;
     return context
@@ -268,14 +276,16 @@ public final class CommitAttempt {
                     ? Submission.REPORT_HOLD
                     : reservationId,
                 Submission.ANY_TERM,
-                shapeCheck),
+                shapeCheck,
+                unconfirmedRevision),
             submissions)
         .thenCompose(result -> {
-          if (!(result instanceof Submission.Held)) {
+          if (result instanceof Submission.Held) {
+            holdListener = null;
+            requireNonNull(listener).run();
+          } else if (!(result instanceof Submission.ConfirmationRequired)) {
             return CompletableFuture.completedFuture(result);
           }
-          holdListener = null;
-          requireNonNull(listener).run();
           return submitValidatedRecord(record, condition, reads, progress);
         });
   }

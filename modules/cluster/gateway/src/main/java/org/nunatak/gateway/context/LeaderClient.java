@@ -355,6 +355,7 @@ public final class LeaderClient {
           calls.remove(this);
           if (response instanceof Submission.LookupRequired
               || response instanceof Submission.Held
+              || response instanceof Submission.ConfirmationRequired
               || response instanceof Submission.ValidationRequired) {
             attempts.recordRefusal();
           }

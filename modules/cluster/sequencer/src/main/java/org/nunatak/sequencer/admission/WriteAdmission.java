@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.protocol.ClusterMetadata;
 import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.protocol.LogPayload;
 import org.nunatak.protocol.LogRecord;
@@ -174,6 +175,11 @@ public final class WriteAdmission {
       checkPublishable(publish);
     }
 
+    if (hasUnconfirmedRoles(submission)) {
+      return acknowledgements
+          .waitForVisibility(context.appender().getLastPosition())
+          .thenApply(_ -> new Submission.ConfirmationRequired());
+    }
     if (submission.reservationId() == Submission.REPORT_HOLD
         && context.getState().getMetadata().getClusterVersion() >= 5
         && !hasWaited
@@ -194,6 +200,14 @@ public final class WriteAdmission {
         awaitOutcome(record, createResult(record, submission.binding(), position));
     reservations.endReservation(submission.reservationId());
     return outcome;
+  }
+
+  /** A submission can be delayed, or wait for a reservation, long after its confirmation. */
+  private boolean hasUnconfirmedRoles(Submission submission) {
+    ClusterMetadata metadata = context.getState().getMetadata();
+    return submission.unconfirmedRevision() != Submission.ANY_REVISION
+        && metadata.getClusterVersion() >= 5
+        && metadata.getAccessRules().revision() >= submission.unconfirmedRevision();
   }
 
   /**
