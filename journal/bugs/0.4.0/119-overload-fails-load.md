@@ -8,6 +8,14 @@
 
 **Fix.** A refusal before the handler has `Nunatak-Overloaded`, and the loader repeats such a request for up to a minute.
 
-**Cost.** A part that is streamed, such as a large RDF/XML file, cannot be repeated, so its refusal still loses the session.
+That left a part that cannot be cut, such as a large RDF/XML file. It was one streamed request, whose refusal the HTTP client sees only after it has sent the whole body.
 
-**Test.** `ResponseCheckTest.aLoaderRepeatsOnlyRequestsThatTheNodeHasNotBegun`.
+| Option | Verdict |
+|---|---|
+| Read the file again | Sends all of it for each refusal, and a pipe without a copy cannot |
+| `Expect: 100-continue` | The listener answers it before the admission, and a request can still be refused in a queue |
+| Send the part in requests of 1 MiB, which the node passes to one parser | Chosen. Every request of a loader can now be repeated |
+
+**Cost.** One round trip per MiB of such a part. A node of 0.4.0 lacks these requests, so the new command cannot send it a streamed part of over 1 MiB.
+
+**Test.** `ResponseCheckTest.aLoaderRepeatsOnlyRequestsThatTheNodeHasNotBegun` and `InputFaultTest.keepsItsSessionIfANodeRefusesRequestsOfAStreamedPart`.

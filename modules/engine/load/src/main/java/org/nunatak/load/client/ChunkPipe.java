@@ -1,14 +1,11 @@
 package org.nunatak.load.client;
 
-import java.io.IOException;
-import java.io.InterruptedIOException;
-import java.io.OutputStream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.StoreException;
 
 /**
- * Passes a streamed part from the thread that reads the input to the one that writes the request. A
- * failed request may abandon its thread at any point, so that thread must never read the input.
+ * Passes a streamed part from the thread that reads the input to the one that sends it, so that
+ * both work at once. The loss of a session interrupts the latter, so it must never read the input.
  */
 final class ChunkPipe {
   private static final byte[] END = new byte[0];
@@ -31,28 +28,17 @@ final class ChunkPipe {
     putChunk(END);
   }
 
-  /** Writes all chunks, and throws if the pipe is closed before its end. */
+  /** Returns null at the end of the part, and throws if the pipe is closed before that. */
   @SuppressWarnings("ReferenceEquality")
-  void writeChunks(OutputStream output) throws IOException {
-    for (byte[] chunk = takeChunk(); chunk != END; chunk = takeChunk()) {
-      output.write(chunk);
-    }
-  }
-
-  private synchronized byte[] takeChunk() throws IOException {
-    try {
-      while (failure == null) {
-        byte[] chunk = pendingChunk;
-        if (chunk != null) {
-          pendingChunk = null;
-          notifyAll();
-          return chunk;
-        }
-        wait();
+  synchronized byte @Nullable [] takeChunk() throws InterruptedException {
+    while (failure == null) {
+      byte[] chunk = pendingChunk;
+      if (chunk != null) {
+        pendingChunk = null;
+        notifyAll();
+        return chunk == END ? null : chunk;
       }
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException("interrupted while waiting for input");
+      wait();
     }
     throw failure;
   }
@@ -62,7 +48,7 @@ final class ChunkPipe {
     abort(new StoreException(StoreException.Code.CANCELLED, "the request of the part has ended"));
   }
 
-  /** Like {@link #close}, and makes {@link #writeChunks} throw {@code cause}. */
+  /** Like {@link #close}, and makes {@link #takeChunk} throw {@code cause}. */
   synchronized void abort(StoreException cause) {
     if (failure == null) {
       failure = cause;

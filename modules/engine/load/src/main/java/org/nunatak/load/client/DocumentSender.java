@@ -4,14 +4,13 @@ import com.google.common.io.ByteStreams;
 import com.google.common.io.CountingInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.load.parse.DocumentPart;
 import org.nunatak.load.parse.DocumentSplitter;
 import org.nunatak.load.protocol.LoadMethods;
+import org.nunatak.load.protocol.LoadMethods.OpenPart;
 import org.nunatak.load.protocol.LoadMethods.Part;
 import org.nunatak.load.protocol.LoadMethods.PartResult;
 import org.nunatak.load.protocol.TextDigest;
@@ -22,7 +21,8 @@ import org.nunatak.runtime.StoreException;
  * {@link #sendMissingParts} reads the document.
  */
 final class DocumentSender {
-  private static final int COPY_BUFFER_BYTES = 64 << 10;
+  /** The most bytes of a streamed part in one request. */
+  private static final int MAX_CHUNK_BYTES = 1 << 20;
 
   private final InputDocument document;
   private final LoadOptions options;
@@ -128,9 +128,11 @@ final class DocumentSender {
 
   private void copyContinuation(InputStream input, ChunkPipe pipe)
       throws IOException, InterruptedException {
-    byte[] buffer = new byte[COPY_BUFFER_BYTES];
-    for (int count = input.read(buffer); count >= 0; count = input.read(buffer)) {
-      if (!pipe.putChunk(Arrays.copyOf(buffer, count))) {
+    int chunkBytes = Math.min(MAX_CHUNK_BYTES, options.partByteCount());
+    for (byte[] chunk = input.readNBytes(chunkBytes);
+        chunk.length > 0;
+        chunk = input.readNBytes(chunkBytes)) {
+      if (!pipe.putChunk(chunk)) {
         sessions.checkUsable();
         if (totals.hasFailed()) {
           return;
@@ -140,12 +142,35 @@ final class DocumentSender {
     pipe.putEnd();
   }
 
-  private static void writePart(DocumentPart part, ChunkPipe pipe, OutputStream output)
-      throws IOException {
-    output.write(part.data(), 0, part.length());
-    if (part.continuation() != null) {
-      pipe.writeChunks(output);
+  /** Returns null if the session is lost. A part of at most one chunk takes only one request. */
+  private static @Nullable PartResult sendPart(
+      RemoteSession session, Part request, DocumentPart part, ChunkPipe pipe)
+      throws InterruptedException {
+    byte[] firstChunk = part.continuation() == null ? null : pipe.takeChunk();
+    LoadConnection.BodyWriter start =
+        output -> {
+          output.write(part.data(), 0, part.length());
+          if (firstChunk != null) {
+            output.write(firstChunk);
+          }
+        };
+    byte[] secondChunk = firstChunk == null ? null : pipe.takeChunk();
+    if (secondChunk == null) {
+      return session.call(LoadMethods.SEND_PART, request, start);
     }
+    Long partId = session.call(LoadMethods.BEGIN_PART, request, _ -> {});
+    if (partId == null) {
+      return null;
+    }
+    OpenPart openPart = new OpenPart(request.sessionId(), partId);
+    session.call(LoadMethods.APPEND_PART, openPart, start);
+    for (byte[] chunk = secondChunk; chunk != null; chunk = pipe.takeChunk()) {
+      byte[] bytes = chunk;
+      if (session.call(LoadMethods.APPEND_PART, openPart, output -> output.write(bytes)) == null) {
+        return null;
+      }
+    }
+    return session.call(LoadMethods.END_PART, openPart, _ -> {});
   }
 
   private Thread startPart(int partIndex, DocumentPart part, ChunkPipe pipe, InputGraphs graphs)
@@ -165,11 +190,7 @@ final class DocumentSender {
             blankQuads.isComplete());
     return Thread.startVirtualThread(() -> {
       try {
-        LoadConnection.BodyWriter text = output -> writePart(part, pipe, output);
-        PartResult result =
-            part.continuation() == null
-                ? session.call(LoadMethods.SEND_PART, request, text)
-                : session.callOnce(LoadMethods.SEND_PART, request, text);
+        PartResult result = session.runUntilLost(() -> sendPart(session, request, part, pipe));
         if (result != null) {
           // Without a response, an abandoned thread may still be sending the buffer.
           totals.offerBuffer(part.data());

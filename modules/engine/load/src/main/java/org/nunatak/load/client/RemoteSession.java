@@ -1,8 +1,8 @@
 package org.nunatak.load.client;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import java.time.Duration;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -23,6 +23,11 @@ import org.nunatak.runtime.StoreException;
  * whole session. Thread-safe.
  */
 final class RemoteSession {
+  @FunctionalInterface
+  interface Task<R> {
+    @Nullable R computeResult() throws InterruptedException;
+  }
+
   static final Duration CONTROL_TIMEOUT = Duration.ofSeconds(10);
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
@@ -33,7 +38,7 @@ final class RemoteSession {
   private final IntSupplier loadSessionCount;
   private final BooleanSupplier hasConnectedNode;
   private final BiConsumer<RemoteSession, StoreException> lossListener;
-  private final Set<Thread> requestThreads = ConcurrentHashMap.newKeySet();
+  private final Multiset<Thread> requestThreads = ConcurrentHashMultiset.create();
   private final AtomicBoolean isLost = new AtomicBoolean();
   private final Thread pollThread;
   private volatile SessionProgress progress = new SessionProgress(0, 0, false, 1);
@@ -112,34 +117,31 @@ final class RemoteSession {
   }
 
   /**
-   * Returns the response, or null if the session is lost. Must run on a virtual thread, whose
-   * socket an interrupt closes.
+   * Returns the response, or null if the session is lost. The attachment must be repeatable. Must
+   * run on a virtual thread, whose socket an interrupt closes.
    *
    * @throws StoreException if the input is at fault
    */
   <Q, R> @Nullable R call(RpcMethod<Q, R> method, Q request, LoadConnection.BodyWriter attachment) {
-    return call(retryingConnection, method, request, attachment);
+    return runUntilLost(() -> {
+      try {
+        return retryingConnection.call(method, request, attachment, Duration.ZERO);
+      } catch (StoreException failure) {
+        if (isCausedByInput(failure) && !DiskSpaceFailures.isDiskSpaceFailure(failure)) {
+          throw failure;
+        }
+        markLost(failure);
+        return null;
+      }
+    });
   }
 
-  /** Like {@link #call}, for an attachment that can be written only once. */
-  <Q, R> @Nullable R callOnce(
-      RpcMethod<Q, R> method, Q request, LoadConnection.BodyWriter attachment) {
-    return call(connection, method, request, attachment);
-  }
-
-  private <Q, R> @Nullable R call(
-      LoadConnection node,
-      RpcMethod<Q, R> method,
-      Q request,
-      LoadConnection.BodyWriter attachment) {
+  /** Returns the result of {@code task}, or null if the loss of the session interrupts it. */
+  <R> @Nullable R runUntilLost(Task<R> task) {
     requestThreads.add(Thread.currentThread());
     try {
-      return isLost.get() ? null : node.call(method, request, attachment, Duration.ZERO);
-    } catch (StoreException failure) {
-      if (isCausedByInput(failure) && !DiskSpaceFailures.isDiskSpaceFailure(failure)) {
-        throw failure;
-      }
-      markLost(failure);
+      return isLost.get() ? null : task.computeResult();
+    } catch (InterruptedException _) {
       return null;
     } finally {
       requestThreads.remove(Thread.currentThread());

@@ -34,6 +34,20 @@ public final class LoadMethods {
   public static final RpcMethod<Part, PartResult> SEND_PART =
       RpcMethod.of("part", Part.class, PartResult.class);
 
+  /**
+   * Returns the ID of a part whose bytes arrive in several requests. Unlike one request with a
+   * stream, each can be repeated if the node refuses it.
+   */
+  public static final RpcMethod<Part, Long> BEGIN_PART =
+      RpcMethod.of("begin-part", Part.class, Long.class);
+
+  /** The next bytes of the part follow the request. */
+  public static final RpcMethod<OpenPart, Empty> APPEND_PART =
+      RpcMethod.of("append-part", OpenPart.class, Empty.class);
+
+  public static final RpcMethod<OpenPart, PartResult> END_PART =
+      RpcMethod.of("end-part", OpenPart.class, PartResult.class);
+
   /** Returns the ID of a graph name. All graph IDs of a restricted user are encrypted. */
   public static final RpcMethod<GraphName, Long> INTERN_GRAPH =
       RpcMethod.of("intern", GraphName.class, Long.class);
@@ -102,6 +116,8 @@ public final class LoadMethods {
    */
   public record Part(
       long sessionId, RdfSource source, boolean skipsInvalidLines, boolean returnsBlankQuads) {}
+
+  public record OpenPart(long sessionId, long partId) {}
 
   /** Quads that a node has parsed for the same user. Only nodes can decode them. */
   public record SealedQuads(byte[] content) {}

@@ -127,6 +127,21 @@ public final class LoadService implements AutoCloseable {
             getSession(part.sessionId(), user)
                 .addPart(part, body.input(), body.deadline(), signer.createEnvelopes(user)));
     bind(
+        LoadMethods.BEGIN_PART,
+        (part, _, user) ->
+            getSession(part.sessionId(), user).beginPart(part, signer.createEnvelopes(user)));
+    bind(
+        LoadMethods.APPEND_PART,
+        (part, body, user) -> {
+          getSession(part.sessionId(), user)
+              .appendPart(part.partId(), body.input(), body.deadline(), user.access());
+          return Empty.INSTANCE;
+        });
+    bind(
+        LoadMethods.END_PART,
+        (part, _, user) ->
+            getSession(part.sessionId(), user).endPart(part.partId(), user.access()));
+    bind(
         LoadMethods.ADD_QUADS,
         (request, _, user) -> {
           byte[] quads = signer.createEnvelopes(user).unsealQuads(request.batch());
@@ -211,6 +226,18 @@ public final class LoadService implements AutoCloseable {
 
   public long getClusterId() {
     return gateway.getClusterId();
+  }
+
+  /**
+   * Returns whether a request may hold term IDs that a node of another cluster has given to the
+   * loader. Those of a restricted user are encrypted for one cluster. The loader of release 0.4.0
+   * names no cluster, and must work until the upgrade is finalized.
+   */
+  public boolean requiresClusterId(String methodName, LoadUser user) {
+    return (methodName.equals(LoadMethods.RETRACT_GRAPHS.name())
+            || methodName.equals(LoadMethods.ADD_QUADS.name()))
+        && !user.isRestricted()
+        && gateway.getTransport().getClusterVersion().getActiveVersion() >= 5;
   }
 
   /**

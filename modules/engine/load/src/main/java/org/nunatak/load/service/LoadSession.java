@@ -6,10 +6,13 @@ import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -51,6 +54,7 @@ final class LoadSession implements AutoCloseable {
   static final Duration SNAPSHOT_TIMEOUT = Duration.ofSeconds(30);
 
   private static final int MAX_INVALID_LINE_BYTES = 96 << 20;
+  private static final int MAX_OPEN_PART_COUNT = 64;
   private static final int GRAPH_NAME_LENGTH_LIMIT = 500;
 
   /** Ten of the loader's polls. */
@@ -68,6 +72,10 @@ final class LoadSession implements AutoCloseable {
   private final ProvisionalQuadBuffer provisionalQuads;
 
   private final Set<Deadline> partDeadlines = ConcurrentHashMap.newKeySet();
+
+  /** Guarded by this. */
+  private final Map<Long, StreamedPart> openPartsById = new HashMap<>();
+
   private final long startNanos = System.nanoTime();
   private final LongAdder quadCount = new LongAdder();
 
@@ -91,6 +99,7 @@ final class LoadSession implements AutoCloseable {
   private @Nullable Snapshot retractionSnapshot;
 
   private boolean isClosed;
+  private long lastPartId;
 
   /** The union of the write grants under which this session has received changes. */
   private GraphScope usedGrants = GraphScope.NONE;
@@ -119,6 +128,47 @@ final class LoadSession implements AutoCloseable {
     } finally {
       partDeadlines.remove(inputDeadline);
     }
+  }
+
+  /** See {@link LoadMethods#BEGIN_PART}. */
+  synchronized long beginPart(Part part, LoadEnvelopes envelopes) throws IOException {
+    checkNotClosed();
+    LoadService.checkCount("open parts of a session", openPartsById.size(), MAX_OPEN_PART_COUNT);
+    openPartsById.put(
+        ++lastPartId,
+        new StreamedPart(input -> addPart(part, input, Deadline.createUnlimited(), envelopes)));
+    return lastPartId;
+  }
+
+  /** Closing the session cancels {@code inputDeadline}. */
+  void appendPart(long partId, InputStream input, Deadline inputDeadline, GraphAccess access)
+      throws IOException {
+    recordGrants(access);
+    partDeadlines.add(inputDeadline);
+    try {
+      getOpenPart(partId).appendBytes(input);
+    } finally {
+      partDeadlines.remove(inputDeadline);
+    }
+  }
+
+  PartResult endPart(long partId, GraphAccess access) throws IOException {
+    recordGrants(access);
+    PartResult result = getOpenPart(partId).finishParsing();
+    synchronized (this) {
+      openPartsById.remove(partId);
+    }
+    return result;
+  }
+
+  private synchronized StreamedPart getOpenPart(long partId) {
+    checkNotClosed();
+    StreamedPart part = openPartsById.get(partId);
+    if (part == null) {
+      throw new StoreException(
+          StoreException.Code.INVALID_INPUT, "part %d is not open".formatted(partId));
+    }
+    return part;
   }
 
   private synchronized void checkNotClosed() {
@@ -384,6 +434,7 @@ final class LoadSession implements AutoCloseable {
   @Override
   public synchronized void close() {
     partDeadlines.forEach(Deadline::cancel);
+    openPartsById.values().forEach(StreamedPart::close);
     writer.close();
     blankQuads.close();
     memory.close();

@@ -7,6 +7,8 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -30,6 +32,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.load.TestCluster;
 import org.nunatak.load.parse.RdfFormat;
+import org.nunatak.runtime.StoreException;
 
 /** A load stores all of its input or fails, whatever happens to the input. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -58,16 +61,18 @@ class InputFaultTest {
 
   private BulkLoad.Result runLoad(RdfFormat format, InputStream standardInput, String... arguments)
       throws IOException, InterruptedException {
+    return runLoad(cluster.connect(0), format, standardInput, arguments);
+  }
+
+  private BulkLoad.Result runLoad(
+      LoadConnection endpoint, RdfFormat format, InputStream standardInput, String... arguments)
+      throws IOException, InterruptedException {
     LoadOptions options =
         new LoadOptions(
             format, GRAPH, null, List.of(), false, false, null, null, directory, 32 << 10);
     try (BulkLoad load =
         new BulkLoad(
-            cluster.connect(0),
-            List.of(arguments),
-            standardInput,
-            options,
-            _ -> sessionLoss.countDown())) {
+            endpoint, List.of(arguments), standardInput, options, _ -> sessionLoss.countDown())) {
       return load.run();
     }
   }
@@ -125,6 +130,70 @@ class InputFaultTest {
     runLoad(format, new StallingPipe(createStreamedDocument(format)), "-");
     assertThat(cluster.readGraph(1, GRAPH).stream().sorted().map(line -> line + " .\n").toList())
         .isEqualTo(IntStream.range(0, STATEMENT_COUNT).mapToObj(LINE::formatted).toList());
+  }
+
+  /** Refuses the first transmission of each request for a part, as an overloaded node would. */
+  private record OverloadedConnection(LoadConnection node, boolean repeatsRequests)
+      implements LoadConnection {
+    @Override
+    public byte[] sendRequest(String methodName, BodyWriter body, Duration timeout) {
+      if (methodName.endsWith("part")) {
+        try {
+          body.writeBody(OutputStream.nullOutputStream());
+        } catch (IOException failure) {
+          throw new UncheckedIOException(failure);
+        }
+        if (!repeatsRequests) {
+          throw new StoreException(StoreException.Code.UNAVAILABLE, "the node is overloaded");
+        }
+      }
+      return node.sendRequest(methodName, body, timeout);
+    }
+
+    @Override
+    public LoadConnection withOverloadTimeout(Duration timeout) {
+      return new OverloadedConnection(node, true);
+    }
+
+    @Override
+    public LoadConnection connectTo(String url) {
+      return node.connectTo(url);
+    }
+
+    @Override
+    public String getUrl() {
+      return node.getUrl();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"RDF_XML", "JSON_LD", "TRIG"})
+  void keepsItsSessionIfANodeRefusesRequestsOfAStreamedPart(RdfFormat format) throws Exception {
+    runLoad(
+        new OverloadedConnection(cluster.connect(0), false),
+        format,
+        new ByteArrayInputStream(createStreamedDocument(format).getBytes(StandardCharsets.UTF_8)),
+        "-");
+
+    assertThat(sessionLoss.getCount()).isOne();
+    assertThat(cluster.readGraph(1, GRAPH)).hasSize(STATEMENT_COUNT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, 1_000_000})
+  void reportsASyntaxErrorOfAStreamedPart(int offset) {
+    String document =
+        new StringBuilder(createStreamedDocument(RdfFormat.RDF_XML))
+            .insert(offset, "<<")
+            .toString();
+
+    assertThatThrownBy(() ->
+            runLoad(
+                RdfFormat.RDF_XML,
+                new ByteArrayInputStream(document.getBytes(StandardCharsets.UTF_8)),
+                "-"))
+        .hasMessageContaining("standard input, line");
+    assertThat(sessionLoss.getCount()).isOne();
   }
 
   @Test
