@@ -9,6 +9,10 @@
 **Fix.** Responses of `/load/` carry `Nunatak-Cluster`. The loader adopts the first value, sends it with every request, and treats a 421 or a response with another or no value as an unreachable node.
 A header needs no new message layout, so it also works before an upgrade is finalized. `node decommission` checks that the status it polls shares a node with the first one.
 
-**Cost.** During a rolling upgrade, a load whose endpoint is upgraded uses only upgraded nodes. A load through a node of 0.4.0, or by the command of 0.4.0, is not protected.
+That fix left two cases. If the endpoint ran 0.4.0 and so named no cluster, the loader adopted the first name that it saw, which could be the foreign one. It now uses only that endpoint.
+And the command of 0.4.0 names no cluster. From cluster version 5 on, a node refuses its two requests that carry term IDs, so it can still add, but not replace. Encrypting the IDs for every user, as for restricted ones,
+would have kept it working, but a foreign graph ID decrypts to an arbitrary one, and the graph would silently not be replaced.
 
-**Test.** `ResponseCheckTest.aLoaderKeepsToTheClusterThatAnswersFirst` and `CommandOutcomeTest.aNodeRefusesTheLoadRequestsOfAnotherCluster`.
+**Cost.** During a rolling upgrade, a load uses only upgraded nodes, or only its endpoint. The command of 0.4.0 is not protected until the finalization, because a rollback needs it, and replaces no graph afterwards.
+
+**Test.** `ResponseCheckTest.aLoaderKeepsToTheClusterThatAnswersFirst` and `aLoaderKeepsToAnEndpointThatNamesNoCluster`; `CommandOutcomeTest.aNodeRefusesTheLoadRequestsOfAnotherCluster` and `aNodeRefusesTermIdsFromALoaderThatNamesNoCluster`.

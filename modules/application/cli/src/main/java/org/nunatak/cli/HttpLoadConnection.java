@@ -1,5 +1,6 @@
 package org.nunatak.cli;
 
+import com.google.common.base.Strings;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -17,11 +18,15 @@ import org.nunatak.server.LoadRoutes;
 
 /**
  * Sends the requests of a loader over HTTP. Term IDs have a meaning only in one cluster, so all
- * connections of a loader keep to the cluster that answers first.
+ * connections of a loader keep to the cluster that answers first. If that answer names none, as in
+ * release 0.4.0, the loader keeps to its node.
  */
 final class HttpLoadConnection implements LoadConnection {
+  private static final String UNNAMED_CLUSTER = "";
+
   /** The state that the connections of one loader share. */
   private record Loader(
+      NodeClient endpoint,
       AtomicReference<@Nullable String> clusterId,
       Set<String> foreignUrls,
       Consumer<String> warningListener) {}
@@ -38,7 +43,7 @@ final class HttpLoadConnection implements LoadConnection {
   HttpLoadConnection(NodeClient client, Consumer<String> warningListener) {
     this(
         client,
-        new Loader(new AtomicReference<>(), ConcurrentHashMap.newKeySet(), warningListener),
+        new Loader(client, new AtomicReference<>(), ConcurrentHashMap.newKeySet(), warningListener),
         Retries.NONE);
   }
 
@@ -56,7 +61,10 @@ final class HttpLoadConnection implements LoadConnection {
             .setBody(LoadRoutes.MEDIA_TYPE, body::writeBody)
             .setReadTimeout(timeout);
     String clusterId = loader.clusterId().get();
-    if (clusterId != null) {
+    if (UNNAMED_CLUSTER.equals(clusterId) && !client.equals(loader.endpoint())) {
+      throw reportForeignNode("may belong to another cluster than the endpoint, which names none");
+    }
+    if (!Strings.isNullOrEmpty(clusterId)) {
       request.setHeader(LoadRoutes.CLUSTER_HEADER, clusterId);
     }
     try (NodeClient.Response response = sendWithRetries(request)) {
@@ -80,8 +88,11 @@ final class HttpLoadConnection implements LoadConnection {
 
   /** A node of release 0.4.0 names no cluster, and neither does another program. */
   private void checkCluster(@Nullable String clusterId) {
-    String expected = loader.clusterId().compareAndExchange(null, clusterId);
-    if (expected != null && !expected.equals(clusterId)) {
+    String expected =
+        loader
+            .clusterId()
+            .compareAndExchange(null, Objects.requireNonNullElse(clusterId, UNNAMED_CLUSTER));
+    if (!Strings.isNullOrEmpty(expected) && !expected.equals(clusterId)) {
       throw reportForeignNode("does not confirm that it belongs to cluster " + expected);
     }
   }

@@ -78,4 +78,15 @@ class CommandOutcomeTest {
         .contains("and the load to another")
         .endsWith("421");
   }
+
+  @Test
+  void aNodeRefusesTermIdsFromALoaderThatNamesNoCluster() throws Exception {
+    for (String method : List.of("retract", "quads")) {
+      assertThat(
+              program.runSuccessfully(
+                  "curl -s -H 'Content-Type: application/octet-stream' -d '' $NUNATAK_ENDPOINT/load/"
+                      + method))
+          .contains("needs the header Nunatak-Cluster");
+    }
+  }
 }

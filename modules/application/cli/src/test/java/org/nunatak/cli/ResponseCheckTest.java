@@ -139,6 +139,18 @@ class ResponseCheckTest {
   }
 
   @Test
+  void aLoaderKeepsToAnEndpointThatNamesNoCluster() throws IOException {
+    setHandler(exchange -> sendResponse(exchange, 200, "Content-Type", "application/octet-stream"));
+    LoadConnection endpoint = new HttpLoadConnection(NodeClient.create(url, null, null), _ -> {});
+    sendLoadRequest(endpoint);
+
+    assertThatThrownBy(() -> sendLoadRequest(endpoint.connectTo(url)))
+        .hasMessageContaining("may belong to another cluster");
+    sendLoadRequest(endpoint.withOverloadTimeout(Duration.ZERO));
+    assertThat(requests).hasSize(2);
+  }
+
+  @Test
   void aLoaderRepeatsOnlyRequestsThatTheNodeHasNotBegun() throws IOException {
     setHandler(exchange ->
         sendResponse(

@@ -5,6 +5,7 @@ import java.io.PushbackInputStream;
 import org.nunatak.load.protocol.RequestFrames;
 import org.nunatak.load.service.LoadService;
 import org.nunatak.load.service.LoadUser;
+import org.nunatak.protocol.Futures;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.server.http.HttpException;
@@ -49,12 +50,9 @@ public final class LoadRoutes {
       reserveMemory(exchange, HELD_BYTES_PER_REQUEST_BYTE * RequestFrames.peekRequestLength(body));
       Deadline bodyDeadline = Deadline.createUnlimited();
       exchange.setDeadline(bodyDeadline);
-      response =
-          service.handleRequest(
-              methodName,
-              body,
-              bodyDeadline,
-              new LoadUser(exchange.getPrincipal().name(), exchange.getAccess()));
+      LoadUser user = new LoadUser(exchange.getPrincipal().name(), exchange.getAccess());
+      checkClusterIsNamed(exchange, methodName, user, bodyDeadline);
+      response = service.handleRequest(methodName, body, bodyDeadline, user);
     }
     exchange.openResponseBody(MEDIA_TYPE).write(response);
   }
@@ -67,6 +65,19 @@ public final class LoadRoutes {
       throw new HttpException(
           WRONG_CLUSTER_STATUS,
           "the node belongs to cluster %s, and the load to another".formatted(clusterId));
+    }
+  }
+
+  private void checkClusterIsNamed(
+      HttpExchange exchange, String methodName, LoadUser user, Deadline deadline) {
+    if (exchange.getRequestHeader(CLUSTER_HEADER) == null
+        && service.requiresClusterId(methodName, user)) {
+      // As for every other error, a revocation takes precedence.
+      Futures.await(deadline.getAuthorization().confirmCurrent());
+      throw new HttpException(
+          400,
+          "a replacement needs the header %s; use the load command of the node's version"
+              .formatted(CLUSTER_HEADER));
     }
   }
 

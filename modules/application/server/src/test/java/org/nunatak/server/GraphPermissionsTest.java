@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.SubmissionPublisher;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntFunction;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -893,21 +894,27 @@ class GraphPermissionsTest {
   }
 
   /** Sends the requests of a loader over HTTP. */
-  private record Connection(TestClient client) implements LoadConnection {
+  private record Connection(TestClient client, AtomicReference<String> clusterId)
+      implements LoadConnection {
+    Connection(TestClient client) {
+      this(client, new AtomicReference<>());
+    }
+
     @Override
     public byte[] sendRequest(String methodName, BodyWriter writer, Duration timeout) {
       ByteArrayOutputStream body = new ByteArrayOutputStream();
       try {
         writer.writeBody(body);
-        HttpResponse<byte[]> response =
+        HttpRequest.Builder request =
             client
-                .client()
-                .send(
-                    client
-                        .createRequest(LoadRoutes.PATH_PREFIX + methodName)
-                        .POST(HttpRequest.BodyPublishers.ofByteArray(body.toByteArray()))
-                        .build(),
-                    HttpResponse.BodyHandlers.ofByteArray());
+                .createRequest(LoadRoutes.PATH_PREFIX + methodName)
+                .POST(HttpRequest.BodyPublishers.ofByteArray(body.toByteArray()));
+        if (clusterId.get() != null) {
+          request.header(LoadRoutes.CLUSTER_HEADER, clusterId.get());
+        }
+        HttpResponse<byte[]> response =
+            client.client().send(request.build(), HttpResponse.BodyHandlers.ofByteArray());
+        response.headers().firstValue(LoadRoutes.CLUSTER_HEADER).ifPresent(clusterId::set);
         if (response.statusCode() != 200) {
           throw new StoreException(
               StoreException.Code.INVALID_INPUT,
@@ -921,7 +928,8 @@ class GraphPermissionsTest {
 
     @Override
     public LoadConnection connectTo(String url) {
-      return new Connection(new TestClient(client.client(), url, client.commonHeaders()));
+      return new Connection(
+          new TestClient(client.client(), url, client.commonHeaders()), clusterId);
     }
 
     @Override
