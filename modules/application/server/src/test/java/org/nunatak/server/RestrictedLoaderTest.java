@@ -245,6 +245,7 @@ class RestrictedLoaderTest {
         group = ada.call(LoadMethods.SYNCHRONIZE, report);
         assertThat(group.failure()).isNull();
       } while (group.timestamp() == 0);
+      ada.publishLoad("replayed", load, data);
     } finally {
       logger.detachAppender(appender);
       logger.setLevel(level);
@@ -256,7 +257,8 @@ class RestrictedLoaderTest {
             appender.list.stream()
                 .flatMap(event -> event.getKeyValuePairs().stream())
                 .map(pair -> pair.key + "=" + pair.value))
-        .contains("statements=1", "skipped_lines=0", "cleared_graphs=" + GRAPH);
+        .contains("statements=1", "skipped_lines=0", "cleared_graphs=" + GRAPH)
+        .containsOnlyOnce("action=load", "action=load-outcome");
   }
 
   private static List<String> readObjects() throws Exception {

@@ -376,7 +376,9 @@ final class LoadGroup {
                 && sessions.stream().allMatch(session -> session.summary() != null)
             ? sessions.stream().map(session -> requireNonNull(session.summary()))
             : getInputs().stream().map(LoadSummary::describeClaim);
-    summaries.reduce(LoadSummary.EMPTY, LoadSummary::addSummary).logCommit(user, timestamp);
+    // A group that never submitted the load has only looked up the commit of another group.
+    String event = authorization != null && authorization.wasRequested() ? "load" : "load-outcome";
+    summaries.reduce(LoadSummary.EMPTY, LoadSummary::addSummary).logCommit(event, user, timestamp);
   }
 
   /** Returns each session with segments once, however often the reports repeat it. */

@@ -49,8 +49,8 @@ record LoadSummary(
         unnamedGraphCount + other.unnamedGraphCount + names.size() - nameCount);
   }
 
-  void logCommit(String user, long timestamp) {
-    AuditLog.startEvent("load", user)
+  void logCommit(String event, String user, long timestamp) {
+    AuditLog.startEvent(event, user)
         .addKeyValue("snapshot", timestamp)
         .addKeyValue("statements", statementCount)
         .addKeyValue("skipped_lines", invalidLineCount)

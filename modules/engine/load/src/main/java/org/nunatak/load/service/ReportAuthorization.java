@@ -17,6 +17,7 @@ final class ReportAuthorization implements Authorization {
   private final BitSet reportedShards = new BitSet();
   private final CompletableFuture<Void> ending = new CompletableFuture<>();
   private CompletableFuture<@Nullable Void> confirmation = new CompletableFuture<>();
+  private boolean wasRequested;
 
   /** {@code reportRequester} must end the polls in which the loaders wait. */
   ReportAuthorization(int memberCount, boolean allowsStorageOrder, Runnable reportRequester) {
@@ -33,11 +34,17 @@ final class ReportAuthorization implements Authorization {
   }
 
   private synchronized CompletableFuture<Void> restartConfirmation() {
+    wasRequested = true;
     reportedShards.clear();
     if (confirmation.isDone()) {
       confirmation = new CompletableFuture<>();
     }
     return ending.acceptEither(confirmation, _ -> {});
+  }
+
+  /** Returns whether a confirmation was requested, as it is before each submission of the load. */
+  synchronized boolean wasRequested() {
+    return wasRequested;
   }
 
   synchronized void recordReport(int shard) {
