@@ -10,4 +10,4 @@
 
 **Cost.** Relative IRIs in `POST /data` give other terms than in 0.4.0.
 
-**Test.** `UploadBaseTest`.
+**Test.** `UploadBaseTest`. It replaces the check of the scenario, which expected the default base for a named graph too. For each of its targets, it checks the stored IRI, and that a query with the documented base finds the statement.

@@ -13,6 +13,7 @@ class UploadBaseTest {
   @CsvSource({
     "/data?default, http://nunatak.invalid/protein",
     "/data, http://nunatak.invalid/protein",
+    "/data?graph=urn:ontology, urn:protein",
     "/data?graph=http://example.org/graphs/one, http://example.org/graphs/protein"
   })
   void resolvesARelativeIriAgainstTheDocumentedBase(String path, String expectedIri)
@@ -23,5 +24,17 @@ class UploadBaseTest {
     client.sendText("POST", path, "text/turtle", "<protein> <urn:label> 'p53' .");
 
     assertThat(client.sendRequest("GET", "/export").body()).startsWith("<" + expectedIri + "> ");
+    // A query finds the statement under the same relative IRI only with the same base.
+    String base =
+        path.contains("graph=") ? "BASE <%s> ".formatted(path.replaceAll(".*graph=", "")) : "";
+    assertThat(
+            client
+                .sendText(
+                    "POST",
+                    "/sparql?union-graph=true",
+                    "application/sparql-query",
+                    base + "SELECT ?o { <protein> <urn:label> ?o }")
+                .body())
+        .contains("p53");
   }
 }
