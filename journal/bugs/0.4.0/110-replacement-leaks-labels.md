@@ -8,10 +8,14 @@
 
 **Fix.** `ProvisionalNodes` gives the blank nodes of a replacement IDs that one session alone knows. They travel with their labels to the session that reads the graph, which interns only the
 labels that are left after the comparison. IDs from a hash of the label would need no labels in the messages, but a collision would merge two nodes, so they were rejected.
-A node must have one ID during the comparison. So if any blank node arrives interned, because it names a graph or was parsed before cluster version 5, the session interns all of them first.
+A node must have one ID during the comparison, but arrives interned if it names a graph or was parsed before cluster version 5. The first fix then interned all labels, so one blank graph name brought the leak back.
+Now the session reads the labels of the interned nodes, and replaces only their provisional IDs.
 
-**Cost.** The labels of changed components are interned by one thread of one node, after the parsing. Labels count toward the memory of the comparison.
+`PUT` uses the same IDs. Its parsers share one table of labels, which outlasts an evaluation, because a conflict evaluates the buffered statements again.
 
-**Not changed.** `PUT` still interns its labels while it parses, and so does a load that lacks the memory for the comparison, which uses all of them.
+**Cost.** The labels of changed components are interned by one thread of one node, after the parsing. Labels count toward the memory of the comparison. The parsers of a `PUT` take a lock per blank node, and its labels took 4% of the request's memory in a test with 30,000 nodes.
+That left `ReplacementConflictTest.changesOnlyTheBlankNodesThatDiffer` within 3% of its node's limit, so it now has 15,000, which still commit like a load.
 
-**Test.** `BulkLoadTest.anUnchangedReplacementInternsNoBlankNodeLabels` and `aReplacementKeepsABlankNodeThatAlsoNamesAGraphWhole`.
+**Not changed.** A replacement that lacks the memory for the comparison interns all labels, since it stores all of its blank nodes.
+
+**Test.** `BulkLoadTest.anUnchangedReplacementInternsNoBlankNodeLabels` and `aReplacementKeepsABlankNodeThatAlsoNamesAGraphWhole`; `BlankNodePutTest`.

@@ -48,8 +48,9 @@ class ReplacementConflictTest {
     assertThat(deleteStatement(graph, 7, replaced)).isEqualTo(204);
   }
 
+  /** Each node has two statements. */
   @ParameterizedTest
-  @ValueSource(ints = {10, LARGE_COUNT})
+  @ValueSource(ints = {10, LARGE_COUNT / 2})
   void changesOnlyTheBlankNodesThatDiffer(int nodeCount) throws Exception {
     String path = "/data?graph=urn:blank" + nodeCount;
     String document =

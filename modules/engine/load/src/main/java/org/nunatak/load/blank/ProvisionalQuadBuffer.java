@@ -11,6 +11,7 @@ public final class ProvisionalQuadBuffer {
   private final BlankQuadBuffer buffer;
   private final Supplier<ProvisionalNodes> nodeFactory;
   private ProvisionalNodes nodes;
+  private long reservedNodeBytes;
 
   public ProvisionalQuadBuffer(BlankQuadBuffer buffer, Supplier<ProvisionalNodes> nodeFactory) {
     this.buffer = buffer;
@@ -25,7 +26,9 @@ public final class ProvisionalQuadBuffer {
 
   /** Returns those of {@code quads} that it does not hold back, with interned IDs. */
   public long[] addNewQuads(long[] quads) {
-    buffer.reserveBytes(nodes.takeAddedByteCount());
+    long nodeBytes = nodes.getByteCount();
+    buffer.reserveBytes(nodeBytes - reservedNodeBytes);
+    reservedNodeBytes = nodeBytes;
     long[] otherQuads = buffer.addNewQuads(quads);
     if (buffer.isComplete()) {
       return otherQuads;
@@ -46,11 +49,12 @@ public final class ProvisionalQuadBuffer {
   /** Like {@link BlankQuadBuffer#removeNewQuads}, with interned IDs. */
   public long[] removeNewQuads() {
     // The comparison would take the two IDs of one node for two nodes.
-    if (nodes.hasDecodedInternedNode()) {
-      buffer.mapNewQuads(nodes::internNodes);
+    if (buffer.isComplete()) {
+      buffer.mapNewQuads(nodes::unifyNodes);
     }
     long[] quads = nodes.internNodes(buffer.removeNewQuads());
     nodes = nodeFactory.get();
+    reservedNodeBytes = 0;
     return quads;
   }
 }

@@ -5,6 +5,8 @@ import com.google.common.io.ByteStreams;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.Function;
@@ -13,10 +15,11 @@ import org.nunatak.term.TermBatchBuilder;
 import org.nunatak.term.TermBytes;
 import org.nunatak.term.TermIds;
 import org.nunatak.term.TermKind;
+import org.nunatak.term.TermSource;
 
 /**
  * Gives blank nodes IDs that only this instance knows. A replacement swaps most of its new nodes
- * for stored ones, and the lexicon would keep their unused labels forever. Not thread-safe.
+ * for stored ones, and the lexicon would keep their unused labels forever. Thread-safe.
  */
 public final class ProvisionalNodes {
   /** No shard mints this many terms. */
@@ -26,16 +29,16 @@ public final class ProvisionalNodes {
   private static final int INTERN_BATCH_TERM_COUNT = 1 << 13;
 
   private final Function<TermBatch, long[]> internFunction;
+  private final TermSource termSource;
 
   /** The ID of an entry is its interned one, or {@link TermIds#UNBOUND}. */
   private final TermTable labels = new TermTable();
 
-  private boolean acceptsNodes = true;
-  private boolean hasDecodedInternedNode;
-  private long reportedByteCount;
+  private volatile boolean acceptsNodes = true;
 
-  public ProvisionalNodes(Function<TermBatch, long[]> internFunction) {
+  public ProvisionalNodes(Function<TermBatch, long[]> internFunction, TermSource termSource) {
     this.internFunction = internFunction;
+    this.termSource = termSource;
   }
 
   /** Makes a {@link QuadEncoder} intern all further blank nodes. */
@@ -48,7 +51,7 @@ public final class ProvisionalNodes {
   }
 
   /** Returns the provisional ID of the blank node {@code data[start, end)}. */
-  long addNode(byte[] data, int start, int end) {
+  synchronized long addNode(byte[] data, int start, int end) {
     int hash = (int) TermBytes.computeHash(data, start, end);
     int entry = labels.findEntry(data, start, end, hash);
     if (entry < 0) {
@@ -57,21 +60,51 @@ public final class ProvisionalNodes {
     return TermIds.createMintedId(TermBytes.BLANK, FIRST_COUNTER + entry, 0);
   }
 
-  /** Returns the memory that it has taken since the last call. */
-  public long takeAddedByteCount() {
-    long addedByteCount = labels.getByteCount() - reportedByteCount;
-    reportedByteCount += addedByteCount;
-    return addedByteCount;
+  public synchronized boolean hasNodes() {
+    return labels.getEntryCount() > 0;
   }
 
-  /** Returns whether a decoded node may have both its interned and a provisional ID. */
-  public boolean hasDecodedInternedNode() {
-    return hasDecodedInternedNode;
+  public synchronized long getByteCount() {
+    return labels.getByteCount();
+  }
+
+  /**
+   * Gives each node that {@code quads} have under both kinds of ID only its interned one, and
+   * returns the array. It interns nothing.
+   */
+  public synchronized long[] unifyNodes(long[] quads) {
+    if (!hasNodes()) {
+      return quads;
+    }
+    LongSet internedIds = new LongOpenHashSet();
+    Arrays.stream(quads)
+        .filter(id -> TermIds.getTag(id) == BLANK_TAG && !isProvisional(id))
+        .forEach(internedIds::add);
+    long[] ids = internedIds.toLongArray();
+    for (int start = 0; start < ids.length; start += INTERN_BATCH_TERM_COUNT) {
+      recordInternedIds(
+          Arrays.copyOfRange(ids, start, Math.min(ids.length, start + INTERN_BATCH_TERM_COUNT)));
+    }
+    return replaceKnownNodes(quads);
+  }
+
+  private void recordInternedIds(long[] ids) {
+    TermBatch terms = termSource.getTerms(ids, ids.length, Integer.MAX_VALUE);
+    for (int index = 0; index < ids.length; index++) {
+      int entry = findEntry(terms.data(), terms.getStart(index), terms.getEnd(index));
+      if (entry >= 0) {
+        labels.setId(entry, ids[index]);
+      }
+    }
+  }
+
+  private int findEntry(byte[] data, int start, int end) {
+    return labels.findEntry(data, start, end, (int) TermBytes.computeHash(data, start, end));
   }
 
   /** Replaces the provisional IDs in {@code quads} by interned ones, and returns the array. */
-  public long[] internNodes(long[] quads) {
-    if (labels.getEntryCount() == 0) {
+  public synchronized long[] internNodes(long[] quads) {
+    if (!hasNodes()) {
       return quads;
     }
     int[] newEntries =
@@ -91,8 +124,12 @@ public final class ProvisionalNodes {
         batch.clear();
       }
     }
+    return replaceKnownNodes(quads);
+  }
+
+  private long[] replaceKnownNodes(long[] quads) {
     for (int cell = 0; cell < quads.length; cell++) {
-      if (isProvisional(quads[cell])) {
+      if (isProvisional(quads[cell]) && labels.getId(getEntry(quads[cell])) != TermIds.UNBOUND) {
         quads[cell] = labels.getId(getEntry(quads[cell]));
       }
     }
@@ -118,7 +155,7 @@ public final class ProvisionalNodes {
    * Encodes {@code quads} for another instance: each provisional ID is followed by its label.
    * Without such an ID, this is the encoding of cluster version 4.
    */
-  public byte[] encodeQuads(long[] quads) {
+  public synchronized byte[] encodeQuads(long[] quads) {
     ByteArrayDataOutput output = ByteStreams.newDataOutput(quads.length * Long.BYTES);
     for (long id : quads) {
       output.writeLong(id);
@@ -142,7 +179,6 @@ public final class ProvisionalNodes {
         quads.add(addNode(content, input.position(), end));
         input.position(end);
       } else {
-        hasDecodedInternedNode |= TermIds.getTag(id) == BLANK_TAG;
         quads.add(id);
       }
     }

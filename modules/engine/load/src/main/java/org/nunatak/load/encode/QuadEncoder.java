@@ -42,7 +42,12 @@ public final class QuadEncoder {
 
   /** Returns the ID of each term of {@code batch}; an empty term, the default graph, gets 0. */
   public long[] encodeQuads(TermBatch batch) {
-    long[] ids = encodeKnownTerms(batch, null);
+    return encodeQuads(batch, null);
+  }
+
+  /** Like the other form, with the {@code blankNodes} of {@link #encodeKnownTerms}. */
+  public long[] encodeQuads(TermBatch batch, @Nullable ProvisionalNodes blankNodes) {
+    long[] ids = encodeKnownTerms(batch, blankNodes);
     resolveNewTerms(List.of(ids));
     return ids;
   }

@@ -31,6 +31,7 @@ import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermDictionary;
+import org.nunatak.term.TermSource;
 
 /** Turns documents into quads of term IDs on the parser threads of a node. Thread-safe. */
 public final class DocumentEncoder {
@@ -72,6 +73,7 @@ public final class DocumentEncoder {
 
   private final TermResolver resolver;
   private final InternBatcher internBatcher;
+  private final TermSource termSource;
   private final ParseBudget loadBudget;
   private final int workerCount;
   private final ExecutorService workers;
@@ -91,6 +93,11 @@ public final class DocumentEncoder {
                     .retryBlocking(RetryPolicy.BULK, () -> dictionary.internTerms(terms)),
             () -> gateway.getClusterState().getNodes().size(),
             gateway.getOverloadController()::isServingClients);
+    termSource =
+        (ids, count, byteLimit) ->
+            gateway
+                .getRetrier()
+                .retryBlocking(RetryPolicy.BULK, () -> dictionary.getTerms(ids, count, byteLimit));
     // Workers wait for input and for the lexicon about half of the time.
     workerCount =
         Math.clamp(
@@ -116,7 +123,7 @@ public final class DocumentEncoder {
   }
 
   public ProvisionalNodes createProvisionalNodes() {
-    return new ProvisionalNodes(internBatcher::internTerms);
+    return new ProvisionalNodes(internBatcher::internTerms, termSource);
   }
 
   public int getWorkerCount() {
@@ -151,18 +158,19 @@ public final class DocumentEncoder {
   public void encodeDocument(
       InputStream input, RdfSource source, ParseBudget budget, Consumer<long[]> consumer)
       throws IOException {
-    encodeDocument(input, source, budget, _ -> {}, consumer);
+    encodeDocument(input, source, budget, _ -> {}, null, consumer);
   }
 
   /**
    * Also passes each parsed batch to {@code batchValidator}, on any thread. If that throws, the
-   * terms of the batch are not interned.
+   * terms of the batch are not interned. The quads may have IDs of {@code blankNodes}.
    */
   public void encodeDocument(
       InputStream input,
       RdfSource source,
       ParseBudget budget,
       Consumer<TermBatch> batchValidator,
+      @Nullable ProvisionalNodes blankNodes,
       Consumer<long[]> consumer)
       throws IOException {
     Queue<QueuedPiece> queue = new ArrayDeque<>();
@@ -185,22 +193,26 @@ public final class DocumentEncoder {
             drainQueue.accept(Math.max(0, queue.size() - 1));
           }
           if (usesWorker) {
-            QueuedPiece queued = new QueuedPiece(piece);
+            QueuedPiece queued = new QueuedPiece(piece, blankNodes);
             queue.add(queued);
             workers.execute(queued::encodeOnWorker);
             drainQueue.accept(MAX_PIECES_PER_DOCUMENT);
           } else {
             drainQueue.accept(0);
-            encodeOnCaller(piece, budget.deadline(), consumer);
+            encodeOnCaller(piece, blankNodes, budget.deadline(), consumer);
           }
         });
     drainQueue.accept(0);
   }
 
-  private void encodeOnCaller(DocumentPiece piece, Deadline deadline, Consumer<long[]> consumer) {
+  private void encodeOnCaller(
+      DocumentPiece piece,
+      @Nullable ProvisionalNodes blankNodes,
+      Deadline deadline,
+      Consumer<long[]> consumer) {
     QuadEncoder encoder =
         new QuadEncoder(new RequestDictionary(resolver, deadline)::internTerms, CALLER_CACHE_BYTES);
-    piece.parsePiece(batch -> consumer.accept(encoder.encodeQuads(batch)));
+    piece.parsePiece(batch -> consumer.accept(encoder.encodeQuads(batch, blankNodes)));
   }
 
   /**
@@ -209,9 +221,11 @@ public final class DocumentEncoder {
    */
   private final class QueuedPiece {
     private final AtomicReference<@Nullable DocumentPiece> unclaimedPiece;
+    private final @Nullable ProvisionalNodes blankNodes;
     private final CompletableFuture<List<long[]>> result = new CompletableFuture<>();
 
-    QueuedPiece(DocumentPiece piece) {
+    QueuedPiece(DocumentPiece piece, @Nullable ProvisionalNodes blankNodes) {
+      this.blankNodes = blankNodes;
       unclaimedPiece = new AtomicReference<>(piece);
     }
 
@@ -221,7 +235,7 @@ public final class DocumentEncoder {
         result.completeAsync(
             () -> {
               List<long[]> quads = new ArrayList<>();
-              encodeBatches(piece::parsePiece, null, quads::add);
+              encodeBatches(piece::parsePiece, blankNodes, quads::add);
               return quads;
             },
             Runnable::run);
@@ -235,7 +249,7 @@ public final class DocumentEncoder {
         Futures.await(result, deadline).forEach(consumer);
       } else {
         try {
-          encodeOnCaller(piece, deadline, consumer);
+          encodeOnCaller(piece, blankNodes, deadline, consumer);
         } finally {
           piecePermits.release();
         }

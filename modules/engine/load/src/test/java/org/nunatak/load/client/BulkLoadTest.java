@@ -148,9 +148,10 @@ class BulkLoadTest {
     assertThat(Sets.difference(replaced, Set.copyOf(original))).hasSize(2);
   }
 
-  @Test
-  void anUnchangedReplacementInternsNoBlankNodeLabels() {
-    String document = "<urn:s> <urn:p> _:r .\n_:r <urn:p> _:q .\n";
+  @ParameterizedTest
+  @ValueSource(strings = {"", "<urn:s> <urn:p> _:g _:g .\n"})
+  void anUnchangedReplacementInternsNoBlankNodeLabels(String otherGraph) {
+    String document = otherGraph + "<urn:s> <urn:p> _:r .\n_:r <urn:p> _:q .\n";
     loadText(createOptions(true, null, null), document);
     List<String> original = cluster.readGraph(0, GRAPH);
     List<Node> labels = new CopyOnWriteArrayList<>();

@@ -11,6 +11,7 @@ import org.nunatak.load.protocol.LoadMethods.GroupLoad;
 import org.nunatak.load.protocol.LoadMethods.SealedQuads;
 import org.nunatak.protocol.GraphScope;
 import org.nunatak.protocol.Timeline;
+import org.nunatak.term.TermBatch;
 
 class LoadSignerTest {
   private static final GraphScope GRANTS = new GraphScope(false, true, List.of(), List.of());
@@ -34,7 +35,7 @@ class LoadSignerTest {
 
   @Test
   void aRollbackInvalidatesSealedQuads() {
-    ProvisionalNodes nodes = new ProvisionalNodes(_ -> new long[0]);
+    ProvisionalNodes nodes = new ProvisionalNodes(_ -> new long[0], (_, _, _) -> TermBatch.EMPTY);
     SealedQuads quads =
         signer.createEnvelopes(USER).sealQuads(new long[] {1, 2, 3, 0}, nodes).getFirst();
     assertThat(nodes.decodeQuads(signer.createEnvelopes(USER).unsealQuads(quads)))

@@ -14,7 +14,9 @@ import org.apache.jena.graph.Node;
 import org.apache.jena.sparql.algebra.op.OpSlice;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.commit.ConflictRetry;
+import org.nunatak.gateway.dictionary.RequestDictionary;
 import org.nunatak.gateway.snapshot.Snapshot;
+import org.nunatak.load.encode.ProvisionalNodes;
 import org.nunatak.load.parse.RdfFormat;
 import org.nunatak.load.parse.RdfSource;
 import org.nunatak.load.write.BulkWriters;
@@ -278,6 +280,9 @@ public final class UpdateRunner {
   private GraphChange replaceGraph(
       Node graph, List<RdfDocument> documents, RequestDigest digest, RequestOptions options) {
     AtomicBoolean isBodyRead = new AtomicBoolean();
+    RequestDictionary dictionary =
+        new RequestDictionary(runner.getGateway().getTermResolver(), options.deadline());
+    ProvisionalNodes blankNodes = new ProvisionalNodes(dictionary::internTerms, dictionary);
     try (DocumentBuffer buffer = new DocumentBuffer(options.deadline().getMemory())) {
       return Futures.await(
           evaluateUntilFinal(
@@ -285,7 +290,8 @@ public final class UpdateRunner {
               retry -> {
                 try (UpdateTransaction transaction =
                     new UpdateTransaction(runner, bulkWriters, options, digest, false)) {
-                  boolean existed = transaction.prepareReplacement(graph, !documents.isEmpty());
+                  boolean existed =
+                      transaction.prepareReplacement(graph, !documents.isEmpty(), blankNodes);
                   digest.setGraphExisted(existed);
                   Consumer<long[]> addQuads = transaction::addDocumentQuads;
                   if (isBodyRead.getAndSet(true)) {

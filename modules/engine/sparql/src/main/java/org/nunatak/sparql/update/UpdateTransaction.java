@@ -20,6 +20,8 @@ import org.nunatak.gateway.dictionary.EarlyLookup;
 import org.nunatak.gateway.dictionary.RequestDictionary;
 import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.load.blank.BlankQuadBuffer;
+import org.nunatak.load.blank.ProvisionalQuadBuffer;
+import org.nunatak.load.encode.ProvisionalNodes;
 import org.nunatak.load.encode.QuadEncoder;
 import org.nunatak.load.parse.ParseBudget;
 import org.nunatak.load.parse.ParseLimits;
@@ -77,6 +79,7 @@ final class UpdateTransaction implements AutoCloseable {
   private @Nullable QueryMemory tableMemory;
   private @Nullable ReplacementCheck replacementCheck;
   private @Nullable BlankQuadBuffer blankQuads;
+  private @Nullable ProvisionalQuadBuffer provisionalQuads;
   private @Nullable EarlyLookup earlyLookup;
   private long reservedParserBytes;
   private CompletableFuture<?> runningCommit = CompletableFuture.completedFuture(null);
@@ -288,12 +291,19 @@ final class UpdateTransaction implements AutoCloseable {
     transferGraph(graph, null, true);
   }
 
-  /** Clears {@code graph} for the documents that are added next, and returns whether it existed. */
-  boolean prepareReplacement(Node graph, boolean hasDocuments) {
+  /**
+   * Clears {@code graph} for the documents that are added next, and returns whether it existed.
+   *
+   * @param blankNodes those of the documents, which all evaluations of a request share
+   */
+  boolean prepareReplacement(Node graph, boolean hasDocuments, ProvisionalNodes blankNodes) {
     beginOperation(false, false);
     boolean exists = GraphPatterns.isDefaultGraph(graph) || hasStatements(graph);
+    if (hasDocuments && (exists || blankNodes.hasNodes())) {
+      blankQuads = new BlankQuadBuffer(options.deadline().getMemory());
+      provisionalQuads = new ProvisionalQuadBuffer(blankQuads, () -> blankNodes);
+    }
     if (exists) {
-      blankQuads = hasDocuments ? new BlankQuadBuffer(options.deadline().getMemory()) : null;
       changes.markReplacement(blankQuads);
       clearGraph(graph);
     }
@@ -367,7 +377,7 @@ final class UpdateTransaction implements AutoCloseable {
     if (replacementCheck != null) {
       replacementCheck.observeQuads(quads);
     }
-    addQuads(blankQuads == null ? quads : blankQuads.addNewQuads(quads));
+    addQuads(provisionalQuads == null ? quads : provisionalQuads.addNewQuads(quads));
   }
 
   private void addQuads(long[] quads) {
@@ -389,7 +399,12 @@ final class UpdateTransaction implements AutoCloseable {
             content, source, budget, batch -> addQuads.accept(encoder.encodeQuads(batch)));
       } else {
         documentEncoder.encodeDocument(
-            content, source, budget, termAdmission::admitStatements, addQuads);
+            content,
+            source,
+            budget,
+            termAdmission::admitStatements,
+            provisionalQuads == null ? null : provisionalQuads.getNodes(),
+            addQuads);
       }
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
@@ -423,8 +438,8 @@ final class UpdateTransaction implements AutoCloseable {
     if (replacementCheck != null) {
       replacementCheck.checkComplete();
     }
-    if (blankQuads != null) {
-      addQuads(blankQuads.removeNewQuads());
+    if (provisionalQuads != null) {
+      addQuads(provisionalQuads.removeNewQuads());
     }
     CompletableFuture<Long> commit =
         changes.isBulk()
