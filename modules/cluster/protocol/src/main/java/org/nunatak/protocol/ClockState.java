@@ -1,7 +1,12 @@
 package org.nunatak.protocol;
 
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import org.nunatak.runtime.Since;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,10 +18,14 @@ import org.jspecify.annotations.Nullable;
  *     clocks; until then, they may come from one wrong clock, such as the founder's
  * @param isUnknown whether the following records repeat an earlier time, because the clock is
  *     behind the log, or two clocks disagree and nothing breaks the tie
+ * @param openIntervals for each of the jumps, a part in which no time has named a snapshot
+ * @param retiredIntervals times that may have named a snapshot before a correction went back past
+ *     them, in ascending order. They name none again
  */
 public record ClockState(
-    long closedMillis, List<Jump> jumps, boolean isConfirmed, boolean isUnknown) {
-  public static final ClockState INITIAL = new ClockState(0, List.of(), false, false);
+    long closedMillis, List<Jump> jumps, boolean isConfirmed, boolean isUnknown,
+    @Since(5) List<Interval> openIntervals, @Since(5) List<Interval> retiredIntervals) {
+  public static final ClockState INITIAL = new ClockState(0, List.of(), false, false, List.of(), List.of());
 
   private static final int JUMP_COUNT_LIMIT = 8;
 
@@ -25,16 +34,82 @@ public record ClockState(
    */
   public record Jump(long fromMillis, long toMillis) {}
 
+  /** The times after {@code afterMillis} and before {@code beforeMillis}. */
+  public record Interval(long afterMillis, long beforeMillis) {
+    public boolean containsTime(long epochMillis) {
+      return afterMillis < epochMillis && epochMillis < beforeMillis;
+    }
+
+    /** Returns the longest part that lacks {@code epochMillis}. */
+    private Interval withoutTime(long epochMillis) {
+      if (!containsTime(epochMillis)) {
+        return this;
+      }
+      return epochMillis - afterMillis > beforeMillis - epochMillis
+          ? new Interval(afterMillis, epochMillis)
+          : new Interval(epochMillis, beforeMillis);
+    }
+
+    private Range<Long> toRange() {
+      return Range.closedOpen(afterMillis + 1, beforeMillis);
+    }
+  }
+
+  /** Returns whether {@code epochMillis} can name a snapshot without a change of this state. */
+  public boolean isClosed(long epochMillis) {
+    return epochMillis <= closedMillis && !containsTime(openIntervals, epochMillis);
+  }
+
+  public boolean isRetired(long epochMillis) {
+    return containsTime(retiredIntervals, epochMillis);
+  }
+
   public ClockState withClosedTime(long epochMillis) {
-    return new ClockState(Math.max(closedMillis, epochMillis), jumps, isConfirmed, isUnknown);
+    return new ClockState(
+        Math.max(closedMillis, epochMillis), jumps, isConfirmed, isUnknown,
+        openIntervals.stream().map(interval -> interval.withoutTime(epochMillis)).toList(),
+        retiredIntervals);
+  }
+
+  /** Returns this state with all of the last jump as an open interval. Needs version 5. */
+  public ClockState withOpenLastJump() {
+    Jump jump = jumps.getLast();
+    List<Interval> extended = new ArrayList<>(openIntervals);
+    extended.add(new Interval(jump.fromMillis(), jump.toMillis()));
+    return new ClockState(
+        closedMillis, jumps, isConfirmed, isUnknown, List.copyOf(extended), retiredIntervals);
+  }
+
+  /**
+   * Returns a state that permits records at {@code epochMillis}, which is at most the closed time.
+   * It retires the times that may have named a snapshot since the jump over it. Needs version 5.
+   */
+  public ClockState withReopenedTime(long epochMillis) {
+    Jump jump = findJump(epochMillis);
+    long newClosedMillis = jump == null ? 0 : jump.fromMillis();
+    RangeSet<Long> retired = TreeRangeSet.create();
+    retired.add(Range.closedOpen(newClosedMillis + 1, closedMillis + 1));
+    openIntervals.stream()
+        .filter(interval -> interval.afterMillis() + 1 < interval.beforeMillis())
+        .forEach(interval -> retired.remove(interval.toRange()));
+    retiredIntervals.forEach(interval -> retired.add(interval.toRange()));
+    while (retired.asRanges().size() > JUMP_COUNT_LIMIT) {
+      Iterator<Range<Long>> ranges = retired.asRanges().iterator();
+      retired.add(ranges.next().span(ranges.next()));
+    }
+    return new ClockState(
+        newClosedMillis, jumps, isConfirmed, isUnknown, openIntervals,
+        retired.asRanges().stream()
+            .map(range -> new Interval(range.lowerEndpoint() - 1, range.upperEndpoint()))
+            .toList());
   }
 
   public ClockState withConfirmation() {
-    return new ClockState(closedMillis, jumps, true, isUnknown);
+    return new ClockState(closedMillis, jumps, true, isUnknown, openIntervals, retiredIntervals);
   }
 
   public ClockState withUnknownTime(boolean isNowUnknown) {
-    return new ClockState(closedMillis, jumps, isConfirmed, isNowUnknown);
+    return new ClockState(closedMillis, jumps, isConfirmed, isNowUnknown, openIntervals, retiredIntervals);
   }
 
   /** Returns this state with {@code jump} as the last one. */
@@ -44,16 +119,12 @@ public record ClockState(
     if (extended.size() > JUMP_COUNT_LIMIT) {
       extended.removeFirst();
     }
-    return new ClockState(closedMillis, List.copyOf(extended), isConfirmed, isUnknown);
+    return withJumps(List.copyOf(extended));
   }
 
   /** Returns this state with only the jumps that end at or before {@code epochMillis}. */
   public ClockState withoutJumpsAfter(long epochMillis) {
-    return new ClockState(
-        closedMillis,
-        jumps.stream().filter(jump -> jump.toMillis() <= epochMillis).toList(),
-        isConfirmed,
-        isUnknown);
+    return withJumps(jumps.stream().filter(jump -> jump.toMillis() <= epochMillis).toList());
   }
 
   /** Returns the jump that skipped {@code epochMillis}, or null. */
@@ -62,5 +133,22 @@ public record ClockState(
         .filter(jump -> jump.fromMillis() < epochMillis && epochMillis < jump.toMillis())
         .findFirst()
         .orElse(null);
+  }
+
+  /** Keeps only the open intervals of those current jumps that are among {@code newJumps}. */
+  private ClockState withJumps(List<Jump> newJumps) {
+    return new ClockState(
+        closedMillis, newJumps, isConfirmed, isUnknown,
+        openIntervals.stream()
+            .filter(interval -> {
+              Jump jump = findJump(interval.afterMillis() + 1);
+              return jump != null && newJumps.contains(jump);
+            })
+            .toList(),
+        retiredIntervals);
+  }
+
+  private static boolean containsTime(List<Interval> intervals, long epochMillis) {
+    return intervals.stream().anyMatch(interval -> interval.containsTime(epochMillis));
   }
 }

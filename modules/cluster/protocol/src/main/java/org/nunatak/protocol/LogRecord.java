@@ -138,7 +138,7 @@ public sealed interface LogRecord extends LogPayload {
 
   /**
    * Says that the times from the snapshot {@code position} until this record may have named
-   * snapshots of another history, and so name none of this one.
+   * snapshots of another history, or came from a wrong clock, and so name none of this history.
    */
   @Since(4)
   @Tag(0xC10D)

@@ -17,7 +17,7 @@ record Checkers(
     return new Checkers(
         new SnapshotContents(context),
         new MonotonicSnapshots(context.recorder()),
-        new StableTimes(context.recorder()),
+        new StableTimes(context),
         new UniqueTermIds(context.recorder()),
         new TruthfulOutcomes(context),
         new RetractionConflicts(context),
@@ -41,6 +41,7 @@ record Checkers(
         .history()
         .addTermListener(
             (terms, ids) -> checkers.uniqueTermIds.checkMappings("the log", terms, ids));
+    context.history().addRecordListener(checkers.stableTimes::applyRecord);
     context.history().addChangeListener(checkers.truthfulOutcomes);
     context.history().addChangeListener(checkers.retractionConflicts);
     context.history().addChangeListener(checkers.serializableUpdates);

@@ -4,24 +4,56 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.nunatak.protocol.ClockState;
+import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.LeaderMethods.HistoryEntry;
 
 /**
  * Times do not decrease along the log, and a time that has named a snapshot never names another.
+ * A correction of the clock retires times, which then no longer restrict the later commits.
  */
 final class StableTimes {
   private final Recorder recorder;
+  private final ReferenceModel history;
   private final NavigableMap<Long, Long> snapshotsByTime = new TreeMap<>();
 
-  StableTimes(Recorder recorder) {
-    this.recorder = recorder;
+  /** Also has the retired times. */
+  private final NavigableMap<Long, Long> firstSnapshotsByTime = new TreeMap<>();
+
+  private ClockState clockState = ClockState.INITIAL;
+
+  StableTimes(RunContext context) {
+    recorder = context.recorder();
+    history = context.history();
+  }
+
+  void applyRecord(LogRecord record) {
+    if (record instanceof LogRecord.SetClock(ClockState state)) {
+      clockState = state;
+      snapshotsByTime.keySet().removeIf(state::isRetired);
+    }
   }
 
   List<Long> listResolvedTimes() {
-    return List.copyOf(snapshotsByTime.keySet());
+    return List.copyOf(firstSnapshotsByTime.keySet());
   }
 
   void checkSnapshot(long epochMillis, long snapshot) {
+    long firstSnapshot = firstSnapshotsByTime.computeIfAbsent(epochMillis, _ -> snapshot);
+    recorder.check(
+        this,
+        snapshot == firstSnapshot,
+        "time %d names snapshot %d after it has named %d",
+        epochMillis,
+        snapshot,
+        firstSnapshot);
+    history.runAt(snapshot, () -> checkOrder(epochMillis, snapshot));
+  }
+
+  private void checkOrder(long epochMillis, long snapshot) {
+    if (clockState.isRetired(epochMillis)) {
+      return;
+    }
     Map.Entry<Long, Long> earlier = snapshotsByTime.floorEntry(epochMillis);
     Map.Entry<Long, Long> later = snapshotsByTime.ceilingEntry(epochMillis);
     recorder.check(
@@ -38,6 +70,12 @@ final class StableTimes {
 
   /** Checks consecutive entries of the history against each other and the named snapshots. */
   void checkEntries(List<HistoryEntry> entries) {
+    if (!entries.isEmpty()) {
+      history.runAt(entries.getLast().position(), () -> checkEntryTimes(entries));
+    }
+  }
+
+  private void checkEntryTimes(List<HistoryEntry> entries) {
     long previousMillis = Long.MIN_VALUE;
     for (HistoryEntry entry : entries) {
       long epochMillis = entry.attribution().epochMillis();

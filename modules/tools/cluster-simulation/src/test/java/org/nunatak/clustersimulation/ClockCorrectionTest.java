@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.gateway.snapshot.CommitHistory;
 import org.nunatak.protocol.ClusterSettings;
@@ -63,30 +64,70 @@ final class ClockCorrectionTest {
   }
 
   @Test
-  void aTimeThatWasResolvedUnderTheWrongClockKeepsItsSnapshot() {
+  void aTimeThatWasResolvedUnderTheWrongClockNamesNoOtherSnapshot() {
     member.getMachine().shiftWallClock(Duration.ofMinutes(3));
     commitChange();
     long epochMillis = getEpochMillis();
-    long expectedSnapshot = findSnapshot(epochMillis).join();
+    assertThat(findSnapshot(epochMillis)).isCompleted();
 
     member.getMachine().shiftWallClock(Duration.ofMinutes(-3));
     for (int minute = 0; minute < 4; minute++) {
       simulation.runFor(Duration.ofMinutes(1));
       commitChange();
-      assertThat(findSnapshot(epochMillis)).isCompletedWithValue(expectedSnapshot);
+      assertThat(findSnapshot(epochMillis)).isCompletedExceptionally();
     }
   }
 
-  @Test
-  void aClosedTimeSurvivesTheReleaseOfItsRecordAndARestart() {
+  /** The request names the wrong clock's time, or one that this clock has skipped. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aClosedTimeIsRetiredAfterTheReleaseOfItsRecordAndARestart(int ageHours) {
+    commitChange();
     member.getMachine().shiftWallClock(Duration.ofDays(365));
-    assertThat(findSnapshot(getEpochMillis())).isCompleted();
+    simulation.runFor(Duration.ofSeconds(1));
+    long closedMillis = getEpochMillis() - Duration.ofHours(ageHours).toMillis();
+    assertThat(findSnapshot(closedMillis)).isCompleted();
     commitChange();
     simulation.runFor(RELEASE_TIME);
 
     correctClock();
 
-    assertRefused(findSnapshot(getEpochMillis()), StoreException.Code.INVALID_INPUT);
+    long earlierMillis = getEpochMillis();
+    simulation.runFor(Duration.ofSeconds(2));
+    commitChange();
+    long lastTimestamp = settled.checkers().monotonicSnapshots().getHighestTimestamp();
+    assertThat(findSnapshot(earlierMillis).join()).isLessThan(lastTimestamp);
+    assertThat(findSnapshot(getEpochMillis()).join()).isGreaterThanOrEqualTo(lastTimestamp);
+
+    simulation.runFor(RELEASE_TIME);
+    correctClock();
+    member.getMachine().shiftWallClock(Duration.ofMillis(closedMillis - getEpochMillis() - 1000));
+    simulation.runFor(Duration.ofSeconds(2));
+    assertRefused(findSnapshot(closedMillis), StoreException.Code.INVALID_INPUT);
+  }
+
+  /** With a delay of 8 s, the clock has passed its highest time before the commit. */
+  @ParameterizedTest
+  @CsvSource({"-5, 0, false", "-5, 8, true", "5, 2, true"})
+  void aTimeAroundAStepOfAnIdleClockNamesExactlyItsCommitsOrIsRefused(
+      int stepSeconds, int delaySeconds, boolean isStepReverted) {
+    commitChange();
+    simulation.runFor(Duration.ofSeconds(10));
+    long stepMillis = getEpochMillis();
+    member.getMachine().shiftWallClock(Duration.ofSeconds(stepSeconds));
+    simulation.runFor(Duration.ofSeconds(delaySeconds));
+    commitChange();
+    long trueCommitMillis = stepMillis + Duration.ofSeconds(delaySeconds).toMillis();
+    simulation.runFor(Duration.ofSeconds(1));
+    if (isStepReverted) {
+      member.getMachine().shiftWallClock(Duration.ofSeconds(-stepSeconds));
+    }
+    simulation.runFor(Duration.ofSeconds(10));
+
+    // By its recorded time, the commit would be on the wrong side of this time.
+    assertThat(findSnapshot(trueCommitMillis + stepSeconds * 300L)).isCompletedExceptionally();
+    long lastTimestamp = settled.checkers().monotonicSnapshots().getHighestTimestamp();
+    assertThat(findSnapshot(getEpochMillis()).join()).isGreaterThanOrEqualTo(lastTimestamp);
   }
 
   @Test

@@ -8,7 +8,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import org.nunatak.protocol.ClockCorrection;
+import static java.util.stream.Collectors.partitioningBy;
+import org.nunatak.runtime.ProgramVersion;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -216,7 +220,49 @@ final class CommitHistoryTest {
   @ParameterizedTest
   @CsvSource({"1, false", "2, false", "3, false", "1, true", "2, true", "3, true"})
   void findsTheSnapshotBeforeTheFirstLaterRecord(long seed, boolean hasIdleLeaders) {
+    useCluster(
+        SettledCluster.startCluster(
+            Scenario.createLarge(seed, 3, ClusterSettings.DEFAULTS),
+            new ProgramVersion("without retired times", 4, 4)));
+    Set<Long> repeatedTimes = commitUnderRandomClocks(hasIdleLeaders);
+
+    List<HistoryEntry> entries = readEntries();
+    assertThat(selectCommits(entries)).hasSize(COMMIT_COUNT + 1);
+    checkSnapshots(
+        entries.stream().filter(entry -> !repeatedTimes.contains(getTime(entry))).toList());
+    // The snapshot before the first later record has commits from after such a time.
+    assertThat(repeatedTimes)
+        .isNotEmpty()
+        .allSatisfy(epochMillis ->
+            assertThatThrownBy(() -> simulation.await(getHistory().findSnapshot(epochMillis)))
+                .hasMessageContaining("names no snapshot"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "2, false", "3, false", "1, true", "2, true", "3, true"})
+  void resolvesTheTimesThatWereNeitherRepeatedNorCorrected(long seed, boolean hasIdleLeaders) {
     startCluster(seed);
+    Set<Long> repeatedTimes = commitUnderRandomClocks(hasIdleLeaders);
+
+    List<HistoryEntry> entries = readEntries();
+    List<ClockCorrection> corrections =
+        simulation.await(getHistory().readPage(0, entries.getLast().position())).corrections();
+    Map<Boolean, List<HistoryEntry>> entriesByDoubt =
+        entries.stream()
+            .collect(
+                partitioningBy(entry ->
+                    repeatedTimes.contains(getTime(entry))
+                        || corrections.stream()
+                            .anyMatch(correction ->
+                                getTime(entry) >= correction.toMillis()
+                                    && (entry.position() < correction.position()
+                                        || correction.invalidatesTime(getTime(entry))))));
+    assertThat(entriesByDoubt.get(false)).isNotEmpty();
+    checkSnapshots(entriesByDoubt.get(false));
+  }
+
+  /** Returns the times that commits have repeated, because the clocks were behind the log. */
+  private Set<Long> commitUnderRandomClocks(boolean hasIdleLeaders) {
     Set<Long> repeatedTimes = new HashSet<>();
     for (int count = 0; count <= COMMIT_COUNT; count++) {
       commitChange();
@@ -225,7 +271,7 @@ final class CommitHistoryTest {
         repeatedTimes.add(commitMillis);
       }
       if (count % 25 == 24) {
-        // A closed time rules out a correction, so every recorded time stays valid. The request
+        // Under cluster version 4 a closed time rules out a correction. The request
         // fails if the clocks are behind the log, whose last time is then closed already.
         simulation.await(
             getHistory().findSnapshot(getTime(readEntries().getLast())).exceptionally(_ -> 0L));
@@ -243,17 +289,7 @@ final class CommitHistoryTest {
     sessions.forEach(
         session -> setClock(session, getTrueMillis() + Duration.ofDays(14).toMillis()));
     simulation.runFor(Duration.ofSeconds(1));
-
-    List<HistoryEntry> entries = readEntries();
-    assertThat(selectCommits(entries)).hasSize(COMMIT_COUNT + 1);
-    checkSnapshots(
-        entries.stream().filter(entry -> !repeatedTimes.contains(getTime(entry))).toList());
-    // The snapshot before the first later record has commits from after such a time.
-    assertThat(repeatedTimes)
-        .isNotEmpty()
-        .allSatisfy(epochMillis ->
-            assertThatThrownBy(() -> simulation.await(getHistory().findSnapshot(epochMillis)))
-                .hasMessageContaining("names no snapshot"));
+    return repeatedTimes;
   }
 
   private long getMedianMillis() {

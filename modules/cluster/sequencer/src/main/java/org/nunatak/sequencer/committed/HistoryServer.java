@@ -106,6 +106,13 @@ public final class HistoryServer {
                     Instant.ofEpochMilli(correction.toMillis())));
       }
     }
+    if (times.getClockState().isRetired(epochMillis)) {
+      throw new StoreException(
+          StoreException.Code.INVALID_INPUT,
+          ("the time %s names no snapshot, because the cluster's clock went back after it had"
+                  + " reached that time. Name the snapshot by its timestamp")
+              .formatted(Instant.ofEpochMilli(epochMillis)));
+    }
     ImmutableRangeSet<Long> untimedSnapshots = times.getUntimedSnapshots();
     return CompletableFuture.supplyAsync(
         () -> {

@@ -13,7 +13,9 @@ import org.nunatak.runtime.StoreException;
 import org.nunatak.sequencer.committed.HistoryServer;
 import org.nunatak.sequencer.leader.AcknowledgementTracker;
 import org.nunatak.sequencer.leader.LeaderContext;
+import org.nunatak.sequencer.time.ClockSteps;
 import org.nunatak.sequencer.time.ClusterClock;
+import org.nunatak.protocol.LogRecord;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,6 +29,7 @@ public final class TimeCoordinator {
   private final LeaderContext context;
   private final AcknowledgementTracker acknowledgements;
   private final ClusterClock clock;
+  private final ClockSteps steps = new ClockSteps();
 
   public TimeCoordinator(LeaderContext context, AcknowledgementTracker acknowledgements) {
     this.context = context;
@@ -41,6 +44,7 @@ public final class TimeCoordinator {
   public void tick() {
     boolean isKnown = clock.readRecordTime().isPresent();
     clock.checkRecordedTime().ifPresent(this::correctTime);
+    clock.readTime().ifPresent(this::checkSteps);
     if (isKnown && (clock.isRecordDue() || context.committedLog().getTimes().hasOpenInterval())) {
       context.appender().appendClockState();
     } else {
@@ -59,11 +63,20 @@ public final class TimeCoordinator {
                     + " disagree. Name the snapshot by its timestamp"));
   }
 
+  /** Lets no time name a snapshot from a period in which the clock had another setting. */
+  private void checkSteps(long nowMillis) {
+    steps
+        .addSample(nowMillis, context.loop().getNanoTime(), context.appender().getLastPosition())
+        .ifPresent(position -> context.appender().append(new LogRecord.AbandonTimes(position)));
+  }
+
   private void correctTime(long nowMillis) {
     LOGGER.warn(
         "the cluster's clock was ahead; commit times return from {} to {}",
         Instant.ofEpochMilli(clock.getLastRecordMillis()),
         Instant.ofEpochMilli(nowMillis));
+    steps.clearSamples();
+    clock.reopenTime(nowMillis);
     // Voters interpret a correction by the preceding state, whose record may be released earlier.
     context.appender().appendClockState();
     clock.correctTime(nowMillis);
@@ -99,8 +112,7 @@ public final class TimeCoordinator {
 
   private CompletableFuture<Empty> closeTime(long epochMillis) {
     long nowMillis = readKnownTime();
-    boolean isClosed =
-        epochMillis <= context.committedLog().getTimes().getClockState().closedMillis();
+    boolean isClosed = context.committedLog().getTimes().getClockState().isClosed(epochMillis);
     // Such a time is closed only because a later one is, and precedes commits that are now past.
     ClockState.Jump jump = clock.getState().findJump(epochMillis);
     boolean isInUncorrectedJump = jump != null && nowMillis < jump.toMillis();

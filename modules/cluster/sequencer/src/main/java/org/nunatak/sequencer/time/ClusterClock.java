@@ -2,6 +2,7 @@ package org.nunatak.sequencer.time;
 
 import java.time.Duration;
 import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.nunatak.protocol.ClockState;
 
@@ -25,6 +26,7 @@ public final class ClusterClock {
 
   private final Supplier<long[]> voterTimes;
   private final ClockReference reference;
+  private final BooleanSupplier canRetireTimes;
   private ClockState state;
   private long lastRecordMillis;
   private long lastReadMillis;
@@ -33,15 +35,18 @@ public final class ClusterClock {
    * Continues after the last record of the log.
    *
    * @param voterTimes see {@link VoterClocks#estimateTimes}
+   * @param canRetireTimes whether the log permits {@link ClockState#retiredIntervals}
    * @param lastRecordMillis the time of that record, or 0 if no record has one
    */
   public ClusterClock(
       Supplier<long[]> voterTimes,
       ClockReference reference,
+      BooleanSupplier canRetireTimes,
       ClockState state,
       long lastRecordMillis) {
     this.voterTimes = voterTimes;
     this.reference = reference;
+    this.canRetireTimes = canRetireTimes;
     this.state = state;
     this.lastRecordMillis = lastRecordMillis;
     lastReadMillis = lastRecordMillis;
@@ -55,6 +60,13 @@ public final class ClusterClock {
       long reachedMillis = Math.max(lastReadMillis, lastRecordMillis);
       if (lastRecordMillis != 0 && nowMillis - reachedMillis > MINIMUM_JUMP_MILLIS) {
         state = state.withJump(new ClockState.Jump(reachedMillis, nowMillis));
+        if (canRetireTimes.getAsBoolean()) {
+          state = state.withOpenLastJump();
+        }
+      }
+      if (lastRecordMillis != 0 && lastReadMillis - nowMillis > SKEW_LIMIT_MILLIS) {
+        // Times that the clock shows twice are treated alike, whether or not a record has them.
+        lastRecordMillis = reachedMillis;
       }
       if (state.isUnknown() && !isBehindLog(nowMillis)) {
         state = state.withUnknownTime(false);
@@ -125,7 +137,8 @@ public final class ClusterClock {
   /**
    * Returns the current time if it shows that the last record's time is wrong, and that {@link
    * #correctTime} may replace it. The clocks must have returned into an interval that they had
-   * skipped, or be the first three to be compared with the log. A closed time is never reopened.
+   * skipped, or be the first three to be compared with the log. Before cluster version 5, a
+   * closed time rules that out.
    */
   public OptionalLong checkRecordedTime() {
     long[] times = voterTimes.get();
@@ -136,7 +149,7 @@ public final class ClusterClock {
       state = state.withConfirmation();
     }
     return lastRecordMillis - nowMillis > MINIMUM_JUMP_MILLIS
-            && nowMillis > state.closedMillis()
+            && (nowMillis > state.closedMillis() || canRetireTimes.getAsBoolean())
             && (isFirstComparison || state.findJump(nowMillis) != null)
         ? OptionalLong.of(nowMillis)
         : OptionalLong.empty();
@@ -145,6 +158,13 @@ public final class ClusterClock {
   /** Returns whether {@code clockCount} clocks would be the first majority to check the times. */
   public boolean awaitsComparison(int clockCount) {
     return !state.isConfirmed() && clockCount >= 3;
+  }
+
+  /** Retires the closed times from {@code nowMillis} on, before {@link #correctTime}. */
+  public void reopenTime(long nowMillis) {
+    if (nowMillis <= state.closedMillis()) {
+      state = state.withReopenedTime(nowMillis);
+    }
   }
 
   /** Continues from {@code nowMillis}, a result of {@link #checkRecordedTime}. */
