@@ -3,6 +3,8 @@ package org.nunatak.node;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
+import java.util.List;
+import org.nunatak.protocol.Timeline;
 import java.util.concurrent.CompletableFuture;
 import org.nunatak.gateway.NodeGateway;
 import org.nunatak.protocol.ClusterState;
@@ -18,12 +20,15 @@ import org.nunatak.runtime.Environment;
 final class OtherClusterGuard {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
 
+  /** {@code recoveryForks} are those of the callee's {@link Timeline}. */
+  record Removal(boolean isRemoved, List<Timeline.Fork> recoveryForks) {}
+
   /**
    * Whether the callee's cluster has removed a node ID. It is called at every cluster version,
    * because the refusal of a release without it equals the answer false.
    */
-  private static final RpcMethod<Long, Boolean> IS_REMOVED =
-      RpcMethod.of("node.isRemoved", Long.class, Boolean.class);
+  private static final RpcMethod<Long, Removal> IS_REMOVED =
+      RpcMethod.of("node.isRemoved", Long.class, Removal.class);
 
   private final Environment environment;
   private final NodeGateway gateway;
@@ -38,12 +43,13 @@ final class OtherClusterGuard {
             Runnable::run,
             nodeId ->
                 CompletableFuture.completedFuture(
-                    gateway.getClusterState().isDecommissioned(nodeId)));
+                    new Removal(gateway.getClusterState().isDecommissioned(nodeId), listRecoveryForks())));
   }
 
   /**
-   * Checks the node at {@code address}, which this node has called as a member or a seed. Node IDs
-   * are random, so another cluster has removed this one only if it is a recovery of its cluster.
+   * Checks the node at {@code address}, which this node has called as a current or former member or
+   * as a seed. Node IDs are random, so another cluster has removed this one only if one of the two
+   * is a recovery of the other. The recovery prevails.
    * Callers are not checked, so the recovery of a copy on other addresses halts no node.
    */
   void checkAnswer(Peer address, Discovery.Announcement answer) {
@@ -53,8 +59,8 @@ final class OtherClusterGuard {
     gateway
         .getTransport()
         .call(address, IS_REMOVED, gateway.getNodeId(), CALL_TIMEOUT)
-        .thenAccept(isRemoved -> {
-          if (isRemoved) {
+        .thenAccept(removal -> {
+          if (removal.isRemoved() && !isRecoveredFrom(removal.recoveryForks())) {
             environment.halt(
                 DivergenceException.createRemoved(
                     "%s continues the cluster as %x".formatted(answer.self(), answer.clusterId())));
@@ -86,6 +92,15 @@ final class OtherClusterGuard {
                       sender.self(),
                       sender.clusterId())));
     }
+  }
+
+  private boolean isRecoveredFrom(List<Timeline.Fork> otherForks) {
+    List<Timeline.Fork> forks = listRecoveryForks();
+    return forks.size() > otherForks.size() && forks.containsAll(otherForks);
+  }
+
+  private List<Timeline.Fork> listRecoveryForks() {
+    return gateway.getClusterState().getMetadata().getTimeline().listRecoveryForks();
   }
 
   /** A state that lacks this node may still lack the nodes that a recovery has removed. */

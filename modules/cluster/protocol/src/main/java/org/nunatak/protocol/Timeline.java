@@ -1,6 +1,7 @@
 package org.nunatak.protocol;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.nunatak.runtime.StoreException;
 
@@ -78,6 +79,16 @@ public record Timeline(List<Fork> forks) {
    */
   public Timeline restartAt(long position, long randomBits) {
     return appendFork(position, computeGap(randomBits) >> START_GAP_SHIFT);
+  }
+
+  /** Returns the forks of recoveries and restores, whose gaps exceed that of any start. */
+  public List<Fork> listRecoveryForks() {
+    return IntStream.range(0, forks.size())
+        .filter(index ->
+            forks.get(index).offset() - (index == 0 ? 0 : forks.get(index - 1).offset())
+                >= MINIMUM_GAP)
+        .mapToObj(forks::get)
+        .toList();
   }
 
   /** Returns whether this timeline has all forks of {@code other}, and at least one more. */

@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.node.SoleMemberFile;
 import org.nunatak.simulatedruntime.SimulatedDisk;
 import org.nunatak.simulatedruntime.Simulation;
@@ -50,6 +52,32 @@ final class SecondClusterTest {
 
     assertThat(messagesByHaltedMember).containsOnlyKeys(removedMembers);
     assertThat(members.getFirst().getSession().getNode().isReady()).isTrue();
+  }
+
+  /** The member with the index 0 is the first seed. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 4})
+  void removedNodesThatHaveDecommissionedTheSurvivorStopAfterThePartition(int survivorIndex) {
+    startCluster(5, 5);
+    Member survivor = members.get(survivorIndex);
+    simulation.getNetwork().partition(List.of(survivor.getMachine()));
+    List<Member> removedMembers = recoverMember(survivor);
+    removedMembers.forEach(cluster::startMember);
+    cluster.addMember();
+    simulation.getNetwork().partition(List.of(survivor.getMachine()));
+    simulation.runFor(Duration.ofSeconds(10));
+    var node = removedMembers.getFirst().getSession().getNode();
+    simulation.await(node.decommission(survivor.getNodeId()));
+    simulation.runUntil(
+        () -> node.getGateway().getClusterState().isDecommissioned(survivor.getNodeId()),
+        Duration.ofMinutes(5));
+    simulation.runFor(Duration.ofSeconds(5));
+
+    simulation.getNetwork().heal();
+    simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(messagesByHaltedMember).containsOnlyKeys(removedMembers);
+    assertThat(survivor.getSession().getNode().isReady()).isTrue();
   }
 
   @Test
@@ -125,18 +153,21 @@ final class SecondClusterTest {
         messagesByHaltedMember.put(member, Throwables.getRootCause(cause).getMessage()));
     cluster.start();
     simulation.runFor(Duration.ofSeconds(30));
-    members = cluster.listMembers();
+    members = List.copyOf(cluster.listMembers());
   }
 
   /** Returns the removed members, which are stopped. */
   private List<Member> recoverFirstMember() {
     startCluster(3, 3);
+    return recoverMember(members.getFirst());
+  }
+
+  private List<Member> recoverMember(Member survivor) {
     members.forEach(member -> member.getMachine().kill());
-    Member survivor = members.getFirst();
     survivor.getMachine().restart();
     Survivors.openRecovery(List.of(survivor)).applyPlan(new SplittableRandom(0), _ -> {});
     cluster.startMember(survivor);
     simulation.runFor(Duration.ofSeconds(5));
-    return members.subList(1, 3);
+    return members.stream().filter(member -> !member.equals(survivor)).toList();
   }
 }
