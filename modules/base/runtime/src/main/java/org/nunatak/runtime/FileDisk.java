@@ -127,7 +127,8 @@ public final class FileDisk implements Disk {
         (Long) requireNonNull(attributes.get("ino")),
         ((FileTime) requireNonNull(attributes.get("ctime"))).to(TimeUnit.NANOSECONDS),
         ((FileTime) requireNonNull(attributes.get("lastModifiedTime"))).to(TimeUnit.NANOSECONDS),
-        ((FileTime) requireNonNull(attributes.get("creationTime"))).to(TimeUnit.NANOSECONDS));
+        ((FileTime) requireNonNull(attributes.get("creationTime"))).to(TimeUnit.NANOSECONDS),
+ InodeGenerations.readGeneration(resolveName(name)));
   }
 
   @Override

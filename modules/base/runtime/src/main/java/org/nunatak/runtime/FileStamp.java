@@ -7,9 +7,11 @@ package org.nunatak.runtime;
  * @param modificationNanos when the contents last changed; copying programs may set it
  * @param birthNanos when the inode was created; 0 or {@code modificationNanos} if the file system
  *     does not record that
+ * @param generation differs between inodes that have had the same number; 0 if the file system does
+ *     not report it
  */
 public record FileStamp(
-    long inodeNumber, long changeNanos, long modificationNanos, long birthNanos) {
+    long inodeNumber, long changeNanos, long modificationNanos, long birthNanos, long generation) {
   /** Returns whether this stamp shows that its file system records birth times. */
   public boolean hasBirthTime() {
     return birthNanos > 0 && birthNanos != modificationNanos;

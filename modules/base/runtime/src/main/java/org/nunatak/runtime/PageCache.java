@@ -1,9 +1,9 @@
 package org.nunatak.runtime;
 
+import static org.nunatak.runtime.NativeFunctions.linkFunction;
+
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
@@ -118,16 +118,5 @@ public final class PageCache {
     } catch (Throwable failure) {
       throw new IllegalStateException("cannot call getpagesize", failure);
     }
-  }
-
-  /** Returns the C library function with an int result, or null if there is none. */
-  private static @Nullable MethodHandle linkFunction(String name, ValueLayout... parameters) {
-    Linker linker = Linker.nativeLinker();
-    FunctionDescriptor descriptor = FunctionDescriptor.of(ValueLayout.JAVA_INT, parameters);
-    return linker
-        .defaultLookup()
-        .find(name)
-        .map(address -> linker.downcallHandle(address, descriptor))
-        .orElse(null);
   }
 }

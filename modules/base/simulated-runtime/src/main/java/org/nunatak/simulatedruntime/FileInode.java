@@ -62,7 +62,7 @@ final class FileInode implements Inode {
     if (inodeNumber == 0) {
       inodeNumber = random.nextLong(1, Long.MAX_VALUE);
     }
-    return new FileStamp(inodeNumber, changeCount, modificationCount, inodeNumber);
+    return new FileStamp(inodeNumber, changeCount, modificationCount, inodeNumber, 0);
   }
 
   void setStamp(FileStamp stamp) {

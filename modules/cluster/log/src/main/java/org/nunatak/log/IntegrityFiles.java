@@ -5,6 +5,7 @@ import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.DiskFile;
+import org.nunatak.runtime.FileStamp;
 import org.nunatak.runtime.lifecycle.TrustPolicy.LogVerdict;
 
 /**
@@ -117,10 +118,12 @@ final class IntegrityFiles implements AutoCloseable {
 
   private void replaceRunFile() {
     openMarkFile();
+    FileStamp markStamp = directory.getStamp(SyncMark.FILE_NAME);
     runFile.replaceFile(
         hasBeenUnverified,
+        !markStamp.hasBirthTime() && markStamp.generation() != 0,
         stamp -> {
-          stampHash = LogInspector.computeStampHash(directory.getStamp(SyncMark.FILE_NAME), stamp);
+          stampHash = LogInspector.computeStampHash(markStamp, stamp);
           saveMark();
         });
   }

@@ -39,13 +39,16 @@ final class LogInspector {
     }
     FileStamp markStamp = directory.getStamp(SyncMark.FILE_NAME);
     long expectedHash = mark.stampHash();
+    List<LogRunFile.Name> recordedNames =
+        runFile.listNames().stream()
+            .filter(name -> computeStampHash(markStamp, runFile.getStamp(name)) == expectedHash)
+            .toList();
     return new LogEvidence(
         true,
-        runFile.listNames().stream()
-            .anyMatch(name -> computeStampHash(markStamp, runFile.getStamp(name)) == expectedHash),
+        !recordedNames.isEmpty(),
         runFile.isAheadOf(contents),
         !markStamp.isLastChangeAWrite(),
-        markStamp.hasBirthTime());
+        markStamp.hasBirthTime() || recordedNames.stream().anyMatch(runFile::hasOwnGeneration));
   }
 
   /** Returns whether the files record {@link ReplicatedLog#hasBeenUnverified}. */

@@ -9,7 +9,10 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import com.google.common.primitives.Longs;
+import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.Disk;
+import org.nunatak.runtime.DiskFile;
 import org.nunatak.runtime.FileFormat;
 import org.nunatak.runtime.FileStamp;
 
@@ -93,13 +96,35 @@ final class LogRunFile {
     return directory.get().getStamp(name.toString());
   }
 
-  /** Keeps the old file until {@code stampSaver} has durably recorded the stamp of the new one. */
-  void replaceFile(boolean wasUnverified, Consumer<FileStamp> stampSaver) {
+  /** Returns whether the file holds the generation of its own inode, which no copy of it does. */
+  boolean hasOwnGeneration(Name name) {
+    long generation = getStamp(name).generation();
+    try {
+      return generation != 0
+          && Arrays.equals(
+              FORMAT.readFile(directory.get(), name.toString()), Longs.toByteArray(generation));
+    } catch (CorruptDataException _) {
+      return false;
+    }
+  }
+
+  /**
+   * Keeps the old file until {@code stampSaver} has durably recorded the stamp of the new one.
+   *
+   * @param recordsGeneration whether to prepare {@link #hasOwnGeneration}, which takes a sync
+   */
+  void replaceFile(boolean wasUnverified, boolean recordsGeneration, Consumer<FileStamp> stampSaver) {
     Disk disk = logDirectory.openDirectory(DIRECTORY_NAME);
     List<String> oldNames = disk.listNames();
     long serialNumber = listNames().stream().mapToLong(Name::serialNumber).max().orElse(0) + 1;
     Name name = new Name(serialNumber, 0, 0, 0, wasUnverified);
     FORMAT.writeFile(disk, name.toString(), new byte[0]);
+    if (recordsGeneration) {
+      try (DiskFile file = disk.openFile(name.toString())) {
+        file.write(0, FORMAT.encodeFile(Longs.toByteArray(getStamp(name).generation())));
+        file.sync();
+      }
+    }
     currentName = name;
     stampSaver.accept(getStamp(name));
     oldNames.forEach(disk::delete);
