@@ -101,6 +101,12 @@ public final class SimulatedDisk extends SimulatedDirectory {
     };
   }
 
+  /** Replaces the contents and the stamps with those of {@code source}, as a cloned device has. */
+  public void cloneDeviceFrom(SimulatedDisk source) {
+    restoreFrom(source.copy());
+    setStamps(source.listStamps());
+  }
+
   /** Returns the sizes of all files by their slash-separated paths. */
   public Map<String, Long> getFileSizes() {
     synchronized (device) {

@@ -100,6 +100,12 @@ public final class SimulatedNode {
     process.pause(duration);
   }
 
+  /** Like {@link #pause}, but the clocks stand still, as those of a suspended virtual machine. */
+  public void suspend(Duration duration) {
+    process.pause(duration);
+    process.advanceClock(duration.negated());
+  }
+
   /** Makes the process's two clocks jump forward. Pending timers keep their real delay. */
   public void advanceClock(Duration amount) {
     checkArgument(!amount.isNegative(), "a monotonic clock cannot jump by %s", amount);

@@ -80,8 +80,7 @@ public final class RaftLog implements ReplicatedLog {
             raftTransport,
             loop,
             random,
-            hasVoterReports ->
-                new WitnessPoll(store, raftTransport, appliedLog, eventExecutor, hasVoterReports),
+            owner -> new WitnessPoll(store, raftTransport, appliedLog, eventExecutor, owner),
             appliedLog.mayHaveUnknownMembers(),
             this::handleStepDown);
     delivery = new Delivery(store, loop, this::deliverEntries);

@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +16,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Routes messages and ticks to the current role of one member, and changes that role. */
-final class RaftMember implements Election.Listener {
+final class RaftMember implements Election.Listener, WitnessPoll.Owner {
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftMember.class);
   private static final long NO_SUCCESSOR = Peer.ANY_NODE;
 
@@ -30,6 +29,7 @@ final class RaftMember implements Election.Listener {
   private final NodeLifecycle lifecycle;
   private final StatusPoll statusPoll;
   private final WitnessPoll witnessPoll;
+  private final ContactTable contacts;
   private final Election election;
   private final long selfNodeId;
   private @Nullable Leader leader;
@@ -47,7 +47,7 @@ final class RaftMember implements Election.Listener {
       RaftTransport raftTransport,
       EventLoop loop,
       RandomGenerator random,
-      Function<BooleanSupplier, WitnessPoll> pollFactory,
+      Function<WitnessPoll.Owner, WitnessPoll> pollFactory,
       boolean mayHaveUnknownMembers,
       Runnable stepDownListener) {
     this.lifecycle = lifecycle;
@@ -59,7 +59,8 @@ final class RaftMember implements Election.Listener {
     this.stepDownListener = stepDownListener;
     selfNodeId = raftTransport.getSelf().nodeId();
     incarnation = random.nextLong(1, Long.MAX_VALUE);
-    witnessPoll = pollFactory.apply(() -> lifecycle.hasReached(VoterPhase.CONFIRMING));
+    witnessPoll = pollFactory.apply(this);
+    contacts = new ContactTable(loop::getNanoTime, selfNodeId);
     statusPoll =
         new StatusPoll(
             lifecycle,
@@ -162,6 +163,7 @@ final class RaftMember implements Election.Listener {
     Message message = envelope.message();
     envelope.knownVersions().forEach((nodeId, version) -> recordVersion(sender, nodeId, version));
     versions.recordVersion(sender.nodeId(), envelope.version());
+    recordContact(sender);
     if (message instanceof Message.VersionNotice) {
       return;
     }
@@ -175,6 +177,9 @@ final class RaftMember implements Election.Listener {
     } else if (!isAdmitted()) {
       statusPoll.requestStatus(sender);
       witnessPoll.addSender(sender);
+    } else if (witnessPoll.isQuarantined(sender.nodeId())) {
+      // This shows the sender its rollback, if this member knows a later version of it.
+      raftTransport.send(sender, new Message.VersionNotice());
     } else if (message instanceof Message.VoteRequest request
         && request.isPreVote()
         && mayHaveLiveLeader(request.leaderSilentTicks())) {
@@ -212,6 +217,21 @@ final class RaftMember implements Election.Listener {
     return follower == null || hasLeaderResigned ? Long.MAX_VALUE : leaderSilentTicks;
   }
 
+  @Override
+  public boolean hasVoterReports() {
+    return lifecycle.hasReached(VoterPhase.CONFIRMING);
+  }
+
+  @Override
+  public Voters getKnownVoters() {
+    return statusPoll.getKnownVoters();
+  }
+
+  @Override
+  public void onTermRaised() {
+    leaveRole();
+  }
+
   /** Resigns in favour of an up-to-date voter, and returns whether there was one. */
   boolean tryTransferLeadership(ElectionCause cause) {
     Set<Long> preferredIds = election.getPreferredLeaders();
@@ -238,6 +258,19 @@ final class RaftMember implements Election.Listener {
     }
   }
 
+  /** Repeats the witness poll if {@code sender} was absent, and a majority may depend on it. */
+  private void recordContact(Peer sender) {
+    long senderId = sender.nodeId();
+    Voters voters = store.getOutline().getVoters();
+    if (contacts.recordMessage(senderId)
+        && !contacts.hasQuorumContact(
+            voters, nodeId -> nodeId == senderId || witnessPoll.isQuarantined(nodeId))
+        && isAdmitted()
+        && !voters.getPeers().isEmpty()) {
+      witnessPoll.repeatPoll(sender);
+    }
+  }
+
   private void recordVersion(Peer reporter, long nodeId, DiskVersion version) {
     if (nodeId != selfNodeId) {
       versions.recordVersion(nodeId, version);
@@ -248,9 +281,7 @@ final class RaftMember implements Election.Listener {
             reporter);
         incarnation = random.nextLong(1, Long.MAX_VALUE);
         statusPoll.restartPolling(incarnation);
-        follower = null;
-        election.abandonCandidacy();
-        stepDown();
+        leaveRole();
       }
       statusPoll.markUnverified(
           "%s knows a later state of this node, which was rolled back or ran on a copy"
@@ -292,6 +323,10 @@ final class RaftMember implements Election.Listener {
 
   private void enterTerm(long term) {
     store.setVote(term, DurableState.NO_VOTE);
+    leaveRole();
+  }
+
+  private void leaveRole() {
     follower = null;
     election.abandonCandidacy();
     stepDown();
@@ -307,6 +342,7 @@ final class RaftMember implements Election.Listener {
         sender.nodeId(),
         store.getTerm());
     leaderSilentTicks = 0;
+    contacts.recordLeaderContact();
     hasLeaderResigned = false;
     electionCause = ElectionCause.LEADER_TIMEOUT;
     election.handleLeaderContact();

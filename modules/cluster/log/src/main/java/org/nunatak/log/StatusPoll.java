@@ -72,6 +72,11 @@ final class StatusPoll {
     return isCaughtUp() && !store.getOutline().getLastId().isBefore(store.getState().voteFloor());
   }
 
+  /** Returns the voters of the longest log that this member knows. */
+  Voters getKnownVoters() {
+    return isCaughtUp() ? store.getOutline().getVoters() : voters;
+  }
+
   boolean isPolling() {
     return !isCaughtUp() && !voters.getPeers().isEmpty();
   }

@@ -76,6 +76,12 @@ final class Timing {
    */
   static final int TARGET_STABILITY_TICKS = 24;
 
+  /**
+   * A member that was silent this long may have been rolled back with its memory. Members without a
+   * leader exchange messages every {@link #REMOVAL_CHECK_TICKS}, and a failover is shorter too.
+   */
+  static final Duration ABSENCE_LIMIT = Duration.ofSeconds(2);
+
   static final int TRANSFER_TICKS = 40;
 
   private Timing() {}

@@ -5,10 +5,10 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import org.nunatak.rpc.Peer;
 import org.slf4j.Logger;
@@ -22,8 +22,23 @@ import org.slf4j.LoggerFactory;
  * <p>The member asks all nodes for their last committed entry. For each one that its log lacks, it
  * needs a voter that has it. That voter names the entry's term, which gives the member a vote floor
  * and a term that excludes earlier leaders.
+ *
+ * <p>A member that is rolled back with its memory does not restart. So the members that need it for
+ * a majority repeat the poll when it returns, and ignore it until then.
  */
 final class WitnessPoll {
+  /** The member that polls. */
+  interface Owner {
+    /** Returns whether only this poll still keeps the member out of Raft. */
+    boolean hasVoterReports();
+
+    /** See {@link StatusPoll#getKnownVoters}. */
+    Voters getKnownVoters();
+
+    /** The poll has raised the term, which ends the member's role. */
+    void onTermRaised();
+  }
+
   private static final Logger LOGGER = LoggerFactory.getLogger(WitnessPoll.class);
   private static final Duration CALL_TIMEOUT = Timing.TICK.multipliedBy(Timing.STATUS_GRACE_TICKS);
 
@@ -39,13 +54,16 @@ final class WitnessPoll {
   private final AppliedLog appliedLog;
   private final Witness localWitness;
   private final Executor eventExecutor;
-  private final BooleanSupplier hasVoterReports;
+  private final Owner owner;
   private final long selfNodeId;
   private final Map<Long, Peer> peersByNodeId = new TreeMap<>();
   private final Set<Long> reportedNodeIds = new HashSet<>();
 
   /** The nodes that have sent a Raft message, and so may be voters that this log does not name. */
   private final Set<Long> senderNodeIds = new HashSet<>();
+
+  /** The members whose return has caused the current poll. */
+  private final Set<Long> returnedNodeIds = new HashSet<>();
 
   /** By node ID, the reports whose last entry is in the log of no voter that has answered. */
   private final Map<Long, Witness.Report> unmatchedReports = new TreeMap<>();
@@ -61,19 +79,18 @@ final class WitnessPoll {
    * Creates an idle poll.
    *
    * @param eventExecutor runs the answers on the event loop
-   * @param hasVoterReports whether only this poll still keeps the member out of Raft
    */
   WitnessPoll(
       LogStore store,
       RaftTransport raftTransport,
       AppliedLog appliedLog,
       Executor eventExecutor,
-      BooleanSupplier hasVoterReports) {
+      Owner owner) {
     this.store = store;
     this.raftTransport = raftTransport;
     this.appliedLog = appliedLog;
     this.eventExecutor = eventExecutor;
-    this.hasVoterReports = hasVoterReports;
+    this.owner = owner;
     selfNodeId = raftTransport.getSelf().nodeId();
     localWitness = new Witness(store, appliedLog, selfNodeId);
   }
@@ -97,12 +114,29 @@ final class WitnessPoll {
     }
   }
 
+  /** Asks all nodes again, because {@code sender} has returned and may have lost entries. */
+  void repeatPoll(Peer sender) {
+    if (returnedNodeIds.add(sender.nodeId())) {
+      phase = Phase.IDLE;
+      peersByNodeId.clear();
+      reportedNodeIds.clear();
+      tickCount = 0;
+      graceTickCount = 0;
+      addSender(sender);
+    }
+  }
+
+  /** Returns whether the votes, entries and acknowledgements of a member must be ignored. */
+  boolean isQuarantined(long nodeId) {
+    return returnedNodeIds.contains(nodeId);
+  }
+
   void handleTick() {
     if (isComplete()) {
       return;
     }
     Voters voters = store.getOutline().getVoters();
-    if (hasVoterReports.getAsBoolean()
+    if (owner.hasVoterReports()
         || voters.hasMajority(nodeId -> nodeId == selfNodeId || senderNodeIds.contains(nodeId))) {
       graceTickCount++;
     }
@@ -129,11 +163,20 @@ final class WitnessPoll {
         .removeIf(
             report -> report.excludesSender() || appliedLog.isOverwritten(report.appliedEnd()));
     if (unmatchedReports.isEmpty()
-        && hasVoterReports.getAsBoolean()
+        && owner.hasVoterReports()
         && (graceTickCount >= Timing.STATUS_GRACE_TICKS
-            || reportedNodeIds.containsAll(peersByNodeId.keySet()))) {
+            || reportedNodeIds.containsAll(peersByNodeId.keySet())
+            || (!returnedNodeIds.isEmpty() && hasRedundantMajority()))) {
       completePoll();
     }
+  }
+
+  /** Returns whether the voters that have answered are a majority without any one of them. */
+  private boolean hasRedundantMajority() {
+    Voters voters = store.getOutline().getVoters();
+    return reportedNodeIds.stream()
+        .allMatch(excludedId ->
+            voters.hasMajority(nodeId -> nodeId != excludedId && reportedNodeIds.contains(nodeId)));
   }
 
   private void addPeer(Peer peer) {
@@ -198,11 +241,20 @@ final class WitnessPoll {
     if (store.getTerm() < lastMatchedId.term()) {
       // A vote for itself, which it never counts, stands for the one it may have forgotten.
       store.setVote(lastMatchedId.term(), selfNodeId);
+      owner.onTermRaised();
     }
+    lastMatchedId = EntryId.NONE;
+    returnedNodeIds.clear();
+    senderNodeIds.clear();
     phase = Phase.COMPLETE;
   }
 
+  /** Until the voters have answered, nothing suggests that they lack an entry. */
   private void logMissingEntry() {
+    Voters voters = owner.getKnownVoters();
+    if (!voters.containsNode(selfNodeId) || !voters.hasMajority(reportedNodeIds::contains)) {
+      return;
+    }
     unmatchedReports.entrySet().stream()
         .max(Comparator.comparingLong(entry -> entry.getValue().lastEntry().position()))
         .ifPresent(entry ->
@@ -210,9 +262,9 @@ final class WitnessPoll {
                 "Not voting: {} knows that position {} is committed, but no reachable log voter has"
                     + " that entry, and this log ends at {}. Start all of the voters {}. If none of"
                     + " them has the entry, stop all nodes and run 'nunatak recover'",
-                peersByNodeId.get(entry.getKey()),
+                Objects.toString(peersByNodeId.get(entry.getKey()), "a former member"),
                 entry.getValue().lastEntry().position(),
                 store.getOutline().getLastPosition(),
-                store.getOutline().getVoters()));
+                voters));
   }
 }

@@ -11,7 +11,7 @@ import org.nunatak.runtime.EventLoop;
 import org.nunatak.simulatedruntime.SimulatedNode;
 
 /** A simulated machine that runs only a log, and checks what it is told against all others. */
-final class LogNode implements ReplicatedLog.Listener {
+final class LogNode implements ReplicatedLog.Listener, AppliedLog {
   private static final LogOptions SMALL_LIMITS = new LogOptions(4096, 2048, 1024);
 
   final SimulatedNode machine;
@@ -21,6 +21,8 @@ final class LogNode implements ReplicatedLog.Listener {
   ReplicatedLog log;
   EventLoop loop;
   long deliveredPosition;
+  AppliedLog.End appliedEnd = AppliedLog.EMPTY.getEnd();
+  List<Peer> members = List.of();
   private boolean isLeader;
   private long truncationPosition;
 
@@ -83,6 +85,26 @@ final class LogNode implements ReplicatedLog.Listener {
       truncationPosition = position;
       log.truncateBefore(position);
     }
+  }
+
+  @Override
+  public AppliedLog getAppliedLog() {
+    return this;
+  }
+
+  @Override
+  public End getEnd() {
+    return appliedEnd;
+  }
+
+  @Override
+  public List<Peer> listMembers() {
+    return members;
+  }
+
+  @Override
+  public boolean isOverwritten(End other) {
+    return false;
   }
 
   @Override
