@@ -62,7 +62,7 @@ The witness poll helps only if a node that knows the commit is reachable. Its [m
 
 **File systems without birth times.** There a restored run file can get the inode number and the modification time of the deleted one, and `stat` then shows
 what it shows after a `chmod`. Safety wins: the log is unverified if the last change of its sync mark was not a write. Unlike in 0.3.0, that includes a `chmod` of
-a running voter that writes nothing more before it stops.
+a running voter that writes nothing more before it stops. [Inode generations](bugs/0.4.0/106-chmod-without-birth-times.md) have since narrowed this case.
 
 ## What the simulation finds
 

@@ -56,8 +56,8 @@ R must serve, after a bounded wait. Then it serves in run 1, without the commits
 The only way out is to give up service in run 2, so that two nodes of three could not restart without the third. With three nodes every replica is a voter, so
 `test_dropped_log_writes` is exactly run 1, and stays an expected failure.
 
-A virtual machine that returns to a snapshot with its memory does not restart, and looks to itself like one that was paused. Only the peers' versions and the leader's check apply to it.
-Polling before every vote would cover it, at the cost of the first option.
+A virtual machine that returns to a snapshot with its memory does not restart, and may not even see a pause. The voters that need it for a majority
+[repeat the poll](bugs/0.4.0/024-rollback-with-memory.md) when it returns, so the same remainder applies to it.
 
 ## Cost
 

@@ -1,10 +1,9 @@
-"""Without birth times, a chmod of one voter's files stops the cluster while another is down."""
+"""Without birth times and inode generations, a chmod stops a voter while another is down."""
 
 import signal
 import time
 
 from harness import Harness, start_nodes
-from loop_device import LoopDevice
 from preconditions import require_condition, run_command, wait_until
 
 COUNT_QUERY = "SELECT (COUNT(*) AS ?count) { ?s <urn:p> ?o }"
@@ -13,9 +12,10 @@ COUNT_QUERY = "SELECT (COUNT(*) AS ?count) { ?s <urn:p> ?o }"
 def run_test(harness: Harness) -> None:
     nodes = harness.create_nodes(3, ["--memory", "500m"])
     unchanged, restarted, killed = nodes
-    # Inodes of 128 bytes have no birth time.
-    inode_size = "256" if harness.is_control else "128"
-    LoopDevice(restarted.data_directory.parent, mkfs_options=["-I", inode_size])
+    # ramfs reports neither a birth time nor a generation.
+    mount_point = restarted.data_directory.parent
+    mount_point.mkdir()
+    run_command("mount", "-t", "ramfs", "ramfs", mount_point)
     start_nodes(nodes)
     unchanged.commit_update("INSERT DATA { <urn:s> <urn:p> 1 }")
     killed.stop_process()
@@ -24,7 +24,8 @@ def run_test(harness: Harness) -> None:
     require_condition(is_committed, "two of three nodes do not commit")
     restarted.stop_process(signal.SIGTERM)
     time.sleep(2)
-    run_command("chmod", "-R", "g+w", restarted.data_directory)
+    if not harness.is_control:
+        run_command("chmod", "-R", "g+w", restarted.data_directory)
     restarted.start_process()
 
     is_serving = wait_until(lambda: unchanged.select_rows(COUNT_QUERY) == [["2"]], 45)

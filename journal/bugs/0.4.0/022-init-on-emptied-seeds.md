@@ -11,7 +11,7 @@ The second keeps removed nodes from stopping the recovered cluster ([bug 21](021
 
 **Cost.** A machine must be decommissioned before another cluster uses its address and port.
 
-**What remains.** During the partition, the emptied seeds cannot be told from new machines. If it outlasts five repair delays and the first cluster has replaced and removed them, it no longer calls them as members.
+**What remains.** During the partition, the emptied seeds cannot be told from new machines: their disks are empty, their settings name only each other, and no other message arrives. A first installation has exactly these inputs, and `cluster init` must succeed there. If it outlasts five repair delays and the first cluster has replaced and removed them, it no longer calls them as members.
 Halting on its calls to the first seed would cover that, but would stop for good any node of another cluster at an address that an old `join` list still names.
 
 **Test.** `SecondClusterTest.aClusterOnEmptiedSeedsStopsAfterThePartition` failed without the fix. The scenario `members-j11-init-on-emptied-seeds` failed on 0.4.0, and passes with its control.

@@ -1,4 +1,4 @@
-"""A node that becomes a log voter advises recover if the voters answer it late."""
+"""A node that becomes a log voter does not advise recover if the voters answer it late."""
 
 import time
 

@@ -1,4 +1,4 @@
-"""One read by time under a clock that is ahead gives all later commits that time."""
+"""After a read by time under a clock that is ahead, commits return to the corrected time."""
 
 import re
 import signal

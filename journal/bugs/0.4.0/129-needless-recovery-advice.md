@@ -1,0 +1,11 @@
+# Bug 129: A healthy start logged an error that advised `recover`
+
+**Found by** three independent testers (models).
+
+**How it showed.** A node that was becoming a log voter logged that no voter had a committed entry, with the voters `[]`. The cluster settled by itself.
+
+**Cause.** The node's own replica was ahead of its empty log. `WitnessPoll` reported that after 2 s, whether or not any voter had answered.
+
+**Fix.** It logs the error only if the node is among the voters that it knows from its log or from their statuses, and a majority of them has answered. The message names those voters. There is no cost.
+
+**Test.** `test_needless_recovery_advice` failed without the fix.
