@@ -128,7 +128,7 @@ public final class FileDisk implements Disk {
         ((FileTime) requireNonNull(attributes.get("ctime"))).to(TimeUnit.NANOSECONDS),
         ((FileTime) requireNonNull(attributes.get("lastModifiedTime"))).to(TimeUnit.NANOSECONDS),
         ((FileTime) requireNonNull(attributes.get("creationTime"))).to(TimeUnit.NANOSECONDS),
- InodeGenerations.readGeneration(resolveName(name)));
+        InodeGenerations.readGeneration(resolveName(name)));
   }
 
   @Override

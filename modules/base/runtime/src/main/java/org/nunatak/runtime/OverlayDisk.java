@@ -74,7 +74,9 @@ public final class OverlayDisk implements Disk {
   public synchronized FileStamp getStamp(String name) {
     checkExists(name);
     String baseName = baseNamesByName.get(name);
-    return base == null || baseName == null ? new FileStamp(0, 0, 0, 0, 0) : base.getStamp(baseName);
+    return base == null || baseName == null
+        ? new FileStamp(0, 0, 0, 0, 0)
+        : base.getStamp(baseName);
   }
 
   @Override

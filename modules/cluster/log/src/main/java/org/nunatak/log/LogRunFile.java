@@ -1,6 +1,7 @@
 package org.nunatak.log;
 
 import com.google.common.base.Suppliers;
+import com.google.common.primitives.Longs;
 import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
@@ -9,7 +10,6 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import com.google.common.primitives.Longs;
 import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.DiskFile;
@@ -113,7 +113,8 @@ final class LogRunFile {
    *
    * @param recordsGeneration whether to prepare {@link #hasOwnGeneration}, which takes a sync
    */
-  void replaceFile(boolean wasUnverified, boolean recordsGeneration, Consumer<FileStamp> stampSaver) {
+  void replaceFile(
+      boolean wasUnverified, boolean recordsGeneration, Consumer<FileStamp> stampSaver) {
     Disk disk = logDirectory.openDirectory(DIRECTORY_NAME);
     List<String> oldNames = disk.listNames();
     long serialNumber = listNames().stream().mapToLong(Name::serialNumber).max().orElse(0) + 1;

@@ -11,8 +11,8 @@ import org.nunatak.rpc.Peer;
 import org.nunatak.simulatedruntime.Simulation;
 
 /**
- * A voter returns to a snapshot of its machine, with its memory. The original process is suspended at
- * the snapshot, and a clone of its device stands for the run that the rollback discards.
+ * A voter returns to a snapshot of its machine, with its memory. The original process is suspended
+ * at the snapshot, and a clone of its device stands for the run that the rollback discards.
  */
 final class MemoryRollbackTest {
   private static final Duration ROLLBACK_DELAY = Duration.ofSeconds(20);
@@ -24,7 +24,14 @@ final class MemoryRollbackTest {
 
   /** The voter with the index 0 leads at the snapshot. */
   @ParameterizedTest
-  @CsvSource({"1, 2, false", "1, 2, true", "0, 2, false", "0, 2, true", "1, 0, false", "1, 0, true"})
+  @CsvSource({
+    "1, 2, false",
+    "1, 2, true",
+    "0, 2, false",
+    "0, 2, true",
+    "1, 0, false",
+    "1, 0, true"
+  })
   void commitsNothingUntilAVoterWithTheLostEntriesReturns(
       int victimIndex, int laggingIndex, boolean isLaggingPaused) {
     assertThat(cluster.awaitLeader()).isEqualTo(voters.getFirst());

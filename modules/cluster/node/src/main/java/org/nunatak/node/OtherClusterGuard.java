@@ -4,10 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
 import java.util.List;
-import org.nunatak.protocol.Timeline;
 import java.util.concurrent.CompletableFuture;
 import org.nunatak.gateway.NodeGateway;
 import org.nunatak.protocol.ClusterState;
+import org.nunatak.protocol.Timeline;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.runtime.DivergenceException;
@@ -43,14 +43,15 @@ final class OtherClusterGuard {
             Runnable::run,
             nodeId ->
                 CompletableFuture.completedFuture(
-                    new Removal(gateway.getClusterState().isDecommissioned(nodeId), listRecoveryForks())));
+                    new Removal(
+                        gateway.getClusterState().isDecommissioned(nodeId), listRecoveryForks())));
   }
 
   /**
    * Checks the node at {@code address}, which this node has called as a current or former member or
    * as a seed. Node IDs are random, so another cluster has removed this one only if one of the two
-   * is a recovery of the other. The recovery prevails.
-   * Callers are not checked, so the recovery of a copy on other addresses halts no node.
+   * is a recovery of the other. The recovery prevails. Callers are not checked, so the recovery of
+   * a copy on other addresses halts no node.
    */
   void checkAnswer(Peer address, Discovery.Announcement answer) {
     if (answer.clusterId() == 0 || answer.clusterId() == gateway.getClusterId()) {

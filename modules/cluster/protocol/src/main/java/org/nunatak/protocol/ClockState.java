@@ -1,13 +1,13 @@
 package org.nunatak.protocol;
 
-import java.util.ArrayList;
-import java.util.Iterator;
-import java.util.List;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
-import org.nunatak.runtime.Since;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.Since;
 
 /**
  * What restricts the times of further log records. Times are in milliseconds since the epoch.
@@ -23,9 +23,14 @@ import org.jspecify.annotations.Nullable;
  *     them, in ascending order. They name none again
  */
 public record ClockState(
-    long closedMillis, List<Jump> jumps, boolean isConfirmed, boolean isUnknown,
-    @Since(5) List<Interval> openIntervals, @Since(5) List<Interval> retiredIntervals) {
-  public static final ClockState INITIAL = new ClockState(0, List.of(), false, false, List.of(), List.of());
+    long closedMillis,
+    List<Jump> jumps,
+    boolean isConfirmed,
+    boolean isUnknown,
+    @Since(5) List<Interval> openIntervals,
+    @Since(5) List<Interval> retiredIntervals) {
+  public static final ClockState INITIAL =
+      new ClockState(0, List.of(), false, false, List.of(), List.of());
 
   private static final int JUMP_COUNT_LIMIT = 8;
 
@@ -66,7 +71,10 @@ public record ClockState(
 
   public ClockState withClosedTime(long epochMillis) {
     return new ClockState(
-        Math.max(closedMillis, epochMillis), jumps, isConfirmed, isUnknown,
+        Math.max(closedMillis, epochMillis),
+        jumps,
+        isConfirmed,
+        isUnknown,
         openIntervals.stream().map(interval -> interval.withoutTime(epochMillis)).toList(),
         retiredIntervals);
   }
@@ -98,7 +106,11 @@ public record ClockState(
       retired.add(ranges.next().span(ranges.next()));
     }
     return new ClockState(
-        newClosedMillis, jumps, isConfirmed, isUnknown, openIntervals,
+        newClosedMillis,
+        jumps,
+        isConfirmed,
+        isUnknown,
+        openIntervals,
         retired.asRanges().stream()
             .map(range -> new Interval(range.lowerEndpoint() - 1, range.upperEndpoint()))
             .toList());
@@ -109,7 +121,8 @@ public record ClockState(
   }
 
   public ClockState withUnknownTime(boolean isNowUnknown) {
-    return new ClockState(closedMillis, jumps, isConfirmed, isNowUnknown, openIntervals, retiredIntervals);
+    return new ClockState(
+        closedMillis, jumps, isConfirmed, isNowUnknown, openIntervals, retiredIntervals);
   }
 
   /** Returns this state with {@code jump} as the last one. */
@@ -138,7 +151,10 @@ public record ClockState(
   /** Keeps only the open intervals of those current jumps that are among {@code newJumps}. */
   private ClockState withJumps(List<Jump> newJumps) {
     return new ClockState(
-        closedMillis, newJumps, isConfirmed, isUnknown,
+        closedMillis,
+        newJumps,
+        isConfirmed,
+        isUnknown,
         openIntervals.stream()
             .filter(interval -> {
               Jump jump = findJump(interval.afterMillis() + 1);

@@ -5,12 +5,12 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.nunatak.protocol.ClockState;
-import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.LeaderMethods.HistoryEntry;
+import org.nunatak.protocol.LogRecord;
 
 /**
- * Times do not decrease along the log, and a time that has named a snapshot never names another.
- * A correction of the clock retires times, which then no longer restrict the later commits.
+ * Times do not decrease along the log, and a time that has named a snapshot never names another. A
+ * correction of the clock retires times, which then no longer restrict the later commits.
  */
 final class StableTimes {
   private final Recorder recorder;

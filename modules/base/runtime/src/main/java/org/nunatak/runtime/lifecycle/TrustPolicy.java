@@ -25,7 +25,8 @@ public final class TrustPolicy {
     NO_SYNC_MARK("its sync mark is missing or damaged"),
     OTHER_INODES("its files were copied or restored, or were not verified in the last run"),
     RESTORED_IN_PLACE("its files hold less than was synced, as after a restore in place"),
-    AMBIGUOUS_CHANGE("another program changed its files, on a file system without birth times or inode generations");
+    AMBIGUOUS_CHANGE(
+        "another program changed its files, on a file system without birth times or inode generations");
 
     private final String description;
 
@@ -71,7 +72,8 @@ public final class TrustPolicy {
     if (evidence.isRunFileAhead()) {
       return LogVerdict.RESTORED_IN_PLACE;
     }
-    // Without birth times and generations, a restored run file can have the whole stamp of the deleted one.
+    // Without birth times and generations, a restored run file can have the whole stamp of the
+    // deleted one.
     return evidence.hasChangedAttributes() && !evidence.hasBirthTimes()
         ? LogVerdict.AMBIGUOUS_CHANGE
         : LogVerdict.INTACT;

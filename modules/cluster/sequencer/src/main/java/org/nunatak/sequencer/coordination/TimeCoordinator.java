@@ -7,6 +7,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.nunatak.protocol.ClockState;
+import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.Submission;
 import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.StoreException;
@@ -15,7 +16,6 @@ import org.nunatak.sequencer.leader.AcknowledgementTracker;
 import org.nunatak.sequencer.leader.LeaderContext;
 import org.nunatak.sequencer.time.ClockSteps;
 import org.nunatak.sequencer.time.ClusterClock;
-import org.nunatak.protocol.LogRecord;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -137,8 +137,8 @@ public final class ClusterClock {
   /**
    * Returns the current time if it shows that the last record's time is wrong, and that {@link
    * #correctTime} may replace it. The clocks must have returned into an interval that they had
-   * skipped, or be the first three to be compared with the log. Before cluster version 5, a
-   * closed time rules that out.
+   * skipped, or be the first three to be compared with the log. Before cluster version 5, a closed
+   * time rules that out.
    */
   public OptionalLong checkRecordedTime() {
     long[] times = voterTimes.get();
