@@ -473,7 +473,6 @@ public final class Sequencer implements AutoCloseable {
           new ClusterClock(
               voterClocks::estimateTimes,
               clockReference,
-              () -> committedLog.getHead().state().getMetadata().getClusterVersion() >= 5,
               times.getClockState(),
               times.getLastEpochMillis());
       LogAppender appender = new LogAppender(log, committedLog, clock);

@@ -41,7 +41,6 @@ record Checkers(
         .history()
         .addTermListener(
             (terms, ids) -> checkers.uniqueTermIds.checkMappings("the log", terms, ids));
-    context.history().addRecordListener(checkers.stableTimes::applyRecord);
     context.history().addChangeListener(checkers.truthfulOutcomes);
     context.history().addChangeListener(checkers.retractionConflicts);
     context.history().addChangeListener(checkers.serializableUpdates);

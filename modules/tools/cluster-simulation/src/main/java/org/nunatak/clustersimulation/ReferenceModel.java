@@ -7,6 +7,9 @@ import java.util.Collection;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
+import java.util.HashSet;
+import java.util.Set;
+import org.nunatak.protocol.ClockState;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -43,6 +46,7 @@ final class ReferenceModel {
   private final List<BiConsumer<ClusterState, ClusterState>> stateListeners = new ArrayList<>();
   private final List<BiConsumer<TermBatch, long[]>> termListeners = new ArrayList<>();
   private final List<Consumer<LogRecord>> recordListeners = new ArrayList<>();
+  private final Set<ClockState.Interval> retiredIntervals = new HashSet<>();
   private long position;
 
   void addChangeListener(ChangeListener listener) {
@@ -127,6 +131,15 @@ final class ReferenceModel {
       statesByPosition.put(recordPosition, next);
       stateListeners.forEach(listener -> listener.accept(previous, next));
     }
+  }
+
+  void addRetiredTimes(List<ClockState.Interval> intervals) {
+    retiredIntervals.addAll(intervals);
+  }
+
+  /** Returns whether a correction of the clock has retired {@code epochMillis}. */
+  boolean isRetiredTime(long epochMillis) {
+    return retiredIntervals.stream().anyMatch(interval -> interval.containsTime(epochMillis));
   }
 
   void advanceTo(long newPosition) {

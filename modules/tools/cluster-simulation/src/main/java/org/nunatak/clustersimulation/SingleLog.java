@@ -110,6 +110,8 @@ final class SingleLog {
         return;
       }
     }
+    // No fetch returns the records of the clock.
+    history.addRetiredTimes(session.getNode().getClockState().retiredIntervals());
     hash = advance.hash();
     history.advanceTo(advance.position());
     fetchEntries(session);

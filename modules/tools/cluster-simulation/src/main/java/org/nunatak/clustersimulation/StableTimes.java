@@ -4,9 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import org.nunatak.protocol.ClockState;
 import org.nunatak.protocol.LeaderMethods.HistoryEntry;
-import org.nunatak.protocol.LogRecord;
 
 /**
  * Times do not decrease along the log, and a time that has named a snapshot never names another. A
@@ -20,18 +18,9 @@ final class StableTimes {
   /** Also has the retired times. */
   private final NavigableMap<Long, Long> firstSnapshotsByTime = new TreeMap<>();
 
-  private ClockState clockState = ClockState.INITIAL;
-
   StableTimes(RunContext context) {
     recorder = context.recorder();
     history = context.history();
-  }
-
-  void applyRecord(LogRecord record) {
-    if (record instanceof LogRecord.SetClock(ClockState state)) {
-      clockState = state;
-      snapshotsByTime.keySet().removeIf(state::isRetired);
-    }
   }
 
   List<Long> listResolvedTimes() {
@@ -51,7 +40,8 @@ final class StableTimes {
   }
 
   private void checkOrder(long epochMillis, long snapshot) {
-    if (clockState.isRetired(epochMillis)) {
+    snapshotsByTime.keySet().removeIf(history::isRetiredTime);
+    if (history.isRetiredTime(epochMillis)) {
       return;
     }
     Map.Entry<Long, Long> earlier = snapshotsByTime.floorEntry(epochMillis);
@@ -76,6 +66,7 @@ final class StableTimes {
   }
 
   private void checkEntryTimes(List<HistoryEntry> entries) {
+    snapshotsByTime.keySet().removeIf(history::isRetiredTime);
     long previousMillis = Long.MIN_VALUE;
     for (HistoryEntry entry : entries) {
       long epochMillis = entry.attribution().epochMillis();

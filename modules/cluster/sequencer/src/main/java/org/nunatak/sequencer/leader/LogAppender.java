@@ -44,6 +44,7 @@ public final class LogAppender {
     appendedClockState = clock.getState();
     CommittedLog.Head head = committedLog.getHead();
     state = head.state();
+    clock.setClusterVersion(state.getMetadata().getClusterVersion());
     lastPosition = head.position();
     lastCommitPosition = committedLog.getLastCommitPosition();
     commitWaiters.advanceTo(lastPosition);
@@ -105,6 +106,7 @@ public final class LogAppender {
     byte[] payload = LogPayload.CODEC.encodeChunks(content, version).toByteArray();
     lastPosition = log.append(payload);
     state = state.apply(record, lastPosition);
+    clock.setClusterVersion(state.getMetadata().getClusterVersion());
     if (record instanceof LogRecord.Commit || record instanceof LogRecord.Publish) {
       lastCommitPosition = lastPosition;
     }

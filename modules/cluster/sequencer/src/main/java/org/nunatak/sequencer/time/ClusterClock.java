@@ -2,7 +2,6 @@ package org.nunatak.sequencer.time;
 
 import java.time.Duration;
 import java.util.OptionalLong;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.nunatak.protocol.ClockState;
 
@@ -26,30 +25,32 @@ public final class ClusterClock {
 
   private final Supplier<long[]> voterTimes;
   private final ClockReference reference;
-  private final BooleanSupplier canRetireTimes;
   private ClockState state;
   private long lastRecordMillis;
   private long lastReadMillis;
+  private boolean canRetireTimes;
 
   /**
    * Continues after the last record of the log.
    *
    * @param voterTimes see {@link VoterClocks#estimateTimes}
-   * @param canRetireTimes whether the log permits {@link ClockState#retiredIntervals}
    * @param lastRecordMillis the time of that record, or 0 if no record has one
    */
   public ClusterClock(
       Supplier<long[]> voterTimes,
       ClockReference reference,
-      BooleanSupplier canRetireTimes,
       ClockState state,
       long lastRecordMillis) {
     this.voterTimes = voterTimes;
     this.reference = reference;
-    this.canRetireTimes = canRetireTimes;
     this.state = state;
     this.lastRecordMillis = lastRecordMillis;
     lastReadMillis = lastRecordMillis;
+  }
+
+  /** Sets the version under which the next state of this clock is recorded. */
+  public void setClusterVersion(int version) {
+    canRetireTimes = version >= 5;
   }
 
   /** Returns the cluster's time, unless two clocks disagree and nothing breaks the tie. */
@@ -60,7 +61,7 @@ public final class ClusterClock {
       long reachedMillis = Math.max(lastReadMillis, lastRecordMillis);
       if (lastRecordMillis != 0 && nowMillis - reachedMillis > MINIMUM_JUMP_MILLIS) {
         state = state.withJump(new ClockState.Jump(reachedMillis, nowMillis));
-        if (canRetireTimes.getAsBoolean()) {
+        if (canRetireTimes) {
           state = state.withOpenLastJump();
         }
       }
@@ -149,7 +150,7 @@ public final class ClusterClock {
       state = state.withConfirmation();
     }
     return lastRecordMillis - nowMillis > MINIMUM_JUMP_MILLIS
-            && (nowMillis > state.closedMillis() || canRetireTimes.getAsBoolean())
+            && (nowMillis > state.closedMillis() || canRetireTimes)
             && (isFirstComparison || state.findJump(nowMillis) != null)
         ? OptionalLong.of(nowMillis)
         : OptionalLong.empty();

@@ -33,11 +33,7 @@ final class VoterClocksTest {
             () -> getTrueMillis() + LEADER_ERROR_MILLIS);
     ClusterClock clock =
         new ClusterClock(
-            clocks::estimateTimes,
-            new ClockReference(loop::getNanoTime),
-            () -> true,
-            ClockState.INITIAL,
-            0);
+            clocks::estimateTimes, new ClockReference(loop::getNanoTime), ClockState.INITIAL, 0);
     clocks.requestSamples(List.of(self, others.get(0), others.get(1)), clock);
     simulation.runFor(Duration.ofMillis(300));
 
