@@ -8,6 +8,7 @@ import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.NodeGateway;
 import org.nunatak.log.StoredLog;
 import org.nunatak.placement.Placement;
+import org.nunatak.protocol.ClockState;
 import org.nunatak.protocol.ClusterStatus;
 import org.nunatak.protocol.ClusterSummary;
 import org.nunatak.protocol.ControlPlaneStatistics;
@@ -254,6 +255,11 @@ final class ClusterNode implements Node {
   @Override
   public ControlPlaneStatistics getControlPlaneStatistics() {
     return sequencer.getControlPlaneStatistics();
+  }
+
+  @Override
+  public ClockState getClockState() {
+    return sequencer.getClockState();
   }
 
   @Override

@@ -3,6 +3,7 @@ package org.nunatak.node;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.nunatak.gateway.Gateway;
+import org.nunatak.protocol.ClockState;
 import org.nunatak.protocol.ClusterStatus;
 import org.nunatak.protocol.ClusterSummary;
 import org.nunatak.protocol.ControlPlaneStatistics;
@@ -21,6 +22,9 @@ public interface Node extends AutoCloseable {
   DamageStatistics getDamageStatistics();
 
   ControlPlaneStatistics getControlPlaneStatistics();
+
+  /** Returns the last state in this node's part of the log. Only for the log's event loop. */
+  ClockState getClockState();
 
   /** Returns whether the node is a member, hears from a leader and has caught up with the log. */
   boolean isReady();

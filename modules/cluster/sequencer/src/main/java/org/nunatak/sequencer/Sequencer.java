@@ -19,6 +19,7 @@ import org.nunatak.placement.Placement;
 import org.nunatak.protocol.CatalogVersion;
 import org.nunatak.protocol.ChangeMethod;
 import org.nunatak.protocol.ClockMethods;
+import org.nunatak.protocol.ClockState;
 import org.nunatak.protocol.ClusterMetadata;
 import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.ControlPlaneStatistics;
@@ -197,6 +198,11 @@ public final class Sequencer implements AutoCloseable {
   /** Returns the committed position up to which this node has fsynced the log. Thread-safe. */
   public long getSyncedPosition() {
     return log.getSyncedPosition();
+  }
+
+  /** Returns the last committed state of the cluster's clock. */
+  public ClockState getClockState() {
+    return committedLog.getTimes().getClockState();
   }
 
   /** Returns whether the local log has ruled out a rollback, and so may vote. Thread-safe. */
