@@ -19,3 +19,16 @@ A smaller table of keys was rejected. A displaced key counts as expired, so a sm
 **Cost.** A leader under about `900m` admits fewer than 2.9 million keys per `key-lifetime`; one of `256m` about 690,000. Larger nodes keep their sizes.
 
 **Tests.** `test_leader_memory_after_writes` was the expected failure. `OutcomeTableTest` and `BatchWindowTest` cover the releases, and the keys of a larger leader.
+
+## The process still exceeds `256m`
+
+One node of `256m` ran `benchmarks/request_mixes.py`, without a cap of the operating system. Its anonymous memory was sampled five times a second.
+
+| Heap | Duration | Peak, MiB |
+|---|---|---|
+| 120 MiB, the default | 60 s | 279 |
+| The same, with native memory tracking | 100 s | 297 |
+| 80 MiB | 80 s | 210 |
+
+The JVM's part is 102 MiB, but classes, symbols, code and stacks alone took about 110. The smaller heap fits in that one run, but was not adopted: it lowers every limit that follows the heap by a third,
+and which requests would then always fail was not examined. `test_small_process_exceeds_memory` shows the excess.
