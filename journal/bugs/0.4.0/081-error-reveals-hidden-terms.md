@@ -9,8 +9,11 @@
 **Fix.** Without `--storage-order`, these failures no longer depend on rows. An invalid search is an error of its expression. A `SERVICE` without `SILENT` is checked before the query runs, and refused if its host is not allowed or its endpoint is a variable.
 The host is also checked before the inputs of a call, whose refusal `SILENT` does not ignore.
 
-Failures at a size limit, such as that of a computed string, and those of a call to an allowed host still depend on the order of rows. The manual lists both. Making them errors of an expression would silently drop rows.
+That left the size limits. A second look reproduced the leak in one request: the guess exceeded the limit of a normalization, the decoys one of memory, and the 413 named the first.
+Making these errors of an expression would silently drop rows, so `Evaluation.runPlan` gives such a user one message for every limit that an evaluation exceeds.
 
-**Cost.** Such a user needs `SILENT` for a variable endpoint, and gets no 400 for a malformed search in a variable.
+Whether a limit is exceeded at all, and the calls to an allowed host, can still depend on hidden data, as the manual of 0.4.0 says. Six `ASK` queries that were meant to end before or after a failing row showed no difference, which proves nothing.
 
-**Test.** `GraphPermissionsTest.failsQueriesIndependentlyOfHiddenTerms`.
+**Cost.** Such a user needs `SILENT` for a variable endpoint, gets no 400 for a malformed search in a variable, and is not told which limit a query has exceeded.
+
+**Test.** `GraphPermissionsTest.failsQueriesIndependentlyOfHiddenTerms`, and the process test `limit_reveals_hidden_term`.

@@ -150,13 +150,25 @@ public final class Evaluation {
 
   /** {@code determinism} is the part of the result that the user can observe. */
   public void runPlan(PreparedQuery plan, Determinism determinism, ResultSink sink) {
-    if (plan.hasService() && !readableGraphs.allowsStorageOrder()) {
+    if (readableGraphs.allowsStorageOrder()) {
+      engine.executeQuery(plan, createRequest(), sink);
+      return;
+    }
+    if (plan.hasService()) {
       plan.listRequiredEndpoints().forEach(serviceHandler::checkEndpoint);
     }
-    engine.executeQuery(
-        readableGraphs.allowsStorageOrder() ? plan : plan.getVariant(determinism),
-        createRequest(),
-        sink);
+    PreparedQuery variant = plan.getVariant(determinism);
+    try {
+      engine.executeQuery(variant, createRequest(), sink);
+    } catch (StoreException failure) {
+      // Which row first exceeds a limit, and so which limit that is, depends on term IDs.
+      throw failure.getCode() == StoreException.Code.LIMIT_EXCEEDED
+          ? new StoreException(
+              StoreException.Code.LIMIT_EXCEEDED,
+              "the evaluation exceeds a limit of memory or size, which is named only for roles with"
+                  + " --storage-order")
+          : failure;
+    }
   }
 
   /**
