@@ -48,9 +48,8 @@ class ReplacementConflictTest {
     assertThat(deleteStatement(graph, 7, replaced)).isEqualTo(204);
   }
 
-  /** Each node has two statements. */
   @ParameterizedTest
-  @ValueSource(ints = {10, LARGE_COUNT / 2})
+  @ValueSource(ints = {10, LARGE_COUNT})
   void changesOnlyTheBlankNodesThatDiffer(int nodeCount) throws Exception {
     String path = "/data?graph=urn:blank" + nodeCount;
     String document =
