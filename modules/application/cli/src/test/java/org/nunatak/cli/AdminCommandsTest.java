@@ -137,6 +137,15 @@ class AdminCommandsTest {
                 bin/nunatak export | LC_ALL=C sort | cmp - long.nt
                 """))
         .contains("Restored backup 1: 4 statements");
+
+    program.runSuccessfully(
+        """
+        bin/nunatak update 'DROP ALL'
+        bin/nunatak load long.nt
+        bin/nunatak export | LC_ALL=C sort | cmp - long.nt
+        sed '1s/2150000/2150001/' long.nt > new.nt
+        """);
+    assertThat(program.runFailing("bin/nunatak load new.nt")).contains("exceeds the limit");
   }
 
   @Test

@@ -2,6 +2,7 @@ package org.nunatak.term;
 
 import static java.util.Objects.requireNonNull;
 
+import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 
@@ -69,6 +70,11 @@ public final class TermBytes {
   /** Returns the XXH3 hash of the term. It is part of the disk format. */
   public static long computeHash(byte[] data, int start, int end) {
     return HASHER.hashBytesToLong(data, start, end - start);
+  }
+
+  /** Returns the incremental form of {@link #computeHash}. */
+  static HashStream64 createHashStream() {
+    return HASHER.hashStream();
   }
 
   /** Returns the lexicon shard that mints the term: 0 for a template, otherwise 1 to 255. */

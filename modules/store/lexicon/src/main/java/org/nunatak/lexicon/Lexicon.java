@@ -8,6 +8,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.VerifiableFiles;
 import org.nunatak.term.TermBatch;
+import org.nunatak.term.TermSignature;
 
 /**
  * The lexicon shards on one node. A shard is an append-only sequence of distinct terms, and the ID
@@ -137,6 +138,9 @@ public interface Lexicon extends VerifiableFiles, AutoCloseable {
    * and no more once they reach {@code byteLimit} bytes. Thread-safe.
    */
   TermBatch readTerms(int shard, long firstIndex, int byteLimit);
+
+  /** Returns the ID of the term with {@code signature}, or 0. Thread-safe. */
+  long findId(TermSignature signature);
 
   /**
    * Returns the digest of the first {@code termCount} terms of {@code shard}, or of all its terms

@@ -27,6 +27,7 @@ import org.nunatak.runtime.StoreException;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBytes;
 import org.nunatak.term.TermIds;
+import org.nunatak.term.TermSignature;
 
 /**
  * A log-structured {@link Lexicon}. New terms go to a {@link MemoryRun} per shard, a checkpoint
@@ -284,6 +285,11 @@ public final class LexiconStore implements Lexicon {
   @Override
   public TermBatch getTerms(long[] ids, int count, int byteLimit) {
     return read(lookup -> lookup.getTerms(ids, count, byteLimit));
+  }
+
+  @Override
+  public long findId(TermSignature signature) {
+    return read(lookup -> lookup.findId(signature));
   }
 
   @Override

@@ -3,6 +3,7 @@ package org.nunatak.lexicon;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.IntPredicate;
 
 /**
  * The newest terms of a shard, on the heap. One thread appends while others read: a reader loads
@@ -123,6 +124,18 @@ final class MemoryRun implements TermRun {
 
   @Override
   public int findTerm(byte[] bytes, int start, int end, int hash, ReadBuffers buffers) {
+    return findOffset(
+        hash,
+        buffers,
+        offset -> {
+          int[] currentEnds = ends;
+          return Arrays.equals(
+              data, currentEnds[offset], currentEnds[offset + 1], bytes, start, end);
+        });
+  }
+
+  @Override
+  public int findOffset(int hash, ReadBuffers buffers, IntPredicate isAccepted) {
     int count = getTermCount();
     long[] table = slots;
     int mask = table.length - 1;
@@ -132,11 +145,8 @@ final class MemoryRun implements TermRun {
         return -1;
       }
       int offset = (int) slot - 1;
-      if ((int) (slot >>> Integer.SIZE) == hash && offset < count) {
-        int[] currentEnds = ends;
-        if (Arrays.equals(data, currentEnds[offset], currentEnds[offset + 1], bytes, start, end)) {
-          return offset;
-        }
+      if ((int) (slot >>> Integer.SIZE) == hash && offset < count && isAccepted.test(offset)) {
+        return offset;
       }
     }
   }

@@ -212,7 +212,8 @@ final class SegmentRun implements TermRun {
     hashSums.copySums(target);
   }
 
-  private int findOffset(int hash, ReadBuffers buffers, IntPredicate isAccepted) {
+  @Override
+  public int findOffset(int hash, ReadBuffers buffers, IntPredicate isAccepted) {
     try {
       return slots.findOffset(hash, buffers.slotWords, isAccepted);
     } catch (CorruptDataException failure) {

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBytes;
 import org.nunatak.term.TermIds;
+import org.nunatak.term.TermSignature;
 
 /**
  * One batch of lookups. It works in groups and first touches the memory that a group needs, so that
@@ -165,6 +166,26 @@ final class TermLookup {
       }
     }
     return absentTermHandler.handleTerm(data, start, end, probe.shard, probe.fullHash);
+  }
+
+  long findId(TermSignature signature) {
+    int shard = signature.getShard();
+    ByteSink term = buffers.term;
+    for (TermRun run : shards.getRuns(shard)) {
+      int offset =
+          run.findOffset(
+              (int) signature.hash(),
+              buffers,
+              candidate -> {
+                term.length = 0;
+                run.readTerm(candidate, term, buffers);
+                return signature.matchesTerm(term.bytes, 0, term.length);
+              });
+      if (offset >= 0) {
+        return TermIds.createMintedId(signature.typeByte(), run.getFirstIndex() + offset, shard);
+      }
+    }
+    return TermIds.UNBOUND;
   }
 
   TermBatch getTerms(long[] ids, int count, int byteLimit) {

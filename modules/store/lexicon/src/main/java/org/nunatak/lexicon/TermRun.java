@@ -1,5 +1,6 @@
 package org.nunatak.lexicon;
 
+import java.util.function.IntPredicate;
 import org.nunatak.term.TermBytes;
 
 /** Consecutive terms of one shard, addressed by their offset from {@link #getFirstIndex}. */
@@ -22,6 +23,9 @@ sealed interface TermRun permits MemoryRun, SegmentRun {
 
   /** Returns the offset of the term in {@code bytes[start, end)}, or -1. */
   int findTerm(byte[] bytes, int start, int end, int hash, ReadBuffers buffers);
+
+  /** Returns the first offset that may have {@code hash} and that {@code isAccepted}, or -1. */
+  int findOffset(int hash, ReadBuffers buffers, IntPredicate isAccepted);
 
   /**
    * Appends the bytes of a term to {@code target}, and leaves any encoded form in {@code buffers}.

@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -32,6 +33,7 @@ import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBatchBuilder;
 import org.nunatak.term.TermBytes;
 import org.nunatak.term.TermIds;
+import org.nunatak.term.TermSignature;
 
 class LexiconStoreTest {
   @TempDir Path path;
@@ -55,6 +57,27 @@ class LexiconStoreTest {
   private void reopenLexicon() {
     closeLexicon();
     openLexicon();
+  }
+
+  @Test
+  void findsATermByItsSignatureInMemoryAndInASegment() {
+    byte[] text = new byte[300_000];
+    Arrays.fill(text, (byte) 'x');
+    TermBatchBuilder terms = new TermBatchBuilder();
+    terms.addText(TermBytes.STRING, text, 0, text.length);
+    long expectedId = lexicon.intern(terms.build())[0];
+    TermSignature.Builder builder = new TermSignature.Builder();
+    builder.appendBytes(text, 0, 1000);
+    builder.appendBytes(text, 1000, text.length);
+    TermSignature signature = builder.build(TermBytes.STRING);
+    TermSignature collision = new TermSignature(TermBytes.STRING, signature.hash(), new byte[32]);
+
+    for (int round = 0; round < 2; round++) {
+      assertThat(lexicon.findId(signature)).isEqualTo(expectedId);
+      assertThat(lexicon.findId(collision)).isEqualTo(TermIds.UNBOUND);
+      lexicon.checkpoint().join();
+      reopenLexicon();
+    }
   }
 
   @Test

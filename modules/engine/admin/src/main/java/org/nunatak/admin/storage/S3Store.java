@@ -55,7 +55,10 @@ record S3Store(S3Client client, String bucket, String prefix, @Nullable String m
     String name = namePrefix + UUID.randomUUID();
     return sendRequest(() -> {
       try {
-        String entityTag = putIfAbsent(name, new byte[0]).map(PutObjectResponse::eTag).orElse(null);
+        String entityTag =
+            putIfAbsent(name, new byte[0])
+                .orElseThrow(() -> createFailure("the response for %s was lost".formatted(name)))
+                .eTag();
         if (entityTag == null
             || putIfMatch(name + "-absent", entityTag, new byte[0])
             || putIfMatch(name, OTHER_ENTITY_TAG, new byte[0])

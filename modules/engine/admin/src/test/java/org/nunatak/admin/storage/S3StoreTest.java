@@ -115,7 +115,11 @@ class S3StoreTest {
     ObjectStore store =
         startServer(request -> request.contains("-absent") ? formatResponse(501, "") : success);
     assertThat(store.probeDependentWrites("probe-")).isFalse();
-    assertUnavailable(() -> startServer(_ -> formatResponse(503, "")).probeDependentWrites("a"));
+    // The client gets 412 if it repeats a request whose response was lost.
+    for (int status : List.of(412, 503)) {
+      assertUnavailable(
+          () -> startServer(_ -> formatResponse(status, "")).probeDependentWrites("a"));
+    }
   }
 
   @Test

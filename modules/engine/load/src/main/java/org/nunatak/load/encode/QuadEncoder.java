@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.load.parse.StoredTermReference;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.term.InlineLiterals;
 import org.nunatak.term.IriTemplates;
@@ -121,6 +122,9 @@ public final class QuadEncoder {
     }
     byte[] data = batch.data();
     int start = batch.getStart(index);
+    if (data[start] == StoredTermReference.TYPE_BYTE) {
+      return StoredTermReference.readId(data, start);
+    }
     int end = batch.getEnd(index);
     long id =
         data[start] == TermBytes.IRI

@@ -14,6 +14,8 @@ import org.nunatak.runtime.StoreException;
 import org.nunatak.term.IriSyntax;
 import org.nunatak.term.TermBatchBuilder;
 import org.nunatak.term.TermBytes;
+import org.nunatak.term.TermIds;
+import org.nunatak.term.TermSignature;
 import org.nunatak.term.Words;
 
 /**
@@ -25,11 +27,18 @@ final class LineTermScanner {
   private static final String ESCAPE_LETTERS = "tbnrf\"'\\";
   private static final String ESCAPE_VALUES = "\t\b\n\r\f\"'\\";
 
+  /** No release has stored a longer term. */
+  private static final int MAX_STORED_TERM_BYTES = 256 << 20;
+
   private final TermBatchBuilder terms;
   private final TermBatchBuilder datatype = new TermBatchBuilder();
   private final byte[] blankNodePrefix;
   private @Nullable LineWindow window;
   private boolean preservesLabels;
+  private StoredTermReference.@Nullable Finder storedTermFinder;
+
+  /** Has the start of the current term of {@link #terms}, once that exceeds the limit. */
+  private TermSignature.@Nullable Builder signature;
 
   LineTermScanner(TermBatchBuilder terms, String blankNodeScope) {
     this.terms = terms;
@@ -39,6 +48,11 @@ final class LineTermScanner {
   /** Stops hashing long blank node labels, and accepts the form {@code <_:label>} of RDF Patch. */
   void preserveLabels() {
     preservesLabels = true;
+  }
+
+  /** Accepts an IRI or a literal above the limit if {@code finder} has it. */
+  void setStoredTermFinder(StoredTermReference.@Nullable Finder finder) {
+    storedTermFinder = finder;
   }
 
   /** While {@code newWindow} is not null, each method may move the line within its buffer. */
@@ -55,19 +69,28 @@ final class LineTermScanner {
    * If the window ends near {@code index}, appends {@code data[copyStart, index)} to the current
    * term of {@code target}, moves {@code index} to 0 and returns true.
    */
+  @SuppressWarnings("ReferenceEquality")
   private boolean tryAdvanceWindow(byte[] data, int copyStart, int index, TermBatchBuilder target)
       throws LineSyntaxException {
     if (window == null || !window.isExhaustedAt(index)) {
       return false;
     }
-    if (target.getSizeInBytes() - target.getStart(target.getCount()) + index - copyStart
-        > ParseLimits.MAX_TERM_BYTES) {
+    int termStart = target.getStart(target.getCount());
+    if ((signature == null || target != terms)
+        && target.getSizeInBytes() - termStart + index - copyStart <= ParseLimits.MAX_TERM_BYTES) {
+      target.appendBytes(data, copyStart, index);
+    } else if (storedTermFinder != null
+        && target == terms
+        && (signature == null || signature.getByteCount() <= MAX_STORED_TERM_BYTES)) {
+      byte typeByte = terms.getData()[termStart];
+      moveToSignature(terms.getCount()).appendBytes(data, copyStart, index);
+      terms.appendByte(typeByte);
+    } else {
       throw new LineSyntaxException(
           StoreException.Code.LIMIT_EXCEEDED,
           index,
           "a term exceeds the limit of %d bytes".formatted(ParseLimits.MAX_TERM_BYTES));
     }
-    target.appendBytes(data, copyStart, index);
     window.advanceTo(index);
     return true;
   }
@@ -131,11 +154,12 @@ final class LineTermScanner {
       index = findIriStop(data, index);
     }
     int termIndex = target.appendBytes(data, copyStart, index).finishTerm();
-    if (!IriSyntax.hasScheme(
-        target.getData(), target.getStart(termIndex) + 1, target.getEnd(termIndex))) {
+    if (signature == null
+        && !IriSyntax.hasScheme(
+            target.getData(), target.getStart(termIndex) + 1, target.getEnd(termIndex))) {
       throw new LineSyntaxException(start, "expected an absolute IRI, found a relative one");
     }
-    checkSize(target, termIndex, start);
+    checkOrReplaceTerm(target, termIndex, start);
     return index + 1;
   }
 
@@ -178,7 +202,7 @@ final class LineTermScanner {
     }
     terms.appendBytes(data, copyStart, index);
     int end = readLiteralSuffix(data, findToken(data, index + 1));
-    checkSize(terms, terms.getCount() - 1, start);
+    checkOrReplaceTerm(terms, terms.getCount() - 1, start);
     return end;
   }
 
@@ -329,6 +353,42 @@ final class LineTermScanner {
     return index + length;
   }
 
+  /** Replaces the last term by a {@link StoredTermReference} if it exceeds the limit. */
+  @SuppressWarnings("ReferenceEquality")
+  private void checkOrReplaceTerm(TermBatchBuilder target, int termIndex, int offset)
+      throws LineSyntaxException {
+    int start = target.getStart(termIndex);
+    if (storedTermFinder == null
+        || target != terms
+        || (signature == null && target.getEnd(termIndex) - start <= ParseLimits.MAX_TERM_BYTES)) {
+      checkSize(target, termIndex, offset);
+      return;
+    }
+    byte typeByte = terms.getData()[start];
+    TermSignature.Builder complete = moveToSignature(termIndex);
+    signature = null;
+    long id = storedTermFinder.findId(complete.build(typeByte));
+    if (id == TermIds.UNBOUND) {
+      throw createSizeError(Math.toIntExact(complete.getByteCount()), offset);
+    }
+    StoredTermReference.addReference(terms, id);
+  }
+
+  /** Removes the last or the unfinished term, and appends its text to {@link #signature}. */
+  private TermSignature.Builder moveToSignature(int termIndex) {
+    if (signature == null) {
+      signature = new TermSignature.Builder();
+    }
+    signature.appendBytes(terms.getData(), terms.getStart(termIndex) + 1, terms.getSizeInBytes());
+    terms.truncate(termIndex);
+    return signature;
+  }
+
+  private static LineSyntaxException createSizeError(int byteCount, int offset) {
+    return new LineSyntaxException(
+        StoreException.Code.LIMIT_EXCEEDED, offset, ParseLimits.describeLargeTerm(byteCount));
+  }
+
   private static void checkSize(TermBatchBuilder builder, int termIndex, int offset)
       throws LineSyntaxException {
     checkByteCount(builder.getEnd(termIndex) - builder.getStart(termIndex), offset);
@@ -336,8 +396,7 @@ final class LineTermScanner {
 
   private static void checkByteCount(int byteCount, int offset) throws LineSyntaxException {
     if (byteCount > ParseLimits.MAX_TERM_BYTES) {
-      throw new LineSyntaxException(
-          StoreException.Code.LIMIT_EXCEEDED, offset, ParseLimits.describeLargeTerm(byteCount));
+      throw createSizeError(byteCount, offset);
     }
   }
 }

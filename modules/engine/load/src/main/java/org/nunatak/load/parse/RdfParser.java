@@ -102,7 +102,7 @@ public final class RdfParser {
         } else {
           QuadBatcher batcher =
               new QuadBatcher(batch -> consumer.accept(copyQuads(batch)), account::reserveBatch);
-          parseStream(part.openStream(), part.source(), budget, batcher, null);
+          parseStream(part.openStream(), part.source(), budget, batcher, null, null);
         }
       }
     }
@@ -140,6 +140,21 @@ public final class RdfParser {
       Consumer<TermBatch> consumer,
       @Nullable InvalidLineHandler invalidLineHandler)
       throws IOException {
+    return parseDocument(input, source, budget, consumer, invalidLineHandler, null);
+  }
+
+  /**
+   * In a line-based format, also passes a {@link StoredTermReference} for each term above the limit
+   * that {@code storedTermFinder} has.
+   */
+  public static @Nullable String parseDocument(
+      InputStream input,
+      RdfSource source,
+      ParseBudget budget,
+      Consumer<TermBatch> consumer,
+      @Nullable InvalidLineHandler invalidLineHandler,
+      StoredTermReference.@Nullable Finder storedTermFinder)
+      throws IOException {
     ExpansionAccount account = new ExpansionAccount(input, budget.memoryReserver());
     // The consumer may cache the terms of many batches, so small batches would not bound them.
     QuadBatcher batcher =
@@ -149,7 +164,8 @@ public final class RdfParser {
               account.reserveBatch(batchBytes);
               return false;
             });
-    return parseStream(account.getInput(), source, budget, batcher, invalidLineHandler);
+    return parseStream(
+        account.getInput(), source, budget, batcher, invalidLineHandler, storedTermFinder);
   }
 
   private static @Nullable String parseStream(
@@ -157,13 +173,16 @@ public final class RdfParser {
       RdfSource source,
       ParseBudget budget,
       QuadBatcher batcher,
-      @Nullable InvalidLineHandler invalidLineHandler)
+      @Nullable InvalidLineHandler invalidLineHandler,
+      StoredTermReference.@Nullable Finder storedTermFinder)
       throws IOException {
     InputStream input = ForeignFormats.checkStart(rawInput, source);
     String warning = null;
     try (BufferReservation buffers = new BufferReservation(source.format(), budget)) {
       if (source.format().isLineBased()) {
-        new LineParser(source, batcher, invalidLineHandler).parseLines(input, buffers);
+        LineParser parser = new LineParser(source, batcher, invalidLineHandler);
+        parser.getScanner().setStoredTermFinder(storedTermFinder);
+        parser.parseLines(input, buffers);
       } else {
         warning =
             new DocumentParser(source, batcher).parseDocument(input, buffers::prepareToBuffer);

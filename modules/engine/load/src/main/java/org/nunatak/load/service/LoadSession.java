@@ -213,6 +213,7 @@ final class LoadSession implements AutoCloseable {
             digest.observeInput(input),
             part.source(),
             part.skipsInvalidLines() ? skipLine : null,
+            /* acceptsStoredTerms= */ access.readable().includesAll(),
             defersLabels ? partQuads.getNodes() : null,
             quads -> {
               checkNotCancelled();

@@ -75,6 +75,7 @@ public final class DocumentEncoder {
   private final InternBatcher internBatcher;
   private final TermSource termSource;
   private final ParseBudget loadBudget;
+  private final StoredTermFinder storedTermFinder;
   private final int workerCount;
   private final ExecutorService workers;
   private final ThreadLocal<QuadEncoder> encoders;
@@ -84,6 +85,7 @@ public final class DocumentEncoder {
   DocumentEncoder(Gateway gateway, long memoryByteLimit) {
     resolver = gateway.getTermResolver();
     loadBudget = ParseBudget.createForLoads(gateway.getMemory());
+    storedTermFinder = new StoredTermFinder(gateway, Thread::startVirtualThread);
     TermDictionary dictionary = gateway.getDictionary();
     internBatcher =
         new InternBatcher(
@@ -133,11 +135,15 @@ public final class DocumentEncoder {
   /**
    * Reads and encodes {@code input} on one worker, which also calls the handler and the consumer.
    * Returns a warning about ignored input, or null.
+   *
+   * @param acceptsStoredTerms whether a term may exceed the limit if the cluster has it, which the
+   *     outcome then reveals
    */
   public @Nullable String encodePart(
       InputStream input,
       RdfSource source,
       @Nullable InvalidLineHandler invalidLineHandler,
+      boolean acceptsStoredTerms,
       @Nullable ProvisionalNodes blankNodes,
       Consumer<long[]> consumer) {
     AtomicReference<@Nullable String> warning = new AtomicReference<>();
@@ -145,7 +151,12 @@ public final class DocumentEncoder {
         batchConsumer ->
             warning.set(
                 RdfParser.parseDocument(
-                    input, addNodeContexts(source), loadBudget, batchConsumer, invalidLineHandler));
+                    input,
+                    addNodeContexts(source),
+                    loadBudget,
+                    batchConsumer,
+                    invalidLineHandler,
+                    acceptsStoredTerms ? storedTermFinder : null));
     Futures.await(
         CompletableFuture.runAsync(() -> encodeBatches(batches, blankNodes, consumer), workers));
     return warning.get();

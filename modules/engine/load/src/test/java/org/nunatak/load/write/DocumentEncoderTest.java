@@ -93,7 +93,7 @@ class DocumentEncoderTest {
               blockedWorkers.countDown();
               endOfInput.join();
             });
-        loads.execute(() -> encoder.encodePart(input, source, null, null, _ -> {}));
+        loads.execute(() -> encoder.encodePart(input, source, null, false, null, _ -> {}));
       }
       blockedWorkers.await();
 
