@@ -85,7 +85,7 @@ Now such buffers take turns through one `StepMemory` of the node, and are then f
 - Memtables are reserved at their full size, and not by their use. Shard tails, Bloom filters, up to 20 KiB per reader of a restricted user, and a restore's frame while it is inflated
   keep to their own sizes, but come out of the headroom.
 - A node of `256m` exceeds its setting by up to 43 MiB once it has run every feature. Its 16,000 classes then take 65 MiB of metaspace.
-- `term_above_limit` remains. By arithmetic, and without a trial: a literal of a fifth of the heap, the parser's window of a sixteenth and the memory for loads fill what large requests may hold,
+- `term_above_limit` remained, and was [fixed later](bugs/0.4.0/130-export-term-above-limit.md) without holding the term. By arithmetic, and without a trial: a literal of a fifth of the heap, the parser's window of a sixteenth and the memory for loads fill what large requests may hold,
   before the copies of minting. In a cluster, several nodes could also send one at once, which a restore never does.
 - A wait ends within a second, but a request can start to wait late. With 2,000 heavy requests of one user, 503s still come [after seconds](fair-shares.md#late-refusals).
 - A first try for `DuplicateFilterMemoryTest`, ending trials once the query's memory is half full, was dropped unmeasured: it has the defect of [an earlier attempt](bugs/new-partition-arrays.md).

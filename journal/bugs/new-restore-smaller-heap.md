@@ -41,7 +41,7 @@ The fullest node keeps three copies, 106 of 181 MiB; the one that ended had 138 
 
 **Queries.** Joining the terms of a row needed twice their size within a quarter of the heap. The copy now has its own reservation, up to a fifth.
 
-**Not changed.** `load` refuses the export of such a term, which `term_above_limit` shows. With the limit of a restore, any writer could make nodes hold several terms of that size at once,
+**Not changed.** `load` refused the export of such a term, until [bug 130](0.4.0/130-export-term-above-limit.md) was fixed. With the limit of a restore, any writer could make nodes hold several terms of that size at once,
 whereas a restore sends one at a time. Accepting only stored terms would help no other cluster, and would still send each oversized literal to a replica.
 
 ## What remains
