@@ -180,6 +180,34 @@ final class UncertainOutcomeTest {
   }
 
   @Test
+  void anAbortAfterARestartKnowsTheOutcomeOfALoadThatWasStillOpen() {
+    startCluster(LOG_BYTE_LIMIT);
+    BulkCommit load =
+        leader.getNode().getGateway().getBulkCommits().beginLoad(List.of(), Duration.ZERO);
+    long loadId = simulation.await(load.getLoadId());
+    assertThat(commitWithKey(createRegisteredChange())).isInstanceOf(Long.class);
+    simulation.runFor(KEY_STORAGE_DURATION.plusMinutes(1));
+    exceedLogByteLimit();
+    List<Member> members = settled.context().cluster().listMembers();
+    members.forEach(member -> member.getMachine().crash());
+    members.forEach(settled.context().cluster()::startMember);
+    simulation.runFor(Duration.ofSeconds(10));
+    Session owner = client.getMember().getSession();
+    assertThat(owner.getNode().getGateway().getClusterState().isLoadOpen(loadId)).isTrue();
+
+    CompletableFuture<Long> outcome =
+        owner.call(
+            "abort",
+            gateway ->
+                gateway
+                    .getBulkCommits()
+                    .resumeLoad(loadId)
+                    .abortLoad(new StoreException(StoreException.Code.CANCELLED, "aborted")));
+
+    assertThat(awaitResult(outcome)).isEqualTo(StoreException.Code.CANCELLED);
+  }
+
+  @Test
   void expiredKeysStayExpiredAfterARestartWhileAQueryHoldsTheLog() {
     startCluster(ClusterSettings.DEFAULTS.logByteLimit());
     simulation.await(client.call("pin", gateway -> gateway.openSnapshot(Readers.TIMEOUT)));

@@ -54,6 +54,8 @@ public final class BulkCommit {
   /** A position at which the load was open, and so precedes its publication. */
   private long openPosition;
 
+  private boolean isResumed;
+
   private boolean isKeptAlive = true;
   private boolean isKeepAlivePending;
   private volatile boolean isReleased;
@@ -78,6 +80,7 @@ public final class BulkCommit {
     context
         .loop()
         .execute(() -> {
+          isResumed = true;
           openLoad(knownLoadId);
           startStaging();
         });
@@ -288,11 +291,32 @@ public final class BulkCommit {
   /** Aborts the load unless it is published, and returns its timestamp if it is. */
   private CompletableFuture<Long> closeLoad(
       long closedLoadId, @Nullable IdempotencyKey key, long earliestPosition) {
-    return retryUnlessReleased(() ->
-        requests
-            .abortLoad(closedLoadId)
-            .thenCompose(closedPosition ->
-                requests.findOutcome(closedLoadId, key, earliestPosition, closedPosition)));
+    // The log may have released the beginning of a resumed load, and the abort ends the evidence.
+    CompletableFuture<Long> lookupStart =
+        isResumed && earliestPosition == closedLoadId
+            ? retryUnlessReleased(() -> fetchOpenPosition(closedLoadId))
+            : CompletableFuture.completedFuture(earliestPosition);
+    return lookupStart.thenCompose(position ->
+        retryUnlessReleased(() ->
+            requests
+                .abortLoad(closedLoadId)
+                .thenCompose(closedPosition ->
+                    requests.findOutcome(closedLoadId, key, position, closedPosition))));
+  }
+
+  /** Returns the last committed position if the load is still open, and else its beginning. */
+  private CompletableFuture<Long> fetchOpenPosition(long openLoadId) {
+    long position = Math.max(openLoadId, context.leaderTracker().getCommittedPosition());
+    return requests
+        .keepLoadAlive(openLoadId)
+        .thenApply(_ -> position)
+        .exceptionally(error -> {
+          StoreException failure = StoreException.from(error);
+          if (failure.getCode() != StoreException.Code.CANCELLED) {
+            throw failure;
+          }
+          return openLoadId;
+        });
   }
 
   private StoreException interpretFailure(StoreException lookupFailure, StoreException refusal) {
