@@ -44,12 +44,19 @@ The fullest node keeps three copies, 106 of 181 MiB; the one that ended had 138 
 **Not changed.** `load` refused the export of such a term, until [bug 130](0.4.0/130-export-term-above-limit.md) was fixed. With the limit of a restore, any writer could make nodes hold several terms of that size at once,
 whereas a restore sends one at a time. Accepting only stored terms would help no other cluster, and would still send each oversized literal to a replica.
 
-## What remains
+## The copies of a remote lookup
 
-On saturated cores, `long_term_restore` still ends a node: in 3 of 20 runs of 0.4.0, and in 4 of 20 of a later build. So it is an expected failure again.
+On saturated cores, `long_term_restore` still ended a node: in 3 of 20 runs of 0.4.0, and in 4 of 20 of a later build.
 In one stack trace and one heap dump, a replica failed while `ReadEndpoint` decoded a remote request with such a term. The dump had four arrays of 30 MiB: the received message, the payload of its `ReadEnvelope`,
-the previous term's run in a flush, and one without a reference. The first guess, the read of each shard's last term at a checkpoint, was wrong: 0.4.0 has no such read. No fix has been tried.
+the previous term's run in a flush, and one without a reference. The first guess, the read of each shard's last term at a checkpoint, was wrong: 0.4.0 has no such read.
+
+**Cause.** The envelope's payload was a `byte[]`. The sender joined the chunks of the encoded request into it, and the receiver copied it out of the message before it decoded the term.
+
+**Fix.** The payload is a `NestedEncoding`, which has the same bytes on the wire. It shares the term's array when it is sent, and the message when it is received. That saves one copy at each end.
+A term that is a view of the message would save another, but needs a codec of its own, and was not tried.
+
+**Result.** On four saturated cores, 26 of 26 runs passed with the fix, and 7 of 8 without. With the earlier rate of 7 in 40, so many passes would be chance in under 1% of trials. `NestedEncodingTest` counts the copies.
 
 ## Tests
 
-`AdminCommandsTest.restoresAndExportsTermsAboveAnEighthOfTheHeap`, `TermPartReaderTest.readsOneTermOfUpToTheThreadLimit`, which both failed with the old limits; `BackupStreamTest`, `long_term_restore` in `tests/known-issues`, and the testers' scenarios.
+`AdminCommandsTest.restoresAndExportsTermsAboveAnEighthOfTheHeap`, `TermPartReaderTest.readsOneTermOfUpToTheThreadLimit`, which both failed with the old limits; `BackupStreamTest`, `long_term_restore` in `tests/known-issues/fixed`, and the testers' scenarios.
