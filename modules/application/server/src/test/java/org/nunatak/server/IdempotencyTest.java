@@ -36,7 +36,7 @@ class IdempotencyTest {
             client.sendUpdate(update, "using-graph-uri=urn:g"),
             client.sendRequest("DELETE", "/data?default"))) {
       assertThat(response.statusCode()).as(response.body()).isEqualTo(422);
-      assertThat(response.body()).contains("Idempotency-Key");
+      assertThat(response.body()).contains("Idempotency-Key").doesNotContainPattern("[0-9]");
     }
 
     assertSameOutcome(first, createClient(2, "update").sendUpdate(update, "timeout=30"), 204);
@@ -108,6 +108,18 @@ class IdempotencyTest {
         createClient(1, deleteKey).sendRequest("DELETE", target),
         createClient(2, deleteKey).sendRequest("DELETE", target),
         204);
+  }
+
+  /** The digest is in the log, where a node of another release compares it with its own. */
+  @Test
+  void aPostWithoutAGraphHasTheDigestOfAPostToItsGeneratedGraph() throws Exception {
+    String document = "<urn:generated> <urn:p> 1 .";
+    HttpResponse<String> first =
+        createClient(0, "generated").sendText("POST", "/data", "text/turtle", document);
+    String target = "/data?graph=" + first.headers().firstValue("Location").orElseThrow();
+
+    assertSameOutcome(
+        first, createClient(1, "generated").sendText("POST", target, "text/turtle", document), 201);
   }
 
   @Test

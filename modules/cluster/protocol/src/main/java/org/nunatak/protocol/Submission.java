@@ -211,8 +211,7 @@ public record Submission(
           && expected.requestDigest() != actual.requestDigest()) {
         throw new StoreException(
             StoreException.Code.KEY_REUSED,
-            "the Idempotency-Key was used for a different request at timestamp %d; use a new key"
-                .formatted(timestamp()));
+            "the Idempotency-Key was used for a different request; use a new key");
       }
     }
   }

@@ -35,9 +35,14 @@ final class RequestDigest {
 
   /** Starts the digest of {@code operation} on {@code operand}, an update text or a graph. */
   RequestDigest(String operation, String operand, RequestOptions options) {
+    this(operation, operand, options.baseIri(), options);
+  }
+
+  /** Hashes {@code baseIri} in place of that of {@code options}. */
+  RequestDigest(String operation, String operand, String baseIri, RequestOptions options) {
     keyValue = options.idempotencyKey();
     if (keyValue != null) {
-      addStrings(List.of(operation, operand, options.baseIri()));
+      addStrings(List.of(operation, operand, baseIri));
       addStrings(options.defaultGraphs());
       addStrings(options.namedGraphs());
       hasher.putLong(options.snapshot().orElse(-1)).putBoolean(options.unionGraph());

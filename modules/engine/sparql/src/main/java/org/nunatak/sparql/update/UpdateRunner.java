@@ -201,9 +201,11 @@ public final class UpdateRunner {
     if (replaces || graphIri != null) {
       options.access().checkWritable(graphIri);
     }
+    String operand = Objects.requireNonNullElse(graphIri, "");
+    // Every release hashes a generated graph name as the base, whichever base its parser uses.
+    String hashedBaseIri = write == GraphWrite.CREATE ? operand : options.baseIri();
     RequestDigest digest =
-        new RequestDigest(
-            replaces ? "replace" : "append", Objects.requireNonNullElse(graphIri, ""), options);
+        new RequestDigest(replaces ? "replace" : "append", operand, hashedBaseIri, options);
     if (hasKeyOutcome(options)) {
       return repeatGraphChange(documents, digest, options);
     }
