@@ -9,11 +9,13 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.jena.sparql.expr.NodeValue;
+import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.nunatak.query.distributed.DistributionMode;
 
@@ -141,6 +143,70 @@ class DeterministicAggregateTest {
             cluster.selectLines(
                 query.formatted("", "OPTIONAL { ?panel :name ?label } FILTER(?n != 'n598')")))
         .containsOnly("\"n599\" \"n599 n597\"");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NEVER", "ALWAYS"})
+  void pagesFollowASortedSubqueryInEveryEnclosingOperator(DistributionMode mode) {
+    DifferentialTest.setMode(cluster, mode);
+    cluster.runUpdate(
+        """
+        INSERT { GRAPH :copy { ?s :panel ?panel; :name ?n; :code ?c } }
+        WHERE { VALUES ?panel { :panel0 :panel1 } ?s :panel ?panel; :name ?n; :code ?c }\
+        """);
+    String query =
+        "SELECT (SAMPLE(?n) AS ?x) (SUBSTR(GROUP_CONCAT(?n), 1, 9) AS ?y) { %s } GROUP BY ?panel"
+            + PAGE;
+    String expected = "\"n599\" \"n599 n598\"";
+
+    SoftAssertions softly = new SoftAssertions();
+    for (String subquery :
+        List.of(
+            "{ SELECT ?panel ?n { %s } ORDER BY ?c }",
+            "{ SELECT ?panel ?n { %s } ORDER BY UCASE(?c) LIMIT 20 }",
+            "{ SELECT DISTINCT ?panel ?n { %s } ORDER BY ?c }",
+            "{ SELECT DISTINCT ?panel ?n { %s } ORDER BY DESC(?n) }")) {
+      for (String enclosingPattern :
+          List.of(
+              "VALUES ?panel { :panel0 :panel1 } %s",
+              ":sample0 :panel ?panel . %s",
+              ":sample0 :panel ?panel OPTIONAL %s",
+              "%s ?other :name ?n MINUS { ?other :code 'c300' }",
+              "GRAPH :copy { %s }",
+              "GRAPH ?g { %s }",
+              "{ :sample0 :panel ?panel; :missing ?n } UNION %s",
+              "{ SELECT DISTINCT ?panel ?n { :sample0 :panel ?panel . %s } } :sample1 :panel ?panel",
+              "{ SELECT ?panel (COUNT(*) AS ?count) { ?t :panel ?panel } GROUP BY ?panel ORDER BY ?count } %s")) {
+        String pattern =
+            enclosingPattern.formatted(
+                subquery.formatted(
+                    "?s :panel ?panel; :name ?n; :code ?c FILTER(?panel IN (:panel0, :panel1))"));
+        softly
+            .assertThat(cluster.selectLines(query.formatted(pattern)))
+            .as(pattern)
+            .containsExactly(expected, expected);
+      }
+    }
+    softly.assertAll();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          { SELECT ?n { %s } ORDER BY DESC(?n) } UNION { SELECT ?n { %1$s } ORDER BY ?n } | c b a a b c
+          { SELECT ?n { %s } ORDER BY ?i } UNION { %1$s }                                 | b c a a b c
+          %s FILTER EXISTS { SELECT ?n { %1$s } ORDER BY DESC(?n) }                       | a b c
+          %s MINUS { SELECT ?n { %1$s } ORDER BY DESC(?n) LIMIT 1 }                       | a b
+          { SELECT ?n { { SELECT * { %s } ORDER BY DESC(?n) } } ORDER BY ?i }             | b c a
+          """)
+  void onlySubqueriesThatSupplyRowsDetermineTheirOrder(String pattern, String expected) {
+    String query =
+        "SELECT (GROUP_CONCAT(?n) AS ?x) { %s } ORDER BY ?x LIMIT 1"
+            .formatted(pattern.formatted("VALUES (?n ?i) { ('c' 2) ('a' 3) ('b' 1) }"));
+
+    assertThat(cluster.selectLines(query)).containsExactly('"' + expected + '"');
   }
 
   @Test

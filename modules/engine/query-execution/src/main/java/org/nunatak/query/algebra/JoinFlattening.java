@@ -36,10 +36,11 @@ final class JoinFlattening {
       boolean isPlainJoin = side instanceof Join join && join.conditions().isEmpty();
       items.addAll(isPlainJoin ? ((Join) side).items() : List.of(side));
     }
-    // A join does not keep the order of a subquery.
+    // A join does not keep the order of a subquery. A slice without keys protects an inner sort.
     items.replaceAll(item ->
         items.size() > 1
                 && item instanceof Pattern.Slice slice
+                && !slice.keys().isEmpty()
                 && slice.offset() == 0
                 && slice.limit() == Long.MAX_VALUE
             ? slice.input()

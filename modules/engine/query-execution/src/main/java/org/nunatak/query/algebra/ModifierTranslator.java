@@ -7,7 +7,6 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.apache.jena.query.Query;
 import org.apache.jena.query.SortCondition;
@@ -26,13 +25,17 @@ import org.apache.jena.sparql.expr.aggregate.AggCount;
 import org.apache.jena.sparql.expr.aggregate.AggCountDistinct;
 import org.apache.jena.sparql.expr.aggregate.AggCountVar;
 import org.apache.jena.sparql.expr.aggregate.AggCountVarDistinct;
+import org.apache.jena.sparql.expr.aggregate.AggGroupConcat;
 import org.apache.jena.sparql.expr.aggregate.AggGroupConcatDistinct;
+import org.apache.jena.sparql.expr.aggregate.AggSample;
+import org.apache.jena.sparql.expr.aggregate.AggSampleDistinct;
 import org.apache.jena.sparql.expr.aggregate.AggSumDistinct;
 import org.apache.jena.sparql.expr.aggregate.Aggregator;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.Aggregate;
 import org.nunatak.query.algebra.Pattern.AggregateCall;
 import org.nunatak.query.algebra.Pattern.SortKey;
+import org.nunatak.query.algebra.SubqueryOrder.OrderedPattern;
 import org.nunatak.query.table.SlotSet;
 
 /** Translates the grouping and the solution modifiers of one query or subquery. */
@@ -44,6 +47,9 @@ final class ModifierTranslator {
   private @Nullable List<Var> outputVariables;
 
   private boolean needsTotalOrder;
+
+  /** The keys that this subquery reports to the {@link SubqueryOrder}. */
+  private List<SortKey> outputKeys = List.of();
 
   ModifierTranslator(Namespace names) {
     this.names = names;
@@ -80,9 +86,14 @@ final class ModifierTranslator {
     boolean isSliced = offset > 0 || limit < Long.MAX_VALUE;
     boolean wasInPagedQuery = names.symbols().isInPagedQuery();
     names.symbols().setInPagedQuery(wasInPagedQuery || (isSliced && !order.isEmpty()));
-    pattern =
-        new PatternTranslator(names)
-            .translateInGraph(op instanceof OpOrder sort ? sort.getSubOp() : op);
+    SubqueryOrder subqueryOrder = names.symbols().getSubqueryOrder();
+    Op inputOp = op instanceof OpOrder sort ? sort.getSubOp() : op;
+    OrderedPattern input =
+        subqueryOrder.collectKeys(
+            subqueryOrder.isRequired() && order.isEmpty(),
+            () -> new PatternTranslator(names).translateInGraph(inputOp));
+    pattern = input.pattern();
+    outputKeys = input.keys();
     names.symbols().setInPagedQuery(wasInPagedQuery);
     needsTotalOrder |= names.symbols().isDeterministic() && (isSliced || !order.isEmpty());
     if (isDistinct) {
@@ -94,18 +105,35 @@ final class ModifierTranslator {
         needsTotalOrder = false;
       }
       SlotSet keySlots = slots.union(names.graphSlots());
-      pattern =
-          Patterns.createDistinct(DistinctPushdown.reducePattern(pattern, keySlots), keySlots);
+      addDistinct(keySlots, subqueryOrder.isRequired());
     }
     if (isSliced || !order.isEmpty() || needsTotalOrder) {
       addSlice(order, offset, limit);
     }
+    subqueryOrder.addKeys(outputKeys);
     return isSliced ? repeatPerGraph(pattern) : pattern;
+  }
+
+  private void addDistinct(SlotSet slots, boolean keepsKeys) {
+    Pattern.Distinct distinct =
+        Patterns.createDistinct(DistinctPushdown.reducePattern(pattern, slots), slots);
+    OrderedPattern result =
+        SortedDistinct.exposeSortKeys(
+            names.symbols(), distinct, keepsKeys ? outputKeys : List.of());
+    pattern = result.pattern();
+    outputKeys = result.keys();
   }
 
   Pattern translateGroup(OpGroup group) {
     PatternTranslator translator = new PatternTranslator(names);
-    pattern = translator.translateInGraph(group.getSubOp());
+    OrderedPattern input =
+        names
+            .symbols()
+            .getSubqueryOrder()
+            .collectKeys(
+                group.getAggregators().stream().anyMatch(this::followsSort),
+                () -> translator.translateInGraph(group.getSubOp()));
+    pattern = input.pattern();
     SlotSet visibleSlots = names.getVisibleSlots(pattern);
     IntArrayList keySlots = new IntArrayList();
     for (Var variable : group.getGroupVars().getVars()) {
@@ -116,39 +144,54 @@ final class ModifierTranslator {
       }
     }
     List<AggregateCall> calls = new ArrayList<>();
+    List<AggregateCall> sortedCalls = new ArrayList<>();
     for (ExprAggregator aggregator : group.getAggregators()) {
       calls.add(translateAggregate(aggregator, visibleSlots, SlotSet.of(keySlots.toIntArray())));
+      if (followsSort(aggregator)) {
+        sortedCalls.add(calls.getLast());
+      }
     }
     if (!keySlots.isEmpty()) {
       Arrays.stream(names.graphSlots().toArray()).forEach(keySlots::add);
     }
-    Pattern output = createDeterministicGroup(keySlots.toIntArray(), calls);
+    Pattern output =
+        createDeterministicGroup(keySlots.toIntArray(), calls, sortedCalls, input.keys());
     return keySlots.isEmpty() ? repeatPerGraph(output) : output;
+  }
+
+  /** Returns whether {@code call} must have the same result in every plan, and may read a sort. */
+  private boolean followsSort(ExprAggregator call) {
+    boolean isRestricted = names.symbols().isDeterministic();
+    return switch (call.getAggregator()) {
+      case AggGroupConcat _, AggGroupConcatDistinct _ ->
+          isRestricted || names.symbols().isInPagedQuery();
+      case AggSample _, AggSampleDistinct _ -> !isRestricted && names.symbols().isInPagedQuery();
+      default -> false;
+    };
   }
 
   /**
    * Groups the pattern. SAMPLE and GROUP_CONCAT are independent of the plan for a restricted user
    * and for the pages of a sorted result, which can take a sort of the input.
+   *
+   * @param sortedCalls those of {@code calls} for which {@link #followsSort} holds
+   * @param keys the keys of the sorted subqueries in the pattern
    */
-  private Pattern createDeterministicGroup(int[] keySlots, List<AggregateCall> calls) {
+  private Pattern createDeterministicGroup(
+      int[] keySlots,
+      List<AggregateCall> calls,
+      List<AggregateCall> sortedCalls,
+      List<SortKey> keys) {
     boolean isRestricted = names.symbols().isDeterministic();
     if (!isRestricted && !names.symbols().isInPagedQuery()) {
       return EagerAggregation.reserveSlots(
           names.symbols(), Patterns.createGroup(pattern, keySlots, calls));
     }
-    Predicate<AggregateCall> followsSort =
-        isRestricted ? AggregateCall::isConcatenation : AggregateCall::readsRowOrder;
-    List<AggregateCall> sortedCalls = calls.stream().filter(followsSort).toList();
-    if (!sortedCalls.isEmpty()) {
-      pattern = SortedDistinct.exposeSortKeys(names.symbols(), pattern);
-    }
-    List<SortKey> keys = TotalOrder.findInheritedKeys(pattern);
     // Queries rely on the order of a sorted subquery, and on several calls seeing one order.
     boolean needsSort =
-        keys.isEmpty()
-            ? !isRestricted && needsCommonOrder(sortedCalls, SlotSet.of(keySlots))
-            : !sortedCalls.isEmpty();
-    calls.replaceAll(call -> needsSort && followsSort.test(call) ? call : call.ignoreRowOrder());
+        !keys.isEmpty() || (!isRestricted && needsCommonOrder(sortedCalls, SlotSet.of(keySlots)));
+    calls.replaceAll(
+        call -> needsSort && sortedCalls.contains(call) ? call : call.ignoreRowOrder());
     if (!needsSort) {
       return EagerAggregation.reserveSlots(
           names.symbols(), Patterns.createGroup(pattern, keySlots, calls));
@@ -223,6 +266,9 @@ final class ModifierTranslator {
       keys.addAll(TotalOrder.findInheritedKeys(pattern));
     }
     List<SortKey> allKeys = needsTotalOrder ? breakTies(keys) : keys;
+    if (!order.isEmpty()) {
+      outputKeys = allKeys;
+    }
     Pattern input =
         allKeys.isEmpty() || limit == Long.MAX_VALUE || !names.graphSlots().isEmpty()
             ? pattern

@@ -40,6 +40,7 @@ import org.nunatak.runtime.StoreException;
 final class PatternTranslator {
   private final Namespace names;
   private final ExpressionTranslator expressions;
+  private final SubqueryOrder subqueryOrder;
 
   /** The variables of the patterns that precede the one being translated, for a SERVICE in it. */
   private SlotSet precedingSlots = SlotSet.EMPTY;
@@ -47,6 +48,7 @@ final class PatternTranslator {
   PatternTranslator(Namespace names) {
     this.names = names;
     this.expressions = new ExpressionTranslator(names, this::translateExists);
+    this.subqueryOrder = names.symbols().getSubqueryOrder();
   }
 
   Pattern translatePattern(Op op) {
@@ -67,9 +69,14 @@ final class PatternTranslator {
                 left),
             expressions.translateConditions(join.getExprs()));
       }
-      case OpUnion union ->
+      case OpUnion union when !subqueryOrder.isRequired() ->
           Patterns.createUnion(
               List.of(translatePattern(union.getLeft()), translatePattern(union.getRight())));
+      case OpUnion union ->
+          subqueryOrder.translateUnion(
+              List.of(
+                  () -> translatePattern(union.getLeft()),
+                  () -> translatePattern(union.getRight())));
       case OpFilter filter -> {
         Pattern input = translateInGraph(filter.getSubOp());
         yield FilterPushdown.filterPattern(
@@ -168,7 +175,8 @@ final class PatternTranslator {
   }
 
   private Pattern translateExists(Op op) {
-    return createInnerTranslator(names.enterExists()).translatePattern(op);
+    return subqueryOrder.ignoreKeys(
+        () -> createInnerTranslator(names.enterExists()).translatePattern(op));
   }
 
   private PatternTranslator createInnerTranslator(Namespace innerNames) {
@@ -180,7 +188,8 @@ final class PatternTranslator {
   private Pattern translateMinus(OpMinus minus) {
     Pattern left = translateInGraph(minus.getLeft());
     Pattern right =
-        translateAfter(left.scope().possible(), () -> translatePattern(minus.getRight()));
+        subqueryOrder.ignoreKeys(() ->
+            translateAfter(left.scope().possible(), () -> translatePattern(minus.getRight())));
     SlotSet sharedSlots = left.scope().possible().intersect(right.scope().possible());
     SlotSet overlapSlots = sharedSlots.subtract(names.graphSlots());
     if (overlapSlots.isEmpty()) {

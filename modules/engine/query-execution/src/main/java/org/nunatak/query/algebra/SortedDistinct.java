@@ -12,6 +12,7 @@ import org.apache.jena.sparql.expr.NodeValue;
 import org.nunatak.expression.Aggregate;
 import org.nunatak.query.algebra.Pattern.AggregateCall;
 import org.nunatak.query.algebra.Pattern.SortKey;
+import org.nunatak.query.algebra.SubqueryOrder.OrderedPattern;
 import org.nunatak.query.table.SlotSet;
 
 /**
@@ -25,41 +26,18 @@ import org.nunatak.query.table.SlotSet;
 final class SortedDistinct {
   private SortedDistinct() {}
 
-  /** Rewrites each DISTINCT at which {@link TotalOrder#findInheritedKeys} would stop. */
-  static Pattern exposeSortKeys(Symbols symbols, Pattern pattern) {
-    if (!TotalOrder.findInheritedKeys(pattern).isEmpty()) {
-      return pattern;
+  /** Returns {@code distinct}, whose input counts as sorted by {@code inputKeys}, with its keys. */
+  static OrderedPattern exposeSortKeys(
+      Symbols symbols, Pattern.Distinct distinct, List<SortKey> inputKeys) {
+    if (distinct.slots().length == 0) {
+      return new OrderedPattern(distinct, List.of());
     }
-    Pattern result =
-        switch (pattern) {
-          case Pattern.Distinct distinct -> rewriteDistinct(symbols, distinct);
-          case Pattern.Slice slice ->
-              Patterns.createSlice(
-                  exposeSortKeys(symbols, slice.input()),
-                  slice.keys(),
-                  slice.offset(),
-                  slice.limit());
-          case Pattern.Extend extend ->
-              Patterns.createExtend(
-                  exposeSortKeys(symbols, extend.input()), extend.slot(), extend.formula());
-          case Pattern.LeftJoin join ->
-              Patterns.createLeftJoin(
-                  exposeSortKeys(symbols, join.left()), join.right(), join.conditions());
-          case Pattern.Join join when join.items().size() == 1 ->
-              Patterns.createJoin(
-                  List.of(exposeSortKeys(symbols, join.items().getFirst())), join.conditions());
-          default -> pattern;
-        };
-    return TotalOrder.findInheritedKeys(result).isEmpty() ? pattern : result;
-  }
-
-  private static Pattern rewriteDistinct(Symbols symbols, Pattern.Distinct distinct) {
-    Pattern input = exposeSortKeys(symbols, distinct.input());
-    List<SortKey> inputKeys = TotalOrder.findInheritedKeys(input);
-    if (inputKeys.isEmpty() || distinct.slots().length == 0) {
-      return distinct;
+    if (inputKeys.stream().map(SortKey::slot).allMatch(SlotSet.of(distinct.slots())::contains)) {
+      return new OrderedPattern(distinct, inputKeys);
     }
+    Pattern input = distinct.input();
     if (input instanceof Pattern.Slice slice
+        && !slice.keys().isEmpty()
         && slice.offset() == 0
         && slice.limit() == Long.MAX_VALUE) {
       input = slice.input();
@@ -85,8 +63,11 @@ final class SortedDistinct {
       }
     }
     Pattern sortedInput = Patterns.createSlice(input, inputKeys, 0, Long.MAX_VALUE);
-    return Patterns.createSlice(
-        Patterns.createGroup(sortedInput, distinct.slots(), calls), outputKeys, 0, Long.MAX_VALUE);
+    Pattern group = Patterns.createGroup(sortedInput, distinct.slots(), calls);
+    // No join or filter moves below a slice, where it could reorder the input.
+    Pattern rows = Patterns.createSlice(group, List.of(), 0, Long.MAX_VALUE);
+    return new OrderedPattern(
+        Patterns.createSlice(rows, outputKeys, 0, Long.MAX_VALUE), outputKeys);
   }
 
   /** Returns expressions that sort like {@code key} but are never unbound, which SAMPLE skips. */

@@ -40,6 +40,7 @@ public final class Symbols {
   private boolean hasService;
   private final List<Node> requiredEndpoints = new ArrayList<>();
   private boolean isInPagedQuery;
+  private final SubqueryOrder subqueryOrder = new SubqueryOrder(this);
 
   Symbols(List<Var> parameters, @Nullable SchemaSource schema, Determinism determinism) {
     this.determinism = determinism;
@@ -83,6 +84,10 @@ public final class Symbols {
 
   void setInPagedQuery(boolean isPaged) {
     isInPagedQuery = isPaged;
+  }
+
+  SubqueryOrder getSubqueryOrder() {
+    return subqueryOrder;
   }
 
   public int getTriplePatternCount() {
