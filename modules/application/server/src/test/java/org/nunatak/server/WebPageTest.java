@@ -545,6 +545,29 @@ class WebPageTest extends BrowserTestBase {
   }
 
   @Test
+  void formattingRecognizesIrisOutsideTheStandardGrammar() throws Exception {
+    String triple = "<http://example.org/gi|4507#gene> <urn:note> '''first\n      second   line'''";
+    openPage();
+
+    assertThat(formatText("INSERT DATA {" + triple + "}"))
+        .isEqualTo("INSERT DATA {\n  " + triple + "\n}");
+    for (String ambiguousText :
+        List.of(
+            "ASK {<urn:a|b#c> ?p '''first\n      second'''}",
+            "ASK {FILTER(?a<rdf:nil||?b='>   text')}")) {
+      assertThat(formatText(ambiguousText)).isEqualTo(ambiguousText);
+    }
+    finishTest("formatting-iris");
+  }
+
+  private String formatText(String text) {
+    setText(text);
+    clickElement(".CodeMirror");
+    pressKey("f", Keys.CONTROL, Keys.SHIFT);
+    return readEditorText();
+  }
+
+  @Test
   void typingIndentsOnlyOutsideLiterals() throws Exception {
     openPage();
     setText("");

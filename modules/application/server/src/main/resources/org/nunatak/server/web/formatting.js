@@ -3,20 +3,30 @@ const INDENT = "  ";
 /** An unterminated long literal extends to the end of the text, and a short one to that of its line. */
 const LITERAL = /("""|''')(?:\\[^]?|[^\\])*?(?:\1|$)|"(?:\\.|[^"\\\n])*"?|'(?:\\.|[^'\\\n])*'?/;
 
+/** An IRI with a scheme may have characters that the standard grammar excludes. */
+const IRI = /<[A-Za-z][A-Za-z\d+.-]*:[^<>\0- ]*>|<[^<>"{}|^`\0- ]*>/;
+
 /** A literal, an IRI, a comment, white space, a word with its escapes, or any other character. */
-const TOKEN = new RegExp(`${LITERAL.source}|${/<[^<>"{}|^`\0- ]*>|#[^\n]*|[ \t\n]+|(?:\\.|[\w:?$-])+|[^]/.source}`, "g");
+const TOKEN = new RegExp(`${LITERAL.source}|${IRI.source}|${/#[^\n]*|[ \t\n]+|(?:\\.|[\w:?$-])+|[^]/.source}`, "g");
 
 /** SPARQL replaces these escapes first, so they can begin or end a literal, an IRI or a comment. */
 const ESCAPED_DELIMITER = /\\u(?:0000)?00(?:0a|0d|22|23|27|3c|3e|5c)/i;
+
+/** Without `//`, such an IRI can also be a comparison that a literal or a comment follows: `?a<x:b||?c='>'`. */
+const AMBIGUOUS_IRI = /^<(?=.*["{}|^`\\])(?=.*["'#])[a-z][a-z\d+.-]*:(?!\/\/)/is;
 const CLAUSE_KEYWORD = /^(PREFIX|BASE|SELECT|CONSTRUCT|DESCRIBE|ASK|INSERT|DELETE|OPTIONAL|FILTER|BIND|MINUS|VALUES)$/i;
 
 export function splitTokens(text) {
   return text.match(TOKEN) ?? [];
 }
 
+function hasAmbiguousTokens(text) {
+  return ESCAPED_DELIMITER.test(text) || splitTokens(text).some((token) => AMBIGUOUS_IRI.test(token));
+}
+
 /** Returns `text` with new line breaks and indentation. Only white space between tokens changes. */
 export function formatText(text) {
-  if (ESCAPED_DELIMITER.test(text)) return text;
+  if (hasAmbiguousTokens(text)) return text;
   let formatted = "";
   let previous = "";
   let space = "";
@@ -43,7 +53,7 @@ export function formatText(text) {
 /** Indents the lines `firstLine` to `lastLine`, except those that begin inside a literal. */
 function indentLines(editor, firstLine, lastLine, direction) {
   const text = editor.getValue();
-  if (ESCAPED_DELIMITER.test(text)) return;
+  if (hasAmbiguousTokens(text)) return;
   const literalLines = new Set();
   let line = 0;
   for (const [token] of text.matchAll(TOKEN)) {
