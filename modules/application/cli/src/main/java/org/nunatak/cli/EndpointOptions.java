@@ -1,7 +1,6 @@
 package org.nunatak.cli;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -44,9 +43,15 @@ final class EndpointOptions {
   private @Nullable Duration stallTimeout;
 
   NodeClient createClient() throws IOException {
-    String token =
-        tokenFile == null ? System.getenv("NUNATAK_TOKEN") : Files.readString(tokenFile).strip();
-    NodeClient client = NodeClient.create(endpoint, token, caFile);
+    NodeClient client = NodeClient.create(endpoint, findToken(), caFile);
     return stallTimeout == null ? client : client.withStallTimeout(stallTimeout);
+  }
+
+  private @Nullable AccessToken findToken() throws IOException {
+    if (tokenFile != null) {
+      return AccessToken.readFile(tokenFile);
+    }
+    String value = System.getenv("NUNATAK_TOKEN");
+    return value == null ? null : AccessToken.createConstant(value);
   }
 }

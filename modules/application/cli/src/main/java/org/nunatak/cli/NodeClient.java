@@ -44,13 +44,13 @@ final class NodeClient {
   }
 
   private final URI endpoint;
-  private final @Nullable String token;
+  private final @Nullable AccessToken token;
   private final @Nullable SSLSocketFactory socketFactory;
   private final Duration stallTimeout;
 
   private NodeClient(
       URI endpoint,
-      @Nullable String token,
+      @Nullable AccessToken token,
       @Nullable SSLSocketFactory socketFactory,
       Duration stallTimeout) {
     this.stallTimeout = stallTimeout;
@@ -63,12 +63,9 @@ final class NodeClient {
    * Accepts the URL of a node, with or without a scheme and a route such as {@code /sparql}. Like
    * any HTTP client, it ignores a fragment.
    */
-  static NodeClient create(String endpoint, @Nullable String token, @Nullable Path caFile)
+  static NodeClient create(String endpoint, @Nullable AccessToken token, @Nullable Path caFile)
       throws IOException {
     URI uri = parseEndpoint(endpoint);
-    if (token != null && !token.matches("[!-~]+")) {
-      throw new CommandException("the access token must be one line of printable ASCII");
-    }
     return new NodeClient(
         uri,
         token,
@@ -154,9 +151,6 @@ final class NodeClient {
       this.method = method;
       this.path = path;
       headers.put("Accept", "*/*");
-      if (token != null) {
-        headers.put("Authorization", "Bearer " + token);
-      }
       // Without a body, the JDK silently repeats a request whose response is lost.
       if (!method.equals("GET")) {
         setBody("application/octet-stream", new byte[0]);
@@ -282,6 +276,9 @@ final class NodeClient {
       connection.setInstanceFollowRedirects(false);
       connection.setConnectTimeout(CONNECT_TIMEOUT_MILLIS);
       connection.setReadTimeout(Math.toIntExact(readTimeout.toMillis()));
+      if (token != null) {
+        connection.setRequestProperty("Authorization", "Bearer " + token.readValue());
+      }
       headers.forEach(connection::setRequestProperty);
       if (bodyWriter != null) {
         // Both streaming modes also turn off the JDK's silent retry of a POST.

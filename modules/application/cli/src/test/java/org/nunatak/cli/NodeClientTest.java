@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -105,6 +106,35 @@ class NodeClientTest {
             new LoadCommand(), "--endpoint=" + client.getEndpoint(), file.toString());
 
     assertThatThrownBy(command::call).hasMessageContaining("HTTP 403");
+  }
+
+  @Test
+  void everyRequestHasTheLastTokenOfTheTokenFile(@TempDir Path directory) throws IOException {
+    List<String> headers = new CopyOnWriteArrayList<>();
+    server.createContext(
+        "/status",
+        exchange -> {
+          headers.add(exchange.getRequestHeaders().getFirst("Authorization"));
+          respondWith(204).handle(exchange);
+        });
+    Path tokenFile = Files.writeString(directory.resolve("token"), "first\n");
+    NodeClient.Request request =
+        CommandLine.populateCommand(
+                new EndpointOptions(),
+                "--endpoint=" + client.getEndpoint(),
+                "--token-file=" + tokenFile)
+            .createClient()
+            .createRequest("GET", "/status");
+
+    for (String content : List.of("first\n", "second\n", "")) {
+      Files.writeString(tokenFile, content);
+      request.sendForText();
+    }
+    Files.delete(tokenFile);
+    request.sendForText();
+
+    assertThat(headers)
+        .containsExactly("Bearer first", "Bearer second", "Bearer second", "Bearer second");
   }
 
   @Test

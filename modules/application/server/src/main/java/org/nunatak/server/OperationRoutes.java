@@ -6,6 +6,7 @@ import java.io.OutputStream;
 import java.util.List;
 import org.nunatak.node.Node;
 import org.nunatak.runtime.AuditLog;
+import org.nunatak.server.http.AccessPolicy;
 import org.nunatak.server.http.HttpException;
 import org.nunatak.server.http.HttpExchange;
 import org.nunatak.server.http.Principal;
@@ -32,7 +33,7 @@ record OperationRoutes(
     routes.add("GET", "/health", Role.NONE, this::checkHealth, "settled");
     routes.add("GET", "/status", Role.READ, this::sendStatus, "count");
     routes.add("GET", "/metrics", Role.READ, this::sendMetrics);
-    routes.add("GET", "/running", Role.READ, this::checkRunning, "id");
+    routes.add("GET", AccessPolicy.RUNNING_PATH, Role.READ, this::checkRunning, "id");
     routes.add("POST", "/cancel", Role.READ, this::cancelRequest, "id");
     routes.add("POST", "/decommission", Role.ADMIN, this::decommissionNode, "id");
     routes.add("GET", "/upgrade", Role.READ, this::sendUpgradeStatus);

@@ -15,6 +15,7 @@ import com.nimbusds.jwt.SignedJWT;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -91,6 +92,29 @@ class OidcTest {
         .isEqualTo(204);
     assertThat(client.selectRows("SELECT ?o { GRAPH ?g { <urn:s> ?p ?o } }"))
         .containsExactlyInAnyOrder("1", "2");
+  }
+
+  @Test
+  void anExpiredTokenCanOnlyAskWhetherARequestIsRunning() throws Exception {
+    long expirySeconds = Instant.now().getEpochSecond() - 600;
+    Supplier<JWTClaimsSet.Builder> claims = () -> createClaims().claim("exp", expirySeconds);
+    TestClient client =
+        createClient(PROVIDER.signToken(claims.get())).withHeaders("Nunatak-Request-Id", "probe");
+
+    assertThat(client.sendRequest("GET", "/running?id=probe").statusCode()).isEqualTo(204);
+    assertThat(client.sendRequest("GET", "/running?id=other").statusCode()).isEqualTo(404);
+    assertThat(client.sendQuery("ASK {}").statusCode()).isEqualTo(401);
+    assertThat(client.sendRequest("GET", "/status").statusCode()).isEqualTo(401);
+    for (String invalidToken :
+        List.of(
+            PROVIDER.signToken(claims.get().issuer(PROVIDER.getIssuer() + "/other")),
+            PROVIDER.signToken(claims.get().audience("other")),
+            MockIdentityProvider.signToken(
+                claims.get(),
+                new RSAKeyGenerator(2048).keyID(PROVIDER.getKey().getKeyID()).generate()))) {
+      assertThat(createClient(invalidToken).sendRequest("GET", "/running?id=probe").statusCode())
+          .isEqualTo(401);
+    }
   }
 
   @Test

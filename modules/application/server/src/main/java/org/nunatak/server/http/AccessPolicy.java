@@ -34,11 +34,24 @@ public record AccessPolicy(
               .encodeToString(
                   (Principal.ANONYMOUS_NAME + ":none").getBytes(StandardCharsets.UTF_8));
 
+  /**
+   * The only route that accepts an expired token. A request outlives its token, and its client asks
+   * here whether it is still running.
+   */
+  public static final String RUNNING_PATH = "/running";
+
   /** Looks up the user that a token belongs to. */
   @FunctionalInterface
   public interface Authenticator {
     /** Completes with null for an unknown token. Does not block. */
     CompletableFuture<@Nullable Principal> authenticateToken(String token);
+
+    /**
+     * Like {@link #authenticateToken}, but also accepts a token whose only defect is its expiry.
+     */
+    default CompletableFuture<@Nullable Principal> authenticateIgnoringExpiry(String token) {
+      return authenticateToken(token);
+    }
 
     /** Returns whether {@code token} has ceased to belong to {@code principal}. Does not block. */
     default boolean isRevoked(String token, Principal principal) {
@@ -63,10 +76,11 @@ public record AccessPolicy(
   }
 
   /**
-   * Returns the sender of {@code request} if it has {@code requiredRole}, or is restricted and so
-   * left to the {@link GrantAuthorizer}.
+   * Returns the sender of {@code request} if it has the role of {@code route}, or is restricted and
+   * so left to the {@link GrantAuthorizer}.
    */
-  CompletableFuture<Principal> authorize(HttpServerRequest request, Role requiredRole) {
+  CompletableFuture<Principal> authorize(HttpServerRequest request, Routes.Route route) {
+    Role requiredRole = route.role();
     if (requiredRole == Role.NONE) {
       return CompletableFuture.completedFuture(Principal.createAnonymous(Role.NONE));
     }
@@ -75,7 +89,7 @@ public record AccessPolicy(
     if (authenticator != null
         && authorization != null
         && !authorization.equals(ANONYMOUS_AUTHORIZATION)) {
-      return authenticate(authenticator, authorization)
+      return authenticate(authenticator, authorization, route.path().equals(RUNNING_PATH))
           .thenApply(principal -> checkPrincipal(principal, requiredRole));
     }
     Principal principal = checkPrincipal(Principal.createAnonymous(anonymousRole), requiredRole);
@@ -158,18 +172,20 @@ public record AccessPolicy(
   }
 
   private static CompletableFuture<@Nullable Principal> authenticate(
-      Authenticator authenticator, String authorization) {
+      Authenticator authenticator, String authorization, boolean ignoresExpiry) {
     Credentials credentials = parseCredentials(authorization);
     if (credentials == null) {
       return CompletableFuture.completedFuture(null);
     }
     String userName = credentials.userName();
-    return authenticator
-        .authenticateToken(credentials.token())
-        .<@Nullable Principal>thenApply(principal ->
-            principal != null && (userName == null || userName.equals(principal.name()))
-                ? principal
-                : null);
+    CompletableFuture<@Nullable Principal> tokenOwner =
+        ignoresExpiry
+            ? authenticator.authenticateIgnoringExpiry(credentials.token())
+            : authenticator.authenticateToken(credentials.token());
+    return tokenOwner.<@Nullable Principal>thenApply(principal ->
+        principal != null && (userName == null || userName.equals(principal.name()))
+            ? principal
+            : null);
   }
 
   /** Returns null if {@code authorization} is malformed or has an unknown scheme. */

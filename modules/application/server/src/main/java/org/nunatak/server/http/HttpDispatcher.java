@@ -232,7 +232,7 @@ public final class HttpDispatcher {
   private void authorizeRequest(HttpServerRequest request, Routes.Route route) {
     long arrivalPosition =
         ArrivalPosition.getInstance(HttpListener.getChannel(request)).getPosition();
-    CompletableFuture<Principal> principal = accessPolicy.authorize(request, route.role());
+    CompletableFuture<Principal> principal = accessPolicy.authorize(request, route);
     Runnable receiver =
         () -> {
           try {

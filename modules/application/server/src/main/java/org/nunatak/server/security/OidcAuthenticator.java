@@ -56,6 +56,16 @@ public final class OidcAuthenticator implements AccessPolicy.Authenticator {
 
   @Override
   public CompletableFuture<@Nullable Principal> authenticateToken(String token) {
+    return startVerification(token, false);
+  }
+
+  @Override
+  public CompletableFuture<@Nullable Principal> authenticateIgnoringExpiry(String token) {
+    return startVerification(token, true);
+  }
+
+  private CompletableFuture<@Nullable Principal> startVerification(
+      String token, boolean ignoresExpiry) {
     Verification verification = verificationsByToken.getIfPresent(token);
     if (verification != null && Instant.now().isBefore(verification.expiryTime)) {
       return CompletableFuture.completedFuture(verification.principal);
@@ -67,12 +77,12 @@ public final class OidcAuthenticator implements AccessPolicy.Authenticator {
               .formatted(CONCURRENT_VERIFICATION_LIMIT));
     }
     return CompletableFuture.<@Nullable Principal>supplyAsync(
-            () -> verifyToken(token), Thread::startVirtualThread)
+            () -> verifyToken(token, ignoresExpiry), Thread::startVirtualThread)
         .whenComplete((_, _) -> verificationPermits.release());
   }
 
-  private Principal verifyToken(String token) {
-    JWTClaimsSet claims = verifier.verifyToken(token);
+  private Principal verifyToken(String token, boolean ignoresExpiry) {
+    JWTClaimsSet claims = verifier.verifyToken(token, ignoresExpiry);
     // The library takes a claim whose value is null for present.
     if (claims.getExpirationTime() == null) {
       throw new HttpException(401, "the bearer token has no expiry time");

@@ -18,6 +18,7 @@ import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
 import com.nimbusds.jwt.proc.DefaultJWTProcessor;
+import com.nimbusds.jwt.proc.ExpiredJWTException;
 import java.io.IOException;
 import java.text.ParseException;
 import java.util.Set;
@@ -66,9 +67,18 @@ final class OidcVerifier {
   }
 
   /** Returns the claims of a valid token. May block for the provider's keys. */
-  JWTClaimsSet verifyToken(String token) {
+  JWTClaimsSet verifyToken(String token, boolean ignoresExpiry) {
     try {
-      return processToken(parseToken(token));
+      SignedJWT signedToken = parseToken(token);
+      try {
+        return processToken(signedToken);
+      } catch (ExpiredJWTException failure) {
+        // The library checks the expiry after the signature, the audience and the issuer.
+        if (!ignoresExpiry) {
+          throw failure;
+        }
+        return signedToken.getJWTClaimsSet();
+      }
     } catch (KeySourceException _) {
       throw new HttpException(
           503, "the key of the bearer token is not available from the identity provider");

@@ -17,6 +17,13 @@ public record UserDirectory(UserFile file, @Nullable OidcAuthenticator provider,
         : CompletableFuture.completedFuture(file.findPrincipal(token));
   }
 
+  @Override
+  public CompletableFuture<@Nullable Principal> authenticateIgnoringExpiry(String token) {
+    return provider != null && token.contains(".")
+        ? provider.authenticateIgnoringExpiry(token)
+        : authenticateToken(token);
+  }
+
   /** A provider's token need be valid only when its request arrives. */
   @Override
   public boolean isRevoked(String token, Principal principal) {

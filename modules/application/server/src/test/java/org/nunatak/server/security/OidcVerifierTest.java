@@ -35,13 +35,13 @@ class OidcVerifierTest {
   @Test
   void expiresAWithdrawnKeyByTheMonotonicClock() throws Exception {
     String token = provider.signToken(provider.createClaims("ada"));
-    verifier.verifyToken(token);
+    verifier.verifyToken(token, false);
     provider.rotateKey();
-    assertThat(verifier.verifyToken(token).getSubject()).isEqualTo("ada");
+    assertThat(verifier.verifyToken(token, false).getSubject()).isEqualTo("ada");
 
     nanoTime.addAndGet(Duration.ofSeconds(301).toNanos());
 
-    assertThatThrownBy(() -> verifier.verifyToken(token)).isInstanceOf(HttpException.class);
+    assertThatThrownBy(() -> verifier.verifyToken(token, false)).isInstanceOf(HttpException.class);
   }
 
   @Test
@@ -73,7 +73,10 @@ class OidcVerifierTest {
   }
 
   private void assertAcceptsNewToken() throws Exception {
-    assertThat(verifier.verifyToken(provider.signToken(provider.createClaims("ada"))).getSubject())
+    assertThat(
+            verifier
+                .verifyToken(provider.signToken(provider.createClaims("ada")), false)
+                .getSubject())
         .isEqualTo("ada");
   }
 }
