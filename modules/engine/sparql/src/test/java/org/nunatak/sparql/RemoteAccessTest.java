@@ -8,23 +8,28 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
+import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.zip.GZIPOutputStream;
 import org.apache.jena.vocabulary.RDF;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -198,6 +203,91 @@ class RemoteAccessTest {
         .containsExactlyInAnyOrder("1", "2");
     assertThatThrownBy(() -> cluster.runUpdate("LOAD <%s/bad>".formatted(getUrl(allowed))))
         .hasMessageContaining("line 1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "encoded.nt, gzip, 1",
+    "encoded.nt.gz, x-gzip, 1",
+    "twice.nt.gz, gzip, 2",
+    "file.nt.gz, identity, 1",
+    "decoded.nt.gz, identity, 0"
+  })
+  void loadDecompressesGzip(String name, String coding, int layerCount) throws IOException {
+    byte[] body = "<urn:a> <urn:p> \"1\" .".getBytes(StandardCharsets.UTF_8);
+    for (int index = 0; index < layerCount; index++) {
+      body = compressBytes(body);
+    }
+    String url = serveDocument(name, "application/octet-stream", coding, body);
+
+    assertThat(loadObjects(url)).containsExactly("\"1\"");
+  }
+
+  @Test
+  void loadRefusesADocumentThatItCannotDecompress() throws IOException {
+    byte[] text = "<urn:a> <urn:p> \"1\" .".getBytes(StandardCharsets.UTF_8);
+    byte[] gzip = compressBytes(text);
+    byte[] bzip2Start = "BZh91AY&SY".getBytes(StandardCharsets.UTF_8);
+    Map<String, String> errorsByUrl =
+        Map.of(
+            serveDocument("empty.nt.gz", "text/plain", "identity", new byte[0]), "truncated",
+            serveDocument("empty.nt", "text/plain", "gzip", new byte[0]), "not valid gzip",
+            serveDocument("short.nt", "text/plain", "gzip", Arrays.copyOf(gzip, gzip.length - 1)),
+                "truncated",
+            serveDocument("brotli.nt", "text/plain", "br", text), "Content-Encoding is 'br'",
+            serveDocument("file.nt.bz2", "text/plain", "identity", bzip2Start), "expected gzip");
+
+    errorsByUrl.forEach((url, error) -> {
+      assertThatThrownBy(() -> loadObjects(url)).as(url).hasMessageContaining(error);
+      cluster.runUpdate("LOAD SILENT <%s> INTO GRAPH :damaged".formatted(url));
+    });
+    assertThat(cluster.selectLines("SELECT ?o { GRAPH :damaged { ?s ?p ?o } }")).isEmpty();
+  }
+
+  /** RFC 7303 ranks the byte order mark, the charset and the XML declaration in this order. */
+  @ParameterizedTest
+  @CsvSource({
+    "charset.rdf, application/rdf+xml; charset=ISO-8859-1, UTF-8, ISO-8859-1",
+    "converted.rdf, 'text/xml;Charset=\"utf-8\"', ISO-8859-1, UTF-8",
+    "mark.rdf, application/rdf+xml; charset=ISO-8859-1, UTF-16, UTF-16",
+    "declared.rdf, application/rdf+xml, ISO-8859-1, ISO-8859-1",
+    "mislabelled.rdf, text/plain; charset=ISO-8859-1, UTF-8, UTF-8",
+    "turtle.ttl, text/turtle; charset=ISO-8859-1, , UTF-8"
+  })
+  void loadUsesTheCharsetOnlyOfAnXmlMediaType(
+      String name, String contentType, String declaredEncoding, Charset charset) {
+    String text =
+        name.endsWith(".ttl")
+            ? "<urn:a> <urn:p> '5 µg' ."
+            : "<?xml version='1.0' encoding='%s'?><Description xmlns='%s'><value>5 µg</value></Description>"
+                .formatted(declaredEncoding, RDF.uri);
+
+    assertThat(loadObjects(serveDocument(name, contentType, "identity", text.getBytes(charset))))
+        .containsExactly("\"5 µg\"");
+  }
+
+  private static List<String> loadObjects(String url) {
+    cluster.runUpdate("LOAD <%s> INTO GRAPH <%1$s>".formatted(url));
+    return cluster.selectLines("SELECT ?o { GRAPH <%s> { ?s ?p ?o } }".formatted(url));
+  }
+
+  /** Returns the URL of a new document on the allowed server. */
+  private static String serveDocument(String name, String contentType, String coding, byte[] body) {
+    allowed.createContext(
+        "/files/" + name,
+        exchange -> {
+          exchange.getResponseHeaders().add("Content-Encoding", coding);
+          sendBytes(exchange, 200, contentType, body);
+        });
+    return getUrl(allowed) + "/files/" + name;
+  }
+
+  private static byte[] compressBytes(byte[] bytes) throws IOException {
+    ByteArrayOutputStream compressedBytes = new ByteArrayOutputStream();
+    try (GZIPOutputStream output = new GZIPOutputStream(compressedBytes)) {
+      output.write(bytes);
+    }
+    return compressedBytes.toByteArray();
   }
 
   @Test

@@ -40,6 +40,16 @@ public final class Decompression {
   /** Recognizes the compression, if any, by the first bytes. Errors start with {@code name}. */
   public static BufferedInputStream decompress(InputStream rawInput, String name)
       throws IOException {
+    return decompress(rawInput, name, COMPRESSIONS);
+  }
+
+  /** Like {@link #decompress}, but refuses the other formats, whose input chooses their memory. */
+  public static InputStream decompressIfGzip(InputStream input, String name) throws IOException {
+    return decompress(input, name, Set.of(CompressorStreamFactory.GZIP));
+  }
+
+  private static BufferedInputStream decompress(
+      InputStream rawInput, String name, Set<String> allowedCompressions) throws IOException {
     BufferedInputStream input = new BufferedInputStream(rawInput, BUFFER_BYTES);
     byte[] start = peekBytes(input);
     if (start.length < SIGNATURE_BYTES && EXTENSION.matcher(name).find()) {
@@ -49,6 +59,11 @@ public final class Decompression {
               .formatted(name, start.length));
     }
     String compression = detectCompression(start);
+    if (compression != null && !allowedCompressions.contains(compression)) {
+      throw new StoreException(
+          StoreException.Code.INVALID_INPUT,
+          "%s is compressed with %s, expected gzip or no compression".formatted(name, compression));
+    }
     return compression == null
         ? input
         : new BufferedInputStream(new DecodedStream(input, compression, name), BUFFER_BYTES);

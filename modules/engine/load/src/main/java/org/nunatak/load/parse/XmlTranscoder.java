@@ -4,23 +4,30 @@ import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.SequenceInputStream;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.Charset;
 import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CoderResult;
 import java.nio.charset.StandardCharsets;
+import java.util.regex.Pattern;
 import javax.xml.stream.XMLStreamException;
+import org.apache.commons.io.ByteOrderMark;
+import org.apache.commons.io.input.BOMInputStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Converts an XML document to UTF-8, and refuses bytes that its encoding does not define. In other
  * encodings, the parser replaces such bytes by U+FFFD and ignores the line ends of XML 1.1.
  */
-final class XmlTranscoder extends InputStream {
+public final class XmlTranscoder extends InputStream {
   /** The encoding of the result, whatever its XML declaration says. */
   static final String ENCODING = "UTF-8";
 
   private static final int BUFFER_SIZE = 8 << 10;
+  private static final Pattern DECLARED_ENCODING =
+      Pattern.compile("^(<\\?xml\\s[^>]*?)\\sencoding\\s*=\\s*(['\"])[\\w.-]*\\2");
 
   private final BufferedInputStream input;
   private final RdfSource source;
@@ -32,12 +39,50 @@ final class XmlTranscoder extends InputStream {
   private long columnNumber = 1;
 
   XmlTranscoder(InputStream rawInput, RdfSource source) throws IOException {
+    this(rawInput, source, null);
+  }
+
+  /** With a null {@code charset}, the document itself names its encoding. */
+  private XmlTranscoder(InputStream rawInput, RdfSource source, @Nullable Charset charset)
+      throws IOException {
     this.source = source;
     input = new BufferedInputStream(rawInput);
+    decoder = (charset != null ? charset : detectCharset(input, source)).newDecoder();
+  }
+
+  /**
+   * Returns a document that needs no external {@code charset}. As RFC 7303 requires, that overrides
+   * the XML declaration, but not a byte order mark.
+   */
+  public static InputStream applyCharset(InputStream input, Charset charset, RdfSource source)
+      throws IOException {
+    BOMInputStream document =
+        BOMInputStream.builder()
+            .setInputStream(input)
+            .setByteOrderMarks(
+                ByteOrderMark.UTF_8,
+                ByteOrderMark.UTF_16BE,
+                ByteOrderMark.UTF_16LE,
+                ByteOrderMark.UTF_32BE)
+            .setInclude(true)
+            .get();
+    if (document.hasBOM()) {
+      return document;
+    }
+    InputStream utf8 = new XmlTranscoder(document, source, charset);
+    // Latin-1 preserves the bytes of a character that the end of the buffer divides.
+    String start = new String(utf8.readNBytes(BUFFER_SIZE), StandardCharsets.ISO_8859_1);
+    byte[] newStart =
+        DECLARED_ENCODING.matcher(start).replaceFirst("$1").getBytes(StandardCharsets.ISO_8859_1);
+    return new SequenceInputStream(new ByteArrayInputStream(newStart), utf8);
+  }
+
+  private static Charset detectCharset(BufferedInputStream input, RdfSource source)
+      throws IOException {
     InputStream start = new ByteArrayInputStream(Decompression.peekBytes(input));
     try {
       String encoding = XmlEntityGuard.createFactory().createXMLStreamReader(start).getEncoding();
-      decoder = Charset.forName(encoding).newDecoder();
+      return Charset.forName(encoding);
     } catch (XMLStreamException error) {
       throw XmlEntityGuard.translateError(error, 1, 0, source);
     }

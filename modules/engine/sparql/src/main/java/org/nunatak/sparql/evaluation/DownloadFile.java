@@ -50,10 +50,6 @@ public final class DownloadFile implements AutoCloseable {
     }
   }
 
-  public long getByteCount() throws IOException {
-    return Files.size(path);
-  }
-
   /** Runs {@code reader}, and afterwards throws if it has been given damaged bytes. */
   public synchronized void readContent(ContentReader reader) throws IOException {
     if (isTruncated) {

@@ -1,6 +1,7 @@
 package org.nunatak.sparql.update;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -15,6 +16,7 @@ import org.nunatak.load.parse.RdfFormat;
 import org.nunatak.load.parse.RdfParser;
 import org.nunatak.load.parse.RdfSource;
 import org.nunatak.load.write.DocumentEncoder;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.sparql.evaluation.DownloadFile;
 import org.nunatak.sparql.evaluation.RemoteClient;
@@ -24,22 +26,24 @@ import org.nunatak.sparql.evaluation.RemoteClient;
  */
 record DocumentLoader(RemoteClient client, DocumentEncoder encoder) {
   private static final long BYTE_LIMIT = 1L << 30;
+  private static final int BUFFER_BYTES = 64 << 10;
   private static final Set<RdfFormat> DATASET_FORMATS =
       Set.of(RdfFormat.NQUADS, RdfFormat.TRIG, RdfFormat.JSON_LD);
 
   void loadDocument(UpdateLoad load, UpdateTransaction transaction) {
     try (DownloadFile file = new DownloadFile(client.createDownloadFile())) {
-      RdfSource source = downloadDocument(load, file, transaction);
-      if (source != null) {
-        file.readContent(content -> transaction.addDocument(content, source));
+      DownloadDecoder decoder = downloadDocument(load, file, transaction);
+      if (decoder != null) {
+        file.readContent(
+            body -> transaction.addDocument(decoder.openDocument(body), decoder.source()));
       }
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
   }
 
-  /** Returns how to parse {@code file}, or null if a SILENT operation failed. */
-  private @Nullable RdfSource downloadDocument(
+  /** Returns how to read {@code file}, or null if a SILENT operation failed. */
+  private @Nullable DownloadDecoder downloadDocument(
       UpdateLoad load, DownloadFile file, UpdateTransaction transaction) throws IOException {
     ParseBudget budget = transaction.getOptions().createParseBudget();
     String url = load.getSource();
@@ -57,13 +61,18 @@ record DocumentLoader(RemoteClient client, DocumentEncoder encoder) {
       RdfSource source =
           encoder.addNodeContexts(
               RdfSource.of(url, findFormat(response), response.uri().toString(), graphIri));
-      transaction.reserveParserMemory(
-          ParserMemory.forFormat(source.format()).computeTotalBytes(file.getByteCount()));
+      DownloadDecoder decoder = new DownloadDecoder(response, source);
+      file.readContent(body ->
+          transaction.reserveParserMemory(
+              ParserMemory.forFormat(source.format())
+                  .computeTotalBytes(
+                      measureDocument(decoder.openDocument(body), url, budget.deadline()))));
       if (load.isSilent()) {
-        file.readContent(content ->
-            RdfParser.parseDocument(content, source, budget, _ -> budget.deadline().checkActive()));
+        file.readContent(body ->
+            RdfParser.parseDocument(
+                decoder.openDocument(body), source, budget, _ -> budget.deadline().checkActive()));
       }
-      return source;
+      return decoder;
     } catch (StoreException failure) {
       if (load.isSilent()
           && (failure.getCode() == StoreException.Code.INVALID_INPUT
@@ -72,6 +81,24 @@ record DocumentLoader(RemoteClient client, DocumentEncoder encoder) {
       }
       throw failure;
     }
+  }
+
+  /** Returns the length of the decoded {@code document}, which must be within the limit too. */
+  private static long measureDocument(InputStream document, String url, Deadline deadline)
+      throws IOException {
+    byte[] buffer = new byte[BUFFER_BYTES];
+    long byteCount = 0;
+    for (int count = document.read(buffer); count >= 0; count = document.read(buffer)) {
+      deadline.checkActive();
+      byteCount += count;
+      if (byteCount > BYTE_LIMIT) {
+        throw new StoreException(
+            StoreException.Code.LIMIT_EXCEEDED,
+            "the decoded response of <%s> exceeds the limit of %d bytes"
+                .formatted(url, BYTE_LIMIT));
+      }
+    }
+    return byteCount;
   }
 
   /** A statement keeps the graph that it names, so formats without graphs suit a target better. */
