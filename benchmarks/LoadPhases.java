@@ -120,10 +120,11 @@ public final class LoadPhases {
             : event.getStackTrace().getFrames().stream().map(frame -> frame.getMethod()).toList();
     List<RecordedMethod> loadMethods =
         methods.stream()
-            .filter(method -> isLoadClass(method.getType().getName()) && !method.getName().startsWith("lambda$new"))
+            .filter(method -> isLoadClass(method.getType().getName()))
+            .filter(method -> !method.isHidden() && !method.getName().startsWith("lambda$new"))
             .toList();
     if (type.equals("jdk.CPUTimeSample")) {
-      String threadGroup = event.getThread() == null ? "" : String.valueOf(event.getThread().getOSName());
+      String threadGroup = event.getThread() == null ? "" : String.valueOf(event.getThread().getJavaName());
       node.samples.add(
           new CpuSample(
               start,

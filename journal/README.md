@@ -142,6 +142,7 @@ An entry describes the code as it was at the time; [docs/](../README.md#document
 - [Runs of the stand-in on separate machines](stand-in-runs.md)
 - [Measurements up to release 0.1.0](earlier-measurements.md)
 - [Measurements during the work on 0.2.0](version-comparisons.md)
+- [Where the time goes](where-time-goes.md)
 - [What the fixes cost](cost-of-fixes.md)
 - [Checked joins, commits and loads on 48 nodes](checked-48-nodes.md)
 
