@@ -6,8 +6,12 @@
 
 **Cause.** They no longer called the survivor. It called their first seed, whose cluster had removed it, and took that for a recovery.
 
-**Fix.** Each voter calls one former member's address every 5 s, in turn. The answer about a removal now lists the recoveries in the callee's timeline, and a cluster that has those and a further one does not stop.
+**Fix.** Each voter calls one former member's address every 5 s, in turn. The answer about a removal now has the callee's timeline, which shows which cluster is the recovery.
 
-**Cost.** Those calls, which continue for as long as the metadata names the node. A recovery of a decommissioned node's directory, started at its old address, now stops the original cluster, as that of a member does. Only clocks could tell the two orders apart.
+At first the recovery always prevailed. Then the recovery of a decommissioned node's directory, started at its old address, stopped a healthy cluster. No log orders the decommission and the recovery, but the timeline shows whether the original cluster was ever lost.
+So if each has removed the other, the original stops only if it has had a full stop since the histories forked. Otherwise the recovery stops.
 
-**Test.** `SecondClusterTest.removedNodesThatHaveDecommissionedTheSurvivorStopAfterThePartition` failed without the fix, for a survivor that is no seed.
+**Cost.** Those calls, which continue for as long as the metadata names the node. Such a directory still stops a cluster that has had a full stop since that node failed.
+And a recovery stops, as before, if a node of the original cluster ran throughout and that cluster has decommissioned the survivor.
+
+**Test.** `SecondClusterTest.removedNodesThatHaveDecommissionedTheSurvivorStopAfterThePartition` failed without the fix, for a survivor that is no seed. `theRecoveryOfADecommissionedNodeDoesNotStopTheRunningCluster` has the other order.

@@ -3,7 +3,9 @@ package org.nunatak.log;
 import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -68,6 +70,9 @@ final class WitnessPoll {
   /** By node ID, the reports whose last entry is in the log of no voter that has answered. */
   private final Map<Long, Witness.Report> unmatchedReports = new TreeMap<>();
 
+  /** By node ID, the missing entries of the last request that the node has answered. */
+  private final Map<Long, List<Witness.CommittedEntry>> queriedEntries = new HashMap<>();
+
   private volatile Phase phase = Phase.IDLE;
   private EntryId lastMatchedId = EntryId.NONE;
   private long tickCount;
@@ -120,6 +125,7 @@ final class WitnessPoll {
       phase = Phase.IDLE;
       peersByNodeId.clear();
       reportedNodeIds.clear();
+      queriedEntries.clear();
       tickCount = 0;
       graceTickCount = 0;
       addSender(sender);
@@ -188,7 +194,7 @@ final class WitnessPoll {
   private boolean mayHaveMatch(long nodeId) {
     return !unmatchedReports.isEmpty()
         && nodeId != selfNodeId
-        && (senderNodeIds.contains(nodeId) || store.getOutline().getVoters().containsNode(nodeId));
+        && (senderNodeIds.contains(nodeId) || owner.getKnownVoters().containsNode(nodeId));
   }
 
   private void sendRequests(LongPredicate isReceiver) {
@@ -198,9 +204,10 @@ final class WitnessPoll {
   }
 
   private void sendRequest(Peer peer) {
+    Witness.Request request = createRequest();
     raftTransport
-        .callWitness(peer, createRequest(), CALL_TIMEOUT)
-        .thenAccept(report -> eventExecutor.execute(() -> handleReport(peer.nodeId(), report)));
+        .callWitness(peer, request, CALL_TIMEOUT)
+        .thenAccept(report -> eventExecutor.execute(() -> handleReport(peer.nodeId(), request, report)));
   }
 
   private Witness.Request createRequest() {
@@ -209,8 +216,9 @@ final class WitnessPoll {
         unmatchedReports.values().stream().map(Witness.Report::lastEntry).distinct().toList());
   }
 
-  private void handleReport(long nodeId, Witness.Report report) {
+  private void handleReport(long nodeId, Witness.Request request, Witness.Report report) {
     if (isPolling()) {
+      queriedEntries.put(nodeId, request.missingEntries());
       report.matches().forEach(this::applyMatch);
       addReport(nodeId, report);
       advancePhase();
@@ -249,6 +257,12 @@ final class WitnessPoll {
     phase = Phase.COMPLETE;
   }
 
+  /** Returns whether each voter that has answered at all has answered for {@code entry} too. */
+  private boolean isQueriedEverywhere(Voters voters, Witness.CommittedEntry entry) {
+    return queriedEntries.entrySet().stream()
+        .allMatch(query -> !voters.containsNode(query.getKey()) || query.getValue().contains(entry));
+  }
+
   /** Until the voters have answered, nothing suggests that they lack an entry. */
   private void logMissingEntry() {
     Voters voters = owner.getKnownVoters();
@@ -256,6 +270,7 @@ final class WitnessPoll {
       return;
     }
     unmatchedReports.entrySet().stream()
+        .filter(entry -> isQueriedEverywhere(voters, entry.getValue().lastEntry()))
         .max(Comparator.comparingLong(entry -> entry.getValue().lastEntry().position()))
         .ifPresent(entry ->
             LOGGER.error(

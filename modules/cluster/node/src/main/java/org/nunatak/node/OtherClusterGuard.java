@@ -20,8 +20,7 @@ import org.nunatak.runtime.Environment;
 final class OtherClusterGuard {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
 
-  /** {@code recoveryForks} are those of the callee's {@link Timeline}. */
-  record Removal(boolean isRemoved, List<Timeline.Fork> recoveryForks) {}
+  record Removal(boolean isRemoved, Timeline timeline) {}
 
   /**
    * Whether the callee's cluster has removed a node ID. It is called at every cluster version,
@@ -44,13 +43,13 @@ final class OtherClusterGuard {
             nodeId ->
                 CompletableFuture.completedFuture(
                     new Removal(
-                        gateway.getClusterState().isDecommissioned(nodeId), listRecoveryForks())));
+                        gateway.getClusterState().isDecommissioned(nodeId), getTimeline())));
   }
 
   /**
    * Checks the node at {@code address}, which this node has called as a current or former member or
    * as a seed. Node IDs are random, so another cluster has removed this one only if one of the two
-   * is a recovery of the other. The recovery prevails. Callers are not checked, so the recovery of
+   * is a recovery of the other. Callers are not checked, so the recovery of
    * a copy on other addresses halts no node.
    */
   void checkAnswer(Peer address, Discovery.Announcement answer) {
@@ -61,7 +60,7 @@ final class OtherClusterGuard {
         .getTransport()
         .call(address, IS_REMOVED, gateway.getNodeId(), CALL_TIMEOUT)
         .thenAccept(removal -> {
-          if (removal.isRemoved() && !isRecoveredFrom(removal.recoveryForks())) {
+          if (removal.isRemoved() && mustYield(answer, removal.timeline())) {
             environment.halt(
                 DivergenceException.createRemoved(
                     "%s continues the cluster as %x".formatted(answer.self(), answer.clusterId())));
@@ -95,13 +94,28 @@ final class OtherClusterGuard {
     }
   }
 
-  private boolean isRecoveredFrom(List<Timeline.Fork> otherForks) {
-    List<Timeline.Fork> forks = listRecoveryForks();
-    return forks.size() > otherForks.size() && forks.containsAll(otherForks);
+  /**
+   * Returns whether this node halts, given that the other cluster has removed it. A recovery
+   * prevails, unless the original cluster has decommissioned the survivor and has had no full stop
+   * since their histories forked: that cluster was never lost.
+   */
+  private boolean mustYield(Discovery.Announcement other, Timeline otherTimeline) {
+    Timeline timeline = getTimeline();
+    if (isRecoveryOf(timeline, otherTimeline)) {
+      return timeline.forks().containsAll(otherTimeline.forks());
+    }
+    return !gateway.getClusterState().isDecommissioned(requireNonNull(other.self()).nodeId())
+        || !otherTimeline.forks().containsAll(timeline.forks());
   }
 
-  private List<Timeline.Fork> listRecoveryForks() {
-    return gateway.getClusterState().getMetadata().getTimeline().listRecoveryForks();
+  private static boolean isRecoveryOf(Timeline timeline, Timeline original) {
+    List<Timeline.Fork> forks = timeline.listRecoveryForks();
+    List<Timeline.Fork> originalForks = original.listRecoveryForks();
+    return forks.size() > originalForks.size() && forks.containsAll(originalForks);
+  }
+
+  private Timeline getTimeline() {
+    return gateway.getClusterState().getMetadata().getTimeline();
   }
 
   /** A state that lacks this node may still lack the nodes that a recovery has removed. */

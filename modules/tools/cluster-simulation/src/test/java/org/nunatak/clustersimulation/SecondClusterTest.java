@@ -63,21 +63,28 @@ final class SecondClusterTest {
     simulation.getNetwork().partition(List.of(survivor.getMachine()));
     List<Member> removedMembers = recoverMember(survivor);
     removedMembers.forEach(cluster::startMember);
-    cluster.addMember();
-    simulation.getNetwork().partition(List.of(survivor.getMachine()));
-    simulation.runFor(Duration.ofSeconds(10));
-    var node = removedMembers.getFirst().getSession().getNode();
-    simulation.await(node.decommission(survivor.getNodeId()));
-    simulation.runUntil(
-        () -> node.getGateway().getClusterState().isDecommissioned(survivor.getNodeId()),
-        Duration.ofMinutes(5));
-    simulation.runFor(Duration.ofSeconds(5));
+    replaceMember(survivor, removedMembers.getFirst());
 
     simulation.getNetwork().heal();
     simulation.runFor(Duration.ofSeconds(30));
 
     assertThat(messagesByHaltedMember).containsOnlyKeys(removedMembers);
     assertThat(survivor.getSession().getNode().isReady()).isTrue();
+  }
+
+  @Test
+  void theRecoveryOfADecommissionedNodeDoesNotStopTheRunningCluster() {
+    startCluster(5, 5);
+    Member former = members.getLast();
+    former.getMachine().kill();
+    replaceMember(former, members.getFirst());
+    simulation.getNetwork().heal();
+
+    startRecoveredMember(former);
+    simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(messagesByHaltedMember).containsOnlyKeys(former);
+    assertThat(members.getFirst().getSession().getNode().isReady()).isTrue();
   }
 
   @Test
@@ -164,10 +171,27 @@ final class SecondClusterTest {
 
   private List<Member> recoverMember(Member survivor) {
     members.forEach(member -> member.getMachine().kill());
+    startRecoveredMember(survivor);
+    return members.stream().filter(member -> !member.equals(survivor)).toList();
+  }
+
+  /** Adds a member, cuts {@code replaced} off, and decommissions it through {@code client}. */
+  private void replaceMember(Member replaced, Member client) {
+    cluster.addMember();
+    simulation.getNetwork().partition(List.of(replaced.getMachine()));
+    simulation.runFor(Duration.ofSeconds(10));
+    var node = client.getSession().getNode();
+    simulation.await(node.decommission(replaced.getNodeId()));
+    simulation.runUntil(
+        () -> node.getGateway().getClusterState().isDecommissioned(replaced.getNodeId()),
+        Duration.ofMinutes(5));
+    simulation.runFor(Duration.ofSeconds(5));
+  }
+
+  private void startRecoveredMember(Member survivor) {
     survivor.getMachine().restart();
     Survivors.openRecovery(List.of(survivor)).applyPlan(new SplittableRandom(0), _ -> {});
     cluster.startMember(survivor);
     simulation.runFor(Duration.ofSeconds(5));
-    return members.stream().filter(member -> !member.equals(survivor)).toList();
   }
 }
