@@ -207,7 +207,8 @@ final class WitnessPoll {
     Witness.Request request = createRequest();
     raftTransport
         .callWitness(peer, request, CALL_TIMEOUT)
-        .thenAccept(report -> eventExecutor.execute(() -> handleReport(peer.nodeId(), request, report)));
+        .thenAccept(
+            report -> eventExecutor.execute(() -> handleReport(peer.nodeId(), request, report)));
   }
 
   private Witness.Request createRequest() {
@@ -260,7 +261,8 @@ final class WitnessPoll {
   /** Returns whether each voter that has answered at all has answered for {@code entry} too. */
   private boolean isQueriedEverywhere(Voters voters, Witness.CommittedEntry entry) {
     return queriedEntries.entrySet().stream()
-        .allMatch(query -> !voters.containsNode(query.getKey()) || query.getValue().contains(entry));
+        .allMatch(
+            query -> !voters.containsNode(query.getKey()) || query.getValue().contains(entry));
   }
 
   /** Until the voters have answered, nothing suggests that they lack an entry. */

@@ -49,8 +49,8 @@ final class OtherClusterGuard {
   /**
    * Checks the node at {@code address}, which this node has called as a current or former member or
    * as a seed. Node IDs are random, so another cluster has removed this one only if one of the two
-   * is a recovery of the other. Callers are not checked, so the recovery of
-   * a copy on other addresses halts no node.
+   * is a recovery of the other. Callers are not checked, so the recovery of a copy on other
+   * addresses halts no node.
    */
   void checkAnswer(Peer address, Discovery.Announcement answer) {
     if (answer.clusterId() == 0 || answer.clusterId() == gateway.getClusterId()) {

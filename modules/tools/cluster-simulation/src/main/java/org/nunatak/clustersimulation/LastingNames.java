@@ -39,6 +39,7 @@ final class LastingNames {
   CompletableFuture<?> changeNames(Session session) {
     if (context.getRandom().nextInt(2, MAX_NAME_COUNT) < liveSnapshots.size()) {
       NamedSnapshot named = liveSnapshots.remove(context.getRandom().nextInt(liveSnapshots.size()));
+      context.history().registerDrop(named);
       return session.call(
           "drop of a name",
           gateway -> gateway.getNamedSnapshots().dropSnapshot(named, Readers.TIMEOUT));

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.ClockState;
 import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.LogRecord;
+import org.nunatak.protocol.NamedSnapshot;
 import org.nunatak.protocol.Span;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
@@ -47,6 +48,7 @@ final class ReferenceModel {
   private final List<BiConsumer<TermBatch, long[]>> termListeners = new ArrayList<>();
   private final List<Consumer<LogRecord>> recordListeners = new ArrayList<>();
   private final Set<ClockState.Interval> retiredIntervals = new HashSet<>();
+  private final Set<NamedSnapshot> requestedDrops = new HashSet<>();
   private long position;
 
   void addChangeListener(ChangeListener listener) {
@@ -68,6 +70,14 @@ final class ReferenceModel {
   /** Adds a listener that sees each record before the model applies it. */
   void addRecordListener(Consumer<LogRecord> listener) {
     recordListeners.add(listener);
+  }
+
+  void registerDrop(NamedSnapshot named) {
+    requestedDrops.add(named);
+  }
+
+  boolean isDropRequested(NamedSnapshot named) {
+    return requestedDrops.contains(named);
   }
 
   void registerCommit(Change change) {

@@ -100,6 +100,7 @@ final class TruthfulChanges {
     String name = "reused" + context.getRandom().nextInt(NAME_COUNT);
     for (NamedSnapshot existing : metadata.namedSnapshots()) {
       if (existing.name().equals(name) && context.getRandom().nextBoolean()) {
+        context.history().registerDrop(existing);
         return sendChange(session, NamedSnapshotMethods.DROP, existing);
       }
     }

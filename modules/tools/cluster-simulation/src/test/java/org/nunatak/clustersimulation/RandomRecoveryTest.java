@@ -248,6 +248,10 @@ final class RandomRecoveryTest {
         .history()
         .listStates(position, position)
         .forEach(state -> expectedNames.retainAll(state.getMetadata().namedSnapshots()));
+    if (plan.lastPosition() > position) {
+      // The unconfirmed entries may have a drop that the old cluster never committed.
+      expectedNames.removeIf(context.history()::isDropRequested);
+    }
     assertThat(expectedNames).isSubsetOf(status.metadata().namedSnapshots());
     checkKeptSnapshot(status, position);
     if (plan.lastPosition() == position) {
