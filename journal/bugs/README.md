@@ -29,6 +29,7 @@ One file per bug. Those that are still open, wholly or in part, are in the [know
 | 21 | [Nodes that `recover` removed served as a second cluster](0.4.0/021-removed-nodes-second-cluster.md) |
 | 22 | [A second cluster on emptied seeds kept serving after the partition](0.4.0/022-init-on-emptied-seeds.md) |
 | 23 | [A copy from the time of a single member served alone](0.4.0/023-copy-of-only-member.md) |
+| 24 | [A voter that was rolled back with its memory lost commits](0.4.0/024-rollback-with-memory.md) |
 | 25 | [A word search of `STR(?o)` lost IRIs and typed literals](0.4.0/025-word-search-of-str.md) |
 | 26 | [Templates beyond the limit cancelled other candidates](0.4.0/026-templates-beyond-limit.md) |
 | 27 | [Floating-point sums depended on the thread schedule](0.4.0/027-order-dependent-sums.md) |
@@ -53,6 +54,7 @@ One file per bug. Those that are still open, wholly or in part, are in the [know
 | 46 | [While the clock was behind, a read by time included later commits](0.4.0/046-clock-behind-includes-later-commits.md) |
 | 47 | [A restore to a time lacked the commits since a jump of the clock](0.4.0/047-restore-after-clock-jump.md) |
 | 48 | [After a start from copies, a time named another snapshot](0.4.0/048-time-after-start-from-copies.md) |
+| 49 | [One read under a wrong clock froze all later commit times](0.4.0/049-frozen-commit-times.md) |
 | 50 | [A recovery that rewound kept later bindings and jobs](0.4.0/050-recover-keeps-later-metadata.md) |
 | 51 | [After a recovery without a voter, a keyed retry committed twice](0.4.0/051-key-commits-twice-after-recover.md) |
 | 52 | [Mixed directories without `removed-terms` gave wrong terms](0.4.0/052-mixed-generations-wrong-terms.md) |
@@ -92,6 +94,7 @@ One file per bug. Those that are still open, wholly or in part, are in the [know
 | 86 | [A deep property hierarchy exhausted the heap](0.4.0/086-property-hierarchy-exhausts-heap.md) |
 | 87 | [Three added nodes behind a firewall stopped all writes](0.4.0/087-unreachable-joiners.md) |
 | 88 | [Small commits filled all disks, and no node could start again](0.4.0/088-small-commits-fill-disks.md) |
+| 89 | [The leader's windows took a small node's request memory for good](0.4.0/089-leader-windows-take-request-memory.md) |
 | 90 | [A slow validation never committed, and stalled other commits](0.4.0/090-slow-validation-stalls-commits.md) |
 | 91 | [Held commits made unrelated writes wait and fail](0.4.0/091-held-commits-block-unrelated-writes.md) |
 | 92 | [A repeated path took quadratic time](0.4.0/092-shacl-repeated-path-quadratic.md) |
@@ -101,13 +104,19 @@ One file per bug. Those that are still open, wholly or in part, are in the [know
 | 96 | [An ill-typed number in shapes gave 500](0.4.0/096-bind-ill-typed-number.md) |
 | 97 | [A phrase search ignored its timeout](0.4.0/097-search-ignores-timeout.md) |
 | 98 | [A dead loader kept a node's parser threads](0.4.0/098-dead-loader-keeps-threads.md) |
+| 99 | [A stalled `copy-dir` on one node hung all loads](0.4.0/099-stalled-copy-directory.md) |
 | 100 | [A restore did not continue if its node failed while it minted terms](0.4.0/100-restore-stalls-after-node-failure.md) |
 | 101 | [A restore that could not read one object never timed out](0.4.0/101-restore-never-times-out.md) |
 | 102 | [A stalled HTTPS upload blocked a backup](0.4.0/102-stalled-tls-upload.md) |
+| 103 | [One damaged log entry kept a single node from starting](0.4.0/103-damaged-log-entry.md) |
+| 104 | [A damaged lexicon block kept a single node from starting](0.4.0/104-damaged-lexicon-block.md) |
 | 105 | [A damaged flush halted a node that could repair it](0.4.0/105-damaged-flush-halts-node.md) |
+| 106 | [Without birth times, a `chmod` and one dead node stopped the cluster](0.4.0/106-chmod-without-birth-times.md) |
 | 107 | [Planning stages failed on a range that the query did not read](0.4.0/107-planning-needs-unread-ranges.md) |
 | 108 | [A healthy restore failed if one step was long](0.4.0/108-long-restore-step-times-out.md) |
+| 109 | [A large replacement failed every time beside steady edits](0.4.0/109-replacement-always-conflicts.md) |
 | 110 | [Each replacement left one term per blank node in the lexicon](0.4.0/110-replacement-leaks-labels.md) |
+| 111 | [A voter that copies a missed load collected no old versions](0.4.0/111-voter-gap-stops-collection.md) |
 | 112 | [A restore to a released time committed the backup, and then failed](0.4.0/112-released-time-fails-late.md) |
 | 113 | [A source with 1,000 names could not be restored to a point](0.4.0/113-names-exceed-limit-in-restore.md) |
 | 114 | [A slow local backup lost its snapshot](0.4.0/114-slow-backup-loses-snapshot.md) |
@@ -125,28 +134,52 @@ One file per bug. Those that are still open, wholly or in part, are in the [know
 | 126 | [Conflicts and reports named blank nodes by labels that the store lacks](0.4.0/126-messages-name-wrong-blank-label.md) |
 | 127 | [The 409 of a racing `undo` named no commit](0.4.0/127-undo-conflict-names-no-commit.md) |
 | 128 | [An upload resolved relative IRIs against a base that the manual did not name](0.4.0/128-upload-base.md) |
+| 129 | [A healthy start logged an error that advised `recover`](0.4.0/129-needless-recovery-advice.md) |
+| 130 | [`load` refused an export with a literal that the store holds](0.4.0/130-export-term-above-limit.md) |
 
 Found while those were fixed:
 
 - [Two different reports of one load made its replicas diverge](0.4.0/new-altered-report-diverges-replicas.md)
 - [A restricted user chose what the audit log said about a load](0.4.0/new-altered-report-falsifies-audit.md)
+- [A backup succeeded although an object that it reuses was deleted while it ran](0.4.0/new-backup-reuses-deleted-object.md)
 - [Cancelling the backup that an archive had started ended the archive](0.4.0/new-cancelled-name-backup-ends-archive.md)
+- [A restore could be cancelled while it set the roles](0.4.0/new-cancelled-restore-sets-roles.md)
+- [Several forms of `bif:contains` matched nothing](0.4.0/new-contains-misses-matches.md)
 - [`data-dir = ../data` ignored a symbolic link](0.4.0/new-data-dir-symbolic-link.md)
+- [The wrong cluster stopped if removed nodes had decommissioned the survivor](0.4.0/new-decommissioned-survivor.md)
 - [`load DIRECTORY` loaded `old.nt_`](0.4.0/new-directory-loads-disabled-file.md)
 - [Paged aggregates ignored the order of a DISTINCT subquery](0.4.0/new-distinct-subquery-order.md)
+- [`load --join ""` was accepted](0.4.0/new-empty-join-name.md)
+- [The web page's formatter changed a literal after an IRI with `|` and `#`](0.4.0/new-formatter-lenient-iris.md)
+- [A keyed write that was refused for a future snapshot could commit later](0.4.0/new-future-snapshot-key.md)
+- [The retry of a POST without a graph got 422 on a node of the other release](0.4.0/new-generated-graph-digest.md)
+- [`restore --graph` refused a later backup of the cluster's source](0.4.0/new-graph-restore-other-term-ids.md)
+- [After a restart, a long restore of a graph neither resumed nor could be cancelled](0.4.0/new-graph-restore-stuck-after-restart.md)
+- [A write that waited for a reservation committed after a revocation](0.4.0/new-held-write-after-revocation.md)
 - [A change of leader made the times of an idle period impossible to restore](0.4.0/new-idle-time-refused-after-leader-change.md)
 - [With an axiom about rdf:type, selective inferred queries computed all types](0.4.0/new-inferred-types-scan.md)
 - [Ctrl-C on a pipe into `update --file /dev/stdin` committed a prefix](0.4.0/new-interrupted-pipe-by-path.md)
+- [Paged aggregates ignored a sorted subquery in a join, an OPTIONAL or a GRAPH](0.4.0/new-joined-subquery-order.md)
 - [A keyed write got a final 413 although its key committed](0.4.0/new-keyed-413-before-key-lookup.md)
 - [A large update changed a trial after a query had read it as locked](0.4.0/new-large-update-reordered.md)
+- [A change from before the finalization could be executed after it](0.4.0/new-late-change-after-finalization.md)
+- [LOAD ignored the compression and the charset of a response](0.4.0/new-load-response-encoding.md)
 - [Two SAMPLEs in a paged query sorted the whole join](0.4.0/new-paged-samples-sort.md)
+- [Read copies could use terms that a truncation had removed](0.4.0/new-read-copy-of-removed-terms.md)
 - [A recovery that rewound applied later grants to earlier data](0.4.0/new-recover-later-grants.md)
 - [After `recover`, a pending decommission removed the survivor](0.4.0/new-recover-pending-decommission.md)
 - [A removed administrator's request with a short body succeeded](0.4.0/new-removed-user-short-body.md)
 - [A replacement of over 1,024 graphs held back the writers of all graphs](0.4.0/new-replacement-holds-unrelated-writers.md)
+- [A replay could take the terms of another history](0.4.0/new-replay-on-foreign-terms.md)
+- [A replayed load wrote its audit line twice](0.4.0/new-replayed-load-logged-twice.md)
 - [A rewound survivor ignored a recovered member](0.4.0/new-rewound-survivor-members.md)
 - [A file that was rewritten during a load committed as a mixture](0.4.0/new-rewritten-input-file.md)
+- [The S3 client, compared with S3's documentation](0.4.0/new-s3-documentation-review.md)
+- [Shared shapes had exponentially many dependencies](0.4.0/new-shared-shapes-multiply-dependencies.md)
+- [Stalled reads hung queries on a node that looked healthy](0.4.0/new-stalled-reads.md)
 - [A recovered survivor advised emptying its data directory](0.4.0/new-survivor-advised-to-empty-directory.md)
+- [After a rollback of the devices, a time names another snapshot (open)](0.4.0/new-time-after-device-rollback.md)
+- [A command aborted its request when its token expired](0.4.0/new-token-expiry-aborts-command.md)
 - [A typographic quote ended a phrase that an ASCII quote began](0.4.0/new-typographic-quotes.md)
 
 ## Found in 0.2.0, worst first
