@@ -18,6 +18,8 @@
 A compaction now waits unless its input fits beside the next checkpoint and 16 MiB, deletions are refused below those 16 MiB, and the estimate of the checkpoint includes the memtables.
 With one report a second, that load still overshot to 4 MiB, so a node below 256 MiB reports ten times as often.
 
+**Nor was the second:** see [writers outside the limit](new-writers-bypass-disk-limit.md), which also changed the limit of compactions.
+
 **Cost.** One test of an empty set per commit, and 32 MiB per node. While the disks are full, a deletion that names a term which was never stored is refused too.
 
 **What remains.** A minority with full disks still halts (`test_full_minority_disk`); no fix was built. Refusing writes for one node would let it stop the cluster, so that node would have to stop applying and storing the log while it keeps serving. If no compaction fits, only more disk space ends the refusals. If another program fills the disk while over 32 MiB await a checkpoint, the ballast does not suffice.

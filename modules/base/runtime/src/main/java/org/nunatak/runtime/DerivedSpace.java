@@ -34,7 +34,7 @@ public final class DerivedSpace {
   /** Records that {@code kind} takes {@code usedBytes}, and returns how many bytes it may take. */
   public long updateLimit(Kind kind, long usedBytes) {
     usedBytesByKind.set(kind.ordinal(), usedBytes);
-    long totalLimit = freeBytes.getAsLong() / 2 + getUsedBytes() / 2;
+    long totalLimit = Math.max(0, freeBytes.getAsLong() / 2 + getUsedBytes() / 2);
     long limit = totalLimit;
     for (Kind other : Kind.values()) {
       long otherBytes = usedBytesByKind.get(other.ordinal());

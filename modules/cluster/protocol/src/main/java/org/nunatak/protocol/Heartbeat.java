@@ -50,9 +50,6 @@ public record Heartbeat(
   /** The free space that bulk writes leave for commits, flushes and compactions. */
   public static final long RESERVED_DISK_BYTES = 256 << 20;
 
-  /** The free disk space that neither deletions nor compactions take. */
-  public static final long MIN_DISK_BYTES = 16 << 20;
-
   /** A node from which no leader has heard for {@code silenceMillis}. */
   public record Suspect(long nodeId, long silenceMillis) {}
 

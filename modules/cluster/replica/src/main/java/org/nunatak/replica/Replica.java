@@ -26,6 +26,7 @@ import org.nunatak.protocol.SpanSet;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.Transport;
 import org.nunatak.runtime.DerivedSpace;
+import org.nunatak.runtime.DiskAccount;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.EventLoop;
 import org.nunatak.runtime.StoreException;
@@ -82,13 +83,16 @@ public final class Replica {
         new ReplicaContext(environment, loop, transport, leaderTracker, self, storage, writer);
     derivedSpace =
         new DerivedSpace(() ->
-            environment.getDisk().getUsableBytes()
-                / Math.max(1, context.getState().cluster().countColocatedNodes(self.nodeId())));
+            (environment.getDisk().getUsableBytes() - DiskAccount.Floor.GROWTH.getByteCount())
+                / countDiskUsers());
     getStoreMaintenance().setReclaimableBytes(derivedSpace::getUsedBytes);
-    getStoreMaintenance()
-        .setCompactionAdmission(inputBytes ->
-            environment.getDisk().getUsableBytes() - storage.estimateCheckpointBytes() - inputBytes
-                >= Heartbeat.MIN_DISK_BYTES);
+    DiskAccount diskAccount =
+        new DiskAccount(() -> {
+          long pendingBytes = countDiskUsers() * storage.estimatePendingBytes();
+          return environment.getDisk().getUsableBytes() - pendingBytes;
+        });
+    getStoreMaintenance().setDiskAccount(diskAccount);
+    storage.lexicon.setDiskAccount(diskAccount);
     filler = new GapFiller(context, CopyLimits.fromSettings(settings));
     repairer = new DamageRepairer(context, filler);
     scrubber = new Scrubber(environment, loop, List.of(storage.store, storage.lexicon));
@@ -106,10 +110,16 @@ public final class Replica {
     writer.setProgressListener(this::handleProgress);
     leaderTracker.setHeartbeatFilter(new HistoryGuard(context)::acceptHeartbeat);
     new CopyServer(context).registerHandlers();
-    new StagingServer(context, stagedTermByteLimit).registerHandlers();
-    new StatisticsReporter(context, sampler, derivedSpace::getUsedBytes).scheduleReport();
+    new StagingServer(context, diskAccount, stagedTermByteLimit).registerHandlers();
+    new StatisticsReporter(context, sampler, diskAccount, derivedSpace::getUsedBytes)
+        .scheduleReport();
     loop.execute(this::tick);
     loop.execute(new LostBatchRepairer(context)::checkGaps);
+  }
+
+  /** Nodes on one host may share a disk, and receive about as much data as this one. */
+  private int countDiskUsers() {
+    return Math.max(1, getClusterState().countColocatedNodes(context.self().nodeId()));
   }
 
   /** Answers a heartbeat with this node's progress and the oldest snapshot that it uses. */

@@ -27,6 +27,9 @@ public final class ReplicaStorage implements AutoCloseable {
    */
   SpanSet unconfirmedSpans = SpanSet.EMPTY;
 
+  /** The size of the write-ahead log that the running checkpoint replaces, or 0. */
+  volatile long checkpointWalBytes;
+
   ReplicaStorage(
       ReplicaDirectory directory,
       long nodeId,
@@ -81,11 +84,15 @@ public final class ReplicaStorage implements AutoCloseable {
   }
 
   /**
-   * Returns the disk space that the next checkpoint needs before it deletes the write-ahead log. It
-   * writes that log's terms again, and encodes the memtables in about a quarter of their size.
+   * Returns the disk space that the applied records still need before a checkpoint deletes their
+   * write-ahead log. It writes that log's terms again, and encodes the memtables in about a quarter
+   * of their size. Thread-safe.
    */
-  long estimateCheckpointBytes() {
-    return wal.getBytesSinceRoll() + store.getMemtableBytes() / 4;
+  long estimatePendingBytes() {
+    return wal.getUnsyncedBytes()
+        + wal.getBytesSinceRoll()
+        + checkpointWalBytes
+        + store.getMemtableBytes() / 4;
   }
 
   @Override

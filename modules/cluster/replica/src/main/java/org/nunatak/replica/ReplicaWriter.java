@@ -28,6 +28,11 @@ import org.nunatak.term.TermIds;
  */
 final class ReplicaWriter {
   private static final long WAL_CHECKPOINT_BYTES = 256L << 20;
+  private static final long MIN_WAL_CHECKPOINT_BYTES = 1 << 20;
+
+  /** A checkpoint starts when the write-ahead log exceeds the available space divided by this. */
+  private static final int WAL_SHARE_DIVISOR = 8;
+
   private static final long UNSYNCED_BYTE_LIMIT = SizeLimit.UNSYNCED_WRITES.getValue();
   private static final Duration CHECKPOINT_INTERVAL = Duration.ofMinutes(1);
 
@@ -70,6 +75,10 @@ final class ReplicaWriter {
   private long lastFlushNanos;
   private long lastCheckpointNanos;
   private boolean isCheckpointRunning;
+  private volatile long walByteLimit = WAL_CHECKPOINT_BYTES;
+
+  /** The staged terms with which the write-ahead log starts, and which no checkpoint frees. */
+  private long repeatedWalBytes;
 
   ReplicaWriter(
       Environment environment,
@@ -94,6 +103,13 @@ final class ReplicaWriter {
   /** Sets the callback for a possible change of the progress. */
   void setProgressListener(Runnable listener) {
     progressListener = listener;
+  }
+
+  /** Keeps the write-ahead log small relative to {@code availableDiskBytes}. Thread-safe. */
+  void limitWalSize(long availableDiskBytes) {
+    walByteLimit =
+        Math.clamp(
+            availableDiskBytes / WAL_SHARE_DIVISOR, MIN_WAL_CHECKPOINT_BYTES, WAL_CHECKPOINT_BYTES);
   }
 
   Progress getProgress() {
@@ -246,7 +262,7 @@ final class ReplicaWriter {
     long walBytes = storage.wal.getBytesSinceRoll();
     boolean isOld = loop.getNanoTime() - lastCheckpointNanos > CHECKPOINT_INTERVAL.toNanos();
     if (!isCheckpointRunning
-        && (walBytes > WAL_CHECKPOINT_BYTES
+        && (walBytes - repeatedWalBytes > walByteLimit
             || (walBytes > 0 && isOld)
             || !unsavedGaps.isEmpty()
             || !checkpointRequests.isEmpty()
@@ -263,12 +279,14 @@ final class ReplicaWriter {
     checkpointRequests.clear();
     SpanSet savedSpans = applier.getState().coverage().stored();
     writePosition();
+    storage.checkpointWalBytes = storage.wal.getBytesSinceRoll();
     ReplicaCheckpoint checkpoint = applier.createCheckpoint(storage.wal.roll());
     // The manifest is encoded on the heap, so the new file of the log repeats the staged terms.
     List<CompletableFuture<Void>> prerequisites = new ArrayList<>();
     for (ReplicaMethods.StagedTerms terms : applier.getStagedBatches().listStagedTerms()) {
       prerequisites.add(writeStagedTerms(terms));
     }
+    repeatedWalBytes = storage.wal.getBytesSinceRoll();
     // The lexicon has its own manifest, and the history check covers only the recovered position.
     prerequisites.add(storage.lexicon.checkpoint(lastDeliverySync));
     Futures.onCompletion(
@@ -284,6 +302,7 @@ final class ReplicaWriter {
         loop,
         _ -> {
           isCheckpointRunning = false;
+          storage.checkpointWalBytes = 0;
           lastCheckpointNanos = loop.getNanoTime();
           resumePosition = Math.max(resumePosition, checkpoint.position());
           unsavedGaps.subList(0, savedGapCount).clear();

@@ -7,6 +7,7 @@ import org.nunatak.lexicon.SearchStarts;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.TransactionId;
 import org.nunatak.rpc.Transport;
+import org.nunatak.runtime.DiskAccount;
 import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.StoreException;
 
@@ -18,12 +19,14 @@ final class StagingServer {
   private static final int DISCARDED_ID_LIMIT = 4096;
 
   private final ReplicaContext context;
+  private final DiskAccount diskAccount;
   private final long stagedTermByteLimit;
 
   /** A discard can overtake its batch, which would then count toward the limit until it expires. */
   private final LinkedHashSet<TransactionId> discardedIds = new LinkedHashSet<>();
 
-  StagingServer(ReplicaContext context, long stagedTermByteLimit) {
+  StagingServer(ReplicaContext context, DiskAccount diskAccount, long stagedTermByteLimit) {
+    this.diskAccount = diskAccount;
     this.context = context;
     this.stagedTermByteLimit = stagedTermByteLimit;
   }
@@ -87,9 +90,19 @@ final class StagingServer {
    */
   private CompletableFuture<Empty> prepareTerms(ReplicaMethods.TermStaging staging) {
     ReplicaMethods.StagedTerms staged = staging.staged();
-    return CompletableFuture.completedFuture(
-            context.storage().lexicon.findSearchStarts(staged.terms(), staging.knownStarts()))
-        .thenComposeAsync(starts -> stageTerms(staged, starts), context.loop());
+    SearchStarts starts =
+        context.storage().lexicon.findSearchStarts(staged.terms(), staging.knownStarts());
+    // The write-ahead log and the next checkpoint each store the terms.
+    long diskBytes = 2L * staged.terms().getByteCount();
+    if (!diskAccount.tryReserveBytes(diskBytes, DiskAccount.Floor.GROWTH)) {
+      throw new StoreException(
+          StoreException.Code.UNAVAILABLE,
+          "the staged terms need %d bytes of free disk space, beside the %d that must stay free"
+              .formatted(diskBytes, DiskAccount.Floor.GROWTH.getByteCount()));
+    }
+    return CompletableFuture.completedFuture(starts)
+        .thenComposeAsync(_ -> stageTerms(staged, starts), context.loop())
+        .whenComplete((_, _) -> diskAccount.releaseBytes(diskBytes));
   }
 
   private CompletableFuture<Empty> stageTerms(

@@ -15,6 +15,7 @@ import org.nunatak.protocol.RangeMap;
 import org.nunatak.protocol.Span;
 import org.nunatak.rpc.Peer;
 import org.nunatak.runtime.DamagedReplicaException;
+import org.nunatak.runtime.DiskAccount;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
 import org.nunatak.storage.read.StoreView;
@@ -30,15 +31,27 @@ final class StatisticsReporter {
 
   private final ReplicaContext context;
   private final ReadSampler sampler;
+  private final DiskAccount diskAccount;
   private final LongSupplier reclaimableBytes;
+  private List<NodeStatistics.RangeStatistics> lastRanges = List.of();
+  private Map<Long, Long> lastRetainedBytesBySnapshot = Map.of();
   private long lastReportNanos;
   private Duration interval = INTERVAL;
 
-  StatisticsReporter(ReplicaContext context, ReadSampler sampler, LongSupplier reclaimableBytes) {
+  StatisticsReporter(
+      ReplicaContext context,
+      ReadSampler sampler,
+      DiskAccount diskAccount,
+      LongSupplier reclaimableBytes) {
+    this.diskAccount = diskAccount;
     this.reclaimableBytes = reclaimableBytes;
     this.context = context;
     this.sampler = sampler;
     lastReportNanos = context.loop().getNanoTime();
+    // After a restart on a full disk, the leader must not admit writes for a whole INTERVAL.
+    if (!context.getState().cluster().getNodes().isEmpty()) {
+      measureDiskSpace();
+    }
   }
 
   void scheduleReport() {
@@ -65,6 +78,21 @@ final class StatisticsReporter {
     if (leader == null || context.getState().cluster().getNodes().isEmpty()) {
       return;
     }
+    measureRanges(samples, elapsedSeconds);
+    context
+        .transport()
+        .send(
+            leader,
+            LeaderMethods.REPORT_STATISTICS,
+            new NodeStatistics(
+                context.self().nodeId(),
+                measureDiskSpace(),
+                context.environment().readStolenCpuFraction(),
+                lastRanges,
+                lastRetainedBytesBySnapshot));
+  }
+
+  private void measureRanges(List<ReadSampler.Sample> samples, double elapsedSeconds) {
     ReplicaContext.ConsistentView opened = context.openView();
     try (StoreView view = opened.view()) {
       RangeMap rangeMap = opened.state().cluster().getRangeMap();
@@ -82,34 +110,19 @@ final class StatisticsReporter {
                   view, span, samplesByRange.getOrDefault(index, List.of()), elapsedSeconds));
         }
       }
-      send(leader, ranges, view.getRetainedBytesBySnapshot());
+      lastRetainedBytesBySnapshot = view.getRetainedBytesBySnapshot();
+      lastRanges = ranges;
     } catch (DamagedReplicaException _) {
-      // The damage is recorded, and the reports resume when its repair has begun.
+      // The damage is recorded. Until its repair begins, only the disk space is up to date.
     }
   }
 
-  private void send(
-      Peer leader,
-      List<NodeStatistics.RangeStatistics> ranges,
-      Map<Long, Long> retainedBytesBySnapshot) {
-    long usableBytes =
-        Math.max(
-            0,
-            context.environment().getDisk().getUsableBytes()
-                + reclaimableBytes.getAsLong()
-                - context.storage().estimateCheckpointBytes());
+  /** Returns the space to report, and adapts the report and checkpoint intervals to it. */
+  private long measureDiskSpace() {
+    long usableBytes = Math.max(0, diskAccount.getAvailableBytes() + reclaimableBytes.getAsLong());
     interval = usableBytes < Heartbeat.RESERVED_DISK_BYTES ? LOW_SPACE_INTERVAL : INTERVAL;
-    context
-        .transport()
-        .send(
-            leader,
-            LeaderMethods.REPORT_STATISTICS,
-            new NodeStatistics(
-                context.self().nodeId(),
-                usableBytes,
-                context.environment().readStolenCpuFraction(),
-                ranges,
-                retainedBytesBySnapshot));
+    context.writer().limitWalSize(usableBytes);
+    return usableBytes;
   }
 
   private NodeStatistics.RangeStatistics measureRange(

@@ -112,6 +112,7 @@ public final class Sequencer implements AutoCloseable {
   private boolean hasSeenServingLeader;
   private Runnable syncListener = () -> {};
   private @Nullable List<Heartbeat.Suspect> lastSuspects;
+  private List<Long> lastLowDiskSpaceNodeIds = List.of();
 
   /**
    * Opens the log. Must be called on {@code loop}.
@@ -173,6 +174,7 @@ public final class Sequencer implements AutoCloseable {
     }
 
     lastSuspects = heartbeat.suspects();
+    lastLowDiskSpaceNodeIds = heartbeat.lowDiskSpaceNodeIds();
     if (heartbeat.snapshot() > 0) {
       hasSeenServingLeader = true;
       log.clearUnverifiedHistory();
@@ -488,6 +490,7 @@ public final class Sequencer implements AutoCloseable {
             new LogRecord.Checkpoint(
                 InitialMetadata.create(self, settings.replicationFactor(), version), 0));
       }
+      lastLowDiskSpaceNodeIds.forEach(appender.getDiskSpace()::requireReport);
       NodeTracker nodes = new NodeTracker(loop, self.getNodeId(), appender, lastSuspects);
       LeaderContext context =
           new LeaderContext(

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.DiskAccount;
 import org.nunatak.runtime.VerifiableFiles;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermSignature;
@@ -85,6 +86,9 @@ public interface Lexicon extends VerifiableFiles, AutoCloseable {
 
   /** Returns whether the memory limit is reached, so that interning should await a checkpoint. */
   boolean isFull();
+
+  /** Sets the account that merges share with the other writers to the disk. Thread-safe. */
+  void setDiskAccount(DiskAccount account);
 
   /** Returns the ID of each term, or 0 for an absent one. Thread-safe. */
   default long[] findIds(TermBatch terms) {

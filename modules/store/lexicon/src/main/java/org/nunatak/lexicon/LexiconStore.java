@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.DamagedReplicaException;
 import org.nunatak.runtime.Disk;
+import org.nunatak.runtime.DiskAccount;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.term.TermBatch;
@@ -270,6 +271,11 @@ public final class LexiconStore implements Lexicon {
   @Override
   public boolean needsCheckpoint() {
     return unflushedByteCount >= termByteLimit / 2;
+  }
+
+  @Override
+  public void setDiskAccount(DiskAccount account) {
+    segments.setDiskAccount(account);
   }
 
   @Override

@@ -22,6 +22,7 @@ import org.nunatak.runtime.Codecs;
 import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.DeletedFiles;
 import org.nunatak.runtime.Disk;
+import org.nunatak.runtime.DiskAccount;
 import org.nunatak.runtime.DiskFile;
 import org.nunatak.runtime.FileFormat;
 import org.nunatak.runtime.ScrubbedFile;
@@ -65,6 +66,7 @@ final class SegmentSet {
   private final AtomicLong nextNumber = new AtomicLong();
   private Manifest savedManifest;
   private boolean hasLostSegments;
+  private volatile DiskAccount diskAccount;
   private volatile boolean isClosed;
 
   /**
@@ -76,6 +78,7 @@ final class SegmentSet {
   SegmentSet(Disk directory, Executor executor, ShardTable shards, long filterByteLimit) {
     this.filterByteLimit = filterByteLimit;
     this.directory = directory;
+    diskAccount = new DiskAccount(directory::getUsableBytes);
     this.executor = executor;
     this.shards = shards;
     // After a process crash, the manifest that is read here may not be durable yet.
@@ -194,14 +197,31 @@ final class SegmentSet {
     }
   }
 
+  void setDiskAccount(DiskAccount account) {
+    diskAccount = account;
+  }
+
   /** Does the merge that {@link SegmentMergePolicy} selects, and returns whether there was one. */
   boolean mergeSegments() {
     // Only a merge or the close releases segments, so the inputs need no pin.
 
     List<LexiconSegment> inputs = selectMergeInputs();
-    if (inputs.isEmpty()) {
+    long outputBytes = inputs.stream().mapToLong(input -> sumByteCounts(getLiveRuns(input))).sum();
+    // A single input is rewritten to release its dropped shards.
+    DiskAccount.Floor floor =
+        inputs.size() == 1 ? DiskAccount.Floor.COMPACTION : DiskAccount.Floor.GROWTH;
+    DiskAccount account = diskAccount;
+    if (inputs.isEmpty() || !account.tryReserveBytes(outputBytes, floor)) {
       return false;
     }
+    try {
+      return mergeSegments(inputs);
+    } finally {
+      account.releaseBytes(outputBytes);
+    }
+  }
+
+  private boolean mergeSegments(List<LexiconSegment> inputs) {
     Map<Integer, List<TermRun>> runsByShard =
         durableShards.selectRuns(
             run -> run instanceof SegmentRun stored && inputs.contains(stored.getSegment()));
@@ -229,7 +249,7 @@ final class SegmentSet {
           new SegmentMergePolicy.Size(
               sumByteCounts(segment.getRuns()), sumByteCounts(getLiveRuns(segment))));
     }
-    return SegmentMergePolicy.selectInputs(sizes, directory.getUsableBytes())
+    return SegmentMergePolicy.selectInputs(sizes, diskAccount.getAvailableBytes())
         .mapToObj(segments::get)
         .toList();
   }

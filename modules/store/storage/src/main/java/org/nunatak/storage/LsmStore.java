@@ -22,6 +22,7 @@ import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.Disk;
+import org.nunatak.runtime.DiskAccount;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.EventLoop;
 import org.nunatak.runtime.ScrubbedFile;
@@ -525,6 +526,11 @@ public final class LsmStore implements StatementStore {
   @Override
   public void setLoadThreadLimit(IntSupplier threadLimit) {
     loads.setMergeThreadLimit(threadLimit);
+  }
+
+  @Override
+  public void setDiskAccount(DiskAccount account) {
+    directory.setDiskAccount(account);
   }
 
   @Override

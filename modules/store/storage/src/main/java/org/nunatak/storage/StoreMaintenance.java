@@ -3,6 +3,7 @@ package org.nunatak.storage;
 import java.util.function.IntSupplier;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
+import org.nunatak.runtime.DiskAccount;
 
 /** Observes and paces the background work of a store. Thread-safe. */
 public interface StoreMaintenance {
@@ -27,6 +28,9 @@ public interface StoreMaintenance {
 
   /** Sets the size of other data on the disk that shrinks as the merge of a load fills it. */
   void setReclaimableBytes(LongSupplier reclaimableBytes);
+
+  /** Sets the account that the store shares with the other writers to its disk. */
+  void setDiskAccount(DiskAccount account);
 
   /** Postpones each compaction for whose input size, in bytes, {@code admission} is false. */
   void setCompactionAdmission(LongPredicate admission);

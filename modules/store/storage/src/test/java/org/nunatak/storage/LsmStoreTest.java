@@ -26,6 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.nunatak.runtime.Codecs;
 import org.nunatak.runtime.DamagedReplicaException;
 import org.nunatak.runtime.Disk;
+import org.nunatak.runtime.DiskAccount;
 import org.nunatak.runtime.DiskFile;
 import org.nunatak.runtime.FileDisk;
 import org.nunatak.runtime.FileFormat;
@@ -303,6 +304,50 @@ class LsmStoreTest {
     }
     assertThat(readKeys(1)).isEqualTo(createKeys(0, 10_000));
     store.close();
+  }
+
+  @Test
+  void aSpillWithoutDiskSpaceFailsOnlyTheOldestViews() {
+    store.addVersions(
+        StoreReads.createBatch(ORDER, StoreReads.flattenKeys(createKeys(0, 10_000)), 1, false));
+    try (StoreView oldView = store.openView()) {
+      setFreeBytes(300_000);
+      store.checkpoint(new byte[0], DONE);
+      store.addVersions(
+          StoreReads.createBatch(
+              ORDER, StoreReads.flattenKeys(createKeys(10_000, 10_010)), 2, false));
+      simulation.runFor(Duration.ofSeconds(1));
+      try (StoreView newView = store.openView()) {
+        simulation.await(store.checkpoint(new byte[0], DONE));
+        simulation.await(store.checkpoint(new byte[0], DONE));
+
+        assertThatThrownBy(
+                () -> StoreReads.readKeys(oldView.openCursor(ORDER, 1), KeyInterval.ALL, 1000))
+            .isInstanceOf(DamagedReplicaException.class)
+            .hasMessageContaining("free disk space");
+        assertThat(StoreReads.readKeys(newView.openCursor(ORDER, 2), KeyInterval.ALL, 1000))
+            .isEqualTo(createKeys(0, 10_010));
+      }
+    }
+    assertThat(readKeys(1)).isEqualTo(createKeys(0, 10_000));
+  }
+
+  @Test
+  void aCompactionThatDoesNotFitTheDiskDoesNotBlockASmallerOne() {
+    loadKeys(1, createKeys(0, 8192));
+    long largeBytes = store.getStatistics().currentBytes();
+    store.setDiskAccount(
+        new DiskAccount(() -> DiskAccount.Floor.COMPACTION.getByteCount() + largeBytes));
+    loadKeys(2, createKeys(10_000, 11_000));
+    for (List<Key> keys : List.of(createKeys(0, 8192), createKeys(10_000, 10_600))) {
+      store.addVersions(StoreReads.createBatch(ORDER, StoreReads.flattenKeys(keys), 3, true));
+    }
+    store.setWatermark(3);
+
+    runMaintenance(Duration.ofMinutes(1));
+
+    assertThat(store.getStatistics().compactedRowCount()).isBetween(1600L, 8191L);
+    assertThat(readKeys(3)).isEqualTo(createKeys(10_600, 11_000));
   }
 
   @Test
@@ -600,6 +645,10 @@ class LsmStoreTest {
             .isEqualTo(expectedKeys.stream().filter(key -> key.second() == 1).toList());
       }
     }
+  }
+
+  private void setFreeBytes(long byteCount) {
+    node.getDisk().setCapacityBytes(node.getDisk().getUsedBytes() + byteCount);
   }
 
   private StatementStore openStore() {

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.jena.graph.NodeFactory;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.nunatak.gateway.commit.Transaction;
@@ -79,14 +82,88 @@ final class FullDiskTest {
         .isGreaterThan(compactedRowCount);
   }
 
+  @Test
+  void refusedTermsTakeNoDiskSpace() {
+    setFreeBytes(members, 24 << 20);
+    List<CompletableFuture<long[]>> interns = new ArrayList<>();
+    for (int index = 0; index < 40; index++) {
+      TermBatch terms =
+          TermBatch.fromNodes(List.of(NodeFactory.createLiteralString(index + "x".repeat(50_000))));
+      interns.add(
+          members
+              .getFirst()
+              .getSession()
+              .call("intern", gateway -> gateway.getTermResolver().internTerms(terms)));
+    }
+
+    assertThat(measureMinFreeBytes(interns)).isGreaterThan(23 << 20);
+    assertThatThrownBy(interns.getFirst()::join).hasMessageContaining("free disk space");
+  }
+
+  @Test
+  void concurrentCommitsShareTheReportedSpace() {
+    setFreeBytes(members, 36 << 20);
+    List<CompletableFuture<Long>> commits = new ArrayList<>();
+    for (int index = 0; index < 32; index++) {
+      long[] quads = simulation.getRandom().longs(4 * 4000, 1, 1L << 50).toArray();
+      commits.add(startCommit(0, quads, NO_QUADS));
+    }
+
+    assertThat(measureMinFreeBytes(commits)).isGreaterThan(31 << 20);
+    assertThat(commits).anyMatch(commit -> !commit.isCompletedExceptionally());
+  }
+
+  @Test
+  void aNewLeaderRefusesAddsBeforeTheFirstReports() {
+    setFreeBytes(members, 24 << 20);
+    Member leader =
+        context
+            .cluster()
+            .findMember(
+                members
+                    .getFirst()
+                    .getSession()
+                    .getNode()
+                    .getGateway()
+                    .getLeaderTracker()
+                    .getLeader()
+                    .nodeId());
+    members = members.stream().filter(member -> !member.equals(leader)).toList();
+
+    leader.getMachine().crash();
+    List<CompletableFuture<Long>> commits = new ArrayList<>();
+    for (int index = 0; index < 200; index++) {
+      commits.add(startCommit(0, QUAD, NO_QUADS));
+      simulation.runFor(Duration.ofMillis(10));
+    }
+    simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(commits).allMatch(CompletableFuture::isCompletedExceptionally);
+    assertThat(commitQuads(0, NO_QUADS, new long[] {4, 5, 6, 0})).isPositive();
+  }
+
+  /** Runs until {@code requests} have ended, and returns the least free space of the first node. */
+  private long measureMinFreeBytes(List<? extends CompletableFuture<?>> requests) {
+    long minFreeBytes = Long.MAX_VALUE;
+    SimulatedDisk disk = members.getFirst().getMachine().getDisk();
+    while (!requests.stream().allMatch(CompletableFuture::isDone)) {
+      simulation.runFor(Duration.ofMillis(5));
+      minFreeBytes = Math.min(minFreeBytes, disk.getUsableBytes());
+    }
+    return minFreeBytes;
+  }
+
   private long commitQuads(long baseSnapshot, long[] adds, long[] retractions) {
+    return simulation.await(startCommit(baseSnapshot, adds, retractions));
+  }
+
+  private CompletableFuture<Long> startCommit(long baseSnapshot, long[] adds, long[] retractions) {
     Transaction transaction =
         new Transaction(null, "user", baseSnapshot, adds, retractions, TermBatch.EMPTY);
-    return simulation.await(
-        members
-            .getFirst()
-            .getSession()
-            .call("commit", gateway -> gateway.commit(transaction, Readers.TIMEOUT)));
+    return members
+        .getFirst()
+        .getSession()
+        .call("commit", gateway -> gateway.commit(transaction, Readers.TIMEOUT));
   }
 
   private void setFreeBytes(List<Member> changedMembers, long byteCount) {

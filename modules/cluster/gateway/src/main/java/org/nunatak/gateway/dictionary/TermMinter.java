@@ -258,6 +258,11 @@ final class TermMinter {
           .submit(
               new Submission(reference, null, Attribution.NO_USER, 0, basePosition, condition),
               attempts)
+          .whenComplete((_, failure) -> {
+            if (failure != null) {
+              discardParts(_ -> attempts.getUncertainCount() == 0);
+            }
+          })
           .thenCompose(result ->
               switch (result) {
                 case Submission.Aborted aborted -> {

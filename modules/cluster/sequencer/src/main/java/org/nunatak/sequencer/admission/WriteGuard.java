@@ -1,13 +1,13 @@
 package org.nunatak.sequencer.admission;
 
 import java.util.List;
-import org.nunatak.protocol.Heartbeat;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.Range;
+import org.nunatak.runtime.DiskAccount;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.sequencer.leader.AcknowledgementTracker;
 import org.nunatak.sequencer.leader.LeaderContext;
-import org.nunatak.sequencer.leader.NodeTracker;
 
 /** Refuses a write, before it is ordered, that could not become durable soon. */
 record WriteGuard(LeaderContext context, AcknowledgementTracker acknowledgements) {
@@ -31,11 +31,11 @@ record WriteGuard(LeaderContext context, AcknowledgementTracker acknowledgements
   /** Throws {@code UNAVAILABLE} unless {@code record} may be appended now. */
   void checkWritable(LogRecord record) {
     checkWritable();
-    if (context.nodes().hasFullDisks()) {
-      long minDiskBytes = getMinDiskBytes(record);
-      checkDiskSpace(context.getState().getLogVoters(), minDiskBytes);
+    DiskAccount.Floor floor = findDiskFloor(record);
+    if (floor != null && !context.appender().getDiskSpace().hasSpaceOnAllNodes(record)) {
+      checkDiskSpace(context.getState().getLogVoters(), record, floor);
       TouchedRanges.find(record, context.getState().getRangeMap())
-          .forEach(range -> checkDiskSpace(range.voters(), minDiskBytes));
+          .forEach(range -> checkDiskSpace(range.voters(), record, floor));
     }
     if (!context.nodes().hasSilentNodes()) {
       return;
@@ -50,21 +50,21 @@ record WriteGuard(LeaderContext context, AcknowledgementTracker acknowledgements
   }
 
   /** The data of a publication is on the disks already. */
-  private static long getMinDiskBytes(LogRecord record) {
+  private static DiskAccount.@Nullable Floor findDiskFloor(LogRecord record) {
     return switch (record) {
-      case LogRecord.Commit commit when commit.adds().length == 0 -> Heartbeat.MIN_DISK_BYTES;
+      case LogRecord.Commit commit when commit.adds().length == 0 -> DiskAccount.Floor.DELETION;
       case LogRecord.Commit _, LogRecord.Intern _, LogRecord.InternStaged _ ->
-          NodeTracker.MIN_DISK_BYTES_FOR_ADDS;
-      default -> 0;
+          DiskAccount.Floor.GROWTH;
+      default -> null;
     };
   }
 
-  private void checkDiskSpace(List<Long> voterIds, long minDiskBytes) {
-    List<Long> nodeIds = context.nodes().findRequiredFullDiskNodeIds(voterIds, minDiskBytes);
+  private void checkDiskSpace(List<Long> voterIds, LogRecord record, DiskAccount.Floor floor) {
+    List<Long> nodeIds = context.nodes().findRequiredFullDiskNodeIds(voterIds, record, floor);
     if (!nodeIds.isEmpty()) {
       throw createRefusal(
-          "the nodes %s have less than %d bytes of free disk space. Deletions of stored statements need %d, and free space after 'retention'"
-              .formatted(nodeIds, minDiskBytes, Heartbeat.MIN_DISK_BYTES));
+          "this write and those in progress would leave the nodes %s less than %d bytes of free disk space. Deletions of stored statements need %d, and free space after 'retention'"
+              .formatted(nodeIds, floor.getByteCount(), DiskAccount.Floor.DELETION.getByteCount()));
     }
   }
 

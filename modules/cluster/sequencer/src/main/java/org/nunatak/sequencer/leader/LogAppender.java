@@ -31,6 +31,7 @@ public final class LogAppender {
   private final PositionWaiters commitWaiters = new PositionWaiters();
   private final Deque<Uncommitted> uncommitted = new ArrayDeque<>();
   private final Map<TransactionId, Long> uncommittedPositionsById = new HashMap<>();
+  private final DiskSpaceTracker diskSpace = new DiskSpaceTracker();
   private ClusterState state;
   private long lastPosition;
   private long lastCommitPosition;
@@ -105,6 +106,7 @@ public final class LogAppender {
             .getClusterVersion();
     byte[] payload = LogPayload.CODEC.encodeChunks(content, version).toByteArray();
     lastPosition = log.append(payload);
+    diskSpace.addRecord(record, lastPosition);
     state = state.apply(record, lastPosition);
     clock.setClusterVersion(state.getMetadata().getClusterVersion());
     if (record instanceof LogRecord.Commit || record instanceof LogRecord.Publish) {
@@ -117,6 +119,10 @@ public final class LogAppender {
     uncommitted.add(new Uncommitted(lastPosition, payload.length, id));
     uncommittedBytes += payload.length;
     return lastPosition;
+  }
+
+  public DiskSpaceTracker getDiskSpace() {
+    return diskSpace;
   }
 
   /** Returns the source of the records' times. */

@@ -1,14 +1,11 @@
 package org.nunatak.sequencer.leader;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -17,12 +14,14 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.placement.ClusterObservation;
 import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.Heartbeat;
+import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.NodeInfo;
 import org.nunatak.protocol.NodeStatistics;
 import org.nunatak.protocol.ProgressReport;
 import org.nunatak.protocol.Range;
 import org.nunatak.protocol.Span;
 import org.nunatak.rpc.Peer;
+import org.nunatak.runtime.DiskAccount;
 import org.nunatak.runtime.DiskSpeed;
 import org.nunatak.runtime.EventLoop;
 import org.slf4j.Logger;
@@ -31,9 +30,6 @@ import org.slf4j.LoggerFactory;
 /** The reports that one leadership has received. */
 public final class NodeTracker implements ClusterObservation {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeTracker.class);
-
-  /** The free disk space that is left to deletions, and to the commits between two reports. */
-  public static final long MIN_DISK_BYTES_FOR_ADDS = 2 * Heartbeat.MIN_DISK_BYTES;
 
   private static final Duration SUSPICION_TIMEOUT = Duration.ofMillis(350);
   private static final Duration REACHABILITY_TIMEOUT = Duration.ofSeconds(1);
@@ -52,7 +48,6 @@ public final class NodeTracker implements ClusterObservation {
   private final Map<Long, Long> reportNanosByNode = new HashMap<>();
   private final Map<Long, Long> earlierSilenceMillisByNode = new HashMap<>();
   private final Map<Long, NodeStatistics> statisticsByNode = new HashMap<>();
-  private final Set<Long> fullDiskNodeIds = new HashSet<>();
 
   /** The members that were silent at the last {@link #refresh}; checked for each commit. */
   private Set<Long> silentNodeIds = Set.of();
@@ -93,11 +88,14 @@ public final class NodeTracker implements ClusterObservation {
 
   public void addStatistics(NodeStatistics statistics) {
     statisticsByNode.put(statistics.nodeId(), statistics);
-    if (statistics.usableDiskBytes() < MIN_DISK_BYTES_FOR_ADDS) {
-      fullDiskNodeIds.add(statistics.nodeId());
-    } else {
-      fullDiskNodeIds.remove(statistics.nodeId());
-    }
+    ProgressReport progress = progressByNode.get(statistics.nodeId());
+    appender
+        .getDiskSpace()
+        .addReport(
+            statistics.nodeId(),
+            statistics.usableDiskBytes(),
+            progress == null ? 0 : progress.durablePosition(),
+            Math.max(1, getState().countColocatedNodes(statistics.nodeId())));
   }
 
   /** Re-evaluates which nodes are silent or have a slow disk, and forgets those that have left. */
@@ -108,7 +106,7 @@ public final class NodeTracker implements ClusterObservation {
     for (Map<Long, ?> reports : List.of(progressByNode, reportNanosByNode, statisticsByNode)) {
       reports.keySet().removeIf(nodeId -> getState().findNode(nodeId) == null);
     }
-    fullDiskNodeIds.retainAll(statisticsByNode.keySet());
+    appender.getDiskSpace().removeNodes(nodeId -> getState().findNode(nodeId) == null);
     updateSlowDiskNodes();
   }
 
@@ -126,21 +124,15 @@ public final class NodeTracker implements ClusterObservation {
         .toList();
   }
 
-  /** Returns whether a node has less than {@link #MIN_DISK_BYTES_FOR_ADDS}. */
-  public boolean hasFullDisks() {
-    return !fullDiskNodeIds.isEmpty();
-  }
-
   /**
-   * Returns those of {@code voterIds} with less than {@code minDiskBytes}, which is at most {@link
-   * #MIN_DISK_BYTES_FOR_ADDS}, unless a majority without them remains.
+   * Returns those of {@code voterIds} to which {@code record} would leave less than {@code floor},
+   * unless a majority without them remains.
    */
-  public List<Long> findRequiredFullDiskNodeIds(List<Long> voterIds, long minDiskBytes) {
+  public List<Long> findRequiredFullDiskNodeIds(
+      List<Long> voterIds, LogRecord record, DiskAccount.Floor floor) {
     List<Long> fullIds =
         voterIds.stream()
-            .filter(fullDiskNodeIds::contains)
-            .filter(
-                nodeId -> requireNonNull(getStatistics(nodeId)).usableDiskBytes() < minDiskBytes)
+            .filter(nodeId -> !appender.getDiskSpace().hasSpace(nodeId, record, floor))
             .toList();
     long usableCount =
         voterIds.stream()

@@ -8,8 +8,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.DiskAccount;
 import org.nunatak.storage.file.SegmentFile;
 import org.nunatak.storage.key.Key;
 import org.nunatak.storage.row.Retention;
@@ -40,7 +42,17 @@ final class CompactionPlanner {
   /** A minor compaction includes the next slice up to this multiple of the rows chosen so far. */
   private static final int SIZE_RATIO = 2;
 
-  private record Selection(List<Slice> slices, boolean isMajor, double priority) {}
+  private record Selection(List<Slice> slices, boolean isMajor, double priority) {
+    static final Selection NONE = new Selection(List.of(), false, 0);
+
+    long getSpareBytes(ToLongFunction<DiskAccount.Floor> byteLimit) {
+      return byteLimit.applyAsLong(CompactionJob.getDiskFloor(slices)) - countBytes();
+    }
+
+    long countBytes() {
+      return slices.stream().mapToLong(Slice::getByteCount).sum();
+    }
+  }
 
   private final SegmentIndex index;
   private final List<Partition> partitions;
@@ -70,10 +82,15 @@ final class CompactionPlanner {
     }
   }
 
-  /** Returns the most urgent job, or null if no compaction is worthwhile. */
-  @Nullable CompactionJob planJob() {
+  /**
+   * Returns the most urgent job whose input fits {@code byteLimit}, or null if none is worthwhile.
+   */
+  @Nullable CompactionJob planJob(ToLongFunction<DiskAccount.Floor> byteLimit) {
     List<Selection> selections =
-        IntStream.range(0, partitions.size()).mapToObj(this::selectSlices).toList();
+        IntStream.range(0, partitions.size())
+            .mapToObj(this::selectSlices)
+            .map(selection -> selection.getSpareBytes(byteLimit) >= 0 ? selection : Selection.NONE)
+            .toList();
     Selection best = Collections.max(selections, Comparator.comparingDouble(Selection::priority));
     if (best.slices().isEmpty()) {
       return null;
@@ -82,15 +99,18 @@ final class CompactionPlanner {
     int bestIndex = selections.indexOf(best);
     NavigableMap<Integer, List<Slice>> inputs = new TreeMap<>(Map.of(bestIndex, best.slices()));
     long rowCount = countRows(best.slices());
+    long spareBytes = best.getSpareBytes(byteLimit);
     for (int step : new int[] {1, -1}) {
       for (int i = bestIndex + step; i >= 0 && i < selections.size(); i += step) {
         Selection selection = selections.get(i);
         if (selection.isMajor() == best.isMajor() && !selection.slices().isEmpty()) {
-          if (rowCount >= (best.isMajor() ? 2L : 1L) * segmentRowCount) {
+          if (rowCount >= (best.isMajor() ? 2L : 1L) * segmentRowCount
+              || selection.countBytes() > spareBytes) {
             break;
           }
           inputs.put(i, selection.slices());
           rowCount += countRows(selection.slices());
+          spareBytes -= selection.countBytes();
         } else if (best.isMajor()) {
           break;
         }
@@ -108,7 +128,7 @@ final class CompactionPlanner {
   private Selection selectSlices(int partitionIndex) {
     List<Slice> slices = new ArrayList<>(partitions.get(partitionIndex).slices());
     if (slices.isEmpty()) {
-      return new Selection(List.of(), false, 0);
+      return Selection.NONE;
     }
     slices.sort(Comparator.comparingInt(Slice::getRowCount));
     double overhead = computeOverhead(slices);
@@ -129,7 +149,7 @@ final class CompactionPlanner {
     }
     return isSmallPair(partitionIndex - 1) || isSmallPair(partitionIndex)
         ? new Selection(slices, true, Double.MIN_NORMAL)
-        : new Selection(List.of(), false, 0);
+        : Selection.NONE;
   }
 
   private double computeOverhead(List<Slice> slicesBySize) {

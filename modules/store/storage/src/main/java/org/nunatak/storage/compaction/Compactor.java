@@ -1,14 +1,18 @@
 package org.nunatak.storage.compaction;
 
 import java.time.Duration;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.BackgroundScheduler;
 import org.nunatak.runtime.Cancellable;
+import org.nunatak.runtime.DiskAccount;
 import org.nunatak.runtime.EventLoop;
 import org.nunatak.runtime.WorkAccount;
 import org.nunatak.runtime.WorkClass;
@@ -125,14 +129,7 @@ public final class Compactor {
       StateManager.Task bestTask = null;
       CompactionJob bestJob = null;
       for (StateManager.Task task : intactTasks) {
-        CompactionJob job =
-            new CompactionPlanner(
-                    task.getIndex(),
-                    isStoreIdle,
-                    segmentRowCount,
-                    task.retention,
-                    task.flushedTimestamp)
-                .planJob();
+        CompactionJob job = planJob(task, isStoreIdle);
         if (job != null && (bestJob == null || job.priority() > bestJob.priority())) {
           bestTask = task;
           bestJob = job;
@@ -148,19 +145,47 @@ public final class Compactor {
     }
   }
 
+  /** A job that the disk cannot hold must not block smaller ones, which may free the space. */
+  private @Nullable CompactionJob planJob(StateManager.Task task, boolean isStoreIdle) {
+    CompactionPlanner planner =
+        new CompactionPlanner(
+            task.getIndex(), isStoreIdle, segmentRowCount, task.retention, task.flushedTimestamp);
+    CompactionJob job = planner.planJob(_ -> Long.MAX_VALUE);
+    if (job == null) {
+      return null;
+    }
+    Map<DiskAccount.Floor, Long> limitsByFloor = new EnumMap<>(DiskAccount.Floor.class);
+    ToLongFunction<DiskAccount.Floor> byteLimit =
+        floor ->
+            limitsByFloor.computeIfAbsent(floor, directory.getDiskAccount()::getReservableBytes);
+    if (countBytes(job) <= byteLimit.applyAsLong(getDiskFloor(job))) {
+      return job;
+    }
+    requestCompactionAfter(ADMISSION_RETRY_DELAY);
+    return planner.planJob(byteLimit);
+  }
+
+  /** Runs {@code rewrite} now if its output fits, and else looks for work again later. */
+  private void runIfAdmitted(long inputBytes, DiskAccount.Floor floor, Runnable rewrite) {
+    if (!admission.test(inputBytes)
+        || !directory.getDiskAccount().tryWrite(inputBytes, floor, rewrite)) {
+      requestCompactionAfter(ADMISSION_RETRY_DELAY);
+    }
+  }
+
   private void runJob(StateManager.Task task, CompactionJob job) {
-    long startNanos = eventLoop.getNanoTime();
     long pauseEndNanos = lastEndNanos + getPauseFactor(job) * lastDurationNanos;
     WorkAccount account = scheduler.getAccount(job.getWorkClass());
-    long delayNanos = Math.max(pauseEndNanos - startNanos, account.getDelayNanos());
+    long delayNanos = Math.max(pauseEndNanos - eventLoop.getNanoTime(), account.getDelayNanos());
     if (delayNanos > 0) {
       requestCompactionAfter(Duration.ofNanos(delayNanos));
       return;
     }
-    if (!admission.test(job.inputs().listSlices().stream().mapToLong(Slice::getByteCount).sum())) {
-      requestCompactionAfter(ADMISSION_RETRY_DELAY);
-      return;
-    }
+    runIfAdmitted(countBytes(job), getDiskFloor(job), () -> compactSlices(task, job, account));
+  }
+
+  private void compactSlices(StateManager.Task task, CompactionJob job, WorkAccount account) {
+    long startNanos = eventLoop.getNanoTime();
     Rewrite rewrite =
         new VersionRewriter(directory, segmentRowCount, task.retention, task.flushedTimestamp)
             .compactSlices(job, task.getIndex());
@@ -179,7 +204,6 @@ public final class Compactor {
   /** Runs one step of the {@link HistoryFilter}, if named snapshots need one. */
   private void filterHistory(IndexOrder order) {
     StateManager.Task task = states.beginTask(order);
-    List<HistorySlice> outputs = List.of();
     try {
       HistoryFilter filter =
           new HistoryFilter(directory, segmentRowCount, task.getIndex(), task.retention);
@@ -189,18 +213,25 @@ public final class Compactor {
       }
       WorkAccount account = scheduler.getAccount(WorkClass.COMPACTION);
       long delayNanos = account.getDelayNanos();
-      if (delayNanos > 0 || !admission.test(countBytes(inputs))) {
-        requestCompactionAfter(
-            delayNanos > 0 ? Duration.ofNanos(delayNanos) : ADMISSION_RETRY_DELAY);
+      if (delayNanos > 0) {
+        requestCompactionAfter(Duration.ofNanos(delayNanos));
         return;
       }
-      long startNanos = eventLoop.getNanoTime();
-      outputs = filter.filterSlices(inputs);
-      states.installRetainedHistory(task, inputs, outputs);
-      account.chargeNanos(eventLoop.getNanoTime() - startNanos);
-      requestCompaction();
+      runIfAdmitted(
+          countBytes(inputs),
+          DiskAccount.Floor.COMPACTION,
+          () -> {
+            long startNanos = eventLoop.getNanoTime();
+            List<HistorySlice> outputs = filter.filterSlices(inputs);
+            try {
+              states.installRetainedHistory(task, inputs, outputs);
+            } finally {
+              outputs.forEach(entry -> entry.slice().file().release());
+            }
+            account.chargeNanos(eventLoop.getNanoTime() - startNanos);
+            requestCompaction();
+          });
     } finally {
-      outputs.forEach(entry -> entry.slice().file().release());
       states.endTask(task);
     }
   }
@@ -208,14 +239,28 @@ public final class Compactor {
   private void mergeHistory(StateManager.Task task) {
     HistoryMerger merger = new HistoryMerger(directory, segmentRowCount);
     List<HistorySlice> inputs = merger.selectSlices(task.getIndex().getHistory());
-    if (!inputs.isEmpty() && admission.test(countBytes(inputs))) {
-      List<SegmentFile> files = merger.mergeSlices(inputs);
-      try {
-        states.replaceHistory(task.order, inputs, Slice.ofAll(files, 0));
-      } finally {
-        files.forEach(SegmentFile::release);
-      }
+    if (inputs.isEmpty()) {
+      return;
     }
+    runIfAdmitted(
+        countBytes(inputs),
+        DiskAccount.Floor.GROWTH,
+        () -> {
+          List<SegmentFile> files = merger.mergeSlices(inputs);
+          try {
+            states.replaceHistory(task.order, inputs, Slice.ofAll(files, 0));
+          } finally {
+            files.forEach(SegmentFile::release);
+          }
+        });
+  }
+
+  private static DiskAccount.Floor getDiskFloor(CompactionJob job) {
+    return CompactionJob.getDiskFloor(job.inputs().listSlices());
+  }
+
+  private static long countBytes(CompactionJob job) {
+    return job.inputs().listSlices().stream().mapToLong(Slice::getByteCount).sum();
   }
 
   private static long countBytes(List<HistorySlice> slices) {

@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.DeletedFiles;
 import org.nunatak.runtime.Disk;
+import org.nunatak.runtime.DiskAccount;
 import org.nunatak.runtime.DiskFile;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.MappedFile;
@@ -38,12 +39,14 @@ public final class SegmentDirectory {
   private final Disk disk;
   private final SegmentVerifier verifier;
   private final AtomicLong lastFileNumber = new AtomicLong();
+  private volatile DiskAccount diskAccount;
   private volatile boolean isClosed;
 
   public SegmentDirectory(Environment environment, Disk disk) {
     this.environment = environment;
     deletionExecutor = MoreExecutors.newSequentialExecutor(environment.getBackgroundExecutor());
     this.disk = disk;
+    diskAccount = new DiskAccount(disk::getUsableBytes);
     verifier = new SegmentVerifier(disk);
 
     for (String name : disk.listNames()) {
@@ -58,6 +61,14 @@ public final class SegmentDirectory {
   /** Keeps new files from taking the number of {@code name}. */
   void reserveName(String name) {
     lastFileNumber.accumulateAndGet(SegmentNames.parseNumber(name), Math::max);
+  }
+
+  public DiskAccount getDiskAccount() {
+    return diskAccount;
+  }
+
+  public void setDiskAccount(DiskAccount account) {
+    diskAccount = account;
   }
 
   public SegmentVerifier getVerifier() {

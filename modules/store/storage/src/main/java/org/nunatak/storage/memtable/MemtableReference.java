@@ -8,14 +8,13 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.storage.row.MemtableRun;
-import org.nunatak.storage.row.SpilledRun;
 
 /** A reader's only path to a memtable view, so that a {@code MemtableSpiller} can replace it. */
 public final class MemtableReference {
   private volatile @Nullable MemtableView view;
 
   /** Published by the write that clears {@link #view}. */
-  private List<SpilledRun> spilledRuns = List.of();
+  private List<MemtableRun> spilledRuns = List.of();
 
   public MemtableReference(MemtableView view) {
     this.view = view;
@@ -43,8 +42,8 @@ public final class MemtableReference {
         : new MemtableRun.HeapRun(current.runs()[index]);
   }
 
-  /** Replaces each run by its copy in a file. */
-  public void replaceRuns(Function<LongBuffer, SpilledRun> findCopy) {
+  /** Replaces each run by one that is not on the heap. */
+  public void replaceRuns(Function<LongBuffer, MemtableRun> findCopy) {
     spilledRuns = Stream.of(getView().runs()).map(findCopy).toList();
     view = null;
   }

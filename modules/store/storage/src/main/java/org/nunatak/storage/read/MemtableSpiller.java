@@ -12,17 +12,20 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.CheckedLines;
 import org.nunatak.runtime.DeletedFiles;
+import org.nunatak.runtime.DiskAccount;
 import org.nunatak.runtime.DiskFile;
 import org.nunatak.runtime.MappedFile;
 import org.nunatak.storage.file.SegmentDirectory;
 import org.nunatak.storage.memtable.MemtableReference;
 import org.nunatak.storage.memtable.MemtableView;
+import org.nunatak.storage.row.MemtableRun;
 import org.nunatak.storage.row.SortedRows;
 import org.nunatak.storage.row.SpilledRun;
 
 /**
  * Bounds the heap that long-lived views hold. Each keeps the memtables of its time, which the store
- * has flushed since. Beyond a limit, those are replaced by mapped temporary files. Thread-safe.
+ * has flushed since. Beyond a limit, those are replaced by mapped temporary files. Without disk
+ * space for those, the reads of the oldest views fail. Thread-safe.
  */
 public final class MemtableSpiller {
 
@@ -68,7 +71,14 @@ public final class MemtableSpiller {
 
   /** Spills the views that predate the previous flush, if they exceed the limit. Blocking. */
   public void handleFlush() {
-    List<Registration> oldViews = advanceFlushCount();
+    List<Registration> oldViews = new ArrayList<>(advanceFlushCount());
+    while (!tryEnforceLimit(oldViews)) {
+      discardRuns(oldViews.removeFirst());
+    }
+  }
+
+  /** Returns false if {@code oldViews} fit neither the heap limit nor the disk. */
+  private boolean tryEnforceLimit(List<Registration> oldViews) {
     Set<LongBuffer> seenRuns = Sets.newIdentityHashSet();
     Set<long[]> seenFilters = Sets.newIdentityHashSet();
     List<LongBuffer> runs = new ArrayList<>();
@@ -86,8 +96,19 @@ public final class MemtableSpiller {
         }
       }
     }
-    if (wordCount * Long.BYTES > byteLimit) {
-      spillRuns(oldViews, runs);
+    long fileBytes =
+        runs.stream().mapToLong(SortedRows::getRowCount).sum() * CheckedLines.LINE_BYTES;
+    return wordCount * Long.BYTES <= byteLimit
+        || directory
+            .getDiskAccount()
+            .tryWrite(fileBytes, DiskAccount.Floor.GROWTH, () -> spillRuns(oldViews, runs));
+  }
+
+  private synchronized void discardRuns(Registration view) {
+    if (registrations.remove(view)) {
+      for (MemtableReference memtable : view.memtables) {
+        memtable.replaceRuns(run -> new MemtableRun.DiscardedRun(SortedRows.getRowCount(run)));
+      }
     }
   }
 
@@ -125,7 +146,7 @@ public final class MemtableSpiller {
   }
 
   private synchronized void replaceRuns(
-      Registration view, SpillFile file, Function<LongBuffer, SpilledRun> findCopy) {
+      Registration view, SpillFile file, Function<LongBuffer, MemtableRun> findCopy) {
     if (registrations.remove(view)) {
       file.referenceCount().incrementAndGet();
       view.file = file;

@@ -1,10 +1,12 @@
 package org.nunatak.storage.row;
 
 import java.nio.LongBuffer;
+import org.nunatak.runtime.DamagedReplicaException;
 import org.nunatak.storage.key.Key;
 
 /** Sorted {@link Rows} of a memtable, on the heap or in a file. Positions are row indexes. */
-public sealed interface MemtableRun permits MemtableRun.HeapRun, SpilledRun {
+public sealed interface MemtableRun
+    permits MemtableRun.HeapRun, MemtableRun.DiscardedRun, SpilledRun {
   record HeapRun(LongBuffer rows) implements MemtableRun {
     @Override
     public int getRowCount() {
@@ -19,6 +21,29 @@ public sealed interface MemtableRun permits MemtableRun.HeapRun, SpilledRun {
     @Override
     public void copyRows(int firstRow, int rowCount, long[] target) {
       rows.get(firstRow * Rows.WIDTH, target, 0, rowCount * Rows.WIDTH);
+    }
+  }
+
+  /** A run for which neither the heap nor the disk had space. Reading a row fails. */
+  record DiscardedRun(int rowCount) implements MemtableRun {
+    @Override
+    public int getRowCount() {
+      return rowCount;
+    }
+
+    @Override
+    public long getValue(int row, int column) {
+      throw createFailure();
+    }
+
+    @Override
+    public void copyRows(int firstRow, int copiedCount, long[] target) {
+      throw createFailure();
+    }
+
+    private static DamagedReplicaException createFailure() {
+      return new DamagedReplicaException(
+          "the node lacks the free disk space to keep the memtables of this long-running read");
     }
   }
 
