@@ -3,8 +3,14 @@ package org.nunatak.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.primitives.Bytes;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -138,6 +144,50 @@ class GraphRestoreJobTest {
         .isEqualTo(expectedLines.stream().sorted().toList());
     assertThat(cluster.checkConsistency().problems()).isEmpty();
     assertThat(directory.resolve("scratch-0")).isDirectoryNotContaining("glob:**.terms");
+  }
+
+  @Test
+  void commitsNothingAfterDamageToTheScratchFileOfTerms() throws Exception {
+    BackupDirectory backups =
+        new BackupDirectory(Files.createDirectory(directory.resolve("other")));
+    try (AdminCluster source = new AdminCluster(directory.resolve("source"), 1)) {
+      source.commitText("<urn:s> <urn:p> \"dose 1\" .", "");
+      source.addBackup(backups);
+    }
+    ByteArrayOutputStream stream = new ByteArrayOutputStream();
+    backups.writeRestoreStream(1, false, stream, _ -> {});
+    InputStream input =
+        new ByteArrayInputStream(stream.toByteArray()) {
+          @Override
+          public synchronized int read(byte[] buffer, int offset, int length) {
+            damageScratchTerm("dose 1");
+            return super.read(buffer, offset, Math.min(length, 16));
+          }
+        };
+    GraphSelection graphs = new GraphSelection(true, List.of());
+
+    assertThatThrownBy(() ->
+            cluster
+                .getBackupService()
+                .restoreStream(input, 0, graphs, "admin", Deadline.createUnlimited()))
+        .hasMessageContainingAll("checksum mismatch", ".terms");
+    assertThat(cluster.exportText(OptionalLong.empty())).isEmpty();
+  }
+
+  private void damageScratchTerm(String text) {
+    try (DirectoryStream<Path> files =
+        Files.newDirectoryStream(directory.resolve("scratch-0"), "*.terms")) {
+      for (Path file : files) {
+        byte[] bytes = Files.readAllBytes(file);
+        int offset = Bytes.indexOf(bytes, text.getBytes(StandardCharsets.UTF_8));
+        if (offset >= 0) {
+          bytes[offset] ^= 1;
+          Files.write(file, bytes);
+        }
+      }
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
   }
 
   private long startJob(JobRequest request) {

@@ -17,7 +17,8 @@ import org.nunatak.load.write.BulkWriters;
 import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.Disk;
-import org.nunatak.runtime.DiskFile;
+import org.nunatak.runtime.FileFormat;
+import org.nunatak.runtime.RecordFile;
 import org.nunatak.term.IriTemplates;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBatchBuilder;
@@ -28,12 +29,14 @@ import org.nunatak.term.TermIds;
  * from the first frame that differs. A scratch file holds them. Methods block.
  */
 final class DivergentTerms implements AutoCloseable {
-  /** A frame in the file: the offsets of its terms, and then their bytes. */
-  private record Extent(long fileOffset, int termCount) {
-    long getDataOffset() {
-      return fileOffset + (termCount + 1L) * Integer.BYTES;
-    }
-  }
+  private static final FileFormat FORMAT = new FileFormat("divergent-terms", 1);
+  private static final int TERMS_PER_INDEX = 128;
+
+  /**
+   * A frame in the file. Each term is a record, and an index record has the offsets of up to {@link
+   * #TERMS_PER_INDEX} of them.
+   */
+  private record Extent(long[] indexOffsets, int termCount) {}
 
   private final TermReader termReader;
   private final Deadline deadline;
@@ -44,7 +47,7 @@ final class DivergentTerms implements AutoCloseable {
   /** The extents of each shard, by the index of their first term. */
   private final Map<Integer, NavigableMap<Long, Extent>> extentsByShard = new HashMap<>();
 
-  private @Nullable DiskFile file;
+  private @Nullable RecordFile file;
 
   DivergentTerms(TermReader termReader, BulkWriters bulkWriters, Deadline deadline) {
     this.termReader = termReader;
@@ -112,15 +115,19 @@ final class DivergentTerms implements AutoCloseable {
 
   private Extent writeTerms(TermBatch terms) {
     if (file == null) {
-      file = directory.openFile(fileName);
+      file = RecordFile.open(directory, fileName, FORMAT, (_, _) -> {});
     }
-    Extent extent = new Extent(file.getSize(), terms.getCount());
-    ByteBuffer offsets = ByteBuffer.allocate(terms.offsets().length * Integer.BYTES);
-    offsets.asIntBuffer().put(terms.offsets());
-    file.write(extent.fileOffset(), offsets);
-    file.write(
-        extent.getDataOffset(), ByteBuffer.wrap(terms.data(), 0, terms.getStart(terms.getCount())));
-    return extent;
+    long[] indexOffsets = new long[Math.ceilDiv(terms.getCount(), TERMS_PER_INDEX)];
+    for (int start = 0; start < terms.getCount(); start += TERMS_PER_INDEX) {
+      int end = Math.min(start + TERMS_PER_INDEX, terms.getCount());
+      ByteBuffer termOffsets = ByteBuffer.allocate((end - start) * Long.BYTES);
+      for (int index = start; index < end; index++) {
+        termOffsets.putLong(file.append(terms.copyTerm(index)));
+      }
+      indexOffsets[start / TERMS_PER_INDEX] = file.append(termOffsets.array());
+    }
+    file.flush();
+    return new Extent(indexOffsets, terms.getCount());
   }
 
   private Map.@Nullable Entry<Long, Extent> findExtent(long id) {
@@ -136,10 +143,9 @@ final class DivergentTerms implements AutoCloseable {
     if (index >= extent.termCount()) {
       throw new CorruptDataException("the backup lacks the term of ID %x".formatted(mintedId));
     }
-    ByteBuffer bounds = ByteBuffer.allocate(2 * Integer.BYTES);
-    requireNonNull(file).read(extent.fileOffset() + index * Integer.BYTES, bounds);
-    byte[] term = new byte[bounds.getInt(Integer.BYTES) - bounds.getInt(0)];
-    file.read(extent.getDataOffset() + bounds.getInt(0), ByteBuffer.wrap(term));
-    return term;
+    byte[] termOffsets =
+        requireNonNull(file).read(extent.indexOffsets()[(int) index / TERMS_PER_INDEX]);
+    return file.read(
+        ByteBuffer.wrap(termOffsets).getLong((int) index % TERMS_PER_INDEX * Long.BYTES));
   }
 }
