@@ -34,3 +34,15 @@ Had the source been destroyed at that time, the location would be S too, with no
 
 Only a witness outside the location can tell: the source's job, or the `archivedTimestamp` that an operator has recorded. A restore to that timestamp is refused if the archive ends earlier.
 `archive_without_last_records` now removes the receipts too, and stays an expected failure.
+
+## The end of an earlier archive
+
+**Found by.** An independent tester of jobs (a model), before any release had the receipts.
+
+**How it showed.** An archive was cancelled, and another began in its location. After the first one lost its last record, `--verify` succeeded, but a restore to that record's timestamp was refused.
+
+**Cause.** Only the last receipt of the location was compared with the records.
+
+**Fix.** A verification checks the last receipt of each archive. `restore --to latest` still checks only the last archive, which is all that it replays.
+
+**Test.** `ArchiveVerificationTest.theLocationAloneShowsThatAnEarlierArchiveHasLostItsLastRecord` failed without the fix.

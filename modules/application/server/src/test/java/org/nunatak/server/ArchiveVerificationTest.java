@@ -70,6 +70,38 @@ class ArchiveVerificationTest {
   }
 
   @Test
+  void theLocationAloneShowsThatAnEarlierArchiveHasLostItsLastRecord() throws Exception {
+    Path lostRecord;
+    try (JobCluster source = startCluster()) {
+      source.sendRequest("DELETE", "/jobs?id=" + archiveCommits(source));
+      String firstArchiveId = getArchiveId(listRecords().getFirst());
+      source.putGraph("urn:g", 0, 1);
+      source.awaitArchived(
+          source.startJob("archive?location=" + root), source.putGraph("urn:g", 0, 3));
+      lostRecord =
+          listRecords().stream()
+              .filter(record -> getArchiveId(record).equals(firstArchiveId))
+              .toList()
+              .getLast();
+    }
+    BackupDirectory location = new BackupDirectory(root);
+    location.verifyBackups();
+    Files.delete(lostRecord);
+
+    assertThatThrownBy(location::verifyBackups)
+        .hasMessageContainingAll("has lost", lostRecord.getFileName().toString());
+    try (JobCluster target = startCluster()) {
+      assertThat(target.runJob("restore?until=latest&location=" + root).statementCount())
+          .isEqualTo(3);
+    }
+  }
+
+  private static String getArchiveId(Path record) {
+    String name = record.getFileName().toString();
+    return name.substring(0, name.indexOf('-'));
+  }
+
+  @Test
   void aLocalVerificationReadsTheArchive() throws Exception {
     try (JobCluster source = startCluster()) {
       archiveCommits(source);

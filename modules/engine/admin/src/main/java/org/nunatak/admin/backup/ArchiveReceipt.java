@@ -1,8 +1,12 @@
 package org.nunatak.admin.backup;
 
-import java.util.Comparator;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.nunatak.admin.storage.ObjectStore;
+import org.nunatak.runtime.CorruptDataException;
 
 /**
  * An empty object that is stored after a record, and before the job reports that as archived. It
@@ -15,17 +19,44 @@ record ArchiveReceipt(ArchiveRecord.Id recordId, long timestamp) {
 
   /** Returns the last receipt of the location if its record is missing. Blocks. */
   static Optional<ArchiveReceipt> findUnmatchedEnd(ObjectStore store) {
-    return store.listNames(DIRECTORY).stream()
-        .filter(name -> name.matches("[0-9]{16}-[0-9]{10}-[0-9]{1,18}"))
-        .max(Comparator.naturalOrder())
-        .map(ArchiveReceipt::parseName)
-        .filter(receipt -> !store.hasObject(receipt.recordId.getObjectName()));
+    return Optional.ofNullable(findLastReceipts(store).lastEntry())
+        .map(Map.Entry::getValue)
+        .filter(receipt -> !receipt.hasRecord(store));
+  }
+
+  /** Fails if any archive of the location lacks the record of its last receipt. Blocks. */
+  static void verifyEnds(ObjectStore store) {
+    for (ArchiveReceipt receipt : findLastReceipts(store).values()) {
+      if (!receipt.hasRecord(store)) {
+        throw new CorruptDataException(
+            "%s has lost %s, which ended at timestamp %d"
+                .formatted(store, receipt.recordId.getObjectName(), receipt.timestamp));
+      }
+    }
   }
 
   /** Blocks. */
   void storeReceipt(ObjectStore store) {
     String recordName = recordId.getObjectName().substring(ArchiveRecord.DIRECTORY.length());
     store.createObject(DIRECTORY + recordName + "-" + timestamp, new byte[0]);
+  }
+
+  private boolean hasRecord(ObjectStore store) {
+    return store.hasObject(recordId.getObjectName());
+  }
+
+  /** Returns the last receipt of each archive, by the archive's ID. */
+  private static NavigableMap<Long, ArchiveReceipt> findLastReceipts(ObjectStore store) {
+    return store.listNames(DIRECTORY).stream()
+        .filter(name -> name.matches("[0-9]{16}-[0-9]{10}-[0-9]{1,18}"))
+        .sorted()
+        .map(ArchiveReceipt::parseName)
+        .collect(
+            Collectors.toMap(
+                receipt -> receipt.recordId.archiveId(),
+                receipt -> receipt,
+                (_, later) -> later,
+                TreeMap::new));
   }
 
   private static ArchiveReceipt parseName(String name) {

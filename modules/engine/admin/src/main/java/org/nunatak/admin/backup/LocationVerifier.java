@@ -15,6 +15,7 @@ record LocationVerifier(ObjectStore store) {
   List<String> verifyStructure() {
     ArchiveReader archive = new ArchiveReader(store);
     archive.checkComplete();
+    ArchiveReceipt.verifyEnds(store);
     if (!archive.listIds().isEmpty()) {
       var _ = archive.planLatest(store.toString());
     }
