@@ -36,7 +36,8 @@ public interface BulkCommits {
    * @param isReplacement whether every retracted statement is present at {@code baseSnapshot}, so
    *     that one that the load also adds needs no new version
    * @param replacedGraphIds in ascending order, the graphs of which a replacement retracts every
-   *     statement. Later retractions collide with the statements that it keeps in them
+   *     statement. A rebasable one also lists its empty graphs. Later retractions collide with the
+   *     statements that it keeps in them
    */
   record RetractionCheck(
       long baseSnapshot, long[] scope, boolean isReplacement, long[] replacedGraphIds) {

@@ -453,7 +453,12 @@ final class LoadGroup {
     List<Receipt> receipts = stagedData.stream().flatMap(data -> data.receipts().stream()).toList();
     List<RetractionCheck> checks =
         stagedData.stream().map(StagedSegments::check).filter(Objects::nonNull).toList();
-    RetractionCheck check = checks.stream().reduce(RetractionCheck::combineWith).orElse(null);
+    // If all replaced graphs were empty, no commit can collide with the load.
+    RetractionCheck check =
+        checks.stream()
+            .reduce(RetractionCheck::combineWith)
+            .filter(combined -> combined.scope().length > 0)
+            .orElse(null);
     publishedSessions = stagedData;
     authorization =
         new ReportAuthorization(memberCount, readableGraphs.allowsStorageOrder(), this::endPolls);

@@ -279,7 +279,7 @@ final class LoadSession implements AutoCloseable {
           Futures.await(
               gateway.getRetrier().retryAsync(RetryPolicy.BULK, () -> openSnapshot(timestamp))));
     }
-    writer.markReplacement();
+    writer.markReplacedGraphs(graphIds);
     synchronized (this) {
       clearedGraphIds.addAll(LongArrayList.wrap(graphIds));
     }

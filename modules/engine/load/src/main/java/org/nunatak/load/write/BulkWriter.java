@@ -1,5 +1,6 @@
 package org.nunatak.load.write;
 
+import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
@@ -94,6 +95,12 @@ public final class BulkWriter implements AutoCloseable {
    */
   public synchronized void markReplacement() {
     isReplacement = true;
+  }
+
+  /** Like {@link #markReplacement}, and records {@code graphIds} even if they have no quads. */
+  public synchronized void markReplacedGraphs(long[] graphIds) {
+    markReplacement();
+    replacedGraphIds.addAll(LongList.of(graphIds));
   }
 
   /** Sets the shapes graphs whose results a validation report may show. Initially none. */
@@ -218,10 +225,10 @@ public final class BulkWriter implements AutoCloseable {
             .stageRuns(loadId, sortedRuns, sampler);
   }
 
-  /** Returns the condition for publishing the retractions, or null if there are none. */
+  /** Returns the condition for publishing, or null without retractions and replaced graphs. */
   public synchronized @Nullable RetractionCheck getRetractionCheck(long baseSnapshot) {
     long[] scope = listPatterns(retractionScope);
-    return scope.length == 0
+    return scope.length == 0 && replacedGraphIds.isEmpty()
         ? null
         : new RetractionCheck(
             baseSnapshot, scope, isReplacement, replacedGraphIds.longStream().sorted().toArray());
