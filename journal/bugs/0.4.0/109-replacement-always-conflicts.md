@@ -18,7 +18,7 @@ is the inverse of the net changes since then, without the statements for which t
 After a collision, `ReplacementRebaser` computes it in each validation from the changes since the previous one. If edits overtake a validation, the existing reservation holds them for the next, which is short.
 The rebased load depends on its whole graphs and reports the last validated position as its base, so it equals a replacement that ran alone at its timestamp. This also serves joined loaders and pipes without a copy, which cannot start again.
 
-SHACL cannot validate the load on the current data plus the correction: its validation catches up with the log, and would see the next edit without its inverse. It validates at the base snapshot instead, and ignores later changes of the replaced graphs.
+SHACL cannot validate the load on the current data plus the correction: its validation catches up with the log, and would see the next edit without its inverse. It validates the replaced graphs at the base snapshot instead, and ignores their later changes.
 That relies on a conforming base, so a load whose bindings are newer starts again.
 
 **Cost.** A `Publish` record can hold 50,000 statements, and every node receives all of it. It needs cluster version 5. The reported number of retractions includes statements that an edit had also retracted.

@@ -1,8 +1,10 @@
 package org.nunatak.shacl;
 
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.bulk.BulkCommits.RetractionCheck;
 import org.nunatak.gateway.commit.ShapeChecker;
@@ -76,14 +78,31 @@ final class LoadChecker {
       LongValidation newValidation =
           new LongValidation(context, rules.bindings(), load, readableGraphs, deadline);
       if (rebasedCheck != null) {
-        newValidation.validateRebasedLoad(
-            rebasedCheck.baseSnapshot(), rebasedCheck.replacedGraphIds());
+        // The correction inverts all changes after the base snapshot, but only in these graphs.
+        LongPredicate isReplaced =
+            graphId -> Arrays.binarySearch(rebasedCheck.replacedGraphIds(), graphId) >= 0;
+        try (LongValidation baseValidation =
+            new LongValidation(context, rules.bindings(), load, readableGraphs, deadline)) {
+          baseValidation.setGraphFilter(isReplaced);
+          baseValidation.runStep(rebasedCheck.baseSnapshot());
+        }
+        newValidation.setGraphFilter(isReplaced.negate());
       }
       validation = newValidation;
       validatedBindings = rules.bindings();
       isRebased = rebasedCheck != null;
     }
-    long validatedPosition = validation.validateThrough(position);
+    long validatedPosition;
+    try {
+      validatedPosition = validation.validateThrough(position);
+    } catch (StoreException failure) {
+      if (failure.getCode() != StoreException.Code.SHAPE_VIOLATION
+          || !validation.hasReachedPosition(position)) {
+        throw failure;
+      }
+      // A commit after position may collide with the load, which the next validation checks first.
+      return Submission.ShapeCheck.PENDING;
+    }
     return new Submission.ShapeCheck(
         rules.position(), validation.listDependencies(), validatedPosition);
   }

@@ -7,6 +7,7 @@ import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.commit.Transaction;
@@ -41,7 +42,7 @@ final class LongValidation implements AutoCloseable {
   private final GraphScope readableGraphs;
   private final Deadline deadline;
   private long[] graphPatterns = PatternSet.createUniversalPattern();
-  private long[] rebasedGraphIds = {};
+  private LongPredicate graphFilter = _ -> true;
   private @Nullable Transaction transaction;
   private @Nullable Snapshot validatedSnapshot;
 
@@ -67,13 +68,14 @@ final class LongValidation implements AutoCloseable {
     validatedSnapshot = Futures.await(context.gateway.openPeerSnapshot(position));
   }
 
-  /**
-   * Runs the first step for a load whose correction inverts all changes to the ascending {@code
-   * graphIds} after {@code baseSnapshot}. Later steps ignore those changes.
-   */
-  void validateRebasedLoad(long baseSnapshot, long[] graphIds) {
-    rebasedGraphIds = graphIds;
-    runStep(baseSnapshot);
+  /** Restricts all steps to the graph IDs that {@code filter} accepts. Must precede the first. */
+  void setGraphFilter(LongPredicate filter) {
+    graphFilter = filter;
+  }
+
+  /** Returns whether a step has succeeded at {@code position} or later. */
+  boolean hasReachedPosition(long position) {
+    return validatedSnapshot != null && validatedSnapshot.getTimestamp() >= position;
   }
 
   /**
@@ -119,7 +121,7 @@ final class LongValidation implements AutoCloseable {
   /** Validates through {@code position} and no further. Returns the duration of the step. */
   Duration runStep(long position) {
     Snapshot previous = validatedSnapshot;
-    if (previous != null && position <= previous.getTimestamp()) {
+    if (hasReachedPosition(position)) {
       return Duration.ZERO;
     }
     Stopwatch stopwatch = Stopwatch.createStarted();
@@ -153,6 +155,7 @@ final class LongValidation implements AutoCloseable {
               models,
               data,
               changedData,
+              graphFilter,
               report,
               () ->
                   Stream.concat(Stream.ofNullable(previous), Stream.of(snapshot))
@@ -162,7 +165,7 @@ final class LongValidation implements AutoCloseable {
       } else if (previous == null) {
         graphPatterns = scan.validateLoad(requireNonNull(load).loadId());
       } else if (graphPatterns.length > 0) {
-        scan.validateDifference(previous.getTimestamp(), graphPatterns, rebasedGraphIds);
+        scan.validateDifference(previous.getTimestamp(), graphPatterns);
       }
     }
     report.checkConforming(

@@ -13,6 +13,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -54,6 +55,7 @@ final class ParallelScan {
   /** If present, the state in which the focus nodes are validated, instead of {@link #data}. */
   private final @Nullable TransactionData changedData;
 
+  private final LongPredicate graphFilter;
   private final ShapeReport report;
   private final Deadline deadline;
   private final Runnable progressListener;
@@ -62,19 +64,19 @@ final class ParallelScan {
   /** Covers the bound graphs of the scanned quads. Guarded by itself. */
   private final PatternSet scannedGraphs = PatternSet.createScope();
 
-  private long[] ignoredGraphIds = {};
-
   ParallelScan(
       ShapeContext context,
       Map<ShapeRules.Binding, ShapeModel> models,
       ClusterData data,
       @Nullable TransactionData changedData,
+      LongPredicate graphFilter,
       ShapeReport report,
       Runnable progressListener) {
     this.context = context;
     this.models = models;
     this.data = data;
     this.changedData = changedData;
+    this.graphFilter = graphFilter;
     this.report = report;
     this.progressListener = progressListener;
     deadline = data.deadline();
@@ -107,11 +109,10 @@ final class ParallelScan {
 
   /**
    * Validates the focus nodes that commits after {@code afterTimestamp} affect in the graphs of
-   * {@code graphPatterns}, except in the ascending {@code ignoredGraphIds}. It scans by subject, so
-   * that the changes of a node share a page and one validation.
+   * {@code graphPatterns}. It scans by subject, so that the changes of a node share a page and one
+   * validation.
    */
-  void validateDifference(long afterTimestamp, long[] graphPatterns, long[] ignoredGraphIds) {
-    this.ignoredGraphIds = ignoredGraphIds;
+  void validateDifference(long afterTimestamp, long[] graphPatterns) {
     long[] graphIds = DataSource.listQuads(graphPatterns).stream().mapToLong(Key::fourth).toArray();
     boolean includesAll = Longs.contains(graphIds, PatternSet.WILDCARD);
     scanBoundGraphs(
@@ -262,7 +263,7 @@ final class ParallelScan {
 
   private List<Key> listValidatedQuads(long[] quads) {
     return DataSource.listQuads(quads).stream()
-        .filter(quad -> Arrays.binarySearch(ignoredGraphIds, quad.fourth()) < 0)
+        .filter(quad -> graphFilter.test(quad.fourth()))
         .toList();
   }
 

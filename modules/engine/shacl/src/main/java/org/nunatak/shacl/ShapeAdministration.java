@@ -119,6 +119,7 @@ public final class ShapeAdministration {
             Maps.toMap(bindings, binding -> getWellFormedModel(binding, deadline)),
             new ClusterData(gateway, snapshot.getTimestamp(), null, true, deadline),
             null,
+            _ -> true,
             report,
             snapshot::renewPin)
         .validateSnapshot();

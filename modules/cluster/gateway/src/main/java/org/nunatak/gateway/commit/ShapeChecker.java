@@ -12,7 +12,7 @@ public interface ShapeChecker {
    * Validates the changes at the committed {@code position} or later, where all their terms have
    * IDs. Fails with {@code SHAPE_VIOLATION} if they are invalid. No earlier check can hold after
    * that. Returns {@link Submission.ShapeCheck#PENDING} if the rules are newer than {@code
-   * position}.
+   * position}, or if the changes are invalid only after it.
    */
   CompletableFuture<Submission.ShapeCheck> validateChanges(long position);
 }

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -29,7 +30,9 @@ import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.commit.Transaction;
 import org.nunatak.gateway.read.QuadPages;
 import org.nunatak.load.TestCluster;
+import org.nunatak.load.parse.RdfFormat;
 import org.nunatak.load.protocol.LoadMethods;
+import org.nunatak.load.protocol.LoadMethods.Membership;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.GraphScope;
 import org.nunatak.protocol.Keyspace;
@@ -88,6 +91,66 @@ class ReplacementRebaseTest {
         new Transaction(null, position - 1, new long[0], internQuads(graph, List.of("kept 2")));
     assertThatThrownBy(() -> Futures.await(gateway.commit(retraction, new Deadline(TIMEOUT))))
         .hasMessageContaining("was changed after snapshot");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"urn:new,false", ",false", "urn:new,true", ",true"})
+  void revertsTheEditsOfAGraphThatWasEmpty(String emptyGraph, boolean isJoined) throws Exception {
+    replaceGraph(GRAPH, List.of("moved 1"));
+    AtomicBoolean isEdited = new AtomicBoolean();
+    runAfterRead(() -> {
+      if (!isEdited.getAndSet(true)) {
+        commitEdit(GRAPH, List.of(), List.of("moved 1"));
+        commitEdit(emptyGraph, List.of("moved 1"), List.of());
+      }
+    });
+    String oldQuads = formatDocument(GRAPH, List.of("moved 1"));
+    String newQuads = formatDocument(emptyGraph, List.of("new 1"));
+
+    long position;
+    if (isJoined) {
+      FutureTask<Long> otherShard =
+          new FutureTask<>(
+              () -> runLoad(oldQuads, null, false, true, new Membership("load", 0, 2)));
+      Thread.startVirtualThread(otherShard);
+      position = runLoad(newQuads, null, emptyGraph == null, true, new Membership("load", 1, 2));
+      assertThat(otherShard.get()).isEqualTo(position);
+    } else {
+      position = runLoad(oldQuads + newQuads, null, emptyGraph == null, true, null);
+    }
+
+    assertGraphEquals(GRAPH, position, List.of("moved 1"));
+    assertGraphEquals(emptyGraph, position, List.of("new 1"));
+  }
+
+  @Test
+  void acceptsAnAddToAnotherGraphThatAnEditHasMadeValid() throws Exception {
+    replaceGraph(null, List.of("other 0"));
+
+    long position = addToDefaultGraphAfterEdit(List.of(), List.of("other 0"));
+
+    assertGraphEquals(null, position, List.of("other 1"));
+    assertGraphEquals(GRAPH, position, List.of("edited 0"));
+  }
+
+  @Test
+  void refusesAnAddToAnotherGraphThatAnEditHasMadeInvalid() {
+    assertThatThrownBy(() -> addToDefaultGraphAfterEdit(List.of("other 0"), List.of()))
+        .hasMessageContaining("violate the bound shapes");
+  }
+
+  /** Runs a rebased load that adds "other 1" to the default graph, which it does not replace. */
+  private long addToDefaultGraphAfterEdit(List<String> adds, List<String> retractions)
+      throws Exception {
+    replaceGraph(GRAPH, List.of("edited 0"));
+    bindMaxCount();
+    runAfterRead(() -> {
+      commitEdit(GRAPH, List.of(), List.of("edited 0"));
+      commitEdit(null, adds, retractions);
+    });
+    String document =
+        formatDocument(GRAPH, List.of("edited 0")) + formatDocument(null, List.of("other 1"));
+    return runLoad(document, null, false, true, null);
   }
 
   @ParameterizedTest
@@ -174,18 +237,42 @@ class ReplacementRebaseTest {
     });
   }
 
-  /** Returns the position of the commit. */
   private long replaceGraph(String graph, List<String> statements) throws Exception {
-    String document =
-        statements.stream()
-            .map(statement -> "<urn:%s> .\n".formatted(statement.replace(" ", "> <urn:p> <urn:")))
-            .collect(Collectors.joining());
+    return runLoad(formatDocument(null, statements), graph, true, false, null);
+  }
+
+  private static String formatDocument(String graph, List<String> statements) {
+    String graphTerm = graph == null ? "" : "<%s>".formatted(graph);
+    return statements.stream()
+        .map(statement ->
+            "<urn:%s> %s .\n".formatted(statement.replace(" ", "> <urn:p> <urn:"), graphTerm))
+        .collect(Collectors.joining());
+  }
+
+  /** Returns the position of the commit. */
+  private long runLoad(
+      String document,
+      String graph,
+      boolean replacesGraph,
+      boolean replacesNamedGraphs,
+      Membership membership)
+      throws Exception {
     try (BulkLoad load =
         new BulkLoad(
             cluster.connect(1),
             List.of("-"),
             new ByteArrayInputStream(document.getBytes(StandardCharsets.UTF_8)),
-            new LoadOptions(null, graph, null, List.of(), true, false, null, null, null, 1 << 15),
+            new LoadOptions(
+                RdfFormat.NQUADS,
+                graph,
+                null,
+                List.of(),
+                replacesGraph,
+                replacesNamedGraphs,
+                null,
+                membership,
+                null,
+                1 << 15),
             _ -> {})) {
       return gateway.getTimelines().getTimeline().toPosition(load.run().timestamp());
     }
