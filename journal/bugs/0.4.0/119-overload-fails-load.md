@@ -16,6 +16,6 @@ That left a part that cannot be cut, such as a large RDF/XML file. It was one st
 | `Expect: 100-continue` | The listener answers it before the admission, and a request can still be refused in a queue |
 | Send the part in requests of 1 MiB, which the node passes to one parser | Chosen. Every request of a loader can now be repeated |
 
-**Cost.** One round trip per MiB of such a part. A node of 0.4.0 lacks these requests, so the new command cannot send it a streamed part of over 1 MiB.
+**Cost.** One round trip per MiB of such a part. A node of 0.4.0 lacks these requests, so the new command cannot send it a streamed part of over 1 MiB. Its error names that cause and the remedy; at first it showed the node's 404.
 
-**Test.** `ResponseCheckTest.aLoaderRepeatsOnlyRequestsThatTheNodeHasNotBegun` and `InputFaultTest.keepsItsSessionIfANodeRefusesRequestsOfAStreamedPart`.
+**Test.** `ResponseCheckTest.aLoaderRepeatsOnlyRequestsThatTheNodeHasNotBegun` and `InputFaultTest.keepsItsSessionIfANodeRefusesRequestsOfAStreamedPart`; on real processes, `fixed/test_refused_streamed_part.py`.

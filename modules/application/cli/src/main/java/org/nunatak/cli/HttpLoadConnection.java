@@ -2,6 +2,7 @@ package org.nunatak.cli;
 
 import com.google.common.base.Strings;
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Objects;
@@ -12,6 +13,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.load.client.LoadConnection;
+import org.nunatak.load.protocol.LoadMethods;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.server.LoadRoutes;
@@ -78,6 +80,13 @@ final class HttpLoadConnection implements LoadConnection {
     } catch (CommandException failure) {
       if (failure.getHttpStatus() == LoadRoutes.WRONG_CLUSTER_STATUS) {
         throw reportForeignNode("belongs to another cluster");
+      }
+      if (failure.getHttpStatus() == HttpURLConnection.HTTP_NOT_FOUND
+          && methodName.equals(LoadMethods.BEGIN_PART.name())) {
+        throw new StoreException(
+            StoreException.Code.INVALID_INPUT,
+            "the node at %s runs a release before 0.5.0, to which this command cannot send over 1 MiB of RDF/XML, JSON-LD or other input that cannot be split; use an upgraded node as --endpoint, or the load command of that node's release"
+                .formatted(getUrl()));
       }
       boolean isRefusal = failure.getHttpStatus() / 100 == 4;
       throw new StoreException(
