@@ -14,7 +14,8 @@ Now the session reads the labels of the interned nodes, and replaces only their 
 `PUT` uses the same IDs. Its parsers share one table of labels, which outlasts an evaluation, because a conflict evaluates the buffered statements again.
 
 **Cost.** The labels of changed components are interned by one thread of one node, after the parsing. Labels count toward the memory of the comparison. The parsers of a `PUT` take a lock per blank node, and its labels took 4% of the request's memory in a test with 30,000 nodes.
-That left `ReplacementConflictTest.changesOnlyTheBlankNodesThatDiffer` within 3% of its node's limit, so it now has 15,000, which still commit like a load.
+That left `ReplacementConflictTest.changesOnlyTheBlankNodesThatDiffer` within 3% of its request's optional memory, a limit that falls as the log and the memtables grow.
+Halving the workload was taken back. The test's node has a heap of 768 MiB instead of 384 MiB, with which the request uses 47 of 120 MB.
 
 **Not changed.** A replacement that lacks the memory for the comparison interns all labels, since it stores all of its blank nodes.
 

@@ -27,7 +27,7 @@ public final class EmbeddedCluster implements AutoCloseable {
   /** In the value of a setting, this stands for the index of each node. */
   public static final String INDEX_PLACEHOLDER = "{index}";
 
-  private static final long NODE_HEAP_BYTES = 384 << 20;
+  static final long DEFAULT_NODE_HEAP_BYTES = 384 << 20;
   private static final Duration SETTLE_TIMEOUT = Duration.ofMinutes(3);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
@@ -36,12 +36,15 @@ public final class EmbeddedCluster implements AutoCloseable {
   private final Map<String, String> settingValues;
   private final int basePort;
   private final int nodeCount;
+  private final long nodeHeapBytes;
   private final Map<Integer, Server> servers = new ConcurrentHashMap<>();
 
-  private EmbeddedCluster(Path directory, int nodeCount, Map<String, String> settingValues)
+  private EmbeddedCluster(
+      Path directory, int nodeCount, Map<String, String> settingValues, long nodeHeapBytes)
       throws IOException {
     this.directory = directory;
     this.nodeCount = nodeCount;
+    this.nodeHeapBytes = nodeHeapBytes;
     this.settingValues = settingValues;
     this.basePort = Ports.findFreeBasePort(nodeCount);
   }
@@ -57,7 +60,14 @@ public final class EmbeddedCluster implements AutoCloseable {
   public static EmbeddedCluster start(
       Path directory, int nodeCount, Map<String, String> settingValues)
       throws IOException, InterruptedException {
-    EmbeddedCluster cluster = new EmbeddedCluster(directory, nodeCount, settingValues);
+    return start(directory, nodeCount, settingValues, DEFAULT_NODE_HEAP_BYTES);
+  }
+
+  static EmbeddedCluster start(
+      Path directory, int nodeCount, Map<String, String> settingValues, long nodeHeapBytes)
+      throws IOException, InterruptedException {
+    EmbeddedCluster cluster =
+        new EmbeddedCluster(directory, nodeCount, settingValues, nodeHeapBytes);
     InitializationRequest.writeRequest(directory.resolve("node-0"));
     try {
       cluster.startNodes(IntStream.range(0, nodeCount).toArray());
@@ -95,7 +105,7 @@ public final class EmbeddedCluster implements AutoCloseable {
           IntStream.range(0, nodeCount)
               .mapToObj(member -> "127.0.0.1:" + (basePort + member))
               .collect(Collectors.joining(",")));
-      NodeMemory memory = new NodeMemory(NODE_HEAP_BYTES);
+      NodeMemory memory = new NodeMemory(nodeHeapBytes);
       memories.add(memory);
       Server server = new Server(ServerSettings.parseValues(values), memory);
       servers.put(index, server);

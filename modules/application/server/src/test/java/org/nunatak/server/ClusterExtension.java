@@ -24,6 +24,7 @@ final class ClusterExtension implements BeforeAllCallback, AfterAllCallback {
   private final boolean secured;
   private final Map<String, String> settingValues = new HashMap<>();
   private boolean hasCollectedHistory;
+  private long nodeHeapBytes = EmbeddedCluster.DEFAULT_NODE_HEAP_BYTES;
   private Path directory;
   private EmbeddedCluster cluster;
   private HttpClient httpClient;
@@ -43,6 +44,11 @@ final class ClusterExtension implements BeforeAllCallback, AfterAllCallback {
 
   ClusterExtension withSetting(String name, String value) {
     settingValues.put(name, value);
+    return this;
+  }
+
+  ClusterExtension withNodeHeapBytes(long byteCount) {
+    nodeHeapBytes = byteCount;
     return this;
   }
 
@@ -67,7 +73,7 @@ final class ClusterExtension implements BeforeAllCallback, AfterAllCallback {
     if (hasCollectedHistory) {
       currentValues.put("retention", "1s");
     }
-    cluster = EmbeddedCluster.start(directory, nodeCount, currentValues);
+    cluster = EmbeddedCluster.start(directory, nodeCount, currentValues, nodeHeapBytes);
     if (hasCollectedHistory) {
       stopAfterCollection();
       currentValues.remove("retention");

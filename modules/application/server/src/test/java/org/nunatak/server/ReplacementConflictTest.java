@@ -17,10 +17,17 @@ import org.nunatak.gateway.snapshot.CommitHistory;
 class ReplacementConflictTest {
   private static final int LARGE_COUNT = 30_000;
 
+  /**
+   * A PUT of {@link #LARGE_COUNT} blank nodes holds 47 MB. It compares them only within 30% of the
+   * shared memory, which is 115 MB of this heap, but as little as 49 MB of the default one.
+   */
+  private static final long NODE_HEAP_BYTES = 768 << 20;
+
   @RegisterExtension
   static final ClusterExtension CLUSTER =
       ClusterExtension.createOpenCluster(1)
           .withCollectedHistory()
+          .withNodeHeapBytes(NODE_HEAP_BYTES)
           .withSetting("max-log-size", "1m");
 
   @ParameterizedTest
