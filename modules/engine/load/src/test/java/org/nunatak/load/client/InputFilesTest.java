@@ -52,6 +52,15 @@ class InputFilesTest {
           b|[] <urn:p> 1 .
           readme_data.zip|PK
           b.log.part|x
+          authors.txt|<urn:s> <urn:p> <urn:o> .
+          README|<urn:s> <urn:p> <urn:o> .
+          citation|[] <urn:p> 1 .
+          license_types.txt|PREFIX u: <urn:> u:s u:p u:o .
+          notice|<?xml version="1.0"?><r:RDF xmlns:r="http://www.w3.org/1999/02/22-rdf-syntax-ns#">
+          version|{"@id": "urn:s"}
+          b.graph|<urn:s> <urn:p> <urn:o> <urn:g> .
+          b.log|<urn:g> { <urn:s> a <urn:C> }
+          b.log.gz|x
           """)
   void onlyAReplacementRefusesASkippedFileOfStatements(String name, String text)
       throws IOException {
@@ -73,7 +82,10 @@ class InputFilesTest {
           count.rq|PREFIX u: <urn:> SELECT * { ?s u:p ?o }
           index.html|<html><a href="http://www.w3.org/1999/02/22-rdf-syntax-ns#">
           _SUCCESS|''
-          README|<urn:s> <urn:p> <urn:o> .
+          AUTHORS|Ada Lovelace <mailto:ada@example.org>
+          README|<https://example.org/> has the data.
+          logo.svg|<?xml version="1.0"?><svg xmlns:rdf="http://www.w3.org/1999/02/22-rdf-syntax-ns#">
+          load.log|[main] INFO loaded <urn:s> <urn:p> <urn:o> .
           LICENSE.txt|x
           SHA256SUMS|0123abcd  a.nt
           ontology.owl.html|<html>
@@ -83,6 +95,16 @@ class InputFilesTest {
     Files.writeString(directory.resolve(name), text);
 
     assertThat(listDocuments(directory.toString(), true)).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"authors.txt,A title", "b.log,'# A comment'"})
+  void aReplacementRefusesStatementsAfterAHeader(String name, String headerLine)
+      throws IOException {
+    Files.writeString(directory.resolve(name), (headerLine + "\n").repeat(5000) + STATEMENT);
+
+    assertThatThrownBy(() -> listDocuments(directory.toString(), true))
+        .hasMessageContaining(name + " may hold statements");
   }
 
   @Test
