@@ -21,7 +21,7 @@ A voter calls all members once at its start, because the survivors need not be a
 
 **What remains.** While a partition separates them, or if all survivors have new addresses outside the `join` list, the removed nodes serve. Compare a run in which the survivor was recovered with one in which it stayed down.
 `recover` writes only to the survivor's disk, so the other two nodes have the same disks and messages in both. In the second run they must serve.
-They stop after the partition [even if they have decommissioned the survivor](new-decommissioned-survivor.md).
+They stop after the partition, [unless they have decommissioned the survivor](new-decommissioned-survivor.md).
 
 **Test.** Two cases of `SecondClusterTest` failed without the fix. `ForcedRecoveryTest` had a removed node running beside the survivor; that node is now cut off from it, so the test still checks which one a replacement joins.
 The scenario `members-h12-removed-nodes-form-second-cluster` failed on 0.4.0, and passes with its control.

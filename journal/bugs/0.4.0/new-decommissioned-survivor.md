@@ -6,12 +6,18 @@
 
 **Cause.** They no longer called the survivor. It called their first seed, whose cluster had removed it, and took that for a recovery.
 
-**Fix.** Each voter calls one former member's address every 5 s, in turn. The answer about a removal now has the callee's timeline, which shows which cluster is the recovery.
+**Fix.** The answer about a removal now has the callee's timeline. A node stops only if that has all recoveries of its own timeline, and a further one. So neither the original cluster nor another recovery of it stops a recovered one.
 
-At first the recovery always prevailed. Then the recovery of a decommissioned node's directory, started at its old address, stopped a healthy cluster. No log orders the decommission and the recovery, but the timeline shows whether the original cluster was ever lost.
-So if each has removed the other, the original stops only if it has had a full stop since the histories forked. Otherwise the recovery stops.
+**Failed attempts to stop the removed nodes.**
 
-**Cost.** Those calls, which continue for as long as the metadata names the node. Such a directory still stops a cluster that has had a full stop since that node failed.
-And a recovery stops, as before, if a node of the original cluster ran throughout and that cluster has decommissioned the survivor.
+| Attempt | Result |
+|---|---|
+| Each voter calls the addresses of decommissioned nodes in turn | The removed nodes stopped. But a tester (a model) stopped a healthy cluster for good with a recovery drill on a decommissioned machine, and a recovered one with a second recovery |
+| The same, only if the cluster has had a full stop since the histories forked | Any later restart of a healthy cluster meets that condition |
+| The same, only for the decommissioned node's own ID | Not built. No log orders the decommission and the recovery, so the recovery of a dead node's old directory would still stop a healthy cluster |
 
-**Test.** `SecondClusterTest.removedNodesThatHaveDecommissionedTheSurvivorStopAfterThePartition` failed without the fix, for a survivor that is no seed. `theRecoveryOfADecommissionedNodeDoesNotStopTheRunningCluster` has the other order.
+The calls were removed.
+
+**What remains** (`test_decommissioned_survivor`). Both clusters serve, unless the removed nodes call the survivor as a seed.
+
+**Test.** In `SecondClusterTest`, `nodesThatHaveDecommissionedTheSurvivorDoNotStopTheRecoveredCluster`, `theRecoveryOfADecommissionedNodeDoesNotStopTheRunningCluster` and `twoRecoveriesOfOneClusterDoNotStopEachOther`.

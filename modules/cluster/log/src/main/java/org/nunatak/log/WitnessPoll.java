@@ -163,11 +163,14 @@ final class WitnessPoll {
       appliedLog.listMembers().forEach(this::addPeer);
       store.getOutline().getVoters().getPeers().forEach(this::addPeer);
     }
-    // The leader judges a node whose positions have been used again.
+    // The leader judges a node whose positions have been used again. During a repeated poll,
+    // this log may receive a missing entry from a leader that is not quarantined.
     unmatchedReports
         .values()
-        .removeIf(
-            report -> report.excludesSender() || appliedLog.isOverwritten(report.appliedEnd()));
+        .removeIf(report ->
+            report.excludesSender()
+                || appliedLog.isOverwritten(report.appliedEnd())
+                || localWitness.findCoveringId(report.lastEntry()) != null);
     if (unmatchedReports.isEmpty()
         && owner.hasVoterReports()
         && (graceTickCount >= Timing.STATUS_GRACE_TICKS

@@ -21,7 +21,6 @@ import org.nunatak.runtime.EventLoop;
  */
 final class ClusterAnnouncer {
   private static final Duration TICK_INTERVAL = Duration.ofMillis(200);
-  private static final int FORMER_MEMBER_PERIOD_TICKS = 25;
 
   private final EventLoop loop;
   private final Discovery discovery;
@@ -32,7 +31,6 @@ final class ClusterAnnouncer {
   private final Map<Peer, Long> nodeIdsBySeed = new HashMap<>();
   private final Set<Peer> pendingPeers = new HashSet<>();
   private int nextSeedIndex;
-  private long tickCount;
   private boolean hasCalledAllPeers;
 
   ClusterAnnouncer(
@@ -76,9 +74,6 @@ final class ClusterAnnouncer {
       hasCalledAllPeers = true;
       activePeers.forEach(peer -> callPeer(peer, false));
     }
-    if (++tickCount % FORMER_MEMBER_PERIOD_TICKS == 0) {
-      callFormerMember(state, tickCount / FORMER_MEMBER_PERIOD_TICKS);
-    }
     // An entry of the join list stands for two seeds if it is unknown which kind of port it names.
     List<Peer> firstSeeds = seeds.stream().limit(2).filter(this::isFirstEntry).toList();
     if (firstSeeds.stream()
@@ -92,18 +87,6 @@ final class ClusterAnnouncer {
     if (isLeader && 2 * missingPeers.size() > activePeers.size() && !seeds.isEmpty()) {
       callPeer(seeds.get(nextSeedIndex), false);
       nextSeedIndex = (nextSeedIndex + 1) % seeds.size();
-    }
-  }
-
-  /** Calls the removed nodes in turn, since a recovery may continue the cluster on one of them. */
-  private void callFormerMember(ClusterState state, long callNumber) {
-    List<NodeInfo> formerMembers =
-        state.getMetadata().nodes().stream()
-            .filter(node -> node.state() == NodeInfo.State.DECOMMISSIONED)
-            .toList();
-    if (!formerMembers.isEmpty()) {
-      Peer peer = formerMembers.get(Math.floorMod(callNumber, formerMembers.size())).peer();
-      callPeer(peer.withoutNodeId(), false);
     }
   }
 

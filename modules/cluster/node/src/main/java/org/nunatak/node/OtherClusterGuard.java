@@ -47,10 +47,9 @@ final class OtherClusterGuard {
   }
 
   /**
-   * Checks the node at {@code address}, which this node has called as a current or former member or
-   * as a seed. Node IDs are random, so another cluster has removed this one only if one of the two
-   * is a recovery of the other. Callers are not checked, so the recovery of a copy on other
-   * addresses halts no node.
+   * Checks the node at {@code address}, which this node has called as a member or a seed. This node
+   * halts if that one's cluster is a recovery of its own, and has removed it. Callers are not
+   * checked, so the recovery of a copy on other addresses halts no node.
    */
   void checkAnswer(Peer address, Discovery.Announcement answer) {
     if (answer.clusterId() == 0 || answer.clusterId() == gateway.getClusterId()) {
@@ -60,7 +59,7 @@ final class OtherClusterGuard {
         .getTransport()
         .call(address, IS_REMOVED, gateway.getNodeId(), CALL_TIMEOUT)
         .thenAccept(removal -> {
-          if (removal.isRemoved() && mustYield(answer, removal.timeline())) {
+          if (removal.isRemoved() && isContinuedBy(removal.timeline())) {
             environment.halt(
                 DivergenceException.createRemoved(
                     "%s continues the cluster as %x".formatted(answer.self(), answer.clusterId())));
@@ -94,18 +93,10 @@ final class OtherClusterGuard {
     }
   }
 
-  /**
-   * Returns whether this node halts, given that the other cluster has removed it. A recovery
-   * prevails, unless the original cluster has decommissioned the survivor and has had no full stop
-   * since their histories forked: that cluster was never lost.
-   */
-  private boolean mustYield(Discovery.Announcement other, Timeline otherTimeline) {
-    Timeline timeline = getTimeline();
-    if (isRecoveryOf(timeline, otherTimeline)) {
-      return timeline.forks().containsAll(otherTimeline.forks());
-    }
-    return !gateway.getClusterState().isDecommissioned(requireNonNull(other.self()).nodeId())
-        || !otherTimeline.forks().containsAll(timeline.forks());
+  /** A state that lacks this node has no timeline yet. */
+  private boolean isContinuedBy(Timeline otherTimeline) {
+    return gateway.getClusterState().findNode(gateway.getNodeId()) != null
+        && isRecoveryOf(otherTimeline, getTimeline());
   }
 
   private static boolean isRecoveryOf(Timeline timeline, Timeline original) {

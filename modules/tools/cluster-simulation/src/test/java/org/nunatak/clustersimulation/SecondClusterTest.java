@@ -9,8 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.node.SoleMemberFile;
 import org.nunatak.simulatedruntime.SimulatedDisk;
 import org.nunatak.simulatedruntime.Simulation;
@@ -54,12 +52,10 @@ final class SecondClusterTest {
     assertThat(members.getFirst().getSession().getNode().isReady()).isTrue();
   }
 
-  /** The member with the index 0 is the first seed. */
-  @ParameterizedTest
-  @ValueSource(ints = {0, 4})
-  void removedNodesThatHaveDecommissionedTheSurvivorStopAfterThePartition(int survivorIndex) {
+  @Test
+  void nodesThatHaveDecommissionedTheSurvivorDoNotStopTheRecoveredCluster() {
     startCluster(5, 5);
-    Member survivor = members.get(survivorIndex);
+    Member survivor = members.getLast();
     simulation.getNetwork().partition(List.of(survivor.getMachine()));
     List<Member> removedMembers = recoverMember(survivor);
     removedMembers.forEach(cluster::startMember);
@@ -68,7 +64,7 @@ final class SecondClusterTest {
     simulation.getNetwork().heal();
     simulation.runFor(Duration.ofSeconds(30));
 
-    assertThat(messagesByHaltedMember).containsOnlyKeys(removedMembers);
+    assertThat(messagesByHaltedMember).doesNotContainKey(survivor);
     assertThat(survivor.getSession().getNode().isReady()).isTrue();
   }
 
@@ -83,8 +79,18 @@ final class SecondClusterTest {
     startRecoveredMember(former);
     simulation.runFor(Duration.ofSeconds(30));
 
-    assertThat(messagesByHaltedMember).containsOnlyKeys(former);
+    assertThat(messagesByHaltedMember).isEmpty();
     assertThat(members.getFirst().getSession().getNode().isReady()).isTrue();
+  }
+
+  @Test
+  void twoRecoveriesOfOneClusterDoNotStopEachOther() {
+    List<Member> removedMembers = recoverFirstMember();
+
+    startRecoveredMember(removedMembers.getLast());
+    simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(messagesByHaltedMember).isEmpty();
   }
 
   @Test
