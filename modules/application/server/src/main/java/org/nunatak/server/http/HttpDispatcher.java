@@ -135,8 +135,14 @@ public final class HttpDispatcher {
    * handlers return. Thread-safe.
    */
   public void failBlockedRequests() {
-    activeRequests.forEach(
-        (exchange, active) -> active.context().runOnContext(_ -> failIfBlocked(exchange, active)));
+    activeRequests.forEach((exchange, active) ->
+        active
+            .context()
+            .runOnContext(_ -> {
+              synchronized (exchange.getResponseLock()) {
+                failIfBlocked(exchange, active);
+              }
+            }));
   }
 
   private static void failIfBlocked(HttpExchange exchange, ActiveRequest active) {
@@ -473,7 +479,12 @@ public final class HttpDispatcher {
           "aborted the response to {} {}: {}", route.method(), route.path(), error.getMessage());
       HttpListener.abortConnection(request);
     } else {
-      sendError(response, error);
+      synchronized (exchange.getResponseLock()) {
+        if (response.ended()) {
+          return response.getStatusCode();
+        }
+        sendError(response, error);
+      }
     }
     return error.getStatus();
   }

@@ -424,7 +424,9 @@ public final class HttpExchange {
 
   /** Sets the status, which is 200 by default. */
   public void setStatus(int status) {
-    request.response().setStatusCode(status);
+    synchronized (getResponseLock()) {
+      request.response().setStatusCode(status);
+    }
   }
 
   public void setSnapshot(long timestamp) {
@@ -441,7 +443,9 @@ public final class HttpExchange {
   }
 
   public void setHeader(String name, String value) {
-    request.response().putHeader(name, value);
+    synchronized (getResponseLock()) {
+      request.response().putHeader(name, value);
+    }
   }
 
   /**
@@ -449,13 +453,15 @@ public final class HttpExchange {
    * which is closed after a failure cannot make a partial response look complete.
    */
   public OutputStream openResponseBody(String mediaType) {
-    request
-        .response()
-        .putHeader(
-            HttpHeaders.CONTENT_TYPE,
-            mediaType.startsWith("text/") && mediaType.indexOf(';') < 0
-                ? mediaType + "; charset=utf-8"
-                : mediaType);
+    synchronized (getResponseLock()) {
+      request
+          .response()
+          .putHeader(
+              HttpHeaders.CONTENT_TYPE,
+              mediaType.startsWith("text/") && mediaType.indexOf(';') < 0
+                  ? mediaType + "; charset=utf-8"
+                  : mediaType);
+    }
     String token = request.getHeader(END_MARKER_HEADER);
     if (token != null && END_MARKER_TOKEN.matcher(token).matches()) {
       setHeader(END_MARKER_HEADER, token);
@@ -506,6 +512,14 @@ public final class HttpExchange {
 
   @Nullable Continuation getContinuation() {
     return continuation;
+  }
+
+  /**
+   * Returns the monitor that guards the head of the response, because the event loop may send an
+   * error in place of a blocked handler. Its holder must not block.
+   */
+  Object getResponseLock() {
+    return responseBody;
   }
 
   ResponseBody getResponseBody() {

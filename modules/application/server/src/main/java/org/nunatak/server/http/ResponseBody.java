@@ -24,7 +24,7 @@ import org.nunatak.runtime.memory.RequestAccount;
 /**
  * A response body that blocks while the client reads slowly. Nothing is sent until the buffer is
  * full, so a typical response is one write with a length, and an early failure still gets its
- * status.
+ * status. Its monitor is {@link HttpExchange#getResponseLock}.
  */
 final class ResponseBody extends OutputStream {
   private static final int CHUNK_BYTES = 256 << 10;
@@ -126,11 +126,15 @@ final class ResponseBody extends OutputStream {
     if (previousWrite == null) {
       memory.reserveBytes(
           STREAMING_BYTES + (gzipAccepted ? ParallelGzip.getHeldBytes(CHUNK_BYTES) : 0));
-      response.setChunked(true);
+      synchronized (this) {
+        response.setChunked(true);
+      }
       startCompression();
     }
     if (headersOnly) {
-      response.end();
+      synchronized (this) {
+        response.end();
+      }
       throw new StoreException(StoreException.Code.CANCELLED, "a HEAD response has no body");
     }
     Buffer chunk = takeBuffer(false);
@@ -138,7 +142,9 @@ final class ResponseBody extends OutputStream {
     if (resetOnClose == null) {
       resetOnClose = ResetOnClose.install(channel);
     }
-    previousWrite = response.write(chunk).toCompletionStage().toCompletableFuture();
+    synchronized (this) {
+      previousWrite = response.write(chunk).toCompletionStage().toCompletableFuture();
+    }
   }
 
   /** Does the part of {@link #finish} that may block. Nothing may be written afterwards. */
@@ -156,7 +162,9 @@ final class ResponseBody extends OutputStream {
   /** Forgets everything that was written, none of which may have been sent. */
   void discardContent() {
     checkState(!isCommitted(), "a part of the response has been sent");
-    response.headers().remove(HttpHeaders.CONTENT_ENCODING);
+    synchronized (this) {
+      response.headers().remove(HttpHeaders.CONTENT_ENCODING);
+    }
     buffer = Buffer.buffer(0);
     compressor = null;
     lastChunk = null;
@@ -166,7 +174,9 @@ final class ResponseBody extends OutputStream {
     seal();
     ResetOnClose handler = resetOnClose;
     if (handler == null) {
-      lastWrite = response.end(lastChunk);
+      synchronized (this) {
+        lastWrite = response.end(lastChunk);
+      }
       return;
     }
     // The end may close the connection, and a reset would then drop the unsent bytes.
@@ -200,7 +210,9 @@ final class ResponseBody extends OutputStream {
 
   private void startCompression() {
     if (gzipAccepted) {
-      response.putHeader(HttpHeaders.CONTENT_ENCODING, "gzip");
+      synchronized (this) {
+        response.putHeader(HttpHeaders.CONTENT_ENCODING, "gzip");
+      }
       compressor = new ParallelGzip();
     }
   }

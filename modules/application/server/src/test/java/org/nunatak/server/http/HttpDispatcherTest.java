@@ -138,6 +138,25 @@ class HttpDispatcherTest {
     resumption.complete(true);
   }
 
+  @Test
+  void aHandlerCannotChangeTheStatusOfItsTimeoutResponse() throws Exception {
+    addHandler(exchange -> {
+      exchange.setDeadline(new Deadline(Duration.ZERO));
+      dispatcher.failBlockedRequests();
+      // The call throws once the response has been sent.
+      while (true) {
+        exchange.setStatus(200);
+      }
+    });
+
+    for (int requestIndex = 0; requestIndex < 100; requestIndex++) {
+      assertThat(client.sendRequest("GET", "/test").statusCode()).isEqualTo(504);
+      while (dispatcher.getActiveRequestCount() > 0) {
+        Thread.sleep(1);
+      }
+    }
+  }
+
   private String readText() {
     try {
       return client.sendRequest("GET", "/text").body();
