@@ -78,6 +78,11 @@ final class CatchUpTest {
     startWithoutCopies(first);
     simulation.runFor(COLLECTION_TIME);
 
+    assertThat(simulation.await(cluster.requestStatus()).orElseThrow().nodes())
+        .filteredOn(
+            node -> node.progress().gaps().stream().anyMatch(gap -> !gap.span().isLexicon()))
+        .extracting(node -> cluster.findMember(node.node().getNodeId()))
+        .containsExactly(first);
     assertThat(before.historyBytes()).isPositive();
     assertThat(first.getSession().getNode().getStoreMaintenance().getStatistics().historyBytes())
         .isZero();
