@@ -6,7 +6,7 @@
 
 **Cause.** Replicas get commits without their keys, and the new log said nothing of that gap.
 
-**Fix.** The recovery appends a `RetainKeys` record without keys, which no other code writes. It stands for every key through the kept position, and is repeated and expires like the others. The layout is that of 0.4.0, which ignores it.
+**Fix.** The recovery appends a `RetainKeys` record without keys, which no other code writes. It stands for every key through the kept position, and is repeated and expires like the others. The layout is that of 0.4.0, which ignores it and so [may no longer open the directory](new-rollback-after-lost-log.md).
 
 **Cost.** After such a recovery, all keyed writes get 504 for one `key-lifetime`. The plan says so.
 

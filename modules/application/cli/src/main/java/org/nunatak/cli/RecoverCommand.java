@@ -137,7 +137,8 @@ final class RecoverCommand implements Callable<Integer> {
     }
     if (plan.hasUnknownKeys()) {
       System.out.println(
-          "Unknown keys: no surviving log has the last commits, so writes with an idempotency key get 504 for one key-lifetime.");
+          "Unknown keys: no surviving log has the last commits, so writes with an idempotency key get 504 for one key-lifetime."
+              + " An unfinalized upgrade can no longer be rolled back.");
     }
     for (RecoveryPlan.Survivor survivor : plan.survivors()) {
       if (!survivor.isMember()) {

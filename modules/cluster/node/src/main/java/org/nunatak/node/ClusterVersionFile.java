@@ -20,9 +20,13 @@ final class ClusterVersionFile {
   /**
    * The payload. Earlier releases must decode it, so it can gain no component.
    *
-   * @param requiredVersion exceeds {@code activeVersion} while a finalization is incomplete
+   * @param requiredVersion exceeds {@code activeVersion} while a finalization is incomplete, or
+   *     after {@link #requireUnknownOutcomeSupport}
    */
   private record Contents(long clusterId, int activeVersion, int requiredVersion) {}
+
+  /** The first version whose releases know that a log can have lost its keys and replacements. */
+  private static final int UNKNOWN_OUTCOMES_VERSION = 5;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ClusterVersionFile.class);
   private static final String FILE_NAME = "cluster-version";
@@ -61,6 +65,20 @@ final class ClusterVersionFile {
       throw new UnsupportedFormatException(
           "the data directory has cluster version %d, and %s; upgrade one version at a time, and finalize each upgrade"
               .formatted(stored.activeVersion(), program.describeSupport()));
+    }
+  }
+
+  /**
+   * Durably keeps those releases from opening {@code disk} that would take unknown keys for unused,
+   * and ignore unknown replacements. The node must be stopped.
+   */
+  static void requireUnknownOutcomeSupport(Disk disk) {
+    ScrubbedFile file = new ScrubbedFile(disk, FILE_NAME, FORMAT);
+    Contents stored = readContents(file);
+    if (stored.requiredVersion() < UNKNOWN_OUTCOMES_VERSION) {
+      file.writePayload(
+          CODEC.encode(
+              new Contents(stored.clusterId(), stored.activeVersion(), UNKNOWN_OUTCOMES_VERSION)));
     }
   }
 

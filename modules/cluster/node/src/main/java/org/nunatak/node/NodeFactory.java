@@ -365,10 +365,9 @@ public final class NodeFactory implements StartingNode {
     } catch (SoleLogRepair.DamageException damage) {
       // The directory may be a copy from before other nodes joined, whose log has gone on.
       if (!SoleMemberFile.checkSoleMember(disk) && !settings.isStandalone()) {
-        throw damage.createRefusal();
+        throw damage.createConfirmationRequest();
       }
-      SoleLogRepair.repairLog(
-          disk.openDirectory(identity.getStoreDirectoryName()), identity.nodeId(), damage);
+      SoleLogRepair.repairLog(disk, identity, damage);
       future.complete(constructor.get());
     }
   }

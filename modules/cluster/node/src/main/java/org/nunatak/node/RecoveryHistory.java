@@ -117,8 +117,7 @@ record RecoveryHistory(
         .forEach(keyHashes::add);
     List<LogRecord.RetainKeys> records =
         new ArrayList<>(OutcomeTable.createKeyRecords(new LongArrayList(keyHashes), keptPosition));
-    // Replicas get the commits without their keys.
-    if (log == null && listLogs().allMatch(summary -> summary.commitPosition() < keptPosition)) {
+    if (hasUnknownOutcomes(keptPosition)) {
       records.add(new LogRecord.RetainKeys(new long[0], keptPosition));
     }
     return records;
@@ -166,11 +165,19 @@ record RecoveryHistory(
 
   /** Returns the replacements in (watermark, keptPosition], once for each log that has them. */
   List<GraphReplacement> listReplacements(long watermark, long keptPosition) {
-    return listOutcomes()
-        .flatMap(outcomes -> outcomes.replacements().stream())
+    return Stream.concat(
+            listOutcomes().flatMap(outcomes -> outcomes.replacements().stream()),
+            hasUnknownOutcomes(keptPosition)
+                ? Stream.of(GraphReplacement.createUnknown(keptPosition))
+                : Stream.empty())
         .filter(replacement ->
             replacement.timestamp() > watermark && replacement.timestamp() <= keptPosition)
         .toList();
+  }
+
+  /** Replicas get the commits without their keys and their replaced graphs. */
+  private boolean hasUnknownOutcomes(long keptPosition) {
+    return log == null && listLogs().allMatch(summary -> summary.commitPosition() < keptPosition);
   }
 
   private Stream<RecentOutcomes> listOutcomes() {

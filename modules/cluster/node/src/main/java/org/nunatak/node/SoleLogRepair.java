@@ -10,12 +10,14 @@ import org.nunatak.protocol.NodeInfo;
 import org.nunatak.replica.OfflineReplica;
 import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.Disk;
+import org.nunatak.storage.read.GraphReplacement;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Releases the whole damaged log of a cluster's only member, after the replica has applied it. That
- * loses the history and the idempotency keys, but no commit. It can be repeated after a crash.
+ * loses the history, the idempotency keys and the replaced graphs, but no commit. It can be
+ * repeated after a crash.
  */
 final class SoleLogRepair {
   private static final Logger LOGGER = LoggerFactory.getLogger(SoleLogRepair.class);
@@ -34,16 +36,27 @@ final class SoleLogRepair {
               + getMessage(),
           this);
     }
+
+    /** Returns the failure of a start that may repair the log only on a confirmation. */
+    CorruptDataException createConfirmationRequest() {
+      return new CorruptDataException(
+          "the log is damaged, and the data directory may be a copy from before other nodes joined. If this node is still"
+              + " the only member, run 'touch DATA_DIR/confirm-copy' and start it again; it then repairs the log if that keeps every commit: "
+              + getMessage(),
+          this);
+    }
   }
 
   private SoleLogRepair() {}
 
   /**
-   * Repairs the log in {@code store}, none of whose files may be open. Blocking.
+   * Repairs the log in the data directory {@code disk}, none of whose files may be open. Blocking.
    *
    * @throws CorruptDataException with the remedy, if the replica may lack a damaged entry
    */
-  static void repairLog(Disk store, long nodeId, DamageException damage) {
+  static void repairLog(Disk disk, NodeIdentity identity, DamageException damage) {
+    Disk store = disk.openDirectory(identity.getStoreDirectoryName());
+    long nodeId = identity.nodeId();
     try (DamagedLog log =
             new DamagedLog(store.openDirectory(ClusterNode.LOG_DIRECTORY_NAME), nodeId);
         OfflineReplica replica = new OfflineReplica(store, nodeId)) {
@@ -58,6 +71,7 @@ final class SoleLogRepair {
             "the cluster has %d members, expected 1".formatted(members.size()));
       }
       replica.writeCheckpoint();
+      ClusterVersionFile.requireUnknownOutcomeSupport(disk);
       log.replaceEntries(
           createRecords(replica).stream().map(LogRecord.CODEC::encode).toList(),
           members.getFirst().peer());
@@ -82,6 +96,8 @@ final class SoleLogRepair {
       records.add(new LogRecord.SetLineage(lineage.marks().getLast(), lineage));
     }
     records.add(new LogRecord.RetainKeys(new long[0], applied.position()));
+    records.add(
+        new LogRecord.RetainReplacement(GraphReplacement.createUnknown(applied.position())));
     // A load's check for conflicts would need the released replacements.
     replica
         .getClusterState()

@@ -87,6 +87,16 @@ final class LoadValidationTest {
   }
 
   @Test
+  void cannotValidateAPresentStatementAcrossUnknownReplacements() {
+    assertThat(findCollision(2, GraphReplacement.createUnknown(2))).isNull();
+    addKeys(List.of(RETRACTED_KEYS.getLast()), 1);
+
+    assertThat(findCollision(2, GraphReplacement.createUnknown(1))).isNull();
+    assertThatThrownBy(() -> findCollision(2, GraphReplacement.createUnknown(2)))
+        .hasMessageContaining("too old to validate");
+  }
+
+  @Test
   void ignoresCollisionsOutsideTheInterval() {
     Key changed = RETRACTED_KEYS.get(5000);
     addKeys(List.of(changed), 2);

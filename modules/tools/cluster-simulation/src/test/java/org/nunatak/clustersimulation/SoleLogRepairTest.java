@@ -3,21 +3,30 @@ package org.nunatak.clustersimulation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Bytes;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.nunatak.gateway.commit.Transaction;
+import org.nunatak.node.SoleMemberFile;
+import org.nunatak.runtime.Disk;
+import org.nunatak.runtime.ProgramVersion;
+import org.nunatak.runtime.StoreException;
 import org.nunatak.simulatedruntime.SimulatedDisk;
 import org.nunatak.simulatedruntime.Simulation;
 import org.nunatak.term.TermBatch;
 
 /** A single node starts with a damaged log, unless that could lose a commit. */
 final class SoleLogRepairTest {
+  private static final ProgramVersion PREVIOUS_PROGRAM = new ProgramVersion("previous", 4, 4);
+
   private final RunContext context = RunContext.create(Scenario.createLarge(1, 1), _ -> {});
   private final Simulation simulation = context.simulation();
   private final SimulatedCluster cluster = context.cluster();
@@ -27,8 +36,11 @@ final class SoleLogRepairTest {
   @BeforeEach
   void internTerms() {
     cluster.setHaltListener((_, cause) -> failures.add(cause));
+    cluster.setProgram(PREVIOUS_PROGRAM);
     cluster.start();
     simulation.runFor(Duration.ofSeconds(5));
+    cluster.setProgram(ProgramVersion.CURRENT);
+    getMember().getMachine().setProgram(ProgramVersion.CURRENT);
     for (int number = 0; number < 20; number++) {
       expectedIds.add(internTerm(number));
       if (number == 9) {
@@ -62,6 +74,61 @@ final class SoleLogRepairTest {
 
     assertThat(failures).hasSize(1);
     assertThat(failures.getFirst()).hasStackTraceContaining("'nunatak recover'");
+  }
+
+  @Test
+  void namesTheConfirmationIfTheDirectoryMayBeACopy() {
+    simulation.runFor(Duration.ofSeconds(2));
+    Disk disk = getMember().getMachine().getDisk();
+    disk.listNames().stream().filter(name -> name.startsWith("sole-member")).forEach(disk::delete);
+    disk.syncDirectory();
+
+    restartWithDamage(2, false);
+
+    assertThat(failures).hasSize(1);
+    assertThat(failures.removeFirst()).hasStackTraceContaining("confirm-copy");
+    SoleMemberFile.writeConfirmation(disk);
+    restartMember();
+    assertKeepsAllTerms();
+  }
+
+  @Test
+  void refusesARetractionThatALostReplacementMayCollideWith() {
+    long[] quad = {1, 2, 3, 0};
+    long baseSnapshot = commitTransaction(new Transaction(null, 0, quad, new long[0]));
+    simulation.runFor(Duration.ofSeconds(2));
+
+    restartWithDamage(2, false);
+
+    assertThatThrownBy(
+            () -> commitTransaction(new Transaction(null, baseSnapshot, new long[0], quad)))
+        .extracting(failure -> StoreException.from(failure).getCode())
+        .isEqualTo(StoreException.Code.SNAPSHOT_COLLECTED);
+    long laterSnapshot =
+        commitTransaction(new Transaction(null, 0, new long[] {4, 5, 6, 0}, new long[0]));
+    assertThat(commitTransaction(new Transaction(null, laterSnapshot, new long[0], quad)))
+        .isGreaterThan(laterSnapshot);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, a finalized upgrade cannot be rolled back", "15, the log is damaged"})
+  void onlyASuccessfulRepairPreventsARollback(int damagedNumber, String expectedMessage) {
+    restartWithDamage(damagedNumber, true);
+    getMember().getMachine().kill();
+    failures.clear();
+
+    getMember().getMachine().setProgram(PREVIOUS_PROGRAM);
+    restartMember();
+
+    assertThat(failures).hasSize(1);
+    assertThat(failures.getFirst()).hasStackTraceContaining(expectedMessage);
+  }
+
+  private long commitTransaction(Transaction transaction) {
+    return simulation.await(
+        cluster
+            .pickSession()
+            .call("commit", gateway -> gateway.commit(transaction, Readers.TIMEOUT)));
   }
 
   private void assertKeepsAllTerms() {

@@ -29,6 +29,7 @@ public final class CollisionSearch {
   private final SourceSelector changes;
   private final Predicate<long[]> hasChanged;
   private final LongSet replacedGraphIds = new LongOpenHashSet();
+  private final boolean hasUnknownReplacements;
 
   /** Takes the parameters of {@link StoreView#createChangeTest}. */
   public CollisionSearch(
@@ -40,6 +41,7 @@ public final class CollisionSearch {
     hasChanged = view.createChangeTest(afterTimestamp, throughTimestamp, replacements);
     replacements.forEach(
         replacement -> replacedGraphIds.addAll(LongList.of(replacement.graphIds())));
+    hasUnknownReplacements = replacements.stream().anyMatch(GraphReplacement::isUnknown);
   }
 
   /**
@@ -54,7 +56,7 @@ public final class CollisionSearch {
     SourceSelector rows =
         new SourceSelector(SegmentIndex.EMPTY.addRun(List.of(slice)), List.of(), VersionFilter.ALL);
     // The statements that a replacement has kept have no version among the changes.
-    if (hasReplacedGraph(file.getSegment())) {
+    if (hasUnknownReplacements || hasReplacedGraph(file.getSegment())) {
       return findChangedRetraction(rows, bounds);
     }
     VersionCursor cursor = changes.openVersionCursor(bounds);

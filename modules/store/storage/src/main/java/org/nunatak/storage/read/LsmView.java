@@ -68,13 +68,19 @@ public final class LsmView implements StoreView {
       long afterTimestamp, long throughTimestamp, List<GraphReplacement> replacements) {
     SourceSelector changes = selectChanges(IndexOrder.SPO, afterTimestamp, throughTimestamp);
     Map<Long, Long> baseSnapshotsByGraph = new HashMap<>();
-    for (GraphReplacement replacement : replacements) {
-      if (replacement.timestamp() > afterTimestamp && replacement.timestamp() <= throughTimestamp) {
-        for (long graphId : replacement.graphIds()) {
-          baseSnapshotsByGraph.merge(graphId, replacement.baseSnapshot(), Math::max);
-        }
+    List<GraphReplacement> laterReplacements =
+        replacements.stream()
+            .filter(replacement ->
+                replacement.timestamp() > afterTimestamp
+                    && replacement.timestamp() <= throughTimestamp)
+            .toList();
+    for (GraphReplacement replacement : laterReplacements) {
+      for (long graphId : replacement.graphIds()) {
+        baseSnapshotsByGraph.merge(graphId, replacement.baseSnapshot(), Math::max);
       }
     }
+    boolean hasUnknownReplacements =
+        laterReplacements.stream().anyMatch(GraphReplacement::isUnknown);
     if (baseSnapshotsByGraph.isEmpty()) {
       return key -> changes.findNewestVersion(key) >= 0;
     }
@@ -89,6 +95,12 @@ public final class LsmView implements StoreView {
       Long baseSnapshot = baseSnapshotsByGraph.get(key[Rows.KEY_WIDTH - 1]);
       if (timestamp > afterTimestamp) {
         return true;
+      }
+      if (hasUnknownReplacements && !Rows.isRetraction(version)) {
+        throw new StoreException(
+            StoreException.Code.SNAPSHOT_COLLECTED,
+            "snapshot %d is too old to validate: the log of later commits is lost, and they may have replaced a graph"
+                .formatted(afterTimestamp));
       }
       if (baseSnapshot == null || Rows.isRetraction(version)) {
         return false;
