@@ -26,6 +26,7 @@ The node reports the balance, and the leader's `DiskSpaceTracker` subtracts the 
 | A new leader counts nodes that were low on space as full until they report | It admitted everything until the first reports; found while writing the fix |
 
 **Wrong attempts.** With one floor of 4 MiB for all compactions, those beside slow queries left 7 MiB, because the queries kept the replaced files. Now only a job that drops versions goes below 32 MiB.
+Reservations first counted once per node. Three nodes on one disk then compacted together under deletions, and halted; now each counts once for every node of the host (`DiskAccountTest`).
 An early first report of every node kept a new cluster on disks under 64 MiB from replicating (`LogVoterDiskSpaceTest`), so only a restarted node sends one.
 
 **Cost.** A few additions per commit, and one `statvfs` per staged batch and compaction. Near the limit, fewer large commits run at once, the more so with several nodes on one host.

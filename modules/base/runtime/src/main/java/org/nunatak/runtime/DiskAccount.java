@@ -1,6 +1,7 @@
 package org.nunatak.runtime;
 
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -33,17 +34,32 @@ public final class DiskAccount {
   public static final int COMMIT_SHARE_DIVISOR = 2;
 
   private final LongSupplier freeBytes;
+  private final LongSupplier pendingBytes;
+  private final IntSupplier userCount;
   private final AtomicLong reservedBytes = new AtomicLong();
 
-  /** {@code freeBytes} excludes the space for writes that cannot wait, such as a checkpoint. */
+  /** Creates the account of a disk with one user and no pending writes. */
   public DiskAccount(LongSupplier freeBytes) {
+    this(freeBytes, () -> 0, () -> 1);
+  }
+
+  /**
+   * Creates an account.
+   *
+   * @param pendingBytes the space for this node's writes that cannot wait, such as a checkpoint
+   * @param userCount the nodes that may share the disk. Replicas write the same data at about the
+   *     same time, so each write counts once for each of them
+   */
+  public DiskAccount(LongSupplier freeBytes, LongSupplier pendingBytes, IntSupplier userCount) {
     this.freeBytes = freeBytes;
+    this.pendingBytes = pendingBytes;
+    this.userCount = userCount;
   }
 
   /** The result is negative if the pending writes do not fit. Blocking. */
   public long getAvailableBytes() {
     // A writer releases its reservation after its write, so this order never misses both.
-    long byteCount = reservedBytes.get();
+    long byteCount = (reservedBytes.get() + pendingBytes.getAsLong()) * userCount.getAsInt();
     return freeBytes.getAsLong() - byteCount;
   }
 
@@ -53,8 +69,9 @@ public final class DiskAccount {
     long commitBytes =
         Math.max(0, availableBytes - Floor.DELETION.byteCount) / COMMIT_SHARE_DIVISOR;
     return Math.min(
-        availableBytes - floor.byteCount,
-        availableBytes - commitBytes - Floor.COMPACTION.byteCount);
+            availableBytes - floor.byteCount,
+            availableBytes - commitBytes - Floor.COMPACTION.byteCount)
+        / userCount.getAsInt();
   }
 
   /** After a success, the caller writes and then calls {@link #releaseBytes}. Blocking. */

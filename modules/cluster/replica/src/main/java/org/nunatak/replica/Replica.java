@@ -87,10 +87,10 @@ public final class Replica {
                 / countDiskUsers());
     getStoreMaintenance().setReclaimableBytes(derivedSpace::getUsedBytes);
     DiskAccount diskAccount =
-        new DiskAccount(() -> {
-          long pendingBytes = countDiskUsers() * storage.estimatePendingBytes();
-          return environment.getDisk().getUsableBytes() - pendingBytes;
-        });
+        new DiskAccount(
+            environment.getDisk()::getUsableBytes,
+            storage::estimatePendingBytes,
+            this::countDiskUsers);
     getStoreMaintenance().setDiskAccount(diskAccount);
     storage.lexicon.setDiskAccount(diskAccount);
     filler = new GapFiller(context, CopyLimits.fromSettings(settings));
