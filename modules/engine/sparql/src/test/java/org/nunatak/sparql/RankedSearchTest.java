@@ -159,6 +159,10 @@ class RankedSearchTest {
           ?s :group ?n ; :label ?x BIND(CONCAT(?x, ' z') AS ?l) FILTER NOT EXISTS { ?s :group ?k . ?l bif:contains 'tyrosine' } | a
           { ?l bif:contains 'orphan' { ?s :label ?l } } UNION { VALUES (?s ?l) { (:a 'x') } } | a h
           VALUES ?s { :a :f } OPTIONAL { ?s :title ?l } ?s :absent* ?e . ?l bif:contains 'kinase' | f
+          ?l bif:contains 'new' VALUES (?s ?l) { (:a 'new') (:b UNDEF) (:c 'old') } VALUES ?l { 'new' 'old' } | a b
+          { ?s :label ?l { SELECT ?s { ?s :group ?n BIND(1 AS ?l) } } } MINUS { ?l bif:contains 'tyrosine' } | a
+          ?s :group ?n ; :label ?x BIND(?x AS ?l) MINUS { ?l bif:contains 'tyrosine' } | a
+          { ?s :label ?l OPTIONAL { ?l bif:contains 'orphan' } } VALUES ?l { 'Kinase' } | a
           ?s ?p ?l FILTER(REGEX(STR(?l), '\\u0301.*nie')) | f
           """)
   void findsExpectedSubjects(String pattern, String expectedNames) {

@@ -26,7 +26,7 @@ import org.apache.jena.sparql.expr.ExprVisitorBase;
  * Finds every variable in a pattern or expression, also in nested expressions and EXISTS. Jena's
  * node transforms would take twice as long for each level of EXISTS.
  */
-final class MentionedVariables extends OpVisitorBase {
+public final class MentionedVariables extends OpVisitorBase {
   private final Set<Var> variables;
 
   private final ExprVisitor expressionVisitor =
@@ -41,7 +41,7 @@ final class MentionedVariables extends OpVisitorBase {
     this.variables = variables;
   }
 
-  static void collectVariables(Op op, Set<Var> variables) {
+  public static void collectVariables(Op op, Set<Var> variables) {
     MentionedVariables visitor = new MentionedVariables(variables);
     Walker.walk(op, visitor, visitor.expressionVisitor);
   }

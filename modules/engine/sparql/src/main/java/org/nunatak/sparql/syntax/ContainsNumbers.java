@@ -1,17 +1,14 @@
 package org.nunatak.sparql.syntax;
 
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.apache.jena.sparql.algebra.Op;
-import org.apache.jena.sparql.algebra.TransformCopy;
 import org.apache.jena.sparql.algebra.op.OpExtend;
 import org.apache.jena.sparql.algebra.op.OpGroup;
+import org.apache.jena.sparql.algebra.op.OpProject;
 import org.apache.jena.sparql.core.Var;
+import org.apache.jena.sparql.core.VarExprList;
 import org.apache.jena.sparql.expr.E_Add;
 import org.apache.jena.sparql.expr.E_Coalesce;
 import org.apache.jena.sparql.expr.E_Datatype;
@@ -41,14 +38,8 @@ import org.apache.jena.sparql.expr.E_UnaryPlus;
 import org.apache.jena.sparql.expr.Expr;
 import org.apache.jena.sparql.expr.ExprAggregator;
 import org.apache.jena.sparql.expr.ExprFunction;
-import org.apache.jena.sparql.expr.ExprFunction1;
-import org.apache.jena.sparql.expr.ExprFunction2;
-import org.apache.jena.sparql.expr.ExprFunctionN;
-import org.apache.jena.sparql.expr.ExprList;
-import org.apache.jena.sparql.expr.ExprTransformCopy;
 import org.apache.jena.sparql.expr.ExprVar;
 import org.apache.jena.sparql.expr.NodeValue;
-import org.apache.jena.sparql.expr.aggregate.Aggregator;
 import org.apache.jena.vocabulary.XSD;
 import org.nunatak.expression.Calls;
 import org.nunatak.expression.WordFunction;
@@ -62,20 +53,19 @@ import org.nunatak.query.algebra.CompilationDeadline;
  * bif:contains(?t, "a") IN (1)  becomes  IF(bif:contains(?t, "a"), 1, 0) IN (1)
  * </pre>
  */
-final class ContainsNumbers extends ExprTransformCopy {
+final class ContainsNumbers {
   private static final Set<String> NUMERIC_AGGREGATES = Set.of("SUM", "AVG");
   private static final Set<String> SELECTING_AGGREGATES = Set.of("MIN", "MAX", "SAMPLE");
 
-  /** The variables to which a result can be assigned. */
-  private final Set<Var> resultVariables = new HashSet<>();
+  /** The variables of one scope to which a result can be assigned. */
+  private final Set<Var> resultVariables;
 
-  private ContainsNumbers() {}
+  private ContainsNumbers(Set<Var> resultVariables) {
+    this.resultVariables = new HashSet<>(resultVariables);
+  }
 
   static Op convertResults(Op pattern) {
-    ContainsNumbers converter = new ContainsNumbers();
-    converter.collectResultVariables(pattern);
-    return LocalTransformer.transformPattern(
-        converter.new AggregateConverter(), converter, pattern);
+    return convertPattern(pattern, Set.of(), new HashSet<>());
   }
 
   static boolean isContainsCall(Expr expression) {
@@ -83,51 +73,66 @@ final class ContainsNumbers extends ExprTransformCopy {
         && WordFunction.VIRTUOSO_IRIS.contains(call.getFunctionIRI());
   }
 
-  private void collectResultVariables(Op pattern) {
-    ListMultimap<Var, Expr> assignments = ArrayListMultimap.create();
-    LocalTransformer.transformPattern(
-        new TransformCopy() {
-          @Override
-          public Op transform(OpExtend extend, Op input) {
-            extend.getVarExprList().getExprs().forEach(assignments::put);
-            return extend;
+  /**
+   * Converts {@code pattern}, into which an EXISTS substitutes the result variables {@code
+   * outerVariables}, and adds the result variables of its solutions to {@code outputVariables}.
+   */
+  private static Op convertPattern(Op pattern, Set<Var> outerVariables, Set<Var> outputVariables) {
+    Set<Var> substitutedVariables =
+        pattern instanceof OpProject project
+            ? Set.copyOf(project.getVars().stream().filter(outerVariables::contains).toList())
+            : outerVariables;
+    ContainsNumbers scope = new ContainsNumbers(substitutedVariables);
+    Op result =
+        Operators.mapInputs(
+            pattern,
+            input -> {
+              Set<Var> inputVariables = new HashSet<>();
+              Op convertedInput = convertPattern(input, substitutedVariables, inputVariables);
+              scope.resultVariables.addAll(inputVariables);
+              inputVariables.stream()
+                  .filter(variable -> Operators.listSources(pattern, variable).contains(input))
+                  .forEach(outputVariables::add);
+              return convertedInput;
+            });
+    listAssignments(pattern)
+        .forEachExpr((variable, expression) -> {
+          if (scope.mayBeResult(expression)) {
+            scope.resultVariables.add(variable);
+            outputVariables.add(variable);
           }
+        });
+    return scope.convertAggregates(
+        Operators.mapExpressions(
+            result,
+            expression ->
+                scope.convertExpression(
+                    Operators.mapExistsPatterns(
+                        expression,
+                        test -> convertPattern(test, scope.resultVariables, new HashSet<>())))));
+  }
 
-          @Override
-          public Op transform(OpGroup group, Op input) {
-            group.getGroupVars().getExprs().forEach(assignments::put);
-            for (ExprAggregator call : group.getAggregators()) {
-              if (SELECTING_AGGREGATES.contains(call.getAggregator().getName())) {
-                assignments.putAll(call.getVar(), call.getAggregator().getExprList());
-              }
-            }
-            return group;
-          }
-        },
-        pattern);
-    for (int previousCount = -1; previousCount < resultVariables.size(); ) {
-      previousCount = resultVariables.size();
-      for (Map.Entry<Var, Expr> assignment : assignments.entries()) {
-        if (mayBeResult(assignment.getValue())) {
-          resultVariables.add(assignment.getKey());
+  /** Returns the variables that {@code op} binds to a value of an expression. */
+  private static VarExprList listAssignments(Op op) {
+    VarExprList assignments = new VarExprList();
+    if (op instanceof OpExtend extend) {
+      assignments.addAll(extend.getVarExprList());
+    } else if (op instanceof OpGroup group) {
+      assignments.addAll(group.getGroupVars());
+      for (ExprAggregator call : group.getAggregators()) {
+        if (SELECTING_AGGREGATES.contains(call.getAggregator().getName())) {
+          assignments.add(call.getVar(), call.getAggregator().getExprList().get(0));
         }
       }
     }
+    return assignments;
   }
 
-  @Override
-  public Expr transform(ExprFunction1 function, Expr argument) {
-    return convertArguments(function, List.of(argument));
-  }
-
-  @Override
-  public Expr transform(ExprFunction2 function, Expr left, Expr right) {
-    return convertArguments(function, List.of(left, right));
-  }
-
-  @Override
-  public Expr transform(ExprFunctionN function, ExprList arguments) {
-    return convertArguments(function, arguments.getList());
+  private Expr convertExpression(Expr expression) {
+    return expression instanceof ExprFunction function
+        ? convertArguments(
+            function, function.getArgs().stream().map(this::convertExpression).toList())
+        : expression;
   }
 
   private Expr convertArguments(ExprFunction function, List<Expr> arguments) {
@@ -190,7 +195,7 @@ final class ContainsNumbers extends ExprTransformCopy {
   /** Converts every boolean, since a result may be compared with one. */
   private Expr convertComparedOperand(Expr operand) {
     return switch (operand) {
-      case ExprVar _, NodeValue _ -> convertIfBoolean(operand);
+      case ExprVar _ -> convertIfBoolean(operand);
       case E_If choice ->
           new E_If(
               choice.getArg(1),
@@ -199,11 +204,7 @@ final class ContainsNumbers extends ExprTransformCopy {
       case E_Coalesce choice ->
           Calls.replaceArguments(
               choice, choice.getArgs().stream().map(this::convertComparedOperand).toList());
-      default ->
-          mayBeResult(operand)
-              ? convertBoolean(operand)
-              // Unlike convertIfBoolean, a cast evaluates its operand once.
-              : new E_Function(XSD.xdouble.getURI(), new ExprList(operand));
+      default -> mayBeResult(operand) ? convertBoolean(operand) : convertIfBoolean(operand);
     };
   }
 
@@ -220,20 +221,17 @@ final class ContainsNumbers extends ExprTransformCopy {
     return new E_If(condition, NodeValue.nvONE, NodeValue.nvZERO);
   }
 
-  private final class AggregateConverter extends TransformCopy {
-    @Override
-    public Op transform(OpGroup group, Op input) {
-      List<ExprAggregator> calls = new ArrayList<>();
-      for (ExprAggregator call : group.getAggregators()) {
-        Aggregator aggregator = call.getAggregator();
-        calls.add(
-            NUMERIC_AGGREGATES.contains(aggregator.getName())
-                ? new ExprAggregator(
-                    call.getVar(),
-                    aggregator.copy(new ExprList(convertResult(aggregator.getExprList().get(0)))))
-                : call);
-      }
-      return OpGroup.create(input, group.getGroupVars(), calls);
+  private Op convertAggregates(Op op) {
+    if (!(op instanceof OpGroup group)) {
+      return op;
     }
+    List<ExprAggregator> calls =
+        group.getAggregators().stream()
+            .map(call ->
+                NUMERIC_AGGREGATES.contains(call.getAggregator().getName())
+                    ? Operators.mapAggregate(call, this::convertResult)
+                    : call)
+            .toList();
+    return OpGroup.create(group.getSubOp(), group.getGroupVars(), calls);
   }
 }

@@ -151,6 +151,7 @@ final class JenaParser extends SPARQLParser11 {
                 service, tokenizer.popServiceKeyword(), this::resolveName, baseIri));
       }
     }
+    elements.forEach(ContainsScopes::preserveNestedGroup);
     elements.replaceAll(LongCalls::groupArguments);
     elements.replaceAll(ParseDeadline::monitorElement);
   }

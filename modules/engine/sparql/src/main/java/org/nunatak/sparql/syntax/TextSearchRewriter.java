@@ -70,6 +70,9 @@ final class TextSearchRewriter extends TransformCopy {
    */
   private final Set<Node> namedGraphVariables = new HashSet<>();
 
+  /** The subjects of the searches of all strings. */
+  private final Set<Var> searchedVariables = new LinkedHashSet<>();
+
   private int searchCount;
   private int rankedSearchCount;
   private int variableCount;
@@ -80,11 +83,12 @@ final class TextSearchRewriter extends TransformCopy {
     TextSearchRewriter rewriter = new TextSearchRewriter();
     CallChecker checker = new CallChecker();
     Op rewritten = LocalTransformer.transformPattern(rewriter, checker, pattern);
-    if (!rewriter.namedGraphVariables.isEmpty()) {
+    if (!rewriter.searchedVariables.isEmpty()) {
       // Only a search of all strings depends on the patterns around it.
       rewritten =
           LocalTransformer.transformPattern(
-              new TextSearchRewriter(), ContainsScopes.resolveSearches(pattern));
+              new TextSearchRewriter(),
+              ContainsScopes.resolveSearches(pattern, rewriter.searchedVariables));
     }
     if (checker.hasContainsCall) {
       return ContainsNumbers.convertResults(rewritten);
@@ -221,6 +225,7 @@ final class TextSearchRewriter extends TransformCopy {
     Op graphMatches = OpFilter.filter(createContainsCondition(search), pattern);
     Var graph = createVariable();
     namedGraphVariables.add(graph);
+    searchedVariables.add(Var.alloc(search.getSubject()));
     Op matches = OpUnion.create(graphMatches, new OpGraph(graph, graphMatches));
     return OpDistinct.create(new OpProject(matches, List.of(Var.alloc(search.getSubject()))));
   }

@@ -1,0 +1,191 @@
+package org.nunatak.sparql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Compares random queries that have {@code bif:contains} in nested scopes with equivalent queries
+ * that have {@code REGEX}. Unrelated scopes reuse the names of the variables.
+ */
+class ContainsDifferentialTest {
+  private static final int QUERY_COUNT = 150;
+  private static final String PREFIXES =
+      "PREFIX bif: <bif:> PREFIX xsd: <http://www.w3.org/2001/XMLSchema#> ";
+  private static final List<String> WORDS = List.of("red", "kinase", "gene", "absent");
+  private static final Pattern SEARCH = Pattern.compile("SEARCH\\((\\w+)\\)");
+
+  /** Patterns that bind {@code ?t} to a stored string, a computed one, or nothing. */
+  private static final List<String> SOURCES =
+      List.of(
+          "?s :label ?t",
+          "?s a :T OPTIONAL { ?s :label ?t }",
+          "{ ?s :label ?t } UNION { ?s :synonym [] }",
+          "?s a :T OPTIONAL { ?s :label ?u } BIND(CONCAT(?u, ' gene') AS ?t)",
+          "VALUES (?s ?t) { (:a UNDEF) (:b 'red gene') (:c 'new kinase') (:d 7) }",
+          "{ ?s :label ?t } UNION { ?s :synonym ?u BIND(UCASE(?u) AS ?t) }",
+          "?s :label ?t { SELECT ?s { ?s a :T BIND('red' AS ?t) } }");
+
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void loadLabels(@TempDir Path directory) {
+    cluster = new TestCluster(directory, 1);
+    cluster.runUpdate(
+        PREFIXES
+            + """
+            INSERT DATA {
+              :a a :T ; :label 'red kinase' ; :value '2020-01-01'^^xsd:date .
+              :b a :T ; :label 'Blue Kinase' ; :value true .
+              :c a :T ; :label 'red gene' ; :value 1 .
+              :d a :T ; :synonym 'red kinase' ; :value 'unknown' , :a .
+              GRAPH :g { :a :label 'red kinase' , 'named gene' } }
+            """);
+  }
+
+  @AfterAll
+  static void closeCluster() {
+    cluster.close();
+  }
+
+  /** Equivalent texts, with {@code bif:contains} and without it. */
+  private record Variants(String actual, String expected) {
+    Variants embedIn(String template) {
+      return new Variants(template.formatted(actual), template.formatted(expected));
+    }
+  }
+
+  @Test
+  void searchPatternsMatchRegexFilters() {
+    compareQueries("?s ?t ?hit", ContainsDifferentialTest::generateSearch);
+  }
+
+  @Test
+  void functionResultsMatchRegexResults() {
+    compareQueries("?s ?hit", ContainsDifferentialTest::generateComparison);
+  }
+
+  private static void compareQueries(String variables, Function<Random, Variants> generator) {
+    Random random = new Random(1);
+    for (int index = 0; index < QUERY_COUNT; index++) {
+      Variants query =
+          generator.apply(random).embedIn(PREFIXES + "SELECT " + variables + " { %s }");
+      assertThat(cluster.selectLines(query.actual()))
+          .as("query %d: %s", index, query.actual())
+          .containsExactlyInAnyOrderElementsOf(cluster.selectLines(query.expected()));
+    }
+  }
+
+  private static Variants generateSearch(Random random) {
+    String source = chooseElement(random, SOURCES);
+    String group = generateGroup(random, random.nextInt(3));
+    String template =
+        chooseElement(
+            random,
+            List.of(
+                "{ %s } { %s }",
+                "{ %2$s } { %1$s }",
+                "{ %s } OPTIONAL { %s }",
+                "{ %s } FILTER EXISTS { %s }",
+                "{ %s } FILTER NOT EXISTS { ?s a :T FILTER EXISTS { %s } }",
+                "{ %s } BIND(EXISTS { %s } AS ?hit)",
+                "{ %s } FILTER EXISTS { GRAPH :g { %s } }",
+                "{ %s } FILTER NOT EXISTS { GRAPH :g { %s } }"));
+    String actual = template.formatted(source, expandSearches(group, "?t bif:contains '%s'"));
+
+    // A solution that binds ?t has its value tested; any other is joined with the stored strings.
+    boolean isInGraph = template.contains("GRAPH");
+    String storedStrings = isInGraph ? "[] ?p ?t" : "{ [] ?p ?t } UNION { GRAPH ?g { [] ?p ?t } }";
+    BiFunction<String, String, String> createBranch =
+        (condition, strings) ->
+            template.formatted(
+                "%s FILTER(%s)".formatted(source, condition),
+                expandSearches(
+                    group,
+                    "{ SELECT DISTINCT ?t { " + strings + " FILTER(REGEX(?t, '%s', 'i')) } }"));
+    String expected =
+        Stream.of(
+                createBranch.apply("BOUND(?t)", isInGraph ? storedStrings : source),
+                createBranch.apply("!BOUND(?t)", storedStrings))
+            .collect(Collectors.joining(" } UNION { ", "{ ", " }"));
+    return new Variants(actual, expected)
+        .embedIn(
+            chooseElement(
+                random,
+                List.of(
+                    "%s",
+                    "{ %s } UNION { ?s :synonym ?u BIND(LCASE(?u) AS ?t) }",
+                    "{ SELECT ?s ?hit { %s } } VALUES ?t { 'other' }")));
+  }
+
+  /** Returns a group with placeholders that {@link #SEARCH} matches. */
+  private static String generateGroup(Random random, int depth) {
+    if (depth == 0) {
+      return chooseElement(
+              random,
+              List.of("SEARCH(%s)", "SEARCH(%s) BIND(1 AS ?match)", "SELECT * { SEARCH(%s) }"))
+          .formatted(chooseElement(random, WORDS));
+    }
+    String left = generateGroup(random, depth - 1);
+    return chooseElement(
+            random,
+            List.of(
+                "{ %s } { %s }",
+                "{ %s } UNION { %s }",
+                "{ %s } UNION { ?s :synonym [] }",
+                "{ %s } ?s :value ?value FILTER(isLiteral(?value))",
+                "{ %s } OPTIONAL { ?s :synonym ?synonym }"))
+        .formatted(left, generateGroup(random, depth - 1));
+  }
+
+  private static String expandSearches(String group, String template) {
+    return SEARCH.matcher(group).replaceAll(search -> template.formatted(search.group(1)));
+  }
+
+  private static Variants generateComparison(Random random) {
+    String word = chooseElement(random, WORDS);
+    String condition =
+        chooseElement(
+                random, List.of("?v = %s", "?v != %s", "?v < %s", "?v IN (%s)", "?v + 1 > %s"))
+            .formatted(
+                chooseElement(
+                    random,
+                    List.of(
+                        "1", "2 - 1", "LCASE('UNKNOWN')", "xsd:date('2021-01-01')", "IRI(:a)")));
+    String unrelated = "?s :value ?v FILTER(%s)".formatted(condition);
+    return new Variants(
+            "bif:contains(?t, '%s')".formatted(word),
+            "IF(REGEX(?t, '%s', 'i'), 1, 0)".formatted(word))
+        .embedIn(chooseElement(random, List.of("%s", "COALESCE(%s, 'unknown')")))
+        .embedIn("?s a :T OPTIONAL { ?s :label ?t } BIND(%s AS ?v)")
+        .embedIn(
+            chooseElement(
+                random,
+                List.of("%s", "{ SELECT ?s (MAX(?w) AS ?v) { %s BIND(?v AS ?w) } GROUP BY ?s }")))
+        .embedIn(
+            chooseElement(
+                random,
+                List.of(
+                    "%s FILTER(" + condition + ")",
+                    "%s BIND(EXISTS { ?s a :T FILTER(" + condition + ") } AS ?hit)",
+                    "{ %s FILTER(?v) } UNION { " + unrelated + " }",
+                    "{ SELECT ?s { %s } } " + unrelated,
+                    "{ SELECT ?s { %s } } FILTER NOT EXISTS { " + unrelated + " }",
+                    "%s FILTER EXISTS { SELECT ?s { " + unrelated + " } }")));
+  }
+
+  private static String chooseElement(Random random, List<String> elements) {
+    return elements.get(random.nextInt(elements.size()));
+  }
+}
