@@ -20,5 +20,8 @@ A replica finds the candidates by that hash, and compares their SHA-256. The par
 **Cost.** It needs cluster version 5. A refused term is read to its end, up to 256 MiB. The replica holds one copy of a stored term while it compares it.
 The outcome shows whether the cluster has the term, so it applies only to users who may read all graphs. Uploads and `LOAD` keep the limit.
 
-**Test.** The expected failure `term_above_limit` passed with the fix. `AdminCommandsTest.restoresAndExportsTermsAboveAnEighthOfTheHeap` replaces it, and also compares the loaded statements.
+**Test.** The expected failure `term_above_limit` passed with the fix. It stays as a process test, because `AdminCommandsTest.restoresAndExportsTermsAboveAnEighthOfTheHeap`, which compares the loaded statements, has shorter literals and no query.
 `StoredTermReferenceTest` and `LexiconStoreTest` cover the parser and the lookup.
+
+**Second check.** Another model found no bug on three nodes of `256m`, with terms of 5 to 19.5 MB in all four positions. Exports were exact, also after other spellings, `--replace`, six concurrent loads, and with one node down.
+Terms that differ only in a character, language, datatype or kind were refused, as was one of 292 MB. A restricted user got the same error for a hidden term and an absent one; response times were not compared.

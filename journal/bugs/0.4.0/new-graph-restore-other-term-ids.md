@@ -15,4 +15,4 @@ Keeping all terms of the backup for a translation would make every restore of a 
 **Cost.** One digest request for each frame of a streamed backup, and disk space for the terms that differ. A mistyped graph is refused only after the upload, since the cluster need not know its name.
 The backup of an unrelated cluster is now accepted too, because nothing records from which cluster another was restored.
 
-**Test.** Both cases of `GraphRestoreJobTest.translatesTheTermsThatTheClusterLacksOrHasUnderOtherIds` failed without the fix. They replace the expected failure `graph_restore_with_new_terms`, which passes.
+**Test.** Both cases of `GraphRestoreJobTest.translatesTheTermsThatTheClusterLacksOrHasUnderOtherIds` failed without the fix. They use an unrelated cluster, so the former expected failure `graph_restore_with_new_terms` stays as the test of a later backup of the same source.

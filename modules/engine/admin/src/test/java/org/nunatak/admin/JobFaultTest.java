@@ -50,9 +50,15 @@ class JobFaultTest {
   private final List<Fault> remainingFaults = new ArrayList<>();
 
   @ParameterizedTest
-  @CsvSource({"1, false", "2, false", "7, false", "3, true"})
-  void everyJobThatSucceedsHasExactlyItsSnapshot(long seed, boolean isOlderThanRetention)
-      throws Exception {
+  @CsvSource({
+    "1, false, false",
+    "2, false, false",
+    "7, false, false",
+    "4, false, true",
+    "3, true, true"
+  })
+  void everyJobThatSucceedsHasExactlyItsSnapshot(
+      long seed, boolean isOlderThanRetention, boolean cancelsArchive) throws Exception {
     this.isOlderThanRetention = isOlderThanRetention;
     random = new Random(seed);
     storage = new JobStorage(directory);
@@ -80,7 +86,9 @@ class JobFaultTest {
       restoreGraphs(source, location, expectedLinesByBackup);
       awaitArchived(source, archiveId, source.commitText("<urn:s> <urn:p> <urn:last> .", ""));
       latestLines = exportLines(source);
-      cancelJob(source.getBackupService().getJobs(), archiveId);
+      if (cancelsArchive) {
+        cancelJob(source.getBackupService().getJobs(), archiveId);
+      }
     }
     for (Map.Entry<Integer, List<String>> entry : expectedLinesByBackup.entrySet()) {
       try (AdminCluster target = startCluster("backup-" + entry.getKey(), 1)) {
