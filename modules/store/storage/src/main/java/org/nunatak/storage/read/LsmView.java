@@ -99,8 +99,7 @@ public final class LsmView implements StoreView {
       if (hasUnknownReplacements && !Rows.isRetraction(version)) {
         throw new StoreException(
             StoreException.Code.SNAPSHOT_COLLECTED,
-            "snapshot %d is too old to validate: the log of later commits is lost, and they may have replaced a graph"
-                .formatted(afterTimestamp));
+            "the base snapshot is too old to validate: the log of later commits is lost, and they may have replaced a graph");
       }
       if (baseSnapshot == null || Rows.isRetraction(version)) {
         return false;
@@ -109,8 +108,7 @@ public final class LsmView implements StoreView {
       if (timestamp > baseSnapshot && timestamp <= getCollectedTimestamp()) {
         throw new StoreException(
             StoreException.Code.SNAPSHOT_COLLECTED,
-            "snapshot %d is too old to validate: a later replacement of a graph read snapshot %d, which has been garbage collected"
-                .formatted(afterTimestamp, baseSnapshot));
+            "the base snapshot is too old to validate: a later replacement of a graph read a snapshot that has been garbage collected");
       }
       // A statement that was present at the base snapshot and still is, was added again.
       return timestamp <= baseSnapshot;
