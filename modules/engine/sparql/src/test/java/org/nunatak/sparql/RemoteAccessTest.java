@@ -249,6 +249,7 @@ class RemoteAccessTest {
   @CsvSource({
     "charset.rdf, application/rdf+xml; charset=ISO-8859-1, UTF-8, ISO-8859-1",
     "converted.rdf, 'text/xml;Charset=\"utf-8\"', ISO-8859-1, UTF-8",
+    "semicolon.rdf, application/rdf+xml; ; charset=ISO-8859-1 ;, UTF-8, ISO-8859-1",
     "mark.rdf, application/rdf+xml; charset=ISO-8859-1, UTF-16, UTF-16",
     "declared.rdf, application/rdf+xml, ISO-8859-1, ISO-8859-1",
     "mislabelled.rdf, text/plain; charset=ISO-8859-1, UTF-8, UTF-8",

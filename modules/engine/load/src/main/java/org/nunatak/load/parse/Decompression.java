@@ -8,8 +8,10 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.PushbackInputStream;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
 import org.apache.commons.compress.compressors.CompressorException;
+import org.apache.commons.compress.compressors.CompressorInputStream;
 import org.apache.commons.compress.compressors.CompressorStreamFactory;
 import org.apache.commons.io.input.ProxyInputStream;
 import org.apache.commons.io.input.TaggedInputStream;
@@ -108,12 +110,21 @@ public final class Decompression {
             new CompressorStreamFactory(/* decompressUntilEof= */ true)
                 .createCompressorInputStream(
                     compression,
-                    compression.equals(CompressorStreamFactory.ZSTANDARD)
-                        ? new SeparateLastByteStream(compressed)
-                        : compressed);
+                    switch (compression) {
+                      case CompressorStreamFactory.ZSTANDARD ->
+                          new SeparateLastByteStream(compressed);
+                      case CompressorStreamFactory.GZIP ->
+                          new ProgressCheckingStream(compressed, this::getDecodedByteCount);
+                      default -> compressed;
+                    });
       } catch (CompressorException failure) {
         handleIOException(failure);
       }
+    }
+
+    /** Returns 0 while the constructor reads the first header. */
+    private long getDecodedByteCount() {
+      return in instanceof CompressorInputStream decoder ? decoder.getBytesRead() : 0;
     }
 
     @Override
@@ -127,6 +138,42 @@ public final class Decompression {
           description
               + ": "
               + (cause instanceof EOFException ? "it is truncated" : cause.getMessage()));
+    }
+  }
+
+  /**
+   * Limits the input that a decoder consumes without output. The gzip decoder holds the file name
+   * and the comment of a header in memory, whatever their length.
+   */
+  private static final class ProgressCheckingStream extends ProxyInputStream {
+    /** Exceeds the longest extra field of a header, 64 KiB, and the decoder's read-ahead. */
+    private static final int BYTE_LIMIT = 256 << 10;
+
+    private final LongSupplier decodedByteCount;
+    private long lastDecodedByteCount;
+    private long bytesSinceOutput;
+
+    ProgressCheckingStream(InputStream input, LongSupplier decodedByteCount) {
+      super(input);
+      this.decodedByteCount = decodedByteCount;
+    }
+
+    /** A reset would count bytes twice. */
+    @Override
+    public boolean markSupported() {
+      return false;
+    }
+
+    @Override
+    protected void afterRead(int count) throws IOException {
+      if (decodedByteCount.getAsLong() != lastDecodedByteCount) {
+        lastDecodedByteCount = decodedByteCount.getAsLong();
+        bytesSinceOutput = 0;
+      }
+      bytesSinceOutput += Math.max(count, 0);
+      if (bytesSinceOutput > BYTE_LIMIT) {
+        throw new IOException("over %d consecutive bytes have no content".formatted(BYTE_LIMIT));
+      }
     }
   }
 

@@ -6,11 +6,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import org.apache.commons.compress.compressors.CompressorStreamFactory;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorOutputStream;
+import org.apache.commons.compress.compressors.gzip.GzipParameters;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.nunatak.runtime.StoreException;
 
 class DecompressionTest {
   private static final String TEXT = "<u:s> <u:p> <u:o> .\n".repeat(50);
@@ -20,6 +26,47 @@ class DecompressionTest {
   void refusesAnEmptyFileWithTheExtensionOfACompression(String name) {
     assertThatThrownBy(() -> Decompression.decompress(new ByteArrayInputStream(new byte[0]), name))
         .hasMessageContainingAll(name, "truncated to 0 bytes");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 0", "false, 0", "true, 1"})
+  void refusesAVeryLongGzipHeader(boolean isFileName, int precedingMemberCount) throws IOException {
+    GzipParameters header = new GzipParameters();
+    if (isFileName) {
+      header.setFileName("a".repeat(1 << 20));
+    } else {
+      header.setComment("a".repeat(1 << 20));
+    }
+    ByteArrayOutputStream file = new ByteArrayOutputStream();
+    for (int index = 0; index < precedingMemberCount; index++) {
+      writeGzipMember(file, new GzipParameters(), TEXT);
+    }
+    writeGzipMember(file, header, TEXT);
+    InputStream input = new ByteArrayInputStream(file.toByteArray());
+
+    assertThatThrownBy(() -> Decompression.decompressGzip(input, "input").readAllBytes())
+        .isInstanceOf(StoreException.class)
+        .hasMessage("input is not valid gzip: over 262144 consecutive bytes have no content");
+  }
+
+  @Test
+  void readsManyEmptyAndSmallGzipMembers() throws IOException {
+    GzipParameters header = new GzipParameters();
+    header.setFileName("a".repeat(100));
+    ByteArrayOutputStream file = new ByteArrayOutputStream();
+    for (int index = 0; index < 6000; index++) {
+      writeGzipMember(file, header, index < 1000 ? "" : "a");
+    }
+
+    assertThat(Decompression.decompress(new ByteArrayInputStream(file.toByteArray()), "input"))
+        .hasContent("a".repeat(5000));
+  }
+
+  private static void writeGzipMember(OutputStream file, GzipParameters header, String text)
+      throws IOException {
+    try (OutputStream output = new GzipCompressorOutputStream(file, header)) {
+      output.write(text.getBytes(StandardCharsets.UTF_8));
+    }
   }
 
   @ParameterizedTest

@@ -61,7 +61,7 @@ record DocumentLoader(RemoteClient client, DocumentEncoder encoder) {
       RdfSource source =
           encoder.addNodeContexts(
               RdfSource.of(url, findFormat(response), response.uri().toString(), graphIri));
-      DownloadDecoder decoder = new DownloadDecoder(response, source);
+      DownloadDecoder decoder = new DownloadDecoder(response, source, budget.deadline());
       file.readContent(body ->
           transaction.reserveParserMemory(
               ParserMemory.forFormat(source.format())
