@@ -16,3 +16,12 @@ That the load was still open proved that it was unpublished, but the abort destr
 **What remains.** If the load was already closed, by the leader's timeout or by an attempt that crashed before its next checkpoint, and the log has also released its beginning, the outcome stays unknown. The job then fails at its `outage-timeout`, and says so.
 
 **Test.** `UncertainOutcomeTest.anAbortAfterARestartKnowsTheOutcomeOfALoadThatWasStillOpen` failed without the fix.
+
+**Why the rest is open.** The expected failure `graph_restore_outcome_expired` shows it on three nodes. The log is the only record of a publication, and it forgets one after `key-lifetime`. None of these options was implemented:
+
+| Option | Obstacle |
+|---|---|
+| Repeat the restore | If the load was published, a second replacement erases all later changes of the graphs |
+| Compare the graphs with the backup | A difference may also be a change after the publication |
+| Save the last position at which the load was open | It helps only until the log releases that position too |
+| Store the outcome in the job when its load is published | This would fix it. It changes the publication record, and the cluster metadata that every node derives from it |
