@@ -20,6 +20,7 @@ public final class SimulatedNode {
   private final SimulatedDisk disk;
   private SimulatedProcess process;
   private SimulatedTransport transport;
+  private long highestEpochMillis;
   private ProgramVersion program = ProgramVersion.CURRENT;
   private int slowdownFactor = 1;
   private Latency ioLatency = Latency.ofMicros(100, 2000);
@@ -114,7 +115,13 @@ public final class SimulatedNode {
 
   /** Sets the process's wall clock forward, or back for a negative {@code amount}. */
   public void shiftWallClock(Duration amount) {
+    highestEpochMillis = getHighestEpochMillis();
     process.shiftWallClock(amount);
+  }
+
+  /** Returns the highest of the current time and those before each {@link #shiftWallClock}. */
+  public long getHighestEpochMillis() {
+    return Math.max(highestEpochMillis, process.getEpochMillis());
   }
 
   /** Sets the delay of tasks on the I/O executor, which stands for the time of an fsync. */

@@ -29,13 +29,23 @@ public final class LeaderMethods {
    * @param untimedSnapshots the positions just before an entry that no time names
    * @param corrections those after the start of the query, also beyond {@code lastPosition}
    * @param jumps the current {@link ClockState#jumps}
+   * @param earlierUntimedRanges the snapshots that no time names, in those ranges that start before
+   *     the query. An earlier page may have been read before they were abandoned
    */
   public record HistoryPage(
       List<HistoryEntry> entries,
       long lastPosition,
       @Since(value = 4, ignorable = true) List<Long> untimedSnapshots,
       @Since(value = 4, ignorable = true) List<ClockCorrection> corrections,
-      @Since(value = 5, ignorable = true) List<ClockState.Jump> jumps) {}
+      @Since(value = 5, ignorable = true) List<ClockState.Jump> jumps,
+      @Since(value = 5, ignorable = true) List<SnapshotRange> earlierUntimedRanges) {}
+
+  /** The snapshots at the log positions from {@code firstPosition} through {@code lastPosition}. */
+  public record SnapshotRange(long firstPosition, long lastPosition) {
+    public boolean containsPosition(long position) {
+      return firstPosition <= position && position <= lastPosition;
+    }
+  }
 
   /** A cluster version, and the members whose data directories durably require it. */
   public record PreparedVersion(int version, List<Long> nodeIds) {}

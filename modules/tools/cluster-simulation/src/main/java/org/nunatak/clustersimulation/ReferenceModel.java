@@ -16,7 +16,6 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.nunatak.protocol.ClockState;
 import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.NamedSnapshot;
@@ -47,7 +46,6 @@ final class ReferenceModel {
   private final List<BiConsumer<ClusterState, ClusterState>> stateListeners = new ArrayList<>();
   private final List<BiConsumer<TermBatch, long[]>> termListeners = new ArrayList<>();
   private final List<Consumer<LogRecord>> recordListeners = new ArrayList<>();
-  private final Set<ClockState.Interval> retiredIntervals = new HashSet<>();
   private final Set<NamedSnapshot> requestedDrops = new HashSet<>();
   private long position;
 
@@ -141,15 +139,6 @@ final class ReferenceModel {
       statesByPosition.put(recordPosition, next);
       stateListeners.forEach(listener -> listener.accept(previous, next));
     }
-  }
-
-  void addRetiredTimes(List<ClockState.Interval> intervals) {
-    retiredIntervals.addAll(intervals);
-  }
-
-  /** Returns whether a correction of the clock has retired {@code epochMillis}. */
-  boolean isRetiredTime(long epochMillis) {
-    return retiredIntervals.stream().anyMatch(interval -> interval.containsTime(epochMillis));
   }
 
   void advanceTo(long newPosition) {

@@ -12,7 +12,23 @@ record RunContext(
     Simulation simulation,
     Recorder recorder,
     SimulatedCluster cluster,
-    ReferenceModel history) {
+    ReferenceModel history,
+    JustifiedRetirement retirement) {
+  RunContext(
+      Scenario scenario,
+      Simulation simulation,
+      Recorder recorder,
+      SimulatedCluster cluster,
+      ReferenceModel history) {
+    this(
+        scenario,
+        simulation,
+        recorder,
+        cluster,
+        history,
+        new JustifiedRetirement(recorder, cluster, history));
+  }
+
   /** Creates a simulation and a cluster that has not started. */
   static RunContext create(Scenario scenario, Consumer<String> traceConsumer) {
     Simulation simulation = new Simulation(scenario.seed());

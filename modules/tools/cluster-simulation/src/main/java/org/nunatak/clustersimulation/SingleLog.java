@@ -31,6 +31,7 @@ final class SingleLog {
 
   void startPolling() {
     context.simulation().schedule(POLL_INTERVAL, this::startPolling);
+    context.retirement().sampleClocks();
     // The recorded voters lag behind the real ones, so some of the other nodes are asked too.
     List<Long> voterIds = history.getState().getLogVoters();
     context.cluster().listSessions().stream()
@@ -111,7 +112,7 @@ final class SingleLog {
       }
     }
     // No fetch returns the records of the clock.
-    history.addRetiredTimes(session.getNode().getClockState().retiredIntervals());
+    context.retirement().checkState(session.getNode().getClockState());
     hash = advance.hash();
     history.advanceTo(advance.position());
     fetchEntries(session);

@@ -13,6 +13,7 @@ import org.nunatak.protocol.LeaderMethods.HistoryEntry;
 final class StableTimes {
   private final Recorder recorder;
   private final ReferenceModel history;
+  private final JustifiedRetirement retirement;
   private final NavigableMap<Long, Long> snapshotsByTime = new TreeMap<>();
 
   /** Also has the retired times. */
@@ -21,6 +22,7 @@ final class StableTimes {
   StableTimes(RunContext context) {
     recorder = context.recorder();
     history = context.history();
+    retirement = context.retirement();
   }
 
   List<Long> listResolvedTimes() {
@@ -40,8 +42,8 @@ final class StableTimes {
   }
 
   private void checkOrder(long epochMillis, long snapshot) {
-    snapshotsByTime.keySet().removeIf(history::isRetiredTime);
-    if (history.isRetiredTime(epochMillis)) {
+    snapshotsByTime.keySet().removeIf(retirement::isRetired);
+    if (retirement.isRetired(epochMillis)) {
       return;
     }
     Map.Entry<Long, Long> earlier = snapshotsByTime.floorEntry(epochMillis);
@@ -66,7 +68,7 @@ final class StableTimes {
   }
 
   private void checkEntryTimes(List<HistoryEntry> entries) {
-    snapshotsByTime.keySet().removeIf(history::isRetiredTime);
+    snapshotsByTime.keySet().removeIf(retirement::isRetired);
     long previousMillis = Long.MIN_VALUE;
     for (HistoryEntry entry : entries) {
       long epochMillis = entry.attribution().epochMillis();
@@ -79,6 +81,7 @@ final class StableTimes {
           "%s is not in the snapshot of the answer %s",
           entry,
           later);
+      retirement.addEntryTime(epochMillis);
       previousMillis = epochMillis;
     }
   }

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.gateway.snapshot.CommitHistory;
 import org.nunatak.protocol.ClusterSettings;
+import org.nunatak.runtime.ProgramVersion;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.simulatedruntime.Simulation;
 
@@ -17,10 +19,16 @@ import org.nunatak.simulatedruntime.Simulation;
 final class ClockCorrectionTest {
   private static final Duration RELEASE_TIME = ClusterSettings.DEFAULTS.retention().multipliedBy(2);
 
-  private final SettledCluster settled =
-      SettledCluster.startCluster(Scenario.createLarge(1, 1, SettledCluster.createSettings(1)));
-  private final Simulation simulation = settled.context().simulation();
-  private final Member member = settled.context().cluster().listMembers().getFirst();
+  private static final ProgramVersion VERSION_4 = new ProgramVersion("without retired times", 4, 4);
+
+  private SettledCluster settled;
+  private Simulation simulation;
+  private Member member;
+
+  @BeforeEach
+  void startCurrentVersion() {
+    startCluster(ProgramVersion.CURRENT);
+  }
 
   @Test
   void checkpointsUnderTheWrongClockDoNotPreventReadsByTime() {
@@ -74,8 +82,114 @@ final class ClockCorrectionTest {
     for (int minute = 0; minute < 4; minute++) {
       simulation.runFor(Duration.ofMinutes(1));
       commitChange();
-      assertThat(findSnapshot(epochMillis)).isCompletedExceptionally();
+      assertInvalidInput(findSnapshot(epochMillis));
     }
+  }
+
+  @Test
+  void underVersion4ATimeThatWasResolvedUnderTheWrongClockKeepsItsSnapshot() {
+    startCluster(VERSION_4);
+    member.getMachine().shiftWallClock(Duration.ofMinutes(3));
+    commitChange();
+    long epochMillis = getEpochMillis();
+    long expectedSnapshot = findSnapshot(epochMillis).join();
+
+    member.getMachine().shiftWallClock(Duration.ofMinutes(-3));
+    for (int minute = 0; minute < 4; minute++) {
+      simulation.runFor(Duration.ofMinutes(1));
+      commitChange();
+      assertThat(findSnapshot(epochMillis)).isCompletedWithValue(expectedSnapshot);
+    }
+  }
+
+  @Test
+  void underVersion4AClosedTimeSurvivesTheReleaseOfItsRecordAndARestart() {
+    startCluster(VERSION_4);
+    member.getMachine().shiftWallClock(Duration.ofDays(365));
+    assertThat(findSnapshot(getEpochMillis())).isCompleted();
+    commitChange();
+    simulation.runFor(RELEASE_TIME);
+
+    correctClock();
+
+    assertRefused(findSnapshot(getEpochMillis()), StoreException.Code.INVALID_INPUT);
+  }
+
+  @Test
+  void aCorrectionKeepsTheTimesUpToTheStepThatItReverts() {
+    commitChange();
+    long earlierMillis = getEpochMillis();
+    long expectedSnapshot = findSnapshot(earlierMillis).join();
+    simulation.runFor(Duration.ofSeconds(1));
+    member.getMachine().shiftWallClock(Duration.ofMinutes(3));
+    simulation.runFor(Duration.ofSeconds(1));
+    long closedMillis = getEpochMillis();
+    assertThat(findSnapshot(closedMillis)).isCompleted();
+
+    member.getMachine().shiftWallClock(Duration.ofMinutes(-3));
+    simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(findSnapshot(earlierMillis)).isCompletedWithValue(expectedSnapshot);
+    assertThat(member.getSession().getNode().getClockState().retiredIntervals())
+        .singleElement()
+        .matches(interval -> interval.afterMillis() >= closedMillis - 1000)
+        .matches(interval -> interval.beforeMillis() == closedMillis + 1);
+  }
+
+  /** Without a delay, the request precedes the leader's next tick. */
+  @ParameterizedTest
+  @CsvSource({"false, 4", "true, 4", "true, 0"})
+  void aRevertedStepIntoAnOutageAddsNoCommitToATimeOfTheOutage(
+      boolean closesTime, int delaySeconds) {
+    commitChange();
+    member.getMachine().kill();
+    simulation.runFor(Duration.ofHours(1));
+    long restartMillis = getEpochMillis();
+    settled.context().cluster().startMember(member);
+    member.getMachine().shiftWallClock(Duration.ofMillis(restartMillis - getEpochMillis()));
+    simulation.runFor(Duration.ofSeconds(10));
+    commitChange();
+    if (closesTime) {
+      assertThat(findSnapshot(getEpochMillis())).isCompleted();
+    }
+
+    member.getMachine().shiftWallClock(Duration.ofMinutes(-30));
+    simulation.runFor(Duration.ofSeconds(4));
+    member.getMachine().shiftWallClock(Duration.ofMinutes(30));
+    simulation.runFor(Duration.ofSeconds(delaySeconds));
+
+    assertInvalidInput(findSnapshot(restartMillis - Duration.ofMinutes(15).toMillis()));
+    assertInvalidInput(findSnapshot(restartMillis - Duration.ofMinutes(45).toMillis()));
+    simulation.runFor(Duration.ofSeconds(1));
+    long lastTimestamp = settled.checkers().monotonicSnapshots().getHighestTimestamp();
+    assertThat(findSnapshot(getEpochMillis()).join()).isGreaterThanOrEqualTo(lastTimestamp);
+  }
+
+  /** An archive reads each position once, and may be far behind the start of a long step. */
+  @Test
+  void aLaterPageReportsAllSnapshotsOfARevertedStep() {
+    commitChange();
+    long earlierTimestamp = settled.checkers().monotonicSnapshots().getHighestTimestamp();
+    simulation.runFor(Duration.ofSeconds(1));
+    member.getMachine().shiftWallClock(Duration.ofSeconds(20));
+    simulation.runFor(Duration.ofSeconds(1));
+    commitChange();
+    long stepTimestamp = settled.checkers().monotonicSnapshots().getHighestTimestamp();
+    simulation.runFor(RELEASE_TIME);
+    member.getMachine().shiftWallClock(Duration.ofSeconds(-20));
+    simulation.runFor(Duration.ofMinutes(2));
+    commitChange();
+    long lastTimestamp = settled.checkers().monotonicSnapshots().getHighestTimestamp();
+
+    CommitHistory history = member.getSession().getNode().getGateway().getCommitHistory();
+    assertThat(
+            simulation
+                .await(history.readPage(lastTimestamp - 1, lastTimestamp))
+                .earlierUntimedRanges())
+        .singleElement()
+        .matches(range -> range.containsPosition(stepTimestamp))
+        .matches(range -> !range.containsPosition(earlierTimestamp - 1))
+        .matches(range -> !range.containsPosition(lastTimestamp - 1));
   }
 
   /** The request names the wrong clock's time, or one that this clock has skipped. */
@@ -125,7 +239,7 @@ final class ClockCorrectionTest {
     simulation.runFor(Duration.ofSeconds(10));
 
     // By its recorded time, the commit would be on the wrong side of this time.
-    assertThat(findSnapshot(trueCommitMillis + stepSeconds * 300L)).isCompletedExceptionally();
+    assertInvalidInput(findSnapshot(trueCommitMillis + stepSeconds * 300L));
     long lastTimestamp = settled.checkers().monotonicSnapshots().getHighestTimestamp();
     assertThat(findSnapshot(getEpochMillis()).join()).isGreaterThanOrEqualTo(lastTimestamp);
   }
@@ -164,6 +278,20 @@ final class ClockCorrectionTest {
 
     assertThat(snapshot).isLessThan(laterTimestamp);
     assertThat(findSnapshot(getEpochMillis()).join()).isGreaterThanOrEqualTo(laterTimestamp);
+  }
+
+  private void startCluster(ProgramVersion program) {
+    settled =
+        SettledCluster.startCluster(
+            Scenario.createLarge(1, 1, SettledCluster.createSettings(1)), program);
+    simulation = settled.context().simulation();
+    member = settled.context().cluster().listMembers().getFirst();
+  }
+
+  private static void assertInvalidInput(CompletableFuture<Long> snapshot) {
+    assertThat(snapshot).isCompletedExceptionally();
+    assertThat(StoreException.from(snapshot.exceptionNow()).getCode())
+        .isEqualTo(StoreException.Code.INVALID_INPUT);
   }
 
   private static void assertRefused(

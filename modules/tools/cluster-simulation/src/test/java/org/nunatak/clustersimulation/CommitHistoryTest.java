@@ -1,16 +1,23 @@
 package org.nunatak.clustersimulation;
 
 import static java.util.stream.Collectors.partitioningBy;
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.Sets;
+import com.google.common.collect.TreeRangeSet;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,6 +29,7 @@ import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.protocol.LeaderMethods.HistoryEntry;
 import org.nunatak.runtime.ProgramVersion;
+import org.nunatak.runtime.StoreException;
 import org.nunatak.simulatedruntime.SimulatedNode;
 import org.nunatak.simulatedruntime.Simulation;
 
@@ -35,6 +43,8 @@ final class CommitHistoryTest {
   /** Covers the round trip of a sample of another node's clock. */
   private static final long TOLERANCE_MILLIS = 5;
 
+  private final NavigableMap<Long, RangeSet<Long>> clockTimesByLastPosition = new TreeMap<>();
+  private long lastStepMillis = START_MILLIS;
   private SettledCluster settled;
   private Simulation simulation;
   private List<Session> sessions;
@@ -247,6 +257,8 @@ final class CommitHistoryTest {
     List<HistoryEntry> entries = readEntries();
     List<ClockCorrection> corrections =
         simulation.await(getHistory().readPage(0, entries.getLast().position())).corrections();
+    assertThat(selectCommits(entries)).hasSize(COMMIT_COUNT + 1);
+    corrections.forEach(this::checkCorrection);
     Map<Boolean, List<HistoryEntry>> entriesByDoubt =
         entries.stream()
             .collect(
@@ -259,6 +271,61 @@ final class CommitHistoryTest {
                                         || correction.invalidatesTime(getTime(entry))))));
     assertThat(entriesByDoubt.get(false)).isNotEmpty();
     checkSnapshots(entriesByDoubt.get(false));
+    List<HistoryEntry> allEntries = readEntries();
+    // A step back is either corrected or makes commits repeat a time.
+    assertThat(repeatedTimes.size() + corrections.size()).isPositive();
+    // A correction gives other times to the commits that had repeated one.
+    Set<Long> commitTimes =
+        selectCommits(entries).stream().map(CommitHistoryTest::getTime).collect(toSet());
+    for (long epochMillis :
+        Sets.union(
+            repeatedTimes,
+            entriesByDoubt.get(true).stream().map(CommitHistoryTest::getTime).collect(toSet()))) {
+      CompletableFuture<Long> snapshot = getHistory().findSnapshot(epochMillis);
+      simulation.runUntil(snapshot::isDone, Readers.TIMEOUT);
+      if (repeatedTimes.contains(epochMillis) && commitTimes.contains(epochMillis)) {
+        assertThat(snapshot).as("repeated time %d", epochMillis).isCompletedExceptionally();
+      }
+      if (snapshot.isCompletedExceptionally()) {
+        StoreException failure = StoreException.from(snapshot.exceptionNow());
+        assertThat(failure).hasMessageContaining("names no snapshot");
+        assertThat(failure.getCode()).isEqualTo(StoreException.Code.INVALID_INPUT);
+      } else {
+        assertThat(snapshot).isCompletedWithValue(findExpectedSnapshot(allEntries, epochMillis));
+      }
+    }
+  }
+
+  /** Checks that the injected steps of the clocks explain each time that {@code correction} has. */
+  private void checkCorrection(ClockCorrection correction) {
+    Map.Entry<Long, RangeSet<Long>> period =
+        clockTimesByLastPosition.ceilingEntry(correction.position());
+    RangeSet<Long> shownTimes = TreeRangeSet.create();
+    clockTimesByLastPosition.headMap(period.getKey(), true).values().forEach(shownTimes::addAll);
+    assertThat(correction)
+        .matches(
+            _ -> period.getValue().contains(correction.toMillis()), "returns to a current time")
+        .matches(_ -> correction.fromMillis() - correction.toMillis() > 60_000, "exceeds a minute")
+        .matches(_ -> shownTimes.contains(correction.fromMillis()), "starts at a shown time")
+        .matches(
+            _ -> shownTimes.contains(correction.jump().toMillis()), "has a jump to a shown time")
+        .matches(
+            _ ->
+                shownTimes.contains(correction.jump().fromMillis())
+                    || period.equals(clockTimesByLastPosition.firstEntry()),
+            "has a jump from a shown time");
+  }
+
+  /** Records the times that the clocks have shown since the previous call, before they are set. */
+  private void recordClockTimes(long lastPosition) {
+    long elapsedMillis = getTrueMillis() - lastStepMillis;
+    RangeSet<Long> times = TreeRangeSet.create();
+    for (Session session : sessions) {
+      long nowMillis = session.getMember().getMachine().getEnvironment().getEpochMillis();
+      times.add(Range.closed(nowMillis - elapsedMillis - 1000, nowMillis + 1000));
+    }
+    clockTimesByLastPosition.put(lastPosition, times);
+    lastStepMillis = getTrueMillis();
   }
 
   /** Returns the times that commits have repeated, because the clocks were behind the log. */
@@ -273,8 +340,9 @@ final class CommitHistoryTest {
       if (count % 25 == 24) {
         // Under cluster version 4 a closed time rules out a correction. The request
         // fails if the clocks are behind the log, whose last time is then closed already.
-        simulation.await(
-            getHistory().findSnapshot(getTime(readEntries().getLast())).exceptionally(_ -> 0L));
+        HistoryEntry lastEntry = readEntries().getLast();
+        simulation.await(getHistory().findSnapshot(getTime(lastEntry)).exceptionally(_ -> 0L));
+        recordClockTimes(lastEntry.position());
         for (Session session : sessions) {
           setClock(
               session,
@@ -286,6 +354,7 @@ final class CommitHistoryTest {
         changeLeader(Duration.ofSeconds(20));
       }
     }
+    recordClockTimes(Long.MAX_VALUE);
     sessions.forEach(
         session -> setClock(session, getTrueMillis() + Duration.ofDays(14).toMillis()));
     simulation.runFor(Duration.ofSeconds(1));
@@ -306,15 +375,19 @@ final class CommitHistoryTest {
     List<HistoryEntry> allEntries = readEntries();
     assertThat(allEntries).map(CommitHistoryTest::getTime).isSorted();
     for (HistoryEntry entry : entries) {
-      HistoryEntry laterEntry =
-          allEntries.stream()
-              .filter(other -> getTime(other) > getTime(entry))
-              .findFirst()
-              .orElseThrow();
       assertThat(simulation.await(getHistory().findSnapshot(getTime(entry))))
           .as("snapshot of %s", entry)
-          .isEqualTo(laterEntry.position() - 1);
+          .isEqualTo(findExpectedSnapshot(allEntries, getTime(entry)));
     }
+  }
+
+  private static long findExpectedSnapshot(List<HistoryEntry> entries, long epochMillis) {
+    return entries.stream()
+            .filter(entry -> getTime(entry) > epochMillis)
+            .findFirst()
+            .orElseThrow()
+            .position()
+        - 1;
   }
 
   private void startCluster(long seed) {

@@ -3,6 +3,7 @@ package org.nunatak.sequencer.committed;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import java.time.Instant;
 import java.util.LinkedHashMap;
@@ -49,7 +50,12 @@ public final class HistoryServer {
   public CompletableFuture<HistoryPage> readHistory(LeaderMethods.HistoryQuery query) {
     checkDelivered(query.throughPosition());
     List<ClockCorrection> corrections = committedLog.getTimes().listCorrections();
-    RangeSet<Long> untimedSnapshots = committedLog.getTimes().getUntimedSnapshots();
+    // An open interval ends after the head.
+    RangeSet<Long> untimedSnapshots =
+        committedLog
+            .getTimes()
+            .getUntimedSnapshots()
+            .subRangeSet(Range.lessThan(committedLog.getHead().position() + 1));
     List<ClockState.Jump> jumps = committedLog.getTimes().getClockState().jumps();
     return CompletableFuture.supplyAsync(
         () -> readPage(query, untimedSnapshots, corrections, jumps), environment.getIoExecutor());
@@ -179,7 +185,12 @@ public final class HistoryServer {
         corrections.stream()
             .filter(correction -> correction.position() > query.afterPosition())
             .toList(),
-        jumps);
+        jumps,
+        untimedSnapshots.asRanges().stream()
+            .filter(range -> range.lowerEndpoint() < query.afterPosition())
+            .map(range ->
+                new LeaderMethods.SnapshotRange(range.lowerEndpoint(), range.upperEndpoint() - 1))
+            .toList());
   }
 
   private static HistoryEntry createEntry(

@@ -97,7 +97,10 @@ public final class TimeIndex {
   void releaseBefore(long position) {
     blocks.removeIf(block -> block.firstPosition() < position);
     corrections.removeIf(correction -> correction.position() <= position);
-    untimedSnapshots.remove(Range.lessThan(position));
+    // An archive needs the start of a range, which may have been released before it was abandoned.
+    untimedSnapshots
+        .asRanges()
+        .removeIf(range -> range.hasUpperBound() && range.upperEndpoint() <= position);
   }
 
   List<ClockCorrection> listCorrections() {

@@ -75,7 +75,8 @@ public final class TimeCoordinator {
         "the cluster's clock was ahead; commit times return from {} to {}",
         Instant.ofEpochMilli(clock.getLastRecordMillis()),
         Instant.ofEpochMilli(nowMillis));
-    steps.clearSamples();
+    steps.acceptCorrection(
+        nowMillis, context.loop().getNanoTime(), context.appender().getLastPosition());
     clock.reopenTime(nowMillis);
     // Voters interpret a correction by the preceding state, whose record may be released earlier.
     context.appender().appendClockState();
@@ -141,6 +142,10 @@ public final class TimeCoordinator {
           StoreException.Code.INVALID_INPUT,
           "the time %s is in the future: the cluster's time is %s"
               .formatted(Instant.ofEpochMilli(epochMillis), Instant.ofEpochMilli(nowMillis)));
+    }
+    if (jump != null) {
+      // The jump may be the return of the clock to an earlier setting since the last tick.
+      checkSteps(nowMillis);
     }
     clock.closeTime(epochMillis);
     context.appender().appendClockChange();

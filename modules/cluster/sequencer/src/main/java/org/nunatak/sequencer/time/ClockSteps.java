@@ -1,6 +1,7 @@
 package org.nunatak.sequencer.time;
 
 import com.google.common.collect.EvictingQueue;
+import com.google.common.collect.Iterables;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
@@ -15,6 +16,10 @@ public final class ClockSteps {
 
   /** {@code offsetMillis} is the cluster's time minus the monotonic clock. */
   private record Sample(long offsetMillis, long position) {
+    static Sample create(long epochMillis, long monotonicNanos, long position) {
+      return new Sample(epochMillis - TimeUnit.NANOSECONDS.toMillis(monotonicNanos), position);
+    }
+
     boolean agreesWith(Sample other) {
       return Math.abs(offsetMillis - other.offsetMillis) <= ClusterClock.SKEW_LIMIT_MILLIS;
     }
@@ -31,8 +36,7 @@ public final class ClockSteps {
    */
   public OptionalLong addSample(long epochMillis, long monotonicNanos, long position) {
     Sample previous = lastSample;
-    Sample sample =
-        new Sample(epochMillis - TimeUnit.NANOSECONDS.toMillis(monotonicNanos), position);
+    Sample sample = Sample.create(epochMillis, monotonicNanos, position);
     lastSample = sample;
     if (previous == null || previous.agreesWith(sample)) {
       return OptionalLong.empty();
@@ -47,9 +51,17 @@ public final class ClockSteps {
     return lastTimedPosition;
   }
 
-  /** Discards the samples, because the log has recorded the last step as a correction. */
-  public void clearSamples() {
-    lastSample = null;
-    samplesBeforeSteps.clear();
+  /**
+   * Accepts a step that the log records as a correction. If it reverts the last step, the
+   * correction covers that period. Otherwise it may be wrong itself, so the next {@link #addSample}
+   * treats it like any step.
+   */
+  public void acceptCorrection(long epochMillis, long monotonicNanos, long position) {
+    Sample sample = Sample.create(epochMillis, monotonicNanos, position);
+    Sample beforeLastStep = Iterables.getLast(samplesBeforeSteps, null);
+    if (beforeLastStep != null && beforeLastStep.agreesWith(sample)) {
+      samplesBeforeSteps.remove(beforeLastStep);
+      lastSample = sample;
+    }
   }
 }

@@ -129,7 +129,7 @@ final class ArchiveReader {
    * @param nowMillis the current time, which no correct time of the archive exceeds
    */
   JobRequest.Restore planTime(String location, long epochMillis, long nowMillis) {
-    // An archive starts at a closed time, so it knows all corrections that affect later times.
+    // The last record has all corrections since the start of its archive.
     int endIndex = findArchiveEnd(epochMillis);
     ArchiveRecord end = readRecord(endIndex);
     long correctionPosition = findLastCorrection(end, epochMillis);
@@ -152,7 +152,9 @@ final class ArchiveReader {
       earlierCount++;
     }
     long position = times.positions()[earlierCount] - 1;
-    if (Longs.contains(times.untimedSnapshots(), position)) {
+    if (Longs.contains(times.untimedSnapshots(), position)
+        || end.times().untimedRanges().stream()
+            .anyMatch(range -> range.containsPosition(position))) {
       throw createInputError(
           ("the time %s names no snapshot, because the source's clocks disagreed or were behind"
                   + " then, or it was started from copied directories. Restore to an earlier time,"
@@ -208,11 +210,14 @@ final class ArchiveReader {
   }
 
   /**
-   * Returns the index of the last record of the last archive that starts by {@code epochMillis}.
+   * Returns the index of the last record of the last archive that starts by {@code epochMillis}, or
+   * whose clock was corrected to at most that time.
    */
   private int findArchiveEnd(long epochMillis) {
     for (int index = ids.size() - 1; index >= 0; index = findArchiveStart(index) - 1) {
-      if (readRecord(findArchiveStart(index)).times().startMillis() <= epochMillis) {
+      if (readRecord(findArchiveStart(index)).times().startMillis() <= epochMillis
+          || readRecord(index).times().corrections().stream()
+              .anyMatch(correction -> correction.toMillis() <= epochMillis)) {
         return index;
       }
     }

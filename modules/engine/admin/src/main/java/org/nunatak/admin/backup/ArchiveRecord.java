@@ -14,6 +14,7 @@ import org.nunatak.admin.storage.ObjectStore;
 import org.nunatak.lexicon.ShardDigest;
 import org.nunatak.protocol.ClockCorrection;
 import org.nunatak.protocol.ClockState;
+import org.nunatak.protocol.LeaderMethods.SnapshotRange;
 import org.nunatak.protocol.RuleVersion;
 import org.nunatak.protocol.Timeline;
 import org.nunatak.runtime.Codecs;
@@ -58,6 +59,8 @@ record ArchiveRecord(
    *     times decrease only for one of these
    * @param jumps all since the start of the archive, because the log records one after its first
    *     time
+   * @param untimedRanges the snapshots of earlier records that no time names, because the source
+   *     abandons the times of a clock step only after the clock has returned
    */
   record Times(
       long startMillis,
@@ -65,9 +68,11 @@ record ArchiveRecord(
       long[] epochMillis,
       long[] untimedSnapshots,
       List<ClockCorrection> corrections,
-      @Since(5) List<ClockState.Jump> jumps) {
+      @Since(5) List<ClockState.Jump> jumps,
+      @Since(5) List<SnapshotRange> untimedRanges) {
     static Times createEmpty(long startMillis) {
-      return new Times(startMillis, new long[0], new long[0], new long[0], List.of(), List.of());
+      return new Times(
+          startMillis, new long[0], new long[0], new long[0], List.of(), List.of(), List.of());
     }
 
     /** Returns the time of the last entry up to {@code position}. */

@@ -1,14 +1,17 @@
 package org.nunatak.admin.backup;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import org.nunatak.protocol.ClockCorrection;
 import org.nunatak.protocol.ClockState;
 import org.nunatak.protocol.LeaderMethods;
+import org.nunatak.protocol.LeaderMethods.SnapshotRange;
 
 /** Collects the times of one {@link ArchiveRecord} from consecutive pages of the history. */
 final class ArchiveTimesBuilder {
@@ -18,6 +21,7 @@ final class ArchiveTimesBuilder {
   private final LongArrayList untimedSnapshots = new LongArrayList();
   private final NavigableMap<Long, ClockCorrection> correctionsByPosition = new TreeMap<>();
   private final Set<ClockState.Jump> jumps;
+  private final NavigableMap<Long, SnapshotRange> untimedRangesByStart = new TreeMap<>();
   private long lastMillis;
 
   ArchiveTimesBuilder(ArchiveRecord.Times previous) {
@@ -25,11 +29,13 @@ final class ArchiveTimesBuilder {
     lastMillis = startMillis;
     jumps = new LinkedHashSet<>(previous.jumps());
     previous.corrections().forEach(this::addCorrection);
+    previous.untimedRanges().forEach(this::addUntimedRange);
   }
 
   void addPage(LeaderMethods.HistoryPage page) {
     page.corrections().forEach(this::addCorrection);
     jumps.addAll(page.jumps());
+    page.earlierUntimedRanges().forEach(this::addUntimedRange);
     for (long position : page.untimedSnapshots()) {
       untimedSnapshots.add(position);
     }
@@ -48,14 +54,22 @@ final class ArchiveTimesBuilder {
     }
   }
 
-  ArchiveRecord.Times buildTimes(boolean includesJumps) {
+  ArchiveRecord.Times buildTimes(boolean includesVersion5Fields) {
     return new ArchiveRecord.Times(
         startMillis,
         positions.toLongArray(),
         epochMillis.toLongArray(),
         untimedSnapshots.toLongArray(),
         List.copyOf(correctionsByPosition.values()),
-        includesJumps ? List.copyOf(jumps) : List.of());
+        includesVersion5Fields ? List.copyOf(jumps) : List.of(),
+        includesVersion5Fields ? List.copyOf(untimedRangesByStart.values()) : List.of());
+  }
+
+  private void addUntimedRange(SnapshotRange range) {
+    untimedRangesByStart.merge(
+        range.firstPosition(),
+        range,
+        BinaryOperator.maxBy(Comparator.comparingLong(SnapshotRange::lastPosition)));
   }
 
   private void addCorrection(ClockCorrection correction) {

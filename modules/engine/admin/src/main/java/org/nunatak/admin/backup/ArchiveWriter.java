@@ -188,7 +188,8 @@ final class ArchiveWriter {
         || !record.ruleVersions().stream().allMatch(last.ruleVersions().getLast()::hasSameRules);
   }
 
-  private ArchiveRecord.Times readTimes(ChangeCollector.Window window, boolean includesJumps) {
+  private ArchiveRecord.Times readTimes(
+      ChangeCollector.Window window, boolean includesVersion5Fields) {
     ArchiveTimesBuilder times = new ArchiveTimesBuilder(last.times());
     for (long position = window.after(); position < window.through(); ) {
       LeaderMethods.HistoryPage page =
@@ -197,7 +198,7 @@ final class ArchiveWriter {
       times.addPage(page);
       position = page.lastPosition();
     }
-    return times.buildTimes(includesJumps);
+    return times.buildTimes(includesVersion5Fields);
   }
 
   private Timeline getTimeline() {

@@ -19,6 +19,7 @@ import org.nunatak.protocol.ClockCorrection;
 import org.nunatak.protocol.ClockState;
 import org.nunatak.protocol.LeaderMethods.HistoryEntry;
 import org.nunatak.protocol.LeaderMethods.HistoryPage;
+import org.nunatak.protocol.LeaderMethods.SnapshotRange;
 import org.nunatak.protocol.RuleVersion;
 import org.nunatak.protocol.Timeline;
 
@@ -124,10 +125,59 @@ final class ArchiveReaderTest {
             40,
             List.of(),
             List.of(),
-            List.of(new ClockState.Jump(2000, 8000))));
+            List.of(new ClockState.Jump(2000, 8000)),
+            List.of()));
 
     assertRefused(2001, "clock jumped over it");
     assertThat(LongStream.of(2000, 8000).map(this::findPosition)).containsExactly(24L, 31L);
+  }
+
+  @Test
+  void refusesATimeThatTheSourceAbandonedAfterItsRecordWasArchived() {
+    appendRecord(List.of(), List.of(), createEntry(22, 2000), createEntry(25, 3000));
+    writePage(
+        new ArchiveRecord.Id(10, 2),
+        30,
+        new HistoryPage(
+            List.of(createEntry(32, 4000)),
+            40,
+            List.of(31L),
+            List.of(),
+            List.of(),
+            List.of(new SnapshotRange(21, 31))));
+    appendRecord(List.of(), List.of(), createEntry(45, 5000));
+
+    assertRefused(1500, "clocks disagreed");
+    assertRefused(2999, "clocks disagreed");
+    assertThat(LongStream.of(1499, 4000).map(this::findPosition)).containsExactly(14L, 44L);
+  }
+
+  @Test
+  void anArchiveThatStartedUnderAClockThatWasAheadHasTheTimesAfterTheCorrection() {
+    writeBackup(2, 40);
+    lastTimes = ArchiveRecord.Times.createEmpty(900_000);
+    writePage(
+        new ArchiveRecord.Id(40, 0),
+        40,
+        new HistoryPage(
+            List.of(createEntry(45, 901_000)), 50, List.of(), List.of(), List.of(), List.of()));
+    ClockCorrection correction =
+        new ClockCorrection(52, 901_000, 5000, 2000, new ClockState.Jump(2000, 899_000));
+    writePage(
+        new ArchiveRecord.Id(40, 1),
+        50,
+        new HistoryPage(
+            List.of(createEntry(52, 5000), createEntry(55, 6000), createEntry(58, 7000)),
+            60,
+            List.of(),
+            List.of(correction),
+            List.of(),
+            List.of()));
+
+    assertThat(LongStream.of(1499, 5000, 6000).map(this::findPosition))
+        .containsExactly(14L, 54L, 57L);
+    assertThatThrownBy(() -> findPosition(4999)).hasMessageContaining("the archive has a gap");
+    assertRefused(900_500, "clock went back");
   }
 
   @Test
@@ -212,7 +262,7 @@ final class ArchiveReaderTest {
     writePage(
         id,
         afterPosition,
-        new HistoryPage(entries, throughPosition, List.of(), List.of(), List.of()));
+        new HistoryPage(entries, throughPosition, List.of(), List.of(), List.of(), List.of()));
   }
 
   /** Continues the first archive by ten positions. */
@@ -223,7 +273,12 @@ final class ArchiveReaderTest {
         new ArchiveRecord.Id(10, sequence),
         10 + 10 * sequence,
         new HistoryPage(
-            List.of(entries), 20 + 10 * sequence, untimedSnapshots, corrections, List.of()));
+            List.of(entries),
+            20 + 10 * sequence,
+            untimedSnapshots,
+            corrections,
+            List.of(),
+            List.of()));
   }
 
   private static HistoryEntry createEntry(long position, long epochMillis) {

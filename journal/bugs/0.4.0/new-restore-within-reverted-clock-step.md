@@ -1,0 +1,15 @@
+# A restore to a time within a reverted clock step had the wrong commits
+
+**Found by** an independent tester of the cluster (a model).
+
+**How it showed.** The source's clock was 20 s ahead for 15 s. The source refused a time of that period, but a restore to it succeeded without an earlier commit.
+
+**Cause.** The leader abandons the times when the clock returns. The archive had stored their records by then, and took the untimed snapshots only from a record's own positions.
+
+**Fix.** A page of the history also has the untimed ranges that start before it. Each archive record carries them forward, and a restore consults the last record. `TimeIndex` keeps a range whole until the log has released its end.
+
+**A related error.** An archive that started under a clock that was ahead refused all times after the correction, because it was selected by its start time. Its corrections now count too.
+
+**Cost.** 16 bytes for each such range in every later record. The ranges need cluster version 5, so an upgraded cluster is protected only once it is finalized. An archive that ends before the clock returns cannot know of the step (`clock_set_back`).
+
+**Tests.** These failed without the fixes: `ClockCorrectionTest.aLaterPageReportsAllSnapshotsOfARevertedStep`, and in `ArchiveReaderTest` `refusesATimeThatTheSourceAbandonedAfterItsRecordWasArchived` and `anArchiveThatStartedUnderAClockThatWasAheadHasTheTimesAfterTheCorrection`.
