@@ -23,6 +23,6 @@ The cost is that up to 40 s before the first step get 400 too, since no record s
 
 **What remains** (`test_clock_set_back`). Compare two runs of one node. In the first, it is down for 10 s and its clock is set back by 5 s; it commits, and is down for 5 s while the clock is corrected. In the second, the clock is right, and the stops last 5 s and 10 s.
 The files and all readings of both clocks are equal, since a monotonic clock does not outlast a machine's restart. The second run must answer, so the first does.
-A read before the clock returns is in the same position: a single step may be a correction. A change of the leader between the steps is detectable in principle, but `ClockSteps` is not handed over. Records that an archive has already stored keep their times.
+A read before the clock returns is in the same position: a single step may be a correction. A change of the leader between the steps is detectable in principle, but `ClockSteps` is not handed over.
 
 **Test.** Those six cases and `ClockCorrectionTest.aTimeAtWhichTheClockWasBehindNamesNoLaterCommit` failed without the fix. The scenario `members-j5-time-includes-later-commits` failed on 0.4.0, and passes with its control.
