@@ -20,7 +20,7 @@ The node reports the balance, and the leader's `DiskSpaceTracker` subtracts the 
 |---|---|
 | Without space for a spill, the oldest views lose their memtables | Keeping them would exhaust the heap |
 | A compaction that does not fit gives way to smaller ones; derived data leaves 32 MiB | Either could block the compactions that free space |
-| A checkpoint starts when the write-ahead log exceeds an eighth of the balance | That log counts twice, and stayed for a minute |
+| A checkpoint starts when the write-ahead log exceeds an eighth of the balance above 32 MiB | That log counts twice, and stayed for a minute. With an eighth of the whole balance, adds were refused that long at 55 MiB |
 | The estimate includes the running checkpoint, and a damaged node still reports | The first fell to zero before the terms were written. A stale report would now end in refusals |
 | A refused reference discards its staged terms | They stayed until the watermark passed |
 | A new leader counts nodes that were low on space as full until they report | It admitted everything until the first reports; found while writing the fix |

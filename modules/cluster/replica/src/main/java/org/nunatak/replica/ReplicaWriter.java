@@ -16,6 +16,7 @@ import org.nunatak.protocol.PositionWaiters;
 import org.nunatak.protocol.Range;
 import org.nunatak.protocol.SpanSet;
 import org.nunatak.runtime.CommitTimer;
+import org.nunatak.runtime.DiskAccount;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.EventLoop;
 import org.nunatak.runtime.memory.SizeLimit;
@@ -30,7 +31,7 @@ final class ReplicaWriter {
   private static final long WAL_CHECKPOINT_BYTES = 256L << 20;
   private static final long MIN_WAL_CHECKPOINT_BYTES = 1 << 20;
 
-  /** A checkpoint starts when the write-ahead log exceeds the available space divided by this. */
+  /** A checkpoint starts when the write-ahead log exceeds the space for adds divided by this. */
   private static final int WAL_SHARE_DIVISOR = 8;
 
   private static final long UNSYNCED_BYTE_LIMIT = SizeLimit.UNSYNCED_WRITES.getValue();
@@ -109,7 +110,9 @@ final class ReplicaWriter {
   void limitWalSize(long availableDiskBytes) {
     walByteLimit =
         Math.clamp(
-            availableDiskBytes / WAL_SHARE_DIVISOR, MIN_WAL_CHECKPOINT_BYTES, WAL_CHECKPOINT_BYTES);
+            (availableDiskBytes - DiskAccount.Floor.GROWTH.getByteCount()) / WAL_SHARE_DIVISOR,
+            MIN_WAL_CHECKPOINT_BYTES,
+            WAL_CHECKPOINT_BYTES);
   }
 
   Progress getProgress() {
