@@ -125,10 +125,11 @@ class KeyExpiryTest {
     waitUntilCollected(timestamp + 10);
   }
 
+  /** {@code /status} has the leader's watermark, which the node's replica applies later. */
   private static void waitUntilCollected(long timestamp) throws Exception {
     ObjectMapper mapper = new ObjectMapper();
     while (mapper
-            .readTree(CLUSTER.createClient(0).sendRequest("GET", "/status").body())
+            .readTree(CLUSTER.createClient(0).sendRequest("GET", "/session").body())
             .path("oldestSnapshot")
             .asLong()
         <= timestamp) {
