@@ -144,17 +144,23 @@ Found while those were fixed:
 - [A backup succeeded although an object that it reuses was deleted while it ran](0.4.0/new-backup-reuses-deleted-object.md)
 - [Cancelling the backup that an archive had started ended the archive](0.4.0/new-cancelled-name-backup-ends-archive.md)
 - [A restore could be cancelled while it set the roles](0.4.0/new-cancelled-restore-sets-roles.md)
+- [A clock step back into an outage added later commits to its times](0.4.0/new-clock-step-into-outage.md)
 - [Several forms of `bif:contains` matched nothing](0.4.0/new-contains-misses-matches.md)
+- [The rewrites of `bif:contains` confused variables of different scopes](0.4.0/new-contains-rewrite-ignores-scopes.md)
+- [The refusal of a repairable log advised `recover`, which lost commits](0.4.0/new-damaged-log-advises-recover.md)
 - [`data-dir = ../data` ignored a symbolic link](0.4.0/new-data-dir-symbolic-link.md)
 - [The wrong cluster stopped if removed nodes had decommissioned the survivor](0.4.0/new-decommissioned-survivor.md)
 - [`load DIRECTORY` loaded `old.nt_`](0.4.0/new-directory-loads-disabled-file.md)
 - [Paged aggregates ignored the order of a DISTINCT subquery](0.4.0/new-distinct-subquery-order.md)
 - [`load --join ""` was accepted](0.4.0/new-empty-join-name.md)
+- [A valid replacement failed with a SHACL violation after a valid edit](0.4.0/new-false-violation-of-replacement.md)
 - [The web page's formatter changed a literal after an IRI with `|` and `#`](0.4.0/new-formatter-lenient-iris.md)
 - [A keyed write that was refused for a future snapshot could commit later](0.4.0/new-future-snapshot-key.md)
 - [The retry of a POST without a graph got 422 on a node of the other release](0.4.0/new-generated-graph-digest.md)
+- [A restore of a graph committed wrong terms after damage to its scratch file](0.4.0/new-graph-restore-damaged-terms.md)
 - [`restore --graph` refused a later backup of the cluster's source](0.4.0/new-graph-restore-other-term-ids.md)
 - [After a restart, a long restore of a graph neither resumed nor could be cancelled](0.4.0/new-graph-restore-stuck-after-restart.md)
+- [A long gzip header stopped a node, and a nested gzip outlasted the timeout](0.4.0/new-gzip-without-content.md)
 - [A write that waited for a reservation committed after a revocation](0.4.0/new-held-write-after-revocation.md)
 - [A change of leader made the times of an idle period impossible to restore](0.4.0/new-idle-time-refused-after-leader-change.md)
 - [With an axiom about rdf:type, selective inferred queries computed all types](0.4.0/new-inferred-types-scan.md)
@@ -163,24 +169,31 @@ Found while those were fixed:
 - [A keyed write got a final 413 although its key committed](0.4.0/new-keyed-413-before-key-lookup.md)
 - [A large update changed a trial after a query had read it as locked](0.4.0/new-large-update-reordered.md)
 - [A change from before the finalization could be executed after it](0.4.0/new-late-change-after-finalization.md)
+- [LOAD refused a Content-Type with a trailing semicolon](0.4.0/new-load-empty-parameter.md)
 - [LOAD ignored the compression and the charset of a response](0.4.0/new-load-response-encoding.md)
+- [After the loss of a log, a retraction that collided with a replacement committed](0.4.0/new-lost-log-forgets-replacements.md)
 - [Two SAMPLEs in a paged query sorted the whole join](0.4.0/new-paged-samples-sort.md)
 - [Read copies could use terms that a truncation had removed](0.4.0/new-read-copy-of-removed-terms.md)
+- [A rebased replacement undid half of a commit](0.4.0/new-rebase-skips-empty-graphs.md)
 - [A recovery that rewound applied later grants to earlier data](0.4.0/new-recover-later-grants.md)
 - [After `recover`, a pending decommission removed the survivor](0.4.0/new-recover-pending-decommission.md)
 - [A removed administrator's request with a short body succeeded](0.4.0/new-removed-user-short-body.md)
 - [A replacement of over 1,024 graphs held back the writers of all graphs](0.4.0/new-replacement-holds-unrelated-writers.md)
 - [A replay could take the terms of another history](0.4.0/new-replay-on-foreign-terms.md)
 - [A replayed load wrote its audit line twice](0.4.0/new-replayed-load-logged-twice.md)
+- [A restore to a time within a reverted clock step had the wrong commits](0.4.0/new-restore-within-reverted-clock-step.md)
 - [A rewound survivor ignored a recovered member](0.4.0/new-rewound-survivor-members.md)
 - [A file that was rewritten during a load committed as a mixture](0.4.0/new-rewritten-input-file.md)
+- [After the loss of a log, a rollback to 0.4.0 committed a keyed retry twice](0.4.0/new-rollback-after-lost-log.md)
 - [The S3 client, compared with S3's documentation](0.4.0/new-s3-documentation-review.md)
 - [Shared shapes had exponentially many dependencies](0.4.0/new-shared-shapes-multiply-dependencies.md)
 - [Stalled reads hung queries on a node that looked healthy](0.4.0/new-stalled-reads.md)
 - [A recovered survivor advised emptying its data directory](0.4.0/new-survivor-advised-to-empty-directory.md)
 - [After a rollback of the devices, a time names another snapshot (open)](0.4.0/new-time-after-device-rollback.md)
+- [The error for a blocked handler could have a success status](0.4.0/new-timeout-with-success-status.md)
 - [A command aborted its request when its token expired](0.4.0/new-token-expiry-aborts-command.md)
 - [A typographic quote ended a phrase that an ASCII quote began](0.4.0/new-typographic-quotes.md)
+- [Writers outside the disk limit still halted all nodes](0.4.0/new-writers-bypass-disk-limit.md)
 
 ## Found in 0.2.0, worst first
 
