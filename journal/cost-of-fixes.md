@@ -109,6 +109,23 @@ They were measured only together, without credentials, with the command above: t
 
 Every median lies inside the range of 0.4.0. But that range is wide because of one run in which the host withheld 67 s of CPU time. All three new runs with 32 clients are 7 to 11% below the other two, so a real cost there is not ruled out.
 
+Later fixes added to those paths a registration and a lock for each HTTP request, a size estimate and a check of the roles' revision for each commit, a clock reading for each log message, and two hashes for each new term.
+The same command then compared 0.4.0 with 84509843:
+
+| | 0.4.0 | 84509843 |
+|---|---|---|
+| Load, s | 8.7 (8.7-9.2) | 8.8 (8.2-9.0) |
+| Queries/s, 32 clients | 29,485 (27,242-29,848) | 27,934 (27,419-30,897) |
+| Queries/s, 400 clients | 62,920 (57,736-64,392) | 60,296 (57,608-62,756) |
+| Analytic geometric mean, ms | 7.5 (7.0-8.5) | 7.5 (7.3-7.8) |
+| Peak commits/s | 13,775 (12,989-14,047) | 13,449 (13,041-14,263) |
+| p50 at 2,000 commits/s, ms | 3.6 (3.1-3.8) | 3.5 (3.2-3.6) |
+| p50 of one committing client, ms | 2.04 (1.93-2.19) | **2.37 (2.10-2.38)** |
+| Disk just after the load, MB | 670 (670-670) | **809 (767-822)** |
+
+One client's commits take about 0.3 ms longer; which fix causes that was not isolated. The three ballast files explain 101 MB of the disk space, and the statements and the lexicon none of it.
+The other medians lie inside the range of 0.4.0, although those of the query rates are 4 to 5% lower. [A larger run](where-time-goes.md#against-040) compares the working day.
+
 The SHACL evaluator is new. These are three alternating runs of `benchmarks/shacl.sh DIRECTORY 2000 3 2000000`, each with three measurements:
 
 | | 0.4.0 | 7b7dec4e |

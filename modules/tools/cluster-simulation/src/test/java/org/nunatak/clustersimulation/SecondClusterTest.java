@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.node.SoleMemberFile;
 import org.nunatak.simulatedruntime.SimulatedDisk;
 import org.nunatak.simulatedruntime.Simulation;
@@ -52,10 +54,12 @@ final class SecondClusterTest {
     assertThat(members.getFirst().getSession().getNode().isReady()).isTrue();
   }
 
-  @Test
-  void nodesThatHaveDecommissionedTheSurvivorDoNotStopTheRecoveredCluster() {
+  /** The member with the index 0 is the first seed, which the removed nodes keep calling. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 4})
+  void nodesThatHaveDecommissionedTheSurvivorDoNotStopTheRecoveredCluster(int survivorIndex) {
     startCluster(5, 5);
-    Member survivor = members.getLast();
+    Member survivor = members.get(survivorIndex);
     simulation.getNetwork().partition(List.of(survivor.getMachine()));
     List<Member> removedMembers = recoverMember(survivor);
     removedMembers.forEach(cluster::startMember);
@@ -65,6 +69,9 @@ final class SecondClusterTest {
     simulation.runFor(Duration.ofSeconds(30));
 
     assertThat(messagesByHaltedMember).doesNotContainKey(survivor);
+    if (survivorIndex == 0) {
+      assertThat(messagesByHaltedMember).containsOnlyKeys(removedMembers);
+    }
     assertThat(survivor.getSession().getNode().isReady()).isTrue();
   }
 

@@ -9,8 +9,6 @@ import com.google.common.primitives.Bytes;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -33,10 +31,9 @@ final class SoleLogRepairTest {
   private final List<Throwable> failures = new ArrayList<>();
   private final List<Long> expectedIds = new ArrayList<>();
 
-  @BeforeEach
-  void internTerms() {
+  private void startCluster(int clusterVersion) {
     cluster.setHaltListener((_, cause) -> failures.add(cause));
-    cluster.setProgram(PREVIOUS_PROGRAM);
+    cluster.setProgram(clusterVersion == 4 ? PREVIOUS_PROGRAM : ProgramVersion.CURRENT);
     cluster.start();
     simulation.runFor(Duration.ofSeconds(5));
     cluster.setProgram(ProgramVersion.CURRENT);
@@ -51,8 +48,10 @@ final class SoleLogRepairTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"2, false", "2, true", "8, true"})
-  void keepsEveryEntryAndCanGrow(int damagedNumber, boolean losesWriteAheadLog) {
+  @CsvSource({"4, 2, false", "4, 2, true", "4, 8, true", "5, 2, false", "5, 2, true", "5, 8, true"})
+  void keepsEveryEntryAndCanGrow(
+      int clusterVersion, int damagedNumber, boolean losesWriteAheadLog) {
+    startCluster(clusterVersion);
     simulation.runFor(Duration.ofSeconds(2));
 
     restartWithDamage(damagedNumber, losesWriteAheadLog);
@@ -68,16 +67,19 @@ final class SoleLogRepairTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {10, 15, 19})
-  void namesTheRemedyIfTheReplicaLacksTheDamagedEntry(int damagedNumber) {
+  @CsvSource({"4, 10", "4, 15", "4, 19", "5, 10", "5, 15", "5, 19"})
+  void namesTheRemedyIfTheReplicaLacksTheDamagedEntry(int clusterVersion, int damagedNumber) {
+    startCluster(clusterVersion);
     restartWithDamage(damagedNumber, true);
 
     assertThat(failures).hasSize(1);
     assertThat(failures.getFirst()).hasStackTraceContaining("'nunatak recover'");
   }
 
-  @Test
-  void namesTheConfirmationIfTheDirectoryMayBeACopy() {
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5})
+  void namesTheConfirmationIfTheDirectoryMayBeACopy(int clusterVersion) {
+    startCluster(clusterVersion);
     simulation.runFor(Duration.ofSeconds(2));
     Disk disk = getMember().getMachine().getDisk();
     disk.listNames().stream().filter(name -> name.startsWith("sole-member")).forEach(disk::delete);
@@ -92,8 +94,10 @@ final class SoleLogRepairTest {
     assertKeepsAllTerms();
   }
 
-  @Test
-  void refusesARetractionThatALostReplacementMayCollideWith() {
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5})
+  void refusesARetractionThatALostReplacementMayCollideWith(int clusterVersion) {
+    startCluster(clusterVersion);
     long[] quad = {1, 2, 3, 0};
     long baseSnapshot = commitTransaction(new Transaction(null, 0, quad, new long[0]));
     simulation.runFor(Duration.ofSeconds(2));
@@ -113,6 +117,7 @@ final class SoleLogRepairTest {
   @ParameterizedTest
   @CsvSource({"2, a finalized upgrade cannot be rolled back", "15, the log is damaged"})
   void onlyASuccessfulRepairPreventsARollback(int damagedNumber, String expectedMessage) {
+    startCluster(4);
     restartWithDamage(damagedNumber, true);
     getMember().getMachine().kill();
     failures.clear();
