@@ -20,14 +20,26 @@ Both programs are released, and omitting the abort before version 5 would bring 
 
 ## A cluster that has the gap
 
-The log does not say whether the late reference had any term left to mint, as it lists only the skipped ones. But a batch that no replica has applied has shown its IDs to nobody, so it can count as
-empty unless a later record depends on them. A replica whose gap lasts asks the leader (`LostBatchServer`), which checks that
+The log does not say whether the late reference had any term left to mint, as it lists only the skipped ones. But a batch that no replica has applied has shown its IDs to nobody, so its terms can be
+dropped. A replica whose gap lasts asks the leader (`LostBatchServer`), which checks that
 
 - every replica of the range has missed the batch, and an earlier leader ordered it, so that no prediction of IDs counts it any more;
-- no later batch in the log leaves room for its IDs, and no later commit uses one;
-- no load is open or was published since, because the log lacks their statements.
+- no load is open, and no later commit or load uses one of its IDs. That happens only if replicas served the terms and then lost their write-ahead logs.
 
-The replica then mints the later batches from the log, and the others copy from it. The log is still there, since it is kept for a majority of every range. `LostBatchTest` shows both outcomes; without the repair its cluster does not settle.
-
-Otherwise `recover` returns to the position before the gap. By the code, that loses an acknowledged commit only if the reference named some lexicon ranges, and a later commit used no term of them. That was not tried.
+The replica then mints the later batches from the log, and the others copy from it. The log is still there, since it is kept for a majority of every range.
 A range whose replicas all have a gap now shows in the leader's log and in `/status`.
+
+**The first repair left a loss.** It gave up if the predicted IDs of a later batch counted the lost terms, or if any load was published after the gap, and left those cases to `recover`, which returns to the position before the gap.
+But a commit is acknowledged once the ranges of its own terms are durable. In the simulation, a reference named one lexicon range, a later commit was acknowledged at position 23, and the plan of `recover` kept position 20.
+
+| Option | Result |
+|---|---|
+| Let `recover` keep the gap | Not built: the new cluster would need the same repair |
+| Fill the skipped IDs with padding terms | Chosen. Each depends only on its ID, so replicas that repair at once agree |
+| Ignore later loads, which cannot have been acknowledged | Rejected: they are visible, and after lost write-ahead logs their IDs would get other terms |
+| Let one replica of each SPO range search the versions after the gap for lost IDs | Chosen. The leader reads the log again afterwards, or each commit during the search would void its result |
+
+**Limits.** The repair needs every replica of the range, since an absent one may have applied the batch and shown its IDs. If one is lost for good too, only `recover` remains, and its plan shows what it rewinds.
+
+**Test.** `LostBatchTest`. Without the padding or the search, the clusters of `keepsALaterCommitIfLaterIdsCountTheLostTerms` and `theLexiconReturnsAfterALoadOfKnownTerms` do not settle.
+The first replaces `theGapStaysIfLaterIdsCountTheLostTerms`, which expected the outage.

@@ -10,6 +10,7 @@ import org.nunatak.lexicon.ExtractChunk;
 import org.nunatak.lexicon.Lexicon;
 import org.nunatak.lexicon.ShardDigest;
 import org.nunatak.protocol.Gap;
+import org.nunatak.protocol.LostBatchMethods;
 import org.nunatak.protocol.Span;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.storage.read.StoreView;
@@ -40,6 +41,12 @@ final class CopyServer {
             ReplicaMethods.COPY_TERMS,
             Runnable::run,
             copy -> runAtPosition(copy.minimumPosition(), () -> readTerms(copy)));
+    context
+        .transport()
+        .register(
+            LostBatchMethods.FIND_LOST_ID,
+            Runnable::run,
+            query -> runAtPosition(query.throughPosition(), () -> containsLostId(query)));
   }
 
   private <T> CompletableFuture<T> runAtPosition(long position, Supplier<T> read) {
@@ -153,6 +160,19 @@ final class CopyServer {
         isComplete,
         context.leaderTracker().getAppliedPoint(),
         chargeBytes(copy.limit(), byteCount));
+  }
+
+  private boolean containsLostId(LostBatchMethods.StatementQuery query) {
+    ReplicaContext.ConsistentView opened = context.openView();
+    try (StoreView view = opened.view()) {
+      Span span = query.span();
+      checkSource(opened.state(), span, query.throughPosition());
+      return view.containsId(
+          span.keyspace().getOrder(),
+          span.interval(),
+          query.knownIds().query().gap().afterTimestamp(),
+          query.knownIds()::isLostId);
+    }
   }
 
   /** Returns how long the receiver must wait before its next request, in nanoseconds. */

@@ -19,7 +19,6 @@ import org.slf4j.LoggerFactory;
 final class LostBatchRepairer {
   private static final Logger LOGGER = LoggerFactory.getLogger(LostBatchRepairer.class);
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(3);
-  private static final Duration CALL_TIMEOUT = Duration.ofMinutes(1);
 
   private final ReplicaContext context;
   private List<Gap> previousParts = List.of();
@@ -63,7 +62,7 @@ final class LostBatchRepairer {
                 leader,
                 LostBatchMethods.READ_LATER_TERMS,
                 new LostBatchMethods.Query(part, termCounts),
-                CALL_TIMEOUT),
+                LostBatchMethods.TIMEOUT),
         context.loop(),
         terms -> {
           closeGap(part, terms);

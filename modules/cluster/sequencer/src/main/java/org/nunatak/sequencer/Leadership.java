@@ -94,7 +94,7 @@ final class Leadership {
             context.committedLog(), context.nodes(), snapshots.getIssuer(), context.timer());
     admission = new WriteAdmission(context, acknowledgements);
     changes = new ChangeAdmission(context, acknowledgements);
-    lostBatches = new LostBatchServer(context);
+    lostBatches = new LostBatchServer(transport, context);
     loads = new LoadCoordinator(context);
     membership = new MembershipCoordinator(context);
     ranges = new RangeReconfigurer(context);

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -220,6 +221,22 @@ public final class LsmView implements StoreView {
             new VersionFilter(afterTimestamp, throughTimestamp, false),
             indexes.getRetention())
         .exportChunk(interval, byteLimit);
+  }
+
+  @Override
+  public boolean containsId(
+      IndexOrder order, KeyInterval interval, long afterTimestamp, LongPredicate idFilter) {
+    VersionCursor cursor =
+        createSelector(order, new VersionFilter(afterTimestamp, Long.MAX_VALUE, false))
+            .openVersionCursor(interval);
+    while (cursor.advance()) {
+      for (int column = 0; column < Rows.KEY_WIDTH; column++) {
+        if (idFilter.test(cursor.row[column])) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   @Override

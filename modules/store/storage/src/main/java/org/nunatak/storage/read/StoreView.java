@@ -2,6 +2,7 @@ package org.nunatak.storage.read;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.nunatak.storage.key.IndexOrder;
@@ -92,6 +93,13 @@ public interface StoreView extends AutoCloseable {
       long afterTimestamp,
       long throughTimestamp,
       int byteLimit);
+
+  /**
+   * Returns whether a key column of a remaining version after {@code afterTimestamp} passes {@code
+   * idFilter}. Compaction may have raised older versions beyond that timestamp.
+   */
+  boolean containsId(
+      IndexOrder order, KeyInterval interval, long afterTimestamp, LongPredicate idFilter);
 
   /** Returns the oldest snapshot that can be read for all keys. */
   long getCollectedTimestamp();
