@@ -31,6 +31,7 @@ import picocli.CommandLine.Spec;
     showDefaultValues = true)
 final class ServerCommand implements Callable<Integer> {
   private static final int HALT_EXIT_STATUS = 70;
+  private static final long MIN_WARM_UP_DISK_BYTES = 256 << 20;
 
   @Spec private @Nullable CommandSpec specification;
 
@@ -57,7 +58,7 @@ final class ServerCommand implements Callable<Integer> {
     try {
       try (DataDirectory directory = new DataDirectory(settings.getDataDirectory())) {
         BallastFile.updateFile(
-            directory.getScratchPath("ballast"), directory.getDisk().getUsableBytes());
+            BallastFile.getPath(directory), directory.getDisk().getUsableBytes());
         warmUpProcess(settings.shared, directory);
       }
       server.start(ServerCommand::haltProcess).join();
@@ -95,7 +96,8 @@ final class ServerCommand implements Callable<Integer> {
           settings.warmUpDuration != null
               ? settings.warmUpDuration
               : WarmUp.getDefaultDuration(NodeMemory.getProcessHeapBytes(), directory.countBytes());
-      if (duration.isZero()) {
+      // The temporary cluster would take the last space, or wait for it.
+      if (duration.isZero() || directory.getDisk().getUsableBytes() < MIN_WARM_UP_DISK_BYTES) {
         return;
       }
       logger.atInfo().addKeyValue("seconds", duration.toSeconds()).log("Warming up");

@@ -82,7 +82,7 @@ final class StatusCommand implements Callable<Integer> {
           Objects.toString(node.replicaLag(), "?"),
           node.rangeCount(),
           Units.formatSize(node.storedBytes()),
-          Units.formatSize(node.usableDiskBytes()),
+          node.diskFull() ? "disk full" : Units.formatSize(node.usableDiskBytes()),
           Math.round(node.readWorkPerSecond()),
           node.id(),
           Objects.toString(node.release(), "?"));

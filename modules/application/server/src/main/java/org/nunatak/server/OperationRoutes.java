@@ -41,6 +41,9 @@ record OperationRoutes(
   }
 
   private void checkHealth(HttpExchange exchange) throws IOException {
+    if (node.isDiskFull()) {
+      throw new HttpException(503, "the node's disk is full");
+    }
     if (!node.isReady()) {
       throw new HttpException(503, "the node has no leader or is catching up");
     }

@@ -34,6 +34,7 @@ import org.nunatak.runtime.SystemEnvironment;
 import org.nunatak.runtime.admission.UserLimits;
 import org.nunatak.runtime.memory.NodeMemory;
 import org.nunatak.runtime.memory.SizeLimit;
+import org.nunatak.server.files.BallastFile;
 import org.nunatak.server.files.DataDirectory;
 import org.nunatak.server.files.InitializationRequest;
 import org.nunatak.server.http.AccessPolicy;
@@ -150,6 +151,9 @@ public final class Server implements AutoCloseable {
     SystemEnvironment environment =
         new SystemEnvironment(dataDirectory.getDisk(), memory, haltHandler);
     closer.register(environment::close);
+    environment
+        .getDiskSpaceMonitor()
+        .setReserveReleaser(BallastFile.getPath(dataDirectory).toFile()::delete);
     if (copyDirectory != null) {
       environment.setCopyDisk(copyDirectory.getDisk());
     }

@@ -38,6 +38,13 @@ public interface Environment {
   /** Returns the data directory of this node. */
   Disk getDisk();
 
+  /** Returns {@link #getDisk} for expendable files, whose writes do not wait for free space. */
+  default Disk getExpendableDisk() {
+    return getDisk();
+  }
+
+  DiskSpaceMonitor getDiskSpaceMonitor();
+
   /** Returns the directory for read copies, or null if they share {@link #getDisk}. */
   default @Nullable Disk getCopyDisk() {
     return null;
@@ -47,10 +54,11 @@ public interface Environment {
   NodeLifecycle getLifecycle();
 
   /**
-   * Returns whether an fsync or a read does not return, in which case the node counts as failed.
+   * Returns whether the disk is full, or an fsync or a read does not return, in which case the node
+   * counts as failed.
    */
   default boolean isDiskStalled() {
-    return getDisk().isStalled();
+    return getDisk().isStalled() || getDiskSpaceMonitor().isFull();
   }
 
   default DiskSpeed getDiskSpeed() {

@@ -35,6 +35,8 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   private static final int HALT_EXIT_STATUS = 70;
 
   private final Disk disk;
+  private final Disk expendableDisk;
+  private final DiskSpaceMonitor diskSpaceMonitor = new DiskSpaceMonitor();
   private final NodeMemory memory;
   private final NodeLifecycle lifecycle;
   private final StolenCpuMeter stolenCpuMeter = new StolenCpuMeter();
@@ -68,7 +70,8 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
 
   /** The same for a node that has only {@code memory}, and not the whole heap. */
   public SystemEnvironment(Disk disk, NodeMemory memory, Consumer<Throwable> haltHandler) {
-    this.disk = disk;
+    this.disk = new SpaceAwaitingDisk(disk, diskSpaceMonitor, isStopped::get);
+    expendableDisk = disk;
     this.memory = memory;
     lifecycle = new NodeLifecycle(disk);
     this.haltHandler = haltHandler;
@@ -128,7 +131,7 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
 
   @Override
   public boolean isDiskStalled() {
-    return disk.isStalled() || readProbe.isStalled();
+    return Environment.super.isDiskStalled() || readProbe.isStalled();
   }
 
   @Override
@@ -154,6 +157,16 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   @Override
   public NodeLifecycle getLifecycle() {
     return lifecycle;
+  }
+
+  @Override
+  public Disk getExpendableDisk() {
+    return expendableDisk;
+  }
+
+  @Override
+  public DiskSpaceMonitor getDiskSpaceMonitor() {
+    return diskSpaceMonitor;
   }
 
   @Override

@@ -11,6 +11,7 @@ import org.nunatak.runtime.BackgroundScheduler;
 import org.nunatak.runtime.Cancellable;
 import org.nunatak.runtime.CommitTimer;
 import org.nunatak.runtime.Disk;
+import org.nunatak.runtime.DiskSpaceMonitor;
 import org.nunatak.runtime.DiskSpeed;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.EventLoop;
@@ -29,6 +30,7 @@ final class SimulatedProcess implements Environment {
   private final NodeLifecycle lifecycle;
   private final SplittableRandom random;
   private final SyncMonitor syncMonitor;
+  private final DiskSpaceMonitor diskSpaceMonitor = new DiskSpaceMonitor();
   private final OverloadController overloadController;
   private final BackgroundScheduler backgroundScheduler;
   private final NodeMemory memory = new NodeMemory(/* heapBytes= */ 1L << 30);
@@ -71,7 +73,7 @@ final class SimulatedProcess implements Environment {
 
   @Override
   public boolean isDiskStalled() {
-    return syncMonitor.isStalled();
+    return syncMonitor.isStalled() || diskSpaceMonitor.isFull();
   }
 
   @Override
@@ -112,6 +114,11 @@ final class SimulatedProcess implements Environment {
   @Override
   public NodeLifecycle getLifecycle() {
     return lifecycle;
+  }
+
+  @Override
+  public DiskSpaceMonitor getDiskSpaceMonitor() {
+    return diskSpaceMonitor;
   }
 
   @Override

@@ -82,6 +82,12 @@ public final class RaftLog implements ReplicatedLog {
             random,
             owner -> new WitnessPoll(store, raftTransport, appliedLog, eventExecutor, owner),
             appliedLog.mayHaveUnknownMembers(),
+            entries ->
+                environment
+                    .getDiskSpaceMonitor()
+                    .tryAdmitRecords(
+                        entries.stream().mapToLong(Entry::getSizeInBytes).sum(),
+                        () -> entries.stream().map(Entry::payload).anyMatch(listener::hasData)),
             this::handleStepDown);
     delivery = new Delivery(store, loop, this::deliverEntries);
   }

@@ -3,8 +3,10 @@ package org.nunatak.log;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.rpc.Peer;
@@ -25,6 +27,7 @@ final class RaftMember implements Election.Listener, WitnessPoll.Owner {
   private final RaftTransport raftTransport;
   private final EventLoop loop;
   private final RandomGenerator random;
+  private final Predicate<List<Entry>> diskAdmission;
   private final Runnable stepDownListener;
   private final NodeLifecycle lifecycle;
   private final StatusPoll statusPoll;
@@ -49,7 +52,9 @@ final class RaftMember implements Election.Listener, WitnessPoll.Owner {
       RandomGenerator random,
       Function<WitnessPoll.Owner, WitnessPoll> pollFactory,
       boolean mayHaveUnknownMembers,
+      Predicate<List<Entry>> diskAdmission,
       Runnable stepDownListener) {
+    this.diskAdmission = diskAdmission;
     this.lifecycle = lifecycle;
     this.store = store;
     this.versions = versions;
@@ -291,7 +296,13 @@ final class RaftMember implements Election.Listener, WitnessPoll.Owner {
 
   private void handleCurrentMessage(Peer sender, Message message) {
     switch (message) {
-      case Message.Append append -> followLeader(sender).handleAppend(append);
+      case Message.Append append -> {
+        Follower role = followLeader(sender);
+        // The leader repeats a refused append like a lost one.
+        if (diskAdmission.test(append.entries())) {
+          role.handleAppend(append);
+        }
+      }
       case Message.Heartbeat heartbeat -> followLeader(sender).handleHeartbeat(heartbeat);
       case Message.Acknowledgement acknowledgement when leader != null ->
           requireNonNull(leader).handleAcknowledgement(sender.nodeId(), acknowledgement);

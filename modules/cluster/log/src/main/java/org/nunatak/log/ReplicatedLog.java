@@ -36,6 +36,11 @@ public interface ReplicatedLog extends AutoCloseable, VerifiableFiles {
     /** {@link #getSyncedPosition} may have advanced without a delivery. */
     void onSynced();
 
+    /** Returns whether a follower whose disk is full refuses {@code payload}. */
+    default boolean hasData(byte[] payload) {
+      return true;
+    }
+
     /** Returns what this node has stored of the committed entries outside the log. Called once. */
     default AppliedLog getAppliedLog() {
       return AppliedLog.EMPTY;

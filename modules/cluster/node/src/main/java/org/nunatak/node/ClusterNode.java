@@ -284,6 +284,11 @@ final class ClusterNode implements Node {
   }
 
   @Override
+  public boolean isDiskFull() {
+    return environment.getDiskSpaceMonitor().isFull();
+  }
+
+  @Override
   public CompletableFuture<ClusterStatus> getClusterStatus() {
     return gateway
         .getLeaderClient()

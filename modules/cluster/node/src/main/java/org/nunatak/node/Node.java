@@ -29,6 +29,9 @@ public interface Node extends AutoCloseable {
   /** Returns whether the node is a member, hears from a leader and has caught up with the log. */
   boolean isReady();
 
+  /** Returns whether the node waits for free disk space, in which case it is not ready. */
+  boolean isDiskFull();
+
   /** Asks the leader for the status of the cluster. */
   CompletableFuture<ClusterStatus> getClusterStatus();
 

@@ -117,7 +117,9 @@ public final class NodeFactory implements StartingNode {
 
   @Override
   public String describeWait() {
-    return waitDescription;
+    return environment.getDiskSpaceMonitor().isFull()
+        ? "the node's disk is full, and its start waits for free space"
+        : waitDescription;
   }
 
   @Override

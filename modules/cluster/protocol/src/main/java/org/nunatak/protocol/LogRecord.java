@@ -16,6 +16,12 @@ public sealed interface LogRecord extends LogPayload {
     return CODEC.decode(payload).getRecord();
   }
 
+  /** Returns whether an encoded {@link LogPayload} has statements or terms. */
+  static boolean hasData(byte[] payload) {
+    LogRecord record = payload.length == 0 ? null : decode(payload);
+    return record instanceof Commit || record instanceof Intern;
+  }
+
   /** A record that is the outcome of a submission, and appears at most once per ID. */
   sealed interface Outcome extends LogRecord {
     TransactionId id();

@@ -7,6 +7,7 @@ import java.util.random.RandomGenerator;
 import org.nunatak.runtime.BackgroundScheduler;
 import org.nunatak.runtime.Cancellable;
 import org.nunatak.runtime.Disk;
+import org.nunatak.runtime.DiskSpaceMonitor;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.EventLoop;
 import org.nunatak.runtime.OverloadController;
@@ -100,6 +101,11 @@ final class CopyEnvironment implements Environment, EventLoop {
   @Override
   public NodeLifecycle getLifecycle() {
     return node.getLifecycle();
+  }
+
+  @Override
+  public DiskSpaceMonitor getDiskSpaceMonitor() {
+    return node.getDiskSpaceMonitor();
   }
 
   @Override

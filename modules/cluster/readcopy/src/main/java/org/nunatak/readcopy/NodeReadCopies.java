@@ -103,7 +103,7 @@ public final class NodeReadCopies implements ReadCopies {
     this.settings = settings;
     this.memoryBytes = memoryBytes;
     Disk copyDisk = environment.getCopyDisk();
-    disk = copyDisk == null ? environment.getDisk() : copyDisk;
+    disk = copyDisk == null ? environment.getExpendableDisk() : copyDisk;
     space =
         copyDisk == null ? replica.getDerivedSpace() : new DerivedSpace(copyDisk::getUsableBytes);
     EventLoop loop = environment.createEventLoop("read-copy");

@@ -118,12 +118,22 @@ final class GapFiller {
             .orElseThrow();
     for (RangeCopy copy : List.copyOf(copies)) {
       CopyPriority priority = copy.isCatchingUp() ? CopyPriority.URGENT : nodePriority;
-      if (copy.canFetchChunk() && shared.delays().canFetch(copy.source, priority)) {
+      if (copy.canFetchChunk()
+          && hasSpaceForChunk()
+          && shared.delays().canFetch(copy.source, priority)) {
         copies.remove(copy);
         copies.add(copy);
         copy.fetchChunk(priority);
       }
     }
+  }
+
+  private boolean hasSpaceForChunk() {
+    long chunkCount = 1 + copies.stream().filter(RangeCopy::isFetching).count();
+    return context
+        .environment()
+        .getDiskSpaceMonitor()
+        .hasSpareBytes(chunkCount * shared.limits().fileChunkBytes());
   }
 
   /**

@@ -7,6 +7,7 @@ import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.LogFetch;
+import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.LogSubscription;
 import org.nunatak.protocol.LogSubscription.Source;
 import org.nunatak.protocol.Span;
@@ -16,6 +17,9 @@ import org.nunatak.rpc.Peer;
 /** Applies this node's part of the log, from its relay or a voter. Confined to the apply loop. */
 final class LogFollower implements LogSubscription.Subscriber {
   private static final int RETAINED_FILTER_COUNT = 8;
+
+  /** The write-ahead log and the two parts of the estimate of the next checkpoint. */
+  private static final int DISK_COPY_COUNT = 3;
 
   /** Thread-safe. */
   final PredicateChanges predicateChanges;
@@ -68,7 +72,8 @@ final class LogFollower implements LogSubscription.Subscriber {
 
   @Override
   public boolean isReady() {
-    return !context.writer().isFull();
+    return !context.writer().isFull()
+        && !context.environment().getDiskSpaceMonitor().hasRefusedRecords();
   }
 
   @Override
@@ -123,6 +128,9 @@ final class LogFollower implements LogSubscription.Subscriber {
 
   @Override
   public void handleResponse(LogFetch.Response response, long responseFilterVersion) {
+    if (response instanceof LogFetch.Batch batch && !tryAdmitEntries(batch.entries())) {
+      return;
+    }
     switch (response) {
       case LogFetch.Advance advance -> {
         long afterPosition = context.getState().position();
@@ -148,5 +156,14 @@ final class LogFollower implements LogSubscription.Subscriber {
           throw HistoryGuard.createDivergence(context.getState().getPoint());
       default -> {}
     }
+  }
+
+  private boolean tryAdmitEntries(List<LogFetch.Entry> entries) {
+    return context
+        .environment()
+        .getDiskSpaceMonitor()
+        .tryAdmitRecords(
+            DISK_COPY_COUNT * entries.stream().mapToLong(entry -> entry.payload().length).sum(),
+            () -> entries.stream().map(LogFetch.Entry::payload).anyMatch(LogRecord::hasData));
   }
 }

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.BackgroundScheduler;
 import org.nunatak.runtime.Cancellable;
 import org.nunatak.runtime.Disk;
+import org.nunatak.runtime.DiskSpaceMonitor;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.EventLoop;
 import org.nunatak.runtime.OverloadController;
@@ -23,6 +24,7 @@ import org.nunatak.runtime.memory.NodeMemory;
 final class OfflineEnvironment implements Environment {
   private static final long MEMORY_BYTES = 64 << 20;
 
+  private final DiskSpaceMonitor diskSpaceMonitor = new DiskSpaceMonitor();
   private final Disk disk;
   private final NodeLifecycle lifecycle;
   private final OverloadController overloadController = new OverloadController(() -> 0, 1);
@@ -77,6 +79,11 @@ final class OfflineEnvironment implements Environment {
   @Override
   public NodeLifecycle getLifecycle() {
     return lifecycle;
+  }
+
+  @Override
+  public DiskSpaceMonitor getDiskSpaceMonitor() {
+    return diskSpaceMonitor;
   }
 
   @Override

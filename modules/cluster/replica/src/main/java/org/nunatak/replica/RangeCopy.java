@@ -51,6 +51,10 @@ abstract sealed class RangeCopy permits StatementCopy, LexiconCopy {
     return !isFetching && !isStoring() && (hasFailed || !isOpen());
   }
 
+  final boolean isFetching() {
+    return isFetching;
+  }
+
   final boolean hasFailed() {
     return hasFailed;
   }
@@ -114,6 +118,7 @@ abstract sealed class RangeCopy permits StatementCopy, LexiconCopy {
         context.loop(),
         chunk -> {
           isFetching = false;
+          context.environment().getDiskSpaceMonitor().recordBytes(chunk.getByteCount());
           shared.delays().recordChunk(source, limit.priority(), chunk);
           if (isOpen()) {
             chunkHandler.accept(chunk);

@@ -76,6 +76,7 @@ final class StatisticsReporter {
     List<ReadSampler.Sample> samples = sampler.drainSamples();
     Peer leader = context.leaderTracker().getLeader();
     if (leader == null || context.getState().cluster().getNodes().isEmpty()) {
+      sampleDiskSpace();
       return;
     }
     measureRanges(samples, elapsedSeconds);
@@ -117,9 +118,22 @@ final class StatisticsReporter {
     }
   }
 
+  /** Reservations do not count, because their writers leave more than the monitor's floor. */
+  private void sampleDiskSpace() {
+    long pendingBytes = context.storage().estimatePendingBytes();
+    context
+        .environment()
+        .getDiskSpaceMonitor()
+        .addSample(context.environment().getDisk().getUsableBytes() - pendingBytes);
+  }
+
   /** Returns the space to report, and adapts the report and checkpoint intervals to it. */
   private long measureDiskSpace() {
-    long usableBytes = Math.max(0, diskAccount.getAvailableBytes() + reclaimableBytes.getAsLong());
+    sampleDiskSpace();
+    long usableBytes =
+        context.environment().getDiskSpaceMonitor().isFull()
+            ? 0
+            : Math.max(0, diskAccount.getAvailableBytes() + reclaimableBytes.getAsLong());
     interval = usableBytes < Heartbeat.RESERVED_DISK_BYTES ? LOW_SPACE_INTERVAL : INTERVAL;
     context.writer().limitWalSize(usableBytes);
     return usableBytes;

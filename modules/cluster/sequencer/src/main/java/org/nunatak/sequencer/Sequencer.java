@@ -437,6 +437,11 @@ public final class Sequencer implements AutoCloseable {
 
   private final class LogListener implements ReplicatedLog.Listener {
     @Override
+    public boolean hasData(byte[] payload) {
+      return LogRecord.hasData(payload);
+    }
+
+    @Override
     public void onCommitted(List<LogEntry> entries) {
       committedLog.apply(entries, log);
       if (leadership != null) {

@@ -10,6 +10,8 @@ import java.util.concurrent.CompletableFuture;
 import org.apache.jena.graph.NodeFactory;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.gateway.commit.Transaction;
 import org.nunatak.node.Node;
 import org.nunatak.protocol.ClusterSettings;
@@ -59,6 +61,46 @@ final class FullDiskTest {
 
     assertThatThrownBy(() -> commitQuads(0, QUAD, NO_QUADS))
         .hasMessageContaining("free disk space");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aFullMinorityPausesRestartsAndCatchesUp(int memberIndex) {
+    Member full = members.get(memberIndex);
+    members = members.stream().filter(member -> !member.equals(full)).toList();
+    setFreeBytes(List.of(full), 6 << 20);
+
+    long timestamp = 0;
+    for (int index = 0; index < 60; index++) {
+      long[] quads = simulation.getRandom().longs(4 * 4000, 1, 1L << 50).toArray();
+      timestamp = commitQuads(0, quads, NO_QUADS);
+    }
+    simulation.runFor(Duration.ofSeconds(5));
+    assertWaitsForSpace(full);
+
+    full.getMachine().crash();
+    context.cluster().startMember(full);
+    simulation.runFor(Duration.ofSeconds(10));
+    assertWaitsForSpace(full);
+
+    setFreeBytes(List.of(full), 1 << 30);
+    simulation.runFor(Duration.ofSeconds(5));
+    members.getLast().getMachine().crash();
+    simulation.runFor(Duration.ofSeconds(5));
+    assertThat(full.getSession().getNode().isReady()).isTrue();
+    assertThat(commitQuads(0, QUAD, NO_QUADS)).isGreaterThan(timestamp);
+  }
+
+  @Test
+  void aClusterRestartsWithLessSpaceThanAnyFloor() {
+    commitQuads(0, QUAD, NO_QUADS);
+    setFreeBytes(members, 1 << 20);
+
+    members.forEach(member -> member.getMachine().crash());
+    members.forEach(context.cluster()::startMember);
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(members).allMatch(member -> member.getSession().getNode().isReady());
   }
 
   @Test
@@ -140,6 +182,13 @@ final class FullDiskTest {
 
     assertThat(commits).allMatch(CompletableFuture::isCompletedExceptionally);
     assertThat(commitQuads(0, NO_QUADS, new long[] {4, 5, 6, 0})).isPositive();
+  }
+
+  private void assertWaitsForSpace(Member member) {
+    assertThat(member.getMachine().isRunning()).isTrue();
+    assertThat(member.getMachine().getDisk().getUsableBytes()).isGreaterThan(1 << 20);
+    assertThat(member.getSession().getNode().isDiskFull()).isTrue();
+    assertThat(member.getSession().getNode().isReady()).isFalse();
   }
 
   /** Runs until {@code requests} have ended, and returns the least free space of the first node. */

@@ -7,12 +7,16 @@ import java.nio.file.Path;
 import java.util.SplittableRandom;
 import org.nunatak.protocol.Heartbeat;
 
-/** Holds disk space that a start on a full disk releases, for the checkpoint that it must write. */
+/** Holds disk space that a node releases when it runs or starts on a full disk. */
 public final class BallastFile {
   static final int BYTE_COUNT = 32 << 20;
   private static final int BLOCK_BYTES = 1 << 20;
 
   private BallastFile() {}
+
+  public static Path getPath(DataDirectory directory) {
+    return directory.getScratchPath("ballast");
+  }
 
   /**
    * Deletes the file if {@code usableBytes} is less than its size, or creates it if that is ample.

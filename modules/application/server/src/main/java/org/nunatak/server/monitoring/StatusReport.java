@@ -45,6 +45,7 @@ public record StatusReport(
    * @param release with which the node last joined, if known
    * @param logRole leader, voter or none
    * @param replicaLag the committed log records that the node has not applied, if known
+   * @param diskFull whether the node last reported that it has no disk space for new data
    */
   public record NodeReport(
       String id,
@@ -59,6 +60,7 @@ public record StatusReport(
       int rangeCount,
       long storedBytes,
       long usableDiskBytes,
+      boolean diskFull,
       double readWorkPerSecond) {}
 
   /**

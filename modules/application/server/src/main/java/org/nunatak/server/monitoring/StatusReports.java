@@ -116,6 +116,7 @@ final class StatusReports {
         (int) rangeCount,
         replicas.stream().mapToLong(NodeStatistics.RangeStatistics::byteCount).sum(),
         statistics == null ? 0 : statistics.usableDiskBytes(),
+        statistics != null && statistics.usableDiskBytes() == 0,
         replicas.stream().mapToDouble(NodeStatistics.RangeStatistics::readWorkPerSecond).sum());
   }
 
