@@ -6,13 +6,16 @@
 
 **Cause.** Only skipped lines counted as missing input.
 
-**Fix.** A replacement is refused for every skipped file, unless `SkippedFiles` lists its name as that of a document, log, script, checksum or signature, and its first MiB is not RDF.
+**Fix.** A replacement is refused for every skipped file, unless `SkippedFiles` lists its name as that of a document, log, script, checksum or signature, and all of its text has no statement.
 A joined loader does not know whether another replaces its graphs, so it always checks.
 
 The first fix took a file for data if its name contained a format's extension, or if it started like RDF. It still skipped `b.zip`, `b.tar.gz`, a text file whose statements start late and most Turtle
 without an extension, and it refused `ontology.owl.html` and `load.nt.log`. The second fix went by the name alone, and so skipped N-Triples in `authors.txt`, as an independent tester of loads (a model) found.
-Now both must agree. The content is RDF if Jena parses a statement before its first error, or if it starts like RDF/XML or JSON-LD. In a plain text file, any line that starts like a statement suffices.
+The third required both, but read only the first MiB, and took a line of a log or of Markdown for a quotation. So it still skipped statements that start late.
 
-**Cost.** Any unlisted file, such as `notes.txt` or `a.nt.bak`, refuses a replacement from its directory, as does a plain `README` with a line of N-Triples. Hidden files are still ignored.
+Now every listed file gets the same test, and is read whole: Jena parses it from each line that can begin a document, and one statement refuses the replacement. So does RDF/XML, any JSON object, and a size above 4 MiB.
+Refusing every skipped file needs no guess at all, but a `README.md` or a checksum beside the data worked in 0.4.0, and is common. Statements in the middle of a line, as a log message quotes them, are input of no format, and do not count.
 
-**Test.** `InputFilesTest`.
+**Cost.** Any unlisted file, such as `notes.txt` or `a.nt.bak`, refuses a replacement from its directory, as does a `README.md` with an example of Turtle, or a large log. Hidden files are still ignored.
+
+**Test.** `InputFilesTest`; `aReplacementRefusesStatementsAfterAHeader` has the late statements.

@@ -98,13 +98,36 @@ class InputFilesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"authors.txt,A title", "b.log,'# A comment'"})
-  void aReplacementRefusesStatementsAfterAHeader(String name, String headerLine)
-      throws IOException {
-    Files.writeString(directory.resolve(name), (headerLine + "\n").repeat(5000) + STATEMENT);
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          authors.txt|A title|5000|<urn:s> <urn:p> <urn:o> .
+          b.log|'# A comment'|5000|<urn:s> <urn:p> <urn:o> .
+          README|'# A comment'|100000|<s> <p> <o> .
+          README|A title|200000|<urn:s> <urn:p> <urn:o> <urn:g> .
+          README|A title|1|[] <urn:p> 1 .
+          README.md|A title|1|<urn:s> <urn:p> <urn:o> .
+          b.log|[main] INFO|5000|PREFIX u: <urn:> u:s u:p u:o .
+          b.log|An entry|1000000|<urn:s> <urn:p> <urn:o> .
+          b.md|<!-- A comment -->|100000|<r:RDF xmlns:r="http://www.w3.org/1999/02/22-rdf-syntax-ns#"><svg/>
+          b.md|''|1|{"urn:p": 1}
+          """)
+  void aReplacementRefusesStatementsAfterAHeader(
+      String name, String headerLine, int lineCount, String statement) throws IOException {
+    Files.writeString(directory.resolve(name), (headerLine + "\n").repeat(lineCount) + statement);
 
     assertThatThrownBy(() -> listDocuments(directory.toString(), true))
         .hasMessageContaining(name + " may hold statements");
+  }
+
+  @Test
+  void aReplacementSkipsALongPageOfHtml() throws IOException {
+    Files.writeString(
+        directory.resolve("index.html"),
+        "<!DOCTYPE html>\n" + "<tr><td><b>A row</b></td></tr>\n".repeat(10_000));
+
+    assertThat(listDocuments(directory.toString(), true)).hasSize(1);
   }
 
   @Test
