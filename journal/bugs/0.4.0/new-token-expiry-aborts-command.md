@@ -10,7 +10,8 @@ Commands that send many requests could not use a renewed `--token-file`.
 **Attempts.** Two fixes were rejected without a trial. If a 401 counted as a sign of life, a command would wait forever after its node's machine has
 restarted. A route without credentials would let anybody make a node call all others.
 
-**Fix.** `/running`, and no other route, accepts a token whose only defect is its expiry. `AccessToken` reads a regular file again for every request.
+**Fix.** `/running`, and no other route, accepts a token whose only defect is its expiry. The library checks `nbf` only after the expiry, so the first version also accepted a token that was never valid.
+`AccessToken` reads a regular file again for every request.
 
 **Cost.** While its key is published and its user has a grant, an expired token can learn whether a request ID is in use.
 A node of 0.4.0, or a withdrawn key, still gives 401, unless the file is renewed.

@@ -109,6 +109,7 @@ class OidcTest {
         List.of(
             PROVIDER.signToken(claims.get().issuer(PROVIDER.getIssuer() + "/other")),
             PROVIDER.signToken(claims.get().audience("other")),
+            PROVIDER.signToken(claims.get().claim("nbf", expirySeconds + 3600)),
             MockIdentityProvider.signToken(
                 claims.get(),
                 new RSAKeyGenerator(2048).keyID(PROVIDER.getKey().getKeyID()).generate()))) {

@@ -21,6 +21,7 @@ import com.nimbusds.jwt.proc.DefaultJWTProcessor;
 import com.nimbusds.jwt.proc.ExpiredJWTException;
 import java.io.IOException;
 import java.text.ParseException;
+import java.time.Instant;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import org.nunatak.server.http.HttpException;
@@ -73,11 +74,13 @@ final class OidcVerifier {
       try {
         return processToken(signedToken);
       } catch (ExpiredJWTException failure) {
-        // The library checks the expiry after the signature, the audience and the issuer.
-        if (!ignoresExpiry) {
+        // The library checks the expiry after the signature, the audience and the issuer, but
+        // before the claim nbf.
+        JWTClaimsSet claims = signedToken.getJWTClaimsSet();
+        if (!ignoresExpiry || isPremature(claims)) {
           throw failure;
         }
-        return signedToken.getJWTClaimsSet();
+        return claims;
       }
     } catch (KeySourceException _) {
       throw new HttpException(
@@ -85,6 +88,14 @@ final class OidcVerifier {
     } catch (ParseException | BadJOSEException | JOSEException failure) {
       throw new HttpException(401, "the bearer token is not valid: " + failure.getMessage());
     }
+  }
+
+  private static boolean isPremature(JWTClaimsSet claims) {
+    return claims.getNotBeforeTime() != null
+        && claims
+            .getNotBeforeTime()
+            .toInstant()
+            .isAfter(Instant.now().plusSeconds(CLOCK_SKEW_SECONDS));
   }
 
   /** The library reads the keys again for an unknown key ID, but a token need not have one. */
