@@ -230,14 +230,12 @@ public final class LoadService implements AutoCloseable {
 
   /**
    * Returns whether a request may hold term IDs that a node of another cluster has given to the
-   * loader. Those of a restricted user are encrypted for one cluster. The loader of release 0.4.0
-   * names no cluster, and must work until the upgrade is finalized.
+   * loader. Those of a restricted user are encrypted for one cluster.
    */
   public boolean requiresClusterId(String methodName, LoadUser user) {
     return (methodName.equals(LoadMethods.RETRACT_GRAPHS.name())
             || methodName.equals(LoadMethods.ADD_QUADS.name()))
-        && !user.isRestricted()
-        && gateway.getTransport().getClusterVersion().getActiveVersion() >= 5;
+        && !user.isRestricted();
   }
 
   /**
