@@ -245,9 +245,13 @@ public record Submission(
   @Since(5)
   public record Held() implements Result {}
 
-  /** The record was not ordered, because the roles have changed since the sender confirmed them. */
+  /**
+   * The record was not ordered, because the roles have changed since the sender confirmed them.
+   *
+   * @param revision that of the roles, which every new snapshot includes
+   */
   @Since(5)
-  public record ConfirmationRequired() implements Result {}
+  public record ConfirmationRequired(long revision) implements Result {}
 
   /** The record was not ordered. Its new terms must be looked up at the committed position. */
   public record LookupRequired(long position) implements Result {}

@@ -24,6 +24,8 @@ import org.nunatak.gateway.commit.Transaction;
 import org.nunatak.gateway.snapshot.SnapshotService;
 import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.IdempotencyKey;
+import org.nunatak.protocol.LogFetch;
+import org.nunatak.protocol.LogStream;
 import org.nunatak.protocol.PatternSet;
 import org.nunatak.protocol.TermProbe;
 import org.nunatak.runtime.Authorization;
@@ -154,6 +156,25 @@ final class ContendedUpdateTest {
     } else {
       assertThat(simulation.await(commit)).isGreaterThan(updateTimestamp);
     }
+  }
+
+  @Test
+  void aSenderThatHasNotAppliedAChangeOfRolesCommits() {
+    updater.getTransport().setCallDelay(LogFetch.METHOD.name(), CompletableFuture::new);
+    updater.getTransport().setCallDelay(LogStream.FROM_VOTER.open().name(), CompletableFuture::new);
+    simulation.runFor(Duration.ofSeconds(5));
+    Member leader = context.cluster().findMember(settled.status().leaderId());
+    simulation.await(
+        AccessRulesTest.getService(leader)
+            .commitRules(AccessRulesTest.createRules(1), Readers.TIMEOUT));
+    AccessService access = AccessRulesTest.getService(updater.getMember());
+    Deadline deadline = new Deadline(Readers.TIMEOUT, context::getNanoTime);
+    deadline.setAuthorization(new RoleAuthorization(access, false));
+    Transaction transaction = registerTransaction(OTHER_PREDICATE);
+
+    simulation.await(updater.call("commit", gateway -> gateway.commit(transaction, deadline)));
+
+    assertThat(access.getLocalRules().revision()).isZero();
   }
 
   /** Grants that the first change of roles revokes if {@code isRevoked}. */

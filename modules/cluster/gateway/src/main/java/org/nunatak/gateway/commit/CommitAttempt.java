@@ -135,6 +135,9 @@ public final class CommitAttempt {
   /** Runs when the leader reports that a reservation holds the record back. Null after that. */
   private volatile @Nullable Runnable holdListener;
 
+  /** The last revision of the roles that the leader has reported. This node may lag behind it. */
+  private volatile long reportedRevision;
+
   /** Whether the log has an abort for {@link #id}, so that no submission can commit. */
   private volatile boolean isAborted;
 
@@ -243,7 +246,7 @@ public final class CommitAttempt {
             : getDeadline().getAuthorization();
     long unconfirmedRevision =
         authorization.dependsOnRoles()
-            ? context.getState().getMetadata().getAccessRules().revision() + 1
+            ? Math.max(context.getState().getMetadata().accessRevision(), reportedRevision) + 1
             : Submission.ANY_REVISION;
     return authorization
         .confirmCurrent()
@@ -283,7 +286,9 @@ public final class CommitAttempt {
           if (result instanceof Submission.Held) {
             holdListener = null;
             requireNonNull(listener).run();
-          } else if (!(result instanceof Submission.ConfirmationRequired)) {
+          } else if (result instanceof Submission.ConfirmationRequired(long revision)) {
+            reportedRevision = revision;
+          } else {
             return CompletableFuture.completedFuture(result);
           }
           return submitValidatedRecord(record, condition, reads, progress);

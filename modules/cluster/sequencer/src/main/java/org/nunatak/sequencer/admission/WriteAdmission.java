@@ -176,9 +176,10 @@ public final class WriteAdmission {
     }
 
     if (hasUnconfirmedRoles(submission)) {
+      long revision = context.getState().getMetadata().accessRevision();
       return acknowledgements
           .waitForVisibility(context.appender().getLastPosition())
-          .thenApply(_ -> new Submission.ConfirmationRequired());
+          .thenApply(_ -> new Submission.ConfirmationRequired(revision));
     }
     if (submission.reservationId() == Submission.REPORT_HOLD
         && context.getState().getMetadata().getClusterVersion() >= 5
