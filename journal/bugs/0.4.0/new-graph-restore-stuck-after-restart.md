@@ -13,15 +13,24 @@ That the load was still open proved that it was unpublished, but the abort destr
 
 **Cost.** One more request for such an abort.
 
-**What remains.** If the load was already closed, by the leader's timeout or by an attempt that crashed before its next checkpoint, and the log has also released its beginning, the outcome stays unknown. The job then fails at its `outage-timeout`, and says so.
-
 **Test.** `UncertainOutcomeTest.anAbortAfterARestartKnowsTheOutcomeOfALoadThatWasStillOpen` failed without the fix.
 
-**Why the rest is open.** The expected failure `graph_restore_outcome_expired` shows it on three nodes. The log is the only record of a publication, and it forgets one after `key-lifetime`. None of these options was implemented:
+## A load that was already closed
 
-| Option | Obstacle |
+If the leader's timeout had closed the load, or its owner had crashed after the publication, the outcome stayed unknown until the job failed at its `outage-timeout`.
+The log was the only record of a publication, and forgets one after `key-lifetime`.
+
+| Option | Result |
 |---|---|
 | Repeat the restore | If the load was published, a second replacement erases all later changes of the graphs |
 | Compare the graphs with the backup | A difference may also be a change after the publication |
 | Save the last position at which the load was open | It helps only until the log releases that position too |
-| Store the outcome in the job when its load is published | This would fix it. It changes the publication record, and the cluster metadata that every node derives from it |
+| Store the outcome in the job when its load is published | Chosen |
+
+**Fix.** The job's record names its load before that may be published, and `ClusterState` adds the position when it applies the `Publish`, which needs no change itself. The next attempt aborts the load,
+waits until it has applied that, and reads the job. A flag in the checkpoint says that the record has named the load from the start, since a finalization may come between a publication and the next save.
+
+**Cost.** Two numbers in the record of such a job. It needs cluster version 5; a load from before the finalization is still looked up in the log.
+
+**Test.** `GraphRestoreJobTest.theNextOwnerKnowsAnOutcomeThatTheLogHasReleased`, for a published and an aborted load; without the fix neither job ends. It waits until the leader has forgotten the outcome.
+It replaces a process test that had to crash the nodes during a slow validation, and showed the bug only in some runs.

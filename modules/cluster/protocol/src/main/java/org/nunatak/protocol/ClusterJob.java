@@ -3,6 +3,7 @@ package org.nunatak.protocol;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.Since;
 
 /**
  * A long operation, such as a backup, whose state is in the log so that any node can continue it.
@@ -12,8 +13,18 @@ import org.jspecify.annotations.Nullable;
  * @param ownerNodeId the node that runs the job, or {@link #NO_OWNER}
  * @param heldPosition the watermark does not pass this position, or {@link #NO_HOLD}
  * @param state encoded by the owner
+ * @param loadId the load whose outcome the job keeps, or 0. It must be set before that load may be
+ *     published
+ * @param publicationPosition the position at which that load was published, or 0. The log sets it
  */
-public record ClusterJob(long id, long version, long ownerNodeId, long heldPosition, byte[] state) {
+public record ClusterJob(
+    long id,
+    long version,
+    long ownerNodeId,
+    long heldPosition,
+    byte[] state,
+    @Since(5) long loadId,
+    @Since(5) long publicationPosition) {
   public static final long NO_HOLD = Long.MAX_VALUE;
 
   /** The owner after a recovery. The positions and load IDs in the state may then be abandoned. */
@@ -25,8 +36,27 @@ public record ClusterJob(long id, long version, long ownerNodeId, long heldPosit
    */
   public record Fence(long jobId, long version) {}
 
+  /** Creates a job without a load. */
+  public ClusterJob(long id, long version, long ownerNodeId, long heldPosition, byte[] state) {
+    this(id, version, ownerNodeId, heldPosition, state, 0, 0);
+  }
+
   public ClusterJob withoutOwner() {
     return new ClusterJob(id, version, NO_OWNER, heldPosition, state);
+  }
+
+  /** Returns this job after the publication of {@code publishedLoadId} at {@code position}. */
+  ClusterJob recordPublication(long publishedLoadId, long position) {
+    return publishedLoadId == loadId
+        ? new ClusterJob(id, version, ownerNodeId, heldPosition, state, loadId, position)
+        : this;
+  }
+
+  /** Returns this job as the successor of {@code previous}, whose load's outcome it keeps. */
+  public ClusterJob inheritPublication(@Nullable ClusterJob previous) {
+    return previous == null
+        ? this
+        : recordPublication(previous.loadId, previous.publicationPosition);
   }
 
   @Override
@@ -36,6 +66,8 @@ public record ClusterJob(long id, long version, long ownerNodeId, long heldPosit
         && version == job.version
         && ownerNodeId == job.ownerNodeId
         && heldPosition == job.heldPosition
+        && loadId == job.loadId
+        && publicationPosition == job.publicationPosition
         && Arrays.equals(state, job.state);
   }
 

@@ -92,8 +92,12 @@ public final class ClusterState {
       case LogRecord.FixLoadSegments(long loadId, String digest) ->
           loads = put(loads, new OpenLoad(loadId, true, digest), OpenLoad::loadId);
       case LogRecord.AbortLoad(long loadId) -> loads = remove(loads, loadId, OpenLoad::loadId);
-      case LogRecord.Publish publish -> loads = remove(loads, publish.loadId(), OpenLoad::loadId);
-      case LogRecord.PutJob(ClusterJob job) -> jobs = put(jobs, job, ClusterJob::id);
+      case LogRecord.Publish publish -> {
+        loads = remove(loads, publish.loadId(), OpenLoad::loadId);
+        jobs = jobs.stream().map(job -> job.recordPublication(publish.loadId(), position)).toList();
+      }
+      case LogRecord.PutJob(ClusterJob job) ->
+          jobs = put(jobs, job.inheritPublication(metadata.findJob(job.id())), ClusterJob::id);
       case LogRecord.RemoveJob(long jobId) -> jobs = remove(jobs, jobId, ClusterJob::id);
       case LogRecord.SetTimeline(Timeline timeline) ->
           forks = metadata.getTimeline().replaceBefore(position, timeline).forks();

@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
@@ -32,6 +33,8 @@ import org.nunatak.admin.job.JobState;
 import org.nunatak.gateway.bulk.BulkCommit;
 import org.nunatak.protocol.ClusterJob;
 import org.nunatak.protocol.LeaderMethods;
+import org.nunatak.protocol.Submission;
+import org.nunatak.protocol.TransactionId;
 import org.nunatak.runtime.Codec;
 import org.nunatak.runtime.Codecs;
 import org.nunatak.runtime.Deadline;
@@ -101,6 +104,31 @@ class GraphRestoreJobTest {
     transferJob(first.id());
     assertThat(awaitSuccess(first.id()).result()).isEqualTo(first.result());
     assertThat(cluster.exportText(OptionalLong.empty())).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theNextOwnerKnowsAnOutcomeThatTheLogHasReleased(boolean isPublished) throws Exception {
+    cluster.close();
+    cluster = AdminCluster.startOlderThanRetention(directory.resolve("other"), directory, 2);
+    jobs = cluster.getBackupService().getJobs();
+    String edit = "<urn:s> <urn:p> <urn:edit> .\n";
+    cluster.commitText(edit, "");
+    long jobId = startPausedRestore();
+    if (!isPublished) {
+      cluster.commitText(edit, "");
+    }
+    resumption.complete(null);
+    JobReport first = JobStorage.awaitJob(jobs, jobId, _ -> false);
+    assertThat(first.status()).isEqualTo(isPublished ? "succeeded" : "failed");
+    cluster.commitText("", STATEMENT + edit);
+    releaseOutcome(pausedLoad.join().getLoadId().join());
+
+    transferJob(jobId);
+
+    JobReport second = awaitSuccess(jobId);
+    assertThat(cluster.exportText(OptionalLong.empty())).isEqualTo(isPublished ? "" : STATEMENT);
+    assertThat(Objects.equals(second.result(), first.result())).isEqualTo(isPublished);
   }
 
   @ParameterizedTest
@@ -190,6 +218,25 @@ class GraphRestoreJobTest {
     }
   }
 
+  /** Writes until the leader no longer finds the load's outcome in the log. */
+  private void releaseOutcome(long loadId) throws InterruptedException {
+    TransactionId id = TransactionId.ofIdempotencyKey("\0load " + loadId);
+    while (!(cluster
+            .getGateway()
+            .getLeaderClient()
+            .callWithTerm(
+                LeaderMethods.FIND_OUTCOME,
+                term -> new LeaderMethods.OutcomeQuery(id, loadId, term),
+                AdminCluster.TIMEOUT)
+            .join()
+        instanceof Submission.Unknown)) {
+      String otherStatement = "<urn:s> <urn:p> <urn:o> <urn:other> .";
+      cluster.loadText(otherStatement);
+      cluster.commitText("", otherStatement);
+      Thread.sleep(100);
+    }
+  }
+
   private long startJob(JobRequest request) {
     return jobs.startJob(request, ClusterJob.NO_HOLD, "admin", AdminCluster.TIMEOUT).id();
   }
@@ -233,7 +280,9 @@ class GraphRestoreJobTest {
             job.version() + 1,
             cluster.nodes.getGateway(1).getNodeId(),
             job.heldPosition(),
-            STATE_CODEC.encode(running));
+            STATE_CODEC.encode(running),
+            job.loadId(),
+            0);
     cluster
         .getGateway()
         .getLeaderClient()

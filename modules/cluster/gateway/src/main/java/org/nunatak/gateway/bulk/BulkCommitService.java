@@ -53,6 +53,11 @@ public final class BulkCommitService implements BulkCommits {
   }
 
   @Override
+  public CompletableFuture<Void> awaitDurability(long loadId, long position) {
+    return requests.awaitDurability(loadId, position);
+  }
+
+  @Override
   public CompletableFuture<Void> reserveGraphs(long loadId, long[] graphIds) {
     return requests.reserveGraphs(loadId, graphIds);
   }

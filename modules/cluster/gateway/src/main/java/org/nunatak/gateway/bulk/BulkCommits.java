@@ -192,6 +192,12 @@ public interface BulkCommits {
   BulkCommit resumeLoad(long loadId);
 
   /**
+   * Completes once a load without a key, which is published at {@code position}, is durable and in
+   * every new snapshot.
+   */
+  CompletableFuture<Void> awaitDurability(long loadId, long position);
+
+  /**
    * Returns the nodes that are low on disk space and without which the log or some range has no
    * majority of unsuspected voters. A bulk write that filled their disks would stop the log or that
    * range.

@@ -233,12 +233,7 @@ final class LoadRequests {
     CommitAttempt attempt =
         committer.startAttempt(
             id, key, Attribution.NO_USER, context.startDeadline(CONTROL_TIMEOUT));
-    return context
-        .leader()
-        .callWithTerm(
-            LeaderMethods.FIND_OUTCOME,
-            term -> new LeaderMethods.OutcomeQuery(id, earliestPosition, term),
-            CONTROL_TIMEOUT)
+    return requestOutcome(id, earliestPosition)
         .thenApply(result -> {
           if (Committer.requirePosition(result, closedPosition) instanceof Submission.Absent) {
             throw new StoreException(
@@ -246,6 +241,22 @@ final class LoadRequests {
           }
           return attempt.getCommit(result).timestamp();
         });
+  }
+
+  /** An unknown outcome suffices, since the log releases only what is durable. */
+  CompletableFuture<Void> awaitDurability(long loadId, long position) {
+    return requestOutcome(getTransactionId(loadId, null), position - 1)
+        .thenAccept(result -> Committer.requirePosition(result, position));
+  }
+
+  private CompletableFuture<Submission.Result> requestOutcome(
+      TransactionId id, long afterPosition) {
+    return context
+        .leader()
+        .callWithTerm(
+            LeaderMethods.FIND_OUTCOME,
+            term -> new LeaderMethods.OutcomeQuery(id, afterPosition, term),
+            CONTROL_TIMEOUT);
   }
 
   /** Without a client key, the load itself identifies the commit. */

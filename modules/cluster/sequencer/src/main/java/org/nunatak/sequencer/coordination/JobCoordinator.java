@@ -18,7 +18,7 @@ public record JobCoordinator(LeaderContext context) {
           "jobs need cluster version 4; run 'nunatak upgrade finalize'");
     }
     ClusterJob current = metadata.findJob(job.id());
-    if (!job.equals(current)) {
+    if (!job.inheritPublication(current).equals(current)) {
       if (job.version() != (current == null ? 0 : current.version()) + 1) {
         throw new StoreException(
             StoreException.Code.CONFLICT,

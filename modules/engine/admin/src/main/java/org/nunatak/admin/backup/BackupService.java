@@ -273,7 +273,7 @@ public final class BackupService implements AutoCloseable {
   private JobResult restoreGraphs(RunningJob job, JobRequest.RestoreGraphs request) {
     if (job.getState().checkpoint() != null) {
       // The load of the earlier attempt is aborted, so the job can be cancelled again.
-      job.saveCheckpoint(new JobCheckpoint.RestoreGraphs(0, 0), ClusterJob.NO_HOLD);
+      job.saveCheckpoint(new JobCheckpoint.RestoreGraphs(0, 0, false), ClusterJob.NO_HOLD);
     }
     ObjectStore store =
         roots.openStore(
@@ -305,7 +305,10 @@ public final class BackupService implements AutoCloseable {
       // The checkpoint fails after a cancellation, and if another node has taken the job over.
       writer.setPublicationGuard(loadId ->
           job.saveCheckpoint(
-              new JobCheckpoint.RestoreGraphs(loadId, restorer.getStatementCount()),
+              new JobCheckpoint.RestoreGraphs(
+                  loadId,
+                  restorer.getStatementCount(),
+                  reads.getGateway().getTransport().getClusterVersion().getActiveVersion() >= 5),
               ClusterJob.NO_HOLD));
       RestoreReport report = restorer.replaceGraphs(end, scanner, job.getState().start().user());
       return new JobResult(request.backupNumber(), report.timestamp(), report.statementCount(), 0);

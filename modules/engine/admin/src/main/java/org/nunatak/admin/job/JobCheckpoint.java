@@ -51,9 +51,11 @@ public sealed interface JobCheckpoint {
    * A restore of graphs.
    *
    * @param loadId the load that the job may have asked to publish, or 0
+   * @param keepsOutcome whether the job's record in the cluster's metadata keeps the load's outcome
    */
   @Tag(0xB113)
-  record RestoreGraphs(long loadId, long statementCount) implements JobCheckpoint {}
+  record RestoreGraphs(long loadId, long statementCount, @Since(5) boolean keepsOutcome)
+      implements JobCheckpoint {}
 
   /**
    * An archive that has every commit acknowledged before {@code epochMillis}.

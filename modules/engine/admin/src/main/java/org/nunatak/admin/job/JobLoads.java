@@ -13,10 +13,7 @@ public record JobLoads(Gateway gateway) {
   public void abortLoad(JobState state) {
     JobCheckpoint checkpoint = state.checkpoint();
     if (checkpoint != null && checkpoint.getLoadId() != 0) {
-      Futures.await(
-          gateway
-              .getLeaderClient()
-              .call(LeaderMethods.ABORT_LOAD, checkpoint.getLoadId(), AdminReads.READ_TIMEOUT));
+      closeLoad(checkpoint.getLoadId());
     }
   }
 
@@ -27,25 +24,58 @@ public record JobLoads(Gateway gateway) {
         || checkpoint.loadId() == 0) {
       return Optional.empty();
     }
+    long position =
+        checkpoint.keepsOutcome()
+            ? readKeptOutcome(checkpoint.loadId())
+            : findLoggedOutcome(checkpoint.loadId());
+    return position == 0
+        ? Optional.empty()
+        : Optional.of(
+            new JobResult(
+                request.backupNumber(),
+                gateway.getTimelines().toTimestamp(position),
+                checkpoint.statementCount(),
+                0));
+  }
+
+  /** Returns a position at which the load is not open. */
+  private long closeLoad(long loadId) {
+    return Futures.await(
+        gateway.getLeaderClient().call(LeaderMethods.ABORT_LOAD, loadId, AdminReads.READ_TIMEOUT));
+  }
+
+  /** Like {@link #findLoggedOutcome}, also after the log has released the load. */
+  private long readKeptOutcome(long loadId) {
+    JobTable table = new JobTable(gateway);
+    table.awaitPosition(closeLoad(loadId));
+    long position =
+        table.listJobs().stream()
+            .filter(job -> job.loadId() == loadId)
+            .findAny()
+            .orElseThrow(() ->
+                new StoreException(
+                    StoreException.Code.TIMEOUT, "no job has the outcome of load " + loadId))
+            .publicationPosition();
+    if (position != 0) {
+      Futures.await(gateway.getBulkCommits().awaitDurability(loadId, position));
+    }
+    return position;
+  }
+
+  /** Returns the position of the load's publication, or else aborts it and returns 0. */
+  private long findLoggedOutcome(long loadId) {
     try {
-      long position =
-          Futures.await(
-              gateway
-                  .getBulkCommits()
-                  .resumeLoad(checkpoint.loadId())
-                  .abortLoad(
-                      new StoreException(StoreException.Code.CANCELLED, "its attempt has ended")));
-      return Optional.of(
-          new JobResult(
-              request.backupNumber(),
-              gateway.getTimelines().toTimestamp(position),
-              checkpoint.statementCount(),
-              0));
+      return Futures.await(
+          gateway
+              .getBulkCommits()
+              .resumeLoad(loadId)
+              .abortLoad(
+                  new StoreException(StoreException.Code.CANCELLED, "its attempt has ended")));
     } catch (StoreException failure) {
       if (failure.getCode() != StoreException.Code.CANCELLED) {
         throw failure;
       }
-      return Optional.empty();
+      return 0;
     }
   }
 }

@@ -28,19 +28,22 @@ record JobTable(Gateway gateway) {
    */
   void catchUp() {
     try {
-      long position =
-          Futures.await(gateway.requestTimestamp(gateway.getSnapshotTicket(), CATCH_UP_TIMEOUT));
-      var _ =
-          waitFor(
-              () ->
-                  Optional.of(gateway.getAppliedPosition()).filter(applied -> applied >= position),
-              CATCH_UP_TIMEOUT,
-              "it has not applied position " + position);
+      awaitPosition(
+          Futures.await(gateway.requestTimestamp(gateway.getSnapshotTicket(), CATCH_UP_TIMEOUT)));
     } catch (StoreException failure) {
       throw new StoreException(
           StoreException.Code.UNAVAILABLE,
           "this node does not know the current state of the jobs: " + failure.getMessage());
     }
+  }
+
+  /** Waits until this node has applied {@code position}, or fails with {@code TIMEOUT}. */
+  void awaitPosition(long position) {
+    var _ =
+        waitFor(
+            () -> Optional.of(gateway.getAppliedPosition()).filter(applied -> applied >= position),
+            CATCH_UP_TIMEOUT,
+            "it has not applied position " + position);
   }
 
   @Nullable ClusterJob findJob(long jobId) {
@@ -58,7 +61,12 @@ record JobTable(Gateway gateway) {
             version,
             gateway.getNodeId(),
             state.status() == JobState.Status.RUNNING ? heldPosition : ClusterJob.NO_HOLD,
-            JobState.CODEC.encode(state));
+            JobState.CODEC.encode(state),
+            state.checkpoint() instanceof JobCheckpoint.RestoreGraphs graphs
+                    && graphs.keepsOutcome()
+                ? graphs.loadId()
+                : 0,
+            0);
     Futures.await(gateway.getLeaderClient().submitChange(LeaderMethods.PUT_JOB, job, TIMEOUT));
     return job;
   }
