@@ -13,7 +13,13 @@ A filter per connection, which the report suggested, misses a copy on another co
 A restarted relay has forgotten the calls too, and passed a copy on as a new call of its own. It now refuses a submission whose first attempt is not after the first heartbeat that it forwarded,
 and the sender repeats that directly. The refusal counts as no answer, since it could reach a sender whose original was passed on. The relay's boot ID in each submission would be exact, but needs cluster version 5.
 
-**Not covered.** A sender of 0.4.0, whose call IDs do not identify its process.
+**Open while releases are mixed** (`duplicate_call_in_upgrade`). A leader or relay of 0.4.0 has no filter, and the call IDs of a sender of 0.4.0 do not identify its process. This ends with the last node's upgrade, and needs no finalization.
+
+| Option, none of them built | Obstacle |
+|---|---|
+| Filter the old call IDs too | Each process counts from 1, so the calls of a restarted sender would be dropped |
+| Filter them by connection, or by ID and payload | A copy on another connection passes, or one that the filter has forgotten. Neither helps under a leader of 0.4.0 |
+| Treat each refusal between releases as no answer | Every 503 of a mixed cluster becomes a 504 at the request's deadline, against a fault that TCP does not have and that TLS rules out |
 
 **Cost.** One insertion into a sorted set of 128 IDs for each submission, on the leader. A call that 128 later ones have overtaken is repeated.
 Between the start of a relay and the next log entry, its members repeat their first attempts, and get 504 in place of 503 if the leader refuses them.
