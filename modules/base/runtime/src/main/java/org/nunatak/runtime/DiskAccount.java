@@ -37,6 +37,7 @@ public final class DiskAccount {
   private final LongSupplier pendingBytes;
   private final IntSupplier userCount;
   private final AtomicLong reservedBytes = new AtomicLong();
+  private volatile LongSupplier compactionBytes = () -> 0;
 
   /** Creates the account of a disk with one user and no pending writes. */
   public DiskAccount(LongSupplier freeBytes) {
@@ -56,8 +57,32 @@ public final class DiskAccount {
     this.userCount = userCount;
   }
 
-  /** The result is negative if the pending writes do not fit. Blocking. */
+  /**
+   * Sets the size of the largest compaction. Only writers with {@link Floor#COMPACTION} may take
+   * its space, because deletions free nothing without it.
+   */
+  public void setCompactionBytes(LongSupplier supplier) {
+    compactionBytes = supplier;
+  }
+
+  public int getUserCount() {
+    return userCount.getAsInt();
+  }
+
+  /** The result is negative if the pending writes and a compaction do not fit. Blocking. */
   public long getAvailableBytes() {
+    return getUnreservedBytes() - getCompactionHeadroomBytes();
+  }
+
+  /** Returns what the largest compaction needs beyond the space that deletions leave to it. */
+  private long getCompactionHeadroomBytes() {
+    return Math.max(
+        0,
+        compactionBytes.getAsLong() * userCount.getAsInt()
+            - (Floor.DELETION.byteCount - Floor.COMPACTION.byteCount));
+  }
+
+  private long getUnreservedBytes() {
     // A writer releases its reservation after its write, so this order never misses both.
     long byteCount = (reservedBytes.get() + pendingBytes.getAsLong()) * userCount.getAsInt();
     return freeBytes.getAsLong() - byteCount;
@@ -68,6 +93,9 @@ public final class DiskAccount {
     long availableBytes = getAvailableBytes();
     long commitBytes =
         Math.max(0, availableBytes - Floor.DELETION.byteCount) / COMMIT_SHARE_DIVISOR;
+    if (floor == Floor.COMPACTION) {
+      availableBytes += getCompactionHeadroomBytes();
+    }
     return Math.min(
             availableBytes - floor.byteCount,
             availableBytes - commitBytes - Floor.COMPACTION.byteCount)

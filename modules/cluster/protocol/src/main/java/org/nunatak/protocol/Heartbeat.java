@@ -16,7 +16,8 @@ import org.nunatak.runtime.StoreException;
  * @param timeline the one after the last appended record
  * @param expiredKeyPosition a position through which all idempotency keys have expired
  * @param suspects the nodes that have missed several heartbeats
- * @param slowDiskNodeIds the nodes with a slow disk that no range needs for its majority
+ * @param slowDiskNodeIds the nodes with a slow or almost full disk that no range needs for its
+ *     majority
  * @param lowDiskSpaceNodeIds the nodes that last reported less than {@link #RESERVED_DISK_BYTES}
  * @param laggingNodeIds the nodes that usually report the log later than most, which reads avoid
  * @param relayCount the number of relays, which is 0 in a small cluster

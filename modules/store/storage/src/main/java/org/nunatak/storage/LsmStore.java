@@ -530,6 +530,7 @@ public final class LsmStore implements StatementStore {
 
   @Override
   public void setDiskAccount(DiskAccount account) {
+    account.setCompactionBytes(compactor::getLargestPartitionBytes);
     directory.setDiskAccount(account);
   }
 

@@ -18,6 +18,7 @@ import java.util.NavigableSet;
 import java.util.Random;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -645,6 +646,54 @@ class LsmStoreTest {
             .isEqualTo(expectedKeys.stream().filter(key -> key.second() == 1).toList());
       }
     }
+  }
+
+  @Test
+  void theSpaceThatDeletionsLeaveHoldsTheLargestCompaction() {
+    AtomicLong freeBytes = new AtomicLong();
+    DiskAccount account = new DiskAccount(freeBytes::get, () -> 0, () -> 10_000);
+    store.setDiskAccount(account);
+    loadKeys(1, createKeys(0, 8000));
+    store.addVersions(
+        StoreReads.createBatch(ORDER, StoreReads.flattenKeys(createKeys(0, 8000)), 2, true));
+    simulation.await(store.checkpoint(new byte[0], DONE));
+    store.setWatermark(2);
+    runMaintenance(Duration.ofSeconds(10));
+
+    freeBytes.set(DiskAccount.Floor.DELETION.getByteCount() - account.getAvailableBytes());
+    runMaintenance(Duration.ofSeconds(20));
+
+    assertThat(node.getDisk().listNames()).containsExactly("manifest");
+  }
+
+  @Test
+  void aLoadNeedsSpaceForEachUserOfTheDisk() {
+    byte[] segment = StoreReads.encodeLoadSegment(createKeys(0, 8000), false);
+    store.setDiskAccount(new DiskAccount(node.getDisk()::getUsableBytes, () -> 0, () -> 3));
+    setFreeBytes(4L * segment.length);
+
+    assertThatThrownBy(() -> simulation.await(store.stageSegment(1, 0, ORDER, segment)))
+        .hasMessageContaining("merging the staged loads needs");
+  }
+
+  @Test
+  void aMergeThatRunsOutOfSpaceFailsAndDeletesItsFiles() {
+    for (int segmentId = 0; segmentId < 4; segmentId++) {
+      List<Key> keys = createKeys(segmentId / 2 * 8000, segmentId / 2 * 8000 + 8000);
+      simulation.await(
+          store.stageSegment(1, segmentId, ORDER, StoreReads.encodeLoadSegment(keys, false)));
+    }
+    store.setLoadThreadLimit(() -> 1);
+    store.setDiskAccount(new DiskAccount(() -> hasMergedFile() ? 0 : 1 << 30));
+
+    assertThatThrownBy(() -> simulation.await(store.sealLoad(1, new long[] {0, 1, 2, 3})))
+        .hasMessageContaining("no space");
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(hasMergedFile()).isFalse();
+  }
+
+  private boolean hasMergedFile() {
+    return node.getDisk().listNames().stream().anyMatch(name -> name.contains(".merged."));
   }
 
   private void setFreeBytes(long byteCount) {

@@ -143,6 +143,22 @@ final class FullDiskTest {
   }
 
   @Test
+  void aMinorityWithoutSpaceDoesNotDelayStagedTerms() {
+    setFreeBytes(members.subList(2, 3), 24 << 20);
+    TermBatch terms =
+        TermBatch.fromNodes(List.of(NodeFactory.createLiteralString("x".repeat(50_000))));
+
+    CompletableFuture<long[]> ids =
+        members
+            .getFirst()
+            .getSession()
+            .call("intern", gateway -> gateway.getTermResolver().internTerms(terms));
+    simulation.runFor(Duration.ofMillis(200));
+
+    assertThat(ids).isCompleted();
+  }
+
+  @Test
   void concurrentCommitsShareTheReportedSpace() {
     setFreeBytes(members, 36 << 20);
     List<CompletableFuture<Long>> commits = new ArrayList<>();

@@ -144,15 +144,24 @@ public final class NodeTracker implements ClusterObservation {
   private void updateSlowDiskNodes() {
     List<Long> nodeIds =
         progressByNode.values().stream()
-            .filter(progress -> progress.diskSpeed() == DiskSpeed.SLOW)
+            .filter(progress ->
+                progress.diskSpeed() == DiskSpeed.SLOW || lacksStagingSpace(progress.nodeId()))
             .map(ProgressReport::nodeId)
             .filter(this::hasHealthyMajorities)
             .sorted()
             .toList();
     if (!nodeIds.equals(slowDiskNodeIds)) {
-      LOGGER.warn("the nodes that loads skip because of a slow disk are now {}", nodeIds);
+      LOGGER.warn(
+          "the nodes that loads skip because of a slow or almost full disk are now {}", nodeIds);
       slowDiskNodeIds = nodeIds;
     }
+  }
+
+  /** Such a node is about to refuse staged terms, and each refusal delays their commit. */
+  private boolean lacksStagingSpace(long nodeId) {
+    NodeStatistics statistics = statisticsByNode.get(nodeId);
+    return statistics != null
+        && statistics.usableDiskBytes() < 2 * DiskAccount.Floor.GROWTH.getByteCount();
   }
 
   /** Returns whether each range of the node has a majority of healthy replicas. */
@@ -166,6 +175,7 @@ public final class NodeTracker implements ClusterObservation {
     ProgressReport progress = progressByNode.get(nodeId);
     return progress != null
         && progress.diskSpeed() == DiskSpeed.NORMAL
+        && !lacksStagingSpace(nodeId)
         && !progress.hasDamage()
         && progress.isDurable(span, progress.durablePosition())
         && isReachable(nodeId);

@@ -41,6 +41,7 @@ public final class Compactor {
   private final int segmentRowCount;
 
   private volatile LongPredicate admission = _ -> true;
+  private volatile long largestPartitionBytes;
   private boolean isRunning;
   private boolean isRequested;
   private @Nullable Cancellable timer;
@@ -74,6 +75,11 @@ public final class Compactor {
 
   public long getCompactedRowCount() {
     return compactedRowCount.get();
+  }
+
+  /** Returns the size of the largest partition when the last job was planned. */
+  public long getLargestPartitionBytes() {
+    return largestPartitionBytes;
   }
 
   /** Looks for work now, or after the running job. */
@@ -115,6 +121,13 @@ public final class Compactor {
     states.removeExpiredHistory();
     List<StateManager.Task> tasks = Stream.of(IndexOrder.values()).map(states::beginTask).toList();
     try {
+      largestPartitionBytes =
+          tasks.stream()
+              .flatMap(task -> task.getIndex().getPartitions().stream())
+              .mapToLong(
+                  partition -> partition.slices().stream().mapToLong(Slice::getByteCount).sum())
+              .max()
+              .orElse(0);
       // An order with a damaged file waits for its repair.
       Set<String> damagedNames = directory.getVerifier().getDamagedNames();
       List<StateManager.Task> intactTasks =

@@ -9,12 +9,16 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.DiskAccount;
 import org.nunatak.runtime.EventLoop;
+import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.WorkAccount;
 import org.nunatak.storage.compaction.RunWriter;
 import org.nunatak.storage.file.SegmentDirectory;
@@ -36,14 +40,20 @@ final class LoadMerger {
   private static final int SEGMENTS_PER_STEP = 4;
   private static final int SAMPLES_PER_SEGMENT = 64;
 
-  /** One background task, and its files in key order. */
+  /** Outlasts a compaction, and the checkpoint that deletes its inputs. */
+  private static final Duration SPACE_TIMEOUT = Duration.ofSeconds(10);
+
+  private static final Duration SPACE_RETRY_DELAY = Duration.ofMillis(200);
+
+  /** One background task, the estimated size of its new files, and its files in key order. */
   private record Step(
       IndexOrder order,
+      long byteCount,
       Consumer<Step> task,
       List<SegmentFile> output,
       List<SegmentFile> unchanged) {
-    Step(IndexOrder order, Consumer<Step> task) {
-      this(order, task, new ArrayList<>(), new ArrayList<>());
+    Step(IndexOrder order, long byteCount, Consumer<Step> task) {
+      this(order, byteCount, task, new ArrayList<>(), new ArrayList<>());
     }
   }
 
@@ -53,6 +63,7 @@ final class LoadMerger {
   private final int segmentRowCount;
   private final @Nullable Replacement replacement;
   private final List<Step> steps = new ArrayList<>();
+  private final AtomicInteger runningStepCount = new AtomicInteger();
 
   LoadMerger(
       SegmentDirectory directory,
@@ -83,10 +94,12 @@ final class LoadMerger {
       }
       List<Slice> group = slices.subList(first, limit);
       if (group.size() == 1 && isPublishedAsStaged(order, group.getFirst())) {
-        steps.add(new Step(order, step -> step.output.add(keepSegment(group.getFirst()))));
+        steps.add(new Step(order, 0, step -> step.output.add(keepSegment(group.getFirst()))));
       } else {
-        for (KeyInterval interval : splitGroup(group, bounds)) {
-          steps.add(new Step(order, step -> mergeGroup(group, interval, step)));
+        List<KeyInterval> intervals = splitGroup(group, bounds);
+        long stepBytes = group.stream().mapToLong(Slice::getByteCount).sum() / intervals.size();
+        for (KeyInterval interval : intervals) {
+          steps.add(new Step(order, stepBytes, step -> mergeGroup(group, interval, step)));
         }
       }
     }
@@ -108,6 +121,13 @@ final class LoadMerger {
     CompletableFuture<?>[] chains = new CompletableFuture<?>[threadLimit.getAsInt()];
     Arrays.setAll(chains, chain -> runSteps(pendingSteps, () -> chain < threadLimit.getAsInt()));
     return CompletableFuture.allOf(chains)
+        .whenComplete((_, failure) -> {
+          if (failure != null) {
+            steps.stream()
+                .flatMap(step -> Stream.concat(step.output.stream(), step.unchanged.stream()))
+                .forEach(SegmentFile::release);
+          }
+        })
         .thenApply(_ ->
             Stream.concat(
                     Stream.of(IndexOrder.values()).map(this::collectRun),
@@ -134,19 +154,56 @@ final class LoadMerger {
       result.complete(null);
       return;
     }
-    directory
-        .runTask(() -> {
-          long startNanos = eventLoop.getNanoTime();
-          step.task.accept(step);
-          account.chargeNanos(eventLoop.getNanoTime() - startNanos);
-        })
+    runStep(step, eventLoop.getNanoTime())
         .whenComplete((_, failure) -> {
           if (failure == null) {
             runNextStep(pendingSteps, mayRun, result);
           } else {
+            pendingSteps.clear();
             result.completeExceptionally(failure);
           }
         });
+  }
+
+  /** Waits for disk space while other steps run, and until {@link #SPACE_TIMEOUT} after that. */
+  private CompletableFuture<Void> runStep(Step step, long waitStartNanos) {
+    AtomicBoolean hasRun = new AtomicBoolean();
+    return directory
+        .runTask(() -> hasRun.set(tryRunStep(step)))
+        .thenCompose(_ -> {
+          if (hasRun.get()) {
+            return CompletableFuture.completedFuture(null);
+          }
+          long startNanos = runningStepCount.get() > 0 ? eventLoop.getNanoTime() : waitStartNanos;
+          if (eventLoop.getNanoTime() - startNanos > SPACE_TIMEOUT.toNanos()) {
+            throw new StoreException(
+                StoreException.Code.LIMIT_EXCEEDED,
+                "the disk has no space for the next %d bytes of the merged load"
+                    .formatted(step.byteCount));
+          }
+          return CompletableFuture.runAsync(
+                  () -> {}, task -> eventLoop.schedule(SPACE_RETRY_DELAY, task))
+              .thenCompose(_ -> runStep(step, startNanos));
+        });
+  }
+
+  private boolean tryRunStep(Step step) {
+    Runnable task =
+        () -> {
+          long startNanos = eventLoop.getNanoTime();
+          runningStepCount.incrementAndGet();
+          try {
+            step.task.accept(step);
+          } finally {
+            runningStepCount.decrementAndGet();
+          }
+          account.chargeNanos(eventLoop.getNanoTime() - startNanos);
+        };
+    if (step.byteCount == 0) {
+      task.run();
+      return true;
+    }
+    return directory.getDiskAccount().tryWrite(step.byteCount, DiskAccount.Floor.GROWTH, task);
   }
 
   private List<SegmentFile> collectRun(IndexOrder order) {

@@ -206,9 +206,12 @@ public final class LoadStager {
     });
   }
 
-  /** A full disk would halt the node, and its peers with it, since they store the same rows. */
+  /** The other users of the disk stage and merge about as much as this node. */
   private void checkDiskSpace(int segmentBytes) {
-    long requiredBytes = segmentBytes + computeMergeSpace(sumUnmergedBytes() + segmentBytes);
+    long userCount = directory.getDiskAccount().getUserCount();
+    long requiredBytes =
+        userCount * segmentBytes
+            + computeMergeSpace(userCount * (sumUnmergedBytes() + segmentBytes));
     long usableBytes = directory.getDisk().getUsableBytes();
     // Reclaimable data shrinks with a delay, so at least half of the space must already be free.
     if (usableBytes + Math.min(usableBytes, reclaimableBytes.getAsLong()) < requiredBytes) {
