@@ -22,6 +22,7 @@ With one report a second, that load still overshot to 4 MiB, so a node below 256
 
 **Cost.** One test of an empty set per commit, and 32 MiB per node. While the disks are full, a deletion that names a term which was never stored is refused too.
 
-**What remains.** A minority with full disks still halts (`test_full_minority_disk`); no fix was built. Refusing writes for one node would let it stop the cluster, so that node would have to stop applying and storing the log while it keeps serving. If no compaction fits, only more disk space ends the refusals. If another program fills the disk while over 32 MiB await a checkpoint, the ballast does not suffice.
+**What remains.** If another program fills the disk while over 32 MiB await a checkpoint, the ballast does not suffice, and the node waits for space.
+Later fixes: [a full minority](new-full-minority-disk.md), and [the space of compactions and load merges](new-no-space-for-compactions-and-merges.md).
 
 **Test.** All three cases of `FullDiskTest` failed without the fix; `BallastFileTest` covers the file. The scenario `staging-h20-small-commits-fill-all-disks` failed on 0.4.0, and passes with its control.

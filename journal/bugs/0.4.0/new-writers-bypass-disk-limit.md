@@ -32,7 +32,7 @@ An early first report of every node kept a new cluster on disks under 64 MiB fro
 **Cost.** A few additions per commit, and one `statvfs` per staged batch and compaction. Near the limit, fewer large commits run at once, the more so with several nodes on one host.
 A change of the leader refuses writes for up to 100 ms more if a majority has under 256 MiB. Old queries can fail for lack of disk space.
 
-**What remains.** A full minority still halts. At 16 MiB, a compaction may take 12 MiB divided by the nodes of the host; if no partition is that small, writes stay refused until space is added.
-That follows from the limits and was not reproduced: three nodes of one host with 20 MiB free deleted all of a million statements.
+**What remained.** [A full minority](new-full-minority-disk.md) still halted, and writes stayed refused [if no compaction fitted](new-no-space-for-compactions-and-merges.md).
+An attempt to reproduce the latter failed: three nodes of one host with 20 MiB free deleted all of a million statements.
 
 **Test.** Three new cases of `FullDiskTest` and two of `LsmStoreTest` each failed with their part of the fix taken out. The tester's three scenarios failed before and pass now.
