@@ -18,4 +18,4 @@ A rollback does not need the old command on a new node, and the manual of 0.4.0 
 
 **Cost.** During a rolling upgrade, a load uses only upgraded nodes, or only its endpoint. A replacement with the command of 0.4.0 can fail as soon as one node is upgraded.
 
-**Test.** `ResponseCheckTest.aLoaderKeepsToTheClusterThatAnswersFirst` and `aLoaderKeepsToAnEndpointThatNamesNoCluster`; `CommandOutcomeTest.aNodeRefusesTheLoadRequestsOfAnotherCluster` and `aNodeRefusesTermIdsFromALoaderThatNamesNoCluster`.
+**Test.** `ResponseCheckTest.aLoaderKeepsToTheClusterThatAnswersFirst` and `aLoaderKeepsToAnEndpointThatNamesNoCluster`; `CommandOutcomeTest.aNodeRefusesTheLoadRequestsOfAnotherCluster` and `aNodeRefusesTermIdsFromALoaderThatNamesNoCluster`; `UpgradeTest.opensTheDataDirectory` before the finalization.

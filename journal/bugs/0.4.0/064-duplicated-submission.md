@@ -13,7 +13,8 @@ A filter per connection, which the report suggested, misses a copy on another co
 A restarted relay has forgotten the calls too, and passed a copy on as a new call of its own. It now refuses a submission whose first attempt is not after the first heartbeat that it forwarded,
 and the sender repeats that directly. The refusal counts as no answer, since it could reach a sender whose original was passed on. The relay's boot ID in each submission would be exact, but needs cluster version 5.
 
-**Open while releases are mixed** (`duplicate_call_in_upgrade`). A leader or relay of 0.4.0 has no filter, and the call IDs of a sender of 0.4.0 do not identify its process. This ends with the last node's upgrade, and needs no finalization.
+**Open while releases are mixed** (`duplicate_call_in_upgrade`). A leader or relay of 0.4.0 has no filter, and the call IDs of a sender of 0.4.0 do not identify its process. This ends with the last node's upgrade, and needs no finalization:
+the scenario fails with a leader of 0.4.0 and an upgraded sender, and passes on upgraded nodes of cluster version 4. The expected failure imitates an old sender by changing its call IDs.
 
 | Option, none of them built | Obstacle |
 |---|---|

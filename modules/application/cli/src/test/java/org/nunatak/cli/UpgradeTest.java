@@ -51,6 +51,11 @@ class UpgradeTest {
     if (!isBeforeVersion4(archive)) {
       assertExpectedMetadata();
       assertThat(program.runSuccessfully("bin/nunatak jobs")).contains("succeeded", "cancelled");
+      // The load command of 0.4.0 may send the term IDs of another cluster.
+      assertThat(
+              program.runSuccessfully(
+                  "curl -s -H 'Content-Type: application/octet-stream' -d '' $NUNATAK_ENDPOINT/load/retract"))
+          .contains("needs the header Nunatak-Cluster");
       program.runSuccessfully("bin/nunatak upgrade finalize");
       assertExpectedMetadata();
     }
