@@ -23,7 +23,7 @@ Both programs are released, and omitting the abort before version 5 would bring 
 The log does not say whether the late reference had any term left to mint, as it lists only the skipped ones. But a batch that no replica has applied has shown its IDs to nobody, so its terms can be
 dropped. A replica whose gap lasts asks the leader (`LostBatchServer`), which checks that
 
-- every replica of the range has missed the batch, and an earlier leader ordered it, so that no prediction of IDs counts it any more;
+- a majority of the range's voters, and every replica whose disk is not lost, has missed the batch, and an earlier leader ordered it, so that no prediction of IDs counts it any more;
 - no load is open, and no later commit or load uses one of its IDs. That happens only if replicas served the terms and then lost their write-ahead logs.
 
 The replica then mints the later batches from the log, and the others copy from it. The log is still there, since it is kept for a majority of every range.
@@ -39,7 +39,8 @@ But a commit is acknowledged once the ranges of its own terms are durable. In th
 | Ignore later loads, which cannot have been acknowledged | Rejected: they are visible, and after lost write-ahead logs their IDs would get other terms |
 | Let one replica of each SPO range search the versions after the gap for lost IDs | Chosen. The leader reads the log again afterwards, or each commit during the search would void its result |
 
-**Limits.** The repair needs every replica of the range, since an absent one may have applied the batch and shown its IDs. If one is lost for good too, only `recover` remains, and its plan shows what it rewinds.
+**Limits.** The repair waits for an absent replica, which may have applied the batch, until an empty node has taken its address. `recover` is unchanged: it still returns to the position before a gap, and is needed only if a majority of the range is gone too.
 
-**Test.** `LostBatchTest`. Without the padding or the search, the clusters of `keepsALaterCommitIfLaterIdsCountTheLostTerms` and `theLexiconReturnsAfterALoadOfKnownTerms` do not settle.
+**Test.** `LostBatchTest`. Without the padding or the search, the clusters of `keepsALaterCommitIfLaterIdsCountTheLostTerms` and `theLexiconReturnsAfterALoadOfKnownTerms` do not settle; nor did one with a replaced replica.
 The first replaces `theGapStaysIfLaterIdsCountTheLostTerms`, which expected the outage.
+On real processes, a cluster of 0.4.0 that the scenario had hit served again after a rolling upgrade.

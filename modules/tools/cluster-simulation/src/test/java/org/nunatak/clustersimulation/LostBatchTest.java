@@ -83,6 +83,24 @@ final class LostBatchTest {
   }
 
   @Test
+  void waitsForAnAbsentReplicaUntilAnEmptyNodeHasReplacedIt() {
+    List<StagedSpan> spans = findLexiconSpans().subList(0, 1);
+    orderLostBatch(spans);
+    commitStatement();
+    Member absent = cluster.findMember(spans.getFirst().nodeIds().getFirst());
+    restartCluster();
+    absent.getMachine().crash();
+    simulation.runFor(Duration.ofSeconds(30));
+    assertThat(simulation.await(cluster.requestStatus()).orElseThrow().nodes())
+        .filteredOn(node -> node.isReachable() && node.progress().hasGap(spans.getFirst().span()))
+        .hasSize(2);
+
+    cluster.startWipedMember(absent);
+
+    settled.recovery().checkRecovery();
+  }
+
+  @Test
   void theLexiconReturnsAfterALoadOfKnownTerms() {
     long[] ids = simulation.await(internTerms(leader, LOST_TERMS));
     publishLoadAfterLostBatch(ids[0]);

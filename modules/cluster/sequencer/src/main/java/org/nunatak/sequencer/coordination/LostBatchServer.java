@@ -18,6 +18,7 @@ import org.nunatak.protocol.LostBatchMethods.LaterTerms;
 import org.nunatak.protocol.LostBatchMethods.LoggedBatch;
 import org.nunatak.protocol.LostBatchMethods.Query;
 import org.nunatak.protocol.LostBatchMethods.StatementQuery;
+import org.nunatak.protocol.NodeInfo;
 import org.nunatak.protocol.ProgressReport;
 import org.nunatak.protocol.Range;
 import org.nunatak.protocol.SpanSet;
@@ -60,8 +61,7 @@ public final class LostBatchServer {
     checkCondition(context.committedLog().getHead().state().getLoads().isEmpty(), "a load is open");
     checkCondition(
         context.getState().getRangeMap().findRanges(gap.span()).stream()
-            .flatMap(range -> range.getFilledReplicas().stream())
-            .allMatch(nodeId -> hasMissedBatch(nodeId, gap)),
+            .allMatch(range -> lacksBatch(range, gap)),
         "a replica may have it");
     Supplier<CompletableFuture<LogScan>> startScan =
         () -> CompletableFuture.supplyAsync(() -> scanLog(query), ioExecutor);
@@ -102,6 +102,15 @@ public final class LostBatchServer {
         .findFirst()
         .orElseThrow(() -> createRefusal("no replica can check the statements of a later load"))
         .peer();
+  }
+
+  /** A majority includes a node that had staged the batch. A lost disk cannot bring it back. */
+  private boolean lacksBatch(Range range, Gap gap) {
+    return range.hasMajority(nodeId -> hasMissedBatch(nodeId, gap))
+        && context.getState().getMetadata().listMembersWithDisks().stream()
+            .map(NodeInfo::getNodeId)
+            .filter(range.getFilledReplicas()::contains)
+            .allMatch(nodeId -> hasMissedBatch(nodeId, gap));
   }
 
   /** A gap from the beginning says nothing about what its node once had. */
