@@ -143,7 +143,7 @@ final class RecoverCommand implements Callable<Integer> {
     for (RecoveryPlan.Survivor survivor : plan.survivors()) {
       if (!survivor.isMember()) {
         System.out.printf(
-            "Unusable: node %d, at timestamp %d. Empty its directory to let it join again.%n",
+            "Unusable: node %d, at timestamp %d. Its directory may hold commits that the plan lacks. To let it join again, start it with a new data directory.%n",
             survivor.nodeId(), timeline.toTimestamp(survivor.commitPosition()));
       } else if (survivor.commitPosition() > plan.commitPosition()) {
         System.out.printf(

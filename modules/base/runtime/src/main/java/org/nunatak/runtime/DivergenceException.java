@@ -13,8 +13,8 @@ public final class DivergenceException extends RuntimeException {
   private DivergenceException(String verb, String reason) {
     super(
         ("this node %s commits that the cluster lacks %s. Its files are kept. To read them, recover"
-                + " a copy of the data directory as a cluster of its own; to discard them and"
-                + " rejoin, empty the directory")
+                + " a copy of the data directory as a cluster of its own; to rejoin without them,"
+                + " start the node with a new data directory")
             .formatted(verb, reason));
   }
 

@@ -107,8 +107,8 @@ final class IdentityUpdater {
         });
   }
 
-  /** A node that replays the log may pass through the time when it was alone. */
-  private boolean isCurrent() {
+  /** A node that replays the log may pass through the time when it was alone. Thread-safe. */
+  boolean isCurrent() {
     long snapshot = leaderTracker.getKnownSnapshot();
     return snapshot > 0 && gateway.getAppliedPosition() >= snapshot;
   }

@@ -63,7 +63,8 @@ final class MembershipClient {
     this.waitReporter = waitReporter;
     leaderSearch = new LeaderSearch(discovery, seeds);
     joinRequest = new JoinRequest(self, identityUpdater.getDirectoryNodeIds());
-    OtherClusterGuard guard = new OtherClusterGuard(environment, gateway);
+    OtherClusterGuard guard =
+        new OtherClusterGuard(environment, gateway, identityUpdater::isCurrent);
     discovery.setRequestListener(guard::checkSender);
     discovery.setAnswerListener(guard::checkAnswer);
     loop.execute(

@@ -52,7 +52,7 @@ final class WaitReporter {
         LOGGER.warn("the leader refuses this node: {}", joinRefusal);
       } else if (state.getNodes().isEmpty()) {
         LOGGER.warn(
-            "finding no leader of cluster {} to join; if that cluster is gone, empty the data directory",
+            "finding no leader of cluster {} to join; if that cluster is gone, start this node with a new data directory",
             Long.toHexString(gateway.getClusterId()));
       } else {
         LOGGER.warn("finding no leader; the log voters were {}", state.getLogVoters());

@@ -8,8 +8,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.node.SoleMemberFile;
 import org.nunatak.simulatedruntime.SimulatedDisk;
@@ -69,25 +71,109 @@ final class SecondClusterTest {
     simulation.runFor(Duration.ofSeconds(30));
 
     assertThat(messagesByHaltedMember).doesNotContainKey(survivor);
-    if (survivorIndex == 0) {
-      assertThat(messagesByHaltedMember).containsOnlyKeys(removedMembers);
-    }
     assertThat(survivor.getSession().getNode().isReady()).isTrue();
   }
 
-  @Test
-  void theRecoveryOfADecommissionedNodeDoesNotStopTheRunningCluster() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 4})
+  void theRecoveryOfADecommissionedNodeDoesNotStopTheRunningCluster(int formerIndex) {
     startCluster(5, 5);
-    Member former = members.getLast();
+    Member former = members.get(formerIndex);
     former.getMachine().kill();
-    replaceMember(former, members.getFirst());
+    replaceMember(former, members.get(1));
     simulation.getNetwork().heal();
 
     startRecoveredMember(former);
     simulation.runFor(Duration.ofSeconds(30));
 
+    assertRestartsWithoutHalt(listMembersExcept(former));
+  }
+
+  /** All addresses are seeds. The restart includes a time in which the copied member is down. */
+  @ParameterizedTest
+  @CsvSource({"0, true", "3, true", "0, false", "3, false"})
+  void aRecoveredCopyAtAnotherNodesAddressDoesNotStopTheCluster(
+      int addressIndex, boolean isDecommissioned) {
+    startCluster(5, 5);
+    Member former = members.get(addressIndex);
+    former.getMachine().kill();
+    if (isDecommissioned) {
+      replaceMember(former, members.get(1));
+      simulation.getNetwork().heal();
+    }
+
+    former.getMachine().getDisk().restoreFrom(copyDisk(members.getLast()));
+    startRecoveredMember(former);
+
+    assertRestartsWithoutHalt(listMembersExcept(former));
+    assertThat(former.getSession().getNode().isReady()).isTrue();
+  }
+
+  /** A survivor that was the only member when it was copied knows no other node ID. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void nodesThatJoinedAfterTheSurvivorFailedStop(int initialNodeCount) {
+    startCluster(initialNodeCount, 3);
+    Member survivor = members.getFirst();
+    SimulatedDisk copy = copyDisk(survivor);
+    List<Member> laterMembers = Stream.generate(cluster::addMember).limit(3).toList();
+    simulation.runFor(Duration.ofSeconds(30));
+    for (Member member : members.subList(1, initialNodeCount)) {
+      decommissionMember(member, laterMembers.getFirst());
+    }
+    simulation.getNetwork().partition(List.of(survivor.getMachine()));
+    survivor.getMachine().kill();
+    survivor.getMachine().getDisk().restoreFrom(copy);
+    startRecoveredMember(survivor);
+
+    simulation.getNetwork().heal();
+    simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(messagesByHaltedMember).containsOnlyKeys(laterMembers);
+    assertThat(survivor.getSession().getNode().isReady()).isTrue();
+  }
+
+  @Test
+  void removedNodesStopIfANewMemberHasTheAddressOfTheMovedSurvivor() {
+    startCluster(5, 5);
+    members.forEach(member -> member.getMachine().kill());
+    Member movedSurvivor = members.get(1);
+    movedSurvivor.getMachine().getDisk().restoreFrom(members.getFirst().getMachine().getDisk());
+    startRecoveredMember(movedSurvivor);
+    cluster.startWipedMember(members.getFirst());
+    simulation.runFor(Duration.ofSeconds(10));
+
+    List<Member> removedMembers = members.subList(2, 5);
+    removedMembers.forEach(cluster::startMember);
+    simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(messagesByHaltedMember).containsOnlyKeys(removedMembers);
+  }
+
+  /** The copy calls the address of its other survivor, where the original of that one runs. */
+  @Test
+  void aRecoveredCopyWhoseLeaderTheClusterHasForgottenDoesNotStopIt() {
+    startCluster(3, 3);
+    List<SimulatedDisk> copies = members.stream().map(this::copyDisk).toList();
+    for (Member member : members) {
+      cluster.startWipedMember(member);
+      simulation.runFor(Duration.ofSeconds(60));
+    }
+    List<Member> spares = Stream.generate(cluster::addMember).limit(3).toList();
+    for (int index = 0; index < spares.size(); index++) {
+      spares.get(index).getMachine().kill();
+      spares.get(index).getMachine().getDisk().restoreFrom(copies.get(index));
+      spares.get(index).getMachine().restart();
+    }
+    Survivors.openRecovery(spares).applyPlan(new SplittableRandom(0), _ -> {});
+
+    for (Member spare : spares) {
+      cluster.startMember(spare);
+      simulation.runFor(Duration.ofSeconds(10));
+      spare.getMachine().kill();
+    }
+
     assertThat(messagesByHaltedMember).isEmpty();
-    assertThat(members.getFirst().getSession().getNode().isReady()).isTrue();
   }
 
   @Test
@@ -193,12 +279,37 @@ final class SecondClusterTest {
     cluster.addMember();
     simulation.getNetwork().partition(List.of(replaced.getMachine()));
     simulation.runFor(Duration.ofSeconds(10));
+    decommissionMember(replaced, client);
+  }
+
+  private void decommissionMember(Member member, Member client) {
     var node = client.getSession().getNode();
-    simulation.await(node.decommission(replaced.getNodeId()));
+    long nodeId = member.getNodeId();
+    simulation.await(node.decommission(nodeId));
     simulation.runUntil(
-        () -> node.getGateway().getClusterState().isDecommissioned(replaced.getNodeId()),
-        Duration.ofMinutes(5));
+        () -> node.getGateway().getClusterState().isDecommissioned(nodeId), Duration.ofMinutes(5));
     simulation.runFor(Duration.ofSeconds(5));
+  }
+
+  private SimulatedDisk copyDisk(Member member) {
+    return member.getMachine().getDisk().copy();
+  }
+
+  private List<Member> listMembersExcept(Member excluded) {
+    return cluster.listMembers().stream().filter(member -> !member.equals(excluded)).toList();
+  }
+
+  /** Stops all of {@code restartedMembers}, and starts one after another. */
+  private void assertRestartsWithoutHalt(List<Member> restartedMembers) {
+    restartedMembers.forEach(member -> member.getMachine().kill());
+    for (Member member : restartedMembers) {
+      cluster.startMember(member);
+      simulation.runFor(Duration.ofSeconds(3));
+    }
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(messagesByHaltedMember).isEmpty();
+    assertThat(restartedMembers).allMatch(member -> member.getSession().getNode().isReady());
   }
 
   private void startRecoveredMember(Member survivor) {
