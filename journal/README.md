@@ -19,6 +19,7 @@ An entry describes the code as it was at the time; [docs/](../README.md#document
 - [The Raft implementation](raft-library.md)
 - [When a voter may trust its files](voter-files.md)
 - [What a restarted voter asks the other nodes](witness-poll.md)
+- [Which of two clusters stops when they meet](second-clusters.md)
 - [Recognizing a diverged node however long it was away](lineage.md)
 - [One state machine for trust in a node's files](node-lifecycle.md)
 - [Commit protocol](commit-protocol.md)

@@ -17,9 +17,11 @@
 **Fix.** `OtherClusterGuard` asks each node of another cluster that answers at a member's or a seed's address. A removed node halts with the flag `diverged`, so it stays down while the recovered cluster is unreachable, and `recover` still reads its files.
 A voter calls all members once at its start, because the survivors need not be among the eight peers that it knows.
 
+That question also stopped healthy clusters, and [a stricter rule](../../second-clusters.md) has replaced it.
+
 **Cost.** One more call per member at the start of a voter. If an operator recovers a node while the majority still runs, that majority stops on contact, and needs its own `recover`.
 
-**What remains.** While a partition separates them, or if all survivors have new addresses outside the `join` list, the removed nodes serve. Compare a run in which the survivor was recovered with one in which it stayed down.
+**What remains.** While a partition separates them, or if all survivors have new addresses, the removed nodes serve. Compare a run in which the survivor was recovered with one in which it stayed down.
 `recover` writes only to the survivor's disk, so the other two nodes have the same disks and messages in both. In the second run they must serve.
 They stop after the partition, [unless they have decommissioned the survivor](new-decommissioned-survivor.md).
 

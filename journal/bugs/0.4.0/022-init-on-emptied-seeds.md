@@ -8,6 +8,7 @@
 
 **Fix.** It also halts if the caller has a leader, and its own metadata knows neither the caller nor that leader. The first condition keeps one stray node of a lost cluster from stopping its restored successor.
 The second keeps removed nodes from stopping the recovered cluster ([bug 21](021-removed-nodes-second-cluster.md)). The ages of the clusters are not compared, since that would depend on clocks.
+The second condition missed later members, and [a comparison of both clusters](../../second-clusters.md) has replaced it.
 
 **Cost.** A machine must be decommissioned before another cluster uses its address and port.
 

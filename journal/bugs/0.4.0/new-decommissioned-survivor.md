@@ -18,6 +18,7 @@
 
 The calls were removed.
 
-**What remains** (`test_decommissioned_survivor`). Both clusters serve, unless the removed nodes call the survivor as a seed.
+**What remains** (`test_decommissioned_survivor`). Both clusters serve. A tester (a model) showed that this needs no operator: the removed nodes remove the survivor by themselves after five repair delays, once others have its replicas.
+At first they still stopped if they called the survivor as a seed. That [stopped healthy clusters too](new-drill-stops-cluster.md), and [no evidence separates the two cases](../../second-clusters.md#why-the-open-cases-stay-open).
 
 **Test.** In `SecondClusterTest`, `nodesThatHaveDecommissionedTheSurvivorDoNotStopTheRecoveredCluster`, `theRecoveryOfADecommissionedNodeDoesNotStopTheRunningCluster` and `twoRecoveriesOfOneClusterDoNotStopEachOther`.
