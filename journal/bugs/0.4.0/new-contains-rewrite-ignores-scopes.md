@@ -18,7 +18,7 @@ A search of a nested group that meets only stored values is a plain join again; 
 **Alternatives.** A filter only for certainly bound variables would exclude every `BIND`, since its expression can fail. Refusing the rest would break queries that 0.4.0 answered.
 
 **Not covered.** After an `OPTIONAL` or `UNDEF` of the search's own group, the search is still a filter, as [bug 29](029-contains-ignores-graph.md) decided.
-The refusals in `docs/search.md` remain, also where each computed string happens to be stored.
+Most refusals were [removed later](new-contains-refuses-computed-values.md).
 
 **Cost.** A search of a computed value from another group reads the stored matches, as in 0.4.0. A function call that is compared with a result is evaluated up to three times.
 

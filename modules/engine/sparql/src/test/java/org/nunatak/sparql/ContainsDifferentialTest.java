@@ -14,6 +14,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Compares random queries that have {@code bif:contains} in nested scopes with equivalent queries
@@ -72,6 +74,34 @@ class ContainsDifferentialTest {
   }
 
   @Test
+  void searchesThatMustBindTheirVariableMatchRegexFilters() {
+    compareQueries("?s ?t ?hit", ContainsDifferentialTest::generateBindingSearch);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          VALUES ?t { 'new gene' 'red gene' } { SELECT ?t { ?t bif:contains 'gene' } LIMIT 9 } | red gene
+          VALUES ?t { 'new gene' 'named gene' 'red gene' } GRAPH ?g { ?t bif:contains 'gene' } | named gene
+          { SELECT ?t { VALUES ?t { 'a gene' 'b' 'c' } } ORDER BY ?t LIMIT 2 } MINUS { ?t bif:contains 'gene' } | b
+          GRAPH ?g { ?s :label ?u BIND(UCASE(?u) AS ?t) FILTER(RAND() < 2) } MINUS { ?t bif:contains 'gene' } | RED KINASE
+          VALUES ?t { 'new gene' 'old gene' } { ?t bif:contains 'gene' FILTER EXISTS { ?t bif:contains 'new' } } | new gene
+          VALUES (?t ?u) { ('new gene' 'x') ('old gene' 'y') } MINUS { ?t bif:contains 'gene' . ?u bif:contains 'x' } | old gene
+          :c :label ?u FILTER EXISTS { BIND('x' AS ?v) { SELECT ?v { ?v bif:contains 'x' } } } BIND(?u AS ?t) | red gene
+          { VALUES ?t { 'new gene' 'red x' } } UNION { ?t bif:contains 'red' } { VALUES ?t { 'red y' 'z' } } UNION { ?t bif:contains 'gene' } | new gene, red gene, red y
+          { VALUES ?t { 'red x gene' } } UNION { ?t bif:contains 'red' } { VALUES ?t { 'red x gene' } } UNION { ?t bif:contains 'gene' } | red gene, red x gene, red x gene, red x gene
+          { VALUES ?t { 'red x gene' UNDEF } { ?t bif:contains 'red' } } { VALUES ?t { 'red y gene' UNDEF } { ?t bif:contains 'gene' } } | red gene, red x gene, red y gene
+          """)
+  void searchOfComputedValueFindsExpectedStrings(String pattern, String expectedStrings) {
+    assertThat(cluster.selectLines(PREFIXES + "SELECT ?t { %s }".formatted(pattern)))
+        .map(line -> line.replace("\"", ""))
+        .containsExactlyInAnyOrder(expectedStrings.split(", "));
+  }
+
+  @Test
   void functionResultsMatchRegexResults() {
     compareQueries("?s ?hit", ContainsDifferentialTest::generateComparison);
   }
@@ -102,6 +132,40 @@ class ContainsDifferentialTest {
                 "{ %s } BIND(EXISTS { %s } AS ?hit)",
                 "{ %s } FILTER EXISTS { GRAPH :g { %s } }",
                 "{ %s } FILTER NOT EXISTS { GRAPH :g { %s } }"));
+    return createVariants(random, source, group, template);
+  }
+
+  /** Generates a search that MINUS, a subquery or an operator that reads {@code ?t} encloses. */
+  private static Variants generateBindingSearch(Random random) {
+    String source = chooseElement(random, SOURCES);
+    String group =
+        chooseElement(
+                random,
+                List.of(
+                    "%s",
+                    "SELECT ?s ?t { %s }",
+                    "SELECT DISTINCT ?t { %s }",
+                    "SELECT ?t (COUNT(*) AS ?hit) { %s } GROUP BY ?t",
+                    "{ %s } FILTER(STRLEN(?t) > 8)",
+                    "{ %s } BIND(STRLEN(?t) AS ?hit)",
+                    "{ %s } OPTIONAL { ?hit :synonym ?t }",
+                    "{ %s } MINUS { [] :synonym ?t }"))
+            .formatted(generateGroup(random, random.nextInt(3)));
+    String template =
+        chooseElement(
+            random,
+            List.of(
+                "{ %s } { %s }",
+                "{ %2$s } { %1$s }",
+                "{ %s } OPTIONAL { %s }",
+                "{ %s } MINUS { %s }",
+                "{ %s } GRAPH :g { %s }",
+                "{ %s } MINUS { GRAPH :g { %s } }"));
+    return createVariants(random, source, group, template);
+  }
+
+  private static Variants createVariants(
+      Random random, String source, String group, String template) {
     String actual = template.formatted(source, expandSearches(group, "?t bif:contains '%s'"));
 
     // A solution that binds ?t has its value tested; any other is joined with the stored strings.

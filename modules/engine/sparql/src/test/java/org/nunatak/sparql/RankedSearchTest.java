@@ -279,9 +279,11 @@ class RankedSearchTest {
           ?s text:query (:label ?words) | ?words
           ?s text:query ('a' 'highlight:') | highlight:
           (?s 1) text:query 'a' | subject of text:query
-          BIND('a' AS ?l) { ?l bif:contains 'a' FILTER(STRLEN(?l) > 0) } | cannot search ?l
-          BIND('a' AS ?l) MINUS { ?l bif:contains 'a' } | cannot search ?l
-          SERVICE <http://localhost/> { ?s ?p ?l } GRAPH ?g { ?l bif:contains 'a' } | cannot search ?l
+          BIND(STRUUID() AS ?l) MINUS { ?l bif:contains 'a' } | cannot search ?l, because its value depends
+          { SELECT ?x { ?s :label ?x } LIMIT 1 } BIND(UCASE(?x) AS ?l) MINUS { ?l bif:contains 'a' } | cannot search ?l, because its value depends
+          { SELECT (GROUP_CONCAT(?x) AS ?l) { ?s :label ?x } } { SELECT ?l { ?l bif:contains 'a' } } | cannot search ?l, because its value depends
+          ?s :label ?x FILTER EXISTS { BIND(UCASE(?x) AS ?l) MINUS { ?l bif:contains 'a' } } | cannot search ?l, because its value depends
+          { BIND('a' AS ?l) } UNION { ?l bif:contains 'a' } { BIND('b' AS ?l) } UNION { ?l bif:contains 'b' FILTER(?l != '') } | cannot search ?l, because both sides
           ?s ?p ?o . ?o bif:contains 'a near b' | NEAR
           ?s :absent ?o FILTER(bif:contains(?o, 'a or')) | 'a or'
           """)

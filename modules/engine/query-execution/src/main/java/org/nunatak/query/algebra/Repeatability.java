@@ -69,9 +69,9 @@ public final class Repeatability {
         .allMatch(Repeatability::isOrderIndependent);
   }
 
-  /** Returns whether every operator in the pattern of {@code service} is repeatable. */
-  static boolean isRepeatable(OpService service) {
-    AlgebraVisitor visitor = visitAlgebra(service.getSubOp());
+  /** Returns whether every operator in {@code op} is repeatable, also inside a SERVICE. */
+  public static boolean isRepeatable(Op op) {
+    AlgebraVisitor visitor = visitAlgebra(op);
     return !visitor.hasRandomFunction && !visitor.dependsOnOrder;
   }
 

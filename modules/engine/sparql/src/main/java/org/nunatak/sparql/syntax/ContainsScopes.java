@@ -1,29 +1,34 @@
 package org.nunatak.sparql.syntax;
 
+import static org.nunatak.sparql.syntax.FreeSearches.createPattern;
+import static org.nunatak.sparql.syntax.FreeSearches.hasFreeSearch;
+import static org.nunatak.sparql.syntax.FreeSearches.isComputed;
+import static org.nunatak.sparql.syntax.FreeSearches.listFreeSearches;
+import static org.nunatak.sparql.syntax.FreeSearches.removeTriples;
+import static org.nunatak.sparql.syntax.FreeSearches.replaceSearches;
+
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.apache.jena.graph.Triple;
 import org.apache.jena.sparql.ARQConstants;
 import org.apache.jena.sparql.algebra.Op;
 import org.apache.jena.sparql.algebra.OpVars;
+import org.apache.jena.sparql.algebra.op.Op2;
 import org.apache.jena.sparql.algebra.op.OpBGP;
 import org.apache.jena.sparql.algebra.op.OpExtend;
 import org.apache.jena.sparql.algebra.op.OpFilter;
 import org.apache.jena.sparql.algebra.op.OpGraph;
-import org.apache.jena.sparql.algebra.op.OpGroup;
 import org.apache.jena.sparql.algebra.op.OpJoin;
 import org.apache.jena.sparql.algebra.op.OpLeftJoin;
 import org.apache.jena.sparql.algebra.op.OpMinus;
 import org.apache.jena.sparql.algebra.op.OpProject;
 import org.apache.jena.sparql.algebra.op.OpSequence;
-import org.apache.jena.sparql.algebra.op.OpService;
 import org.apache.jena.sparql.algebra.op.OpTable;
 import org.apache.jena.sparql.algebra.op.OpUnion;
-import org.apache.jena.sparql.core.BasicPattern;
 import org.apache.jena.sparql.core.Var;
 import org.apache.jena.sparql.expr.E_Bound;
 import org.apache.jena.sparql.expr.E_If;
@@ -43,15 +48,15 @@ import org.nunatak.query.algebra.MentionedVariables;
 import org.nunatak.runtime.StoreException;
 
 /**
- * Makes a free search test the value that another pattern gives its variable. A free search is a
- * {@code bif:contains} whose subject is the object of no adjacent triple. It enumerates stored
- * strings, so a join with it would lose each computed string.
+ * Makes a {@linkplain FreeSearches free search} test the value that another pattern gives its
+ * variable. It enumerates stored strings, so a join with it would lose each computed string.
  *
  * <ul>
  *   <li>After a part of its own group that has the variable, the search is a filter.
  *   <li>If a join, OPTIONAL or EXISTS can give it a computed value, the search gets two branches.
  *       One tests the solutions that bind the variable, and one enumerates strings for the others.
- *   <li>If the search must be evaluated before that value is known, the query is refused.
+ *   <li>If the search must bind the variable before that value is known, it also enumerates the
+ *       computed strings: see {@link SearchCandidates}.
  * </ul>
  */
 final class ContainsScopes {
@@ -68,7 +73,7 @@ final class ContainsScopes {
   }
 
   static Op resolveSearches(Op pattern, Set<Var> searchedVariables) {
-    return new ContainsScopes(searchedVariables).resolvePattern(pattern);
+    return new ContainsScopes(searchedVariables).resolvePattern(pattern, Set.of());
   }
 
   /**
@@ -93,7 +98,8 @@ final class ContainsScopes {
                 path -> path.isTriple() && TextSearchRewriter.isContainsSearch(path.asTriple()));
   }
 
-  private Op resolvePattern(Op pattern) {
+  /** An enclosing EXISTS substitutes {@code outerVariables}. */
+  private Op resolvePattern(Op pattern, Set<Var> outerVariables) {
     ExprList conditions = new ExprList();
     Op remainder =
         pattern instanceof OpJoin join
@@ -101,14 +107,22 @@ final class ContainsScopes {
                 join.getLeft(),
                 extractFilters(join.getRight(), OpVars.visibleVars(join.getLeft()), conditions))
             : extractFilters(pattern, new HashSet<>(), conditions);
+    UnaryOperator<Op> resolveTest =
+        test -> {
+          Set<Var> substitutedVariables = new HashSet<>(outerVariables);
+          Operators.listInputs(pattern)
+              .forEach(input -> OpVars.visibleVars(input, substitutedVariables));
+          return resolvePattern(test, substitutedVariables);
+        };
     Op result =
         Operators.mapExpressions(
-            Operators.mapInputs(remainder, this::resolvePattern),
-            expression -> Operators.mapExistsPatterns(expression, this::resolvePattern));
+            Operators.mapInputs(remainder, input -> resolvePattern(input, outerVariables)),
+            expression -> Operators.mapExistsPatterns(expression, resolveTest));
     for (Var variable : searchedVariables) {
       if (isComputed(pattern, variable)
           || Operators.listInputs(pattern).stream().anyMatch(op -> isComputed(op, variable))) {
-        result = resolveOperands(resolveExists(result, variable), variable, conditions);
+        result =
+            resolveOperands(resolveExists(result, variable), variable, conditions, outerVariables);
       }
     }
     return conditions.isEmpty() ? result : OpFilter.filterDirect(conditions, result);
@@ -142,36 +156,106 @@ final class ContainsScopes {
   }
 
   /** Passes a computed {@code variable} from one operand of {@code pattern} to the other. */
-  private Op resolveOperands(Op pattern, Var variable, ExprList conditions) {
-    return switch (pattern) {
-      case OpJoin join when needsValue(join.getRight(), join.getLeft(), variable) -> {
-        if (needsValue(join.getLeft(), join.getRight(), variable)) {
-          throw createError(variable);
-        }
-        ValueTest test = new ValueTest(variable, conditions);
-        yield join.copy(test.markSource(join.getLeft()), test.splitSearches(join.getRight()));
+  private Op resolveOperands(
+      Op pattern, Var variable, ExprList conditions, Set<Var> outerVariables) {
+    if (!(pattern instanceof Op2 binary) || pattern instanceof OpUnion) {
+      return pattern;
+    }
+    Op left = binary.getLeft();
+    Op right = binary.getRight();
+    boolean leftNeedsValue = pattern instanceof OpJoin && needsValue(left, right, variable);
+    boolean rightNeedsValue = needsValue(right, left, variable);
+    if (leftNeedsValue && rightNeedsValue) {
+      return splitBothOperands(left, right, variable, conditions);
+    }
+    if (!leftNeedsValue && !rightNeedsValue) {
+      return pattern;
+    }
+    Op source = leftNeedsValue ? right : left;
+    Op searches = leftNeedsValue ? left : right;
+    if (pattern instanceof OpMinus || !canSplit(searches, variable)) {
+      Op extended = new SearchCandidates(source, variable, outerVariables).extendSearches(searches);
+      return selectByBinding(binary, source, variable, extended, searches);
+    }
+    if (pattern instanceof OpLeftJoin join) {
+      ExprList joinConditions = new ExprList();
+      if (join.getExprs() != null) {
+        joinConditions.addAll(join.getExprs());
       }
-      case OpJoin join when needsValue(join.getLeft(), join.getRight(), variable) -> {
-        ValueTest test = new ValueTest(variable, conditions);
-        yield join.copy(test.splitSearches(join.getLeft()), test.markSource(join.getRight()));
-      }
-      case OpLeftJoin join when needsValue(join.getRight(), join.getLeft(), variable) -> {
-        ExprList joinConditions = new ExprList();
-        if (join.getExprs() != null) {
-          joinConditions.addAll(join.getExprs());
-        }
-        ValueTest test = new ValueTest(variable, joinConditions);
-        Op optional = test.splitSearches(join.getRight());
-        yield OpLeftJoin.createLeftJoin(test.markSource(join.getLeft()), optional, joinConditions);
-      }
-      case OpMinus minus when needsValue(minus.getRight(), minus.getLeft(), variable) ->
-          throw createError(variable);
-      default -> pattern;
-    };
+      ValueTest test = new ValueTest(variable, joinConditions);
+      Op optional = test.splitSearches(right);
+      return OpLeftJoin.createLeftJoin(test.markSource(left), optional, joinConditions);
+    }
+    ValueTest test = new ValueTest(variable, conditions);
+    return leftNeedsValue
+        ? binary.copy(test.splitSearches(left), test.markSource(right))
+        : binary.copy(test.markSource(left), test.splitSearches(right));
+  }
+
+  /**
+   * Joins two operands that both compute and search {@code variable}. A left solution that tests it
+   * counts as binding it, so that only the left operand enumerates a string that both search.
+   */
+  private Op splitBothOperands(Op left, Op right, Var variable, ExprList conditions) {
+    if (!canSplit(left, variable) || !canSplit(right, variable)) {
+      throw createError(
+          variable, "both sides of a join compute and search it, and one also reads its value");
+    }
+    ValueTest leftTest = new ValueTest(variable, conditions);
+    ValueTest rightTest = new ValueTest(variable, conditions);
+    Op splitLeft = leftTest.splitSearches(left);
+    return OpJoin.create(
+        rightTest.markSource(splitLeft, leftTest.testFlags),
+        leftTest.markSource(rightTest.splitSearches(right)));
+  }
+
+  /**
+   * Applies {@code operator} to {@code source}, whose solutions meet {@code ifBound} if they bind
+   * {@code variable} and {@code ifUnbound} otherwise. A solution binds only the flag of the branch
+   * that it must not meet, so the flags give the operands of a MINUS no common variable.
+   */
+  private Op selectByBinding(Op2 operator, Op source, Var variable, Op ifBound, Op ifUnbound) {
+    Expr isBound = new E_Bound(new ExprVar(variable));
+    Expr unbound = createVariable();
+    Var boundFlag = createVariable().asVar();
+    Var unboundFlag = createVariable().asVar();
+    Op markedSource =
+        OpExtend.create(
+            OpExtend.create(source, boundFlag, new E_If(isBound, unbound, NodeValue.FALSE)),
+            unboundFlag,
+            new E_If(isBound, NodeValue.FALSE, unbound));
+    return operator.copy(
+        markedSource,
+        new OpUnion(
+            OpExtend.create(ifBound, boundFlag, NodeValue.TRUE),
+            OpExtend.create(ifUnbound, unboundFlag, NodeValue.TRUE)));
+  }
+
+  /** Returns whether {@link ValueTest} can rewrite each free search of {@code pattern}. */
+  private boolean canSplit(Op pattern, Var variable) {
+    if (!hasFreeSearch(pattern, variable)) {
+      return true;
+    }
+    boolean ignoresValue =
+        switch (pattern) {
+          case OpBGP _, OpJoin _, OpSequence _, OpUnion _ -> true;
+          case OpFilter filter when branchConditions.containsAll(filter.getExprs().getList()) ->
+              true;
+          // The test branch leaves the variable unbound, so the operator must not use it.
+          case OpFilter _, OpExtend _, OpLeftJoin _, OpMinus _ -> {
+            Set<Var> usedVariables = new HashSet<>();
+            MentionedVariables.collectVariables(
+                Operators.replaceFirstInput(pattern, OpTable.unit()), usedVariables);
+            yield !usedVariables.contains(variable);
+          }
+          default -> false;
+        };
+    return ignoresValue
+        && Operators.listInputs(pattern).stream().allMatch(input -> canSplit(input, variable));
   }
 
   /** Makes each EXISTS in the expressions of {@code pattern} test the substituted variable. */
-  private static Op resolveExists(Op pattern, Var variable) {
+  static Op resolveExists(Op pattern, Var variable) {
     return Operators.mapExpressions(
         pattern,
         expression ->
@@ -203,81 +287,14 @@ final class ContainsScopes {
     return hasFreeSearch(pattern, variable) && isComputed(source, variable);
   }
 
-  private static boolean hasFreeSearch(Op pattern, Var variable) {
-    return pattern instanceof OpBGP bgp
-        ? !listFreeSearches(bgp, variable).isEmpty()
-        : Operators.listSources(pattern, variable).stream()
-                .anyMatch(source -> hasFreeSearch(source, variable))
-            && !isAlwaysStored(pattern, variable);
-  }
-
-  /** Returns whether {@code pattern} can bind {@code variable} to a term that is not stored. */
-  private static boolean isComputed(Op pattern, Var variable) {
-    boolean isAssigned =
-        switch (pattern) {
-          case OpExtend extend when extend.getVarExprList().contains(variable) -> true;
-          case OpGroup group when group.getGroupVars().hasExpr(variable) -> true;
-          case OpTable _, OpService _ -> OpVars.visibleVars(pattern).contains(variable);
-          default ->
-              Operators.listSources(pattern, variable).stream()
-                  .anyMatch(source -> isComputed(source, variable));
-        };
-    return isAssigned && !isAlwaysStored(pattern, variable);
-  }
-
-  /** Returns whether {@code variable} is the object of a statement in every solution. */
-  private static boolean isAlwaysStored(Op pattern, Var variable) {
-    List<Op> sources = Operators.listSources(pattern, variable);
-    return switch (pattern) {
-      case OpBGP bgp ->
-          bgp.getPattern().getList().stream()
-              .anyMatch(triple -> triple.getObject().equals(variable));
-      case OpExtend extend when extend.getVarExprList().getExpr(variable) instanceof ExprVar from ->
-          isAlwaysStored(extend.getSubOp(), from.asVar());
-      case OpUnion _ -> sources.stream().allMatch(source -> isAlwaysStored(source, variable));
-      case OpLeftJoin join -> isAlwaysStored(join.getLeft(), variable);
-      default -> sources.stream().anyMatch(source -> isAlwaysStored(source, variable));
-    };
-  }
-
-  private static List<Triple> listFreeSearches(OpBGP bgp, Var variable) {
-    return isAlwaysStored(bgp, variable)
-        ? List.of()
-        : bgp.getPattern().getList().stream()
-            .filter(TextSearchRewriter::isContainsSearch)
-            .filter(search -> search.getSubject().equals(variable))
-            .toList();
-  }
-
-  private static Op replaceSearches(OpBGP bgp, Var variable, Function<Triple, Op> replacement) {
-    List<Triple> searches = listFreeSearches(bgp, variable);
-    return searches.stream()
-        .map(replacement)
-        .reduce(removeTriples(bgp, searches), OpJoin::createReduce);
-  }
-
-  private static Op removeTriples(OpBGP bgp, List<Triple> removedTriples) {
-    if (removedTriples.isEmpty()) {
-      return bgp;
-    }
-    List<Triple> triples = new ArrayList<>(bgp.getPattern().getList());
-    triples.removeAll(removedTriples);
-    return triples.isEmpty() ? OpTable.unit() : new OpBGP(BasicPattern.wrap(triples));
-  }
-
-  private static Op createPattern(Triple search) {
-    return new OpBGP(BasicPattern.wrap(List.of(search)));
-  }
-
   private static Op createTest(Expr condition) {
     return OpFilter.filter(condition, OpTable.unit());
   }
 
-  private static StoreException createError(Var variable) {
+  static StoreException createError(Var variable, String reason) {
     return TextQueryCall.createError(
-        ("bif:contains cannot search %s, which another group computes; write"
-                + " FILTER(bif:contains(%<s, ...)) where it is bound")
-            .formatted(variable));
+        "bif:contains cannot search %s, because %s; write FILTER(bif:contains(%1$s, ...)) where it is bound"
+            .formatted(variable, reason));
   }
 
   /** The name cannot occur in a query, and {@code SELECT *} omits it. */
@@ -301,39 +318,35 @@ final class ContainsScopes {
     private final ExprList conditions;
     private final ExprVar isBound = createVariable();
 
+    /** The {@code ?isTest} of each search that has been split. */
+    private final List<Expr> testFlags = new ArrayList<>();
+
     ValueTest(Var variable, ExprList conditions) {
       this.variable = variable;
       this.conditions = conditions;
     }
 
     Op markSource(Op source) {
-      return OpExtend.create(source, isBound.asVar(), new E_Bound(new ExprVar(variable)));
+      return markSource(source, List.of());
     }
 
+    /** A solution in which one of {@code flags} is true also counts as binding the variable. */
+    Op markSource(Op source, List<Expr> flags) {
+      Expr hasValue = new E_Bound(new ExprVar(variable));
+      for (Expr flag : flags) {
+        hasValue = new E_LogicalOr(hasValue, new E_LogicalAnd(new E_Bound(flag), flag));
+      }
+      return OpExtend.create(source, isBound.asVar(), hasValue);
+    }
+
+    /** {@link #canSplit} must accept {@code pattern}. */
     Op splitSearches(Op pattern) {
       if (!hasFreeSearch(pattern, variable)) {
         return pattern;
       }
-      return switch (pattern) {
-        case OpBGP bgp -> replaceSearches(bgp, variable, this::splitSearch);
-        case OpJoin _, OpSequence _, OpUnion _ -> Operators.mapInputs(pattern, this::splitSearches);
-        case OpFilter filter when branchConditions.containsAll(filter.getExprs().getList()) ->
-            Operators.mapInputs(pattern, this::splitSearches);
-        case OpFilter _, OpExtend _, OpLeftJoin _, OpMinus _ -> splitFirstInput(pattern);
-        default -> throw createError(variable);
-      };
-    }
-
-    /** The test branch leaves the variable unbound, so the rest of the operator must not use it. */
-    private Op splitFirstInput(Op pattern) {
-      Op first = Operators.listInputs(pattern).getFirst();
-      Set<Var> usedVariables = new HashSet<>();
-      MentionedVariables.collectVariables(
-          Operators.replaceFirstInput(pattern, OpTable.unit()), usedVariables);
-      if (usedVariables.contains(variable)) {
-        throw createError(variable);
-      }
-      return Operators.replaceFirstInput(pattern, splitSearches(first));
+      return pattern instanceof OpBGP bgp
+          ? replaceSearches(bgp, variable, this::splitSearch)
+          : Operators.mapInputs(pattern, this::splitSearches);
     }
 
     private Op splitSearch(Triple search) {
@@ -343,6 +356,7 @@ final class ContainsScopes {
           new E_LogicalOr(
               new E_LogicalNot(new E_Bound(isTest)),
               new E_If(isTest, isMatch, new E_LogicalNot(isBound)));
+      testFlags.add(isTest);
       conditions.add(condition);
       branchConditions.add(condition);
       return new OpUnion(

@@ -16,6 +16,7 @@ import com.google.common.base.CharMatcher;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Multimaps;
+import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -110,6 +111,14 @@ public final class ServiceSource extends NodeValueString {
           inputs.unboundVariables().stream()
               .map(variable -> "FILTER(!BOUND(" + variable + "))")
               .collect(joining(" ", "{ " + pattern + " ", " }"));
+    }
+    if (inputs.rows().stream()
+        .flatMap(row -> Streams.stream(row.vars()))
+        .distinct()
+        .anyMatch(variable -> FreeSearches.hasFreeSearch(service.getSubOp(), variable))) {
+      // Without the OFFSET, the search would test the sent values instead of the endpoint's
+      // strings.
+      pattern = "{ SELECT * WHERE %s OFFSET 0 }".formatted(pattern);
     }
     if (!inputs.rows().getFirst().isEmpty()) {
       pattern = "{ %s %s }".formatted(formatInputs(inputs.rows()), pattern);
