@@ -32,3 +32,26 @@ One node of `256m` ran `benchmarks/request_mixes.py`, without a cap of the opera
 
 The JVM's part is 102 MiB, but classes, symbols, code and stacks alone took about 110. The smaller heap fits in that one run, but was not adopted: it lowers every limit that follows the heap by a third,
 and which requests would then always fail was not examined. `test_small_process_exceeds_memory` shows the excess.
+
+### A second attempt, to keep the heap
+
+Native memory tracking of the same workload on 4 cores, near a peak of 295 MiB, of which the tracking took 5:
+
+| Part | MiB |
+|---|---|
+| Heap | 120 |
+| Metadata of 16,900 classes, and symbols | 81 |
+| Stacks of about 100 threads, with one of 13 MiB for a deep regular expression | 27 |
+| Compiled code | 14 |
+| The JDK's class archive, which its relocation makes private | 11 |
+| Freed chunks of the JVM's arenas | 12 |
+| Direct buffers, of a limit of 64 that a node with peers uses more | 4 |
+
+| Attempt, one run each with the tracking | Duration | Peak, MiB |
+|---|---|---|
+| `ArchiveRelocationMode=0`, one compiler thread, no compilation of huge methods, a trim every 500 ms, one malloc arena and a low mmap threshold | 40 s | 282 |
+| An archive of the application's classes from a training run (81 MiB), with `ArchiveRelocationMode=0` | 60 s | 254 |
+
+The guess that malloc and the compiler held the excess was wrong: the class metadata does, and no option bounds it without ending the process.
+The archive moves most of that into the page cache, but leaves no margin for direct buffers. It is also valid only for one build of the JDK and unchanged jar files, whereas `dist/` runs on any JDK 25.
+Neither attempt was adopted. A true bound needs a heap of about 80 MiB, with the lower limits that follow from it, or the archive together with smaller direct buffers.
