@@ -1,11 +1,17 @@
 """Wall clocks that a test can set, and reads by time."""
 
+import signal
 import time
+import uuid
+from collections.abc import Callable
 from datetime import datetime, timezone
 from pathlib import Path
 
+from harness import require_settled
 from node import Node, Response
-from preconditions import require_condition, wait_until
+from preconditions import require_condition, run_command, wait_until
+
+CLOCK_STEP_SECONDS = 5
 
 
 class FakeClock:
@@ -32,6 +38,14 @@ class FakeClock:
         temporary_path.replace(self._offset_path)
 
 
+def simulate_reboot(directory: Path) -> None:
+    """Gives later processes of this test's mount namespace another boot ID."""
+    boot_id = uuid.uuid4()
+    path = directory / f"{boot_id}.boot_id"
+    path.write_text(f"{boot_id}\n")
+    run_command("mount", "--bind", path, "/proc/sys/kernel/random/boot_id")
+
+
 def format_current_time(offset_seconds: float = 0) -> str:
     instant = datetime.fromtimestamp(time.time() + offset_seconds, timezone.utc)
     return instant.isoformat(timespec="milliseconds").replace("+00:00", "Z")
@@ -49,3 +63,32 @@ def count_statements_at(node: Node, snapshot: str) -> Response:
     require_condition(wait_until(send_query, 60), f"the node is unavailable: {responses[-1]}")
     response = responses[-1]
     return response._replace(body=response.body.split()[1]) if response.status == 200 else response
+
+
+def assert_count_or_refusal(node: Node, snapshot: str, count: int, permits_refusal: bool) -> None:
+    response = count_statements_at(node, snapshot)
+    is_refused = response.status == 400 and permits_refusal
+    assert is_refused or response.body == str(count), f"expected {count} statements: {response}"
+
+
+def check_steps_between_restarts(
+    node: Node, clock: FakeClock, is_control: bool, handle_stop: Callable[[], None] = lambda: None
+) -> None:
+    """Sets the clock back during one stop of a running node, and corrects it during another."""
+
+    def restart_node(offset_seconds: int) -> None:
+        node.stop_process(signal.SIGTERM)
+        handle_stop()
+        clock.set_offset(offset_seconds)
+        time.sleep(CLOCK_STEP_SECONDS)
+        node.start_process()
+        require_settled([node])
+
+    node.commit_update("INSERT DATA { <urn:s> <urn:p> 1 }")
+    restart_node(0 if is_control else -CLOCK_STEP_SECONDS)
+    read_time = format_current_time()
+    time.sleep(2)
+    node.commit_update("INSERT DATA { <urn:s> <urn:p> 2 }")
+    restart_node(0)
+
+    assert_count_or_refusal(node, read_time, 1, permits_refusal=not is_control)

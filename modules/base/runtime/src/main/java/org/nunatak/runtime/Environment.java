@@ -89,6 +89,14 @@ public interface Environment {
   /** Returns the wall-clock time, which may be wrong and may jump. It is only for reports. */
   long getEpochMillis();
 
+  /**
+   * Returns an ID for the origin of {@link EventLoop#getNanoTime}. Two processes of a node get the
+   * same one only if the later continues the monotonic clock of the earlier.
+   */
+  default long readMonotonicClockId() {
+    return getRandom().nextLong();
+  }
+
   /** Stops the node at once, after a violated invariant or a disk failure. */
   void halt(Throwable cause);
 }

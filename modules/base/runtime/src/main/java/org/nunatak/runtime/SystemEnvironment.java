@@ -1,6 +1,10 @@
 package org.nunatak.runtime;
 
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -33,6 +37,8 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(30);
   private static final int IO_THREAD_COUNT = 8;
   private static final int HALT_EXIT_STATUS = 70;
+  private static final Path BOOT_ID_PATH = Path.of("/proc/sys/kernel/random/boot_id");
+  private static final Path TIME_NAMESPACE_PATH = Path.of("/proc/self/timens_offsets");
 
   private final Disk disk;
   private final Disk expendableDisk;
@@ -177,6 +183,21 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   @Override
   public long getEpochMillis() {
     return System.currentTimeMillis();
+  }
+
+  /** On Linux, {@link System#nanoTime} counts from the boot, plus the time namespace's offset. */
+  @Override
+  public long readMonotonicClockId() {
+    try {
+      Hasher hasher = Hashing.sha256().newHasher().putBytes(Files.readAllBytes(BOOT_ID_PATH));
+      if (Files.exists(TIME_NAMESPACE_PATH)) {
+        hasher.putBytes(Files.readAllBytes(TIME_NAMESPACE_PATH));
+      }
+      return hasher.hash().asLong();
+    } catch (IOException failure) {
+      LOGGER.debug("the origin of the monotonic clock is unknown", failure);
+      return Environment.super.readMonotonicClockId();
+    }
   }
 
   @Override

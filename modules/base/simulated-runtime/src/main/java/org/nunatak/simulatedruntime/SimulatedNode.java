@@ -26,6 +26,7 @@ public final class SimulatedNode {
   private Latency ioLatency = Latency.ofMicros(100, 2000);
   private Consumer<Throwable> haltHandler;
   private boolean isPoweredOn = true;
+  private boolean keepsClocks;
 
   SimulatedNode(Simulation simulation, String host, int port) {
     this.simulation = simulation;
@@ -82,9 +83,18 @@ public final class SimulatedNode {
   public void restart() {
     kill();
     disk.prepareRestart();
-    isPoweredOn = true;
+    SimulatedProcess previous = process;
     process = new SimulatedProcess(simulation, this);
+    if (keepsClocks && isPoweredOn) {
+      process.continueClocks(previous);
+    }
+    isPoweredOn = true;
     transport = new SimulatedTransport(simulation, this, process);
+  }
+
+  /** Lets both clocks continue in later processes, unless the machine loses power before one. */
+  public void keepClocksAcrossRestarts() {
+    keepsClocks = true;
   }
 
   /** Sets the versions that the processes after the next {@link #restart} claim to support. */

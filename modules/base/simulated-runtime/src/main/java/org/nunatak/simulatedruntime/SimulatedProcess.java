@@ -35,6 +35,7 @@ final class SimulatedProcess implements Environment {
   private final BackgroundScheduler backgroundScheduler;
   private final NodeMemory memory = new NodeMemory(/* heapBytes= */ 1L << 30);
   private final ArrayDeque<Runnable> deferredTasks = new ArrayDeque<>();
+  private long monotonicClockId;
   private long clockOffsetNanos;
   private long wallClockShiftMillis;
   private long resumeTimeNanos;
@@ -48,6 +49,7 @@ final class SimulatedProcess implements Environment {
     random = new SplittableRandom(simulation.getRandom().nextLong());
     // As with System.nanoTime, the origin is arbitrary and differs between processes.
     clockOffsetNanos = random.nextLong(1L << 40, 1L << 50);
+    monotonicClockId = clockOffsetNanos;
     overloadController = new OverloadController(simulation::getNanoTime, /* coreCount= */ 1);
     backgroundScheduler =
         new BackgroundScheduler(simulation::getNanoTime, /* coreCount= */ 4, overloadController);
@@ -130,6 +132,17 @@ final class SimulatedProcess implements Environment {
   public long getEpochMillis() {
     // The clocks of two processes differ by up to 13 days.
     return (simulation.getNanoTime() + clockOffsetNanos) / 1_000_000 + wallClockShiftMillis;
+  }
+
+  @Override
+  public long readMonotonicClockId() {
+    return monotonicClockId;
+  }
+
+  void continueClocks(SimulatedProcess previous) {
+    monotonicClockId = previous.monotonicClockId;
+    clockOffsetNanos = previous.clockOffsetNanos;
+    wallClockShiftMillis = previous.wallClockShiftMillis;
   }
 
   @Override

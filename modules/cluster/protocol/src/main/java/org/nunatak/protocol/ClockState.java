@@ -21,6 +21,7 @@ import org.nunatak.runtime.Since;
  * @param openIntervals for each of the jumps, a part in which no time has named a snapshot
  * @param retiredIntervals times that may have named a snapshot before a correction went back past
  *     them, in ascending order. They name none again
+ * @param settings null until a leader has read the clocks under cluster version 5
  */
 public record ClockState(
     long closedMillis,
@@ -28,9 +29,10 @@ public record ClockState(
     boolean isConfirmed,
     boolean isUnknown,
     @Since(5) List<Interval> openIntervals,
-    @Since(5) List<Interval> retiredIntervals) {
+    @Since(5) List<Interval> retiredIntervals,
+    @Since(5) @Nullable ClockSettings settings) {
   public static final ClockState INITIAL =
-      new ClockState(0, List.of(), false, false, List.of(), List.of());
+      new ClockState(0, List.of(), false, false, List.of(), List.of(), null);
 
   private static final int JUMP_COUNT_LIMIT = 8;
 
@@ -76,7 +78,8 @@ public record ClockState(
         isConfirmed,
         isUnknown,
         openIntervals.stream().map(interval -> interval.withoutTime(epochMillis)).toList(),
-        retiredIntervals);
+        retiredIntervals,
+        settings);
   }
 
   /** Returns this state with all of the last jump as an open interval. Needs version 5. */
@@ -85,7 +88,13 @@ public record ClockState(
     List<Interval> extended = new ArrayList<>(openIntervals);
     extended.add(new Interval(jump.fromMillis(), jump.toMillis()));
     return new ClockState(
-        closedMillis, jumps, isConfirmed, isUnknown, List.copyOf(extended), retiredIntervals);
+        closedMillis,
+        jumps,
+        isConfirmed,
+        isUnknown,
+        List.copyOf(extended),
+        retiredIntervals,
+        settings);
   }
 
   /**
@@ -113,16 +122,24 @@ public record ClockState(
         openIntervals,
         retired.asRanges().stream()
             .map(range -> new Interval(range.lowerEndpoint() - 1, range.upperEndpoint()))
-            .toList());
+            .toList(),
+        settings);
   }
 
   public ClockState withConfirmation() {
-    return new ClockState(closedMillis, jumps, true, isUnknown, openIntervals, retiredIntervals);
+    return new ClockState(
+        closedMillis, jumps, true, isUnknown, openIntervals, retiredIntervals, settings);
   }
 
   public ClockState withUnknownTime(boolean isNowUnknown) {
     return new ClockState(
-        closedMillis, jumps, isConfirmed, isNowUnknown, openIntervals, retiredIntervals);
+        closedMillis, jumps, isConfirmed, isNowUnknown, openIntervals, retiredIntervals, settings);
+  }
+
+  /** Needs version 5. */
+  public ClockState withSettings(ClockSettings newSettings) {
+    return new ClockState(
+        closedMillis, jumps, isConfirmed, isUnknown, openIntervals, retiredIntervals, newSettings);
   }
 
   /** Returns this state with {@code jump} as the last one. */
@@ -161,7 +178,8 @@ public record ClockState(
               return jump != null && newJumps.contains(jump);
             })
             .toList(),
-        retiredIntervals);
+        retiredIntervals,
+        settings);
   }
 
   private static boolean containsTime(List<Interval> intervals, long epochMillis) {

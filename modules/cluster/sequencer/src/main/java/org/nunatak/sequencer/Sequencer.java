@@ -102,6 +102,7 @@ public final class Sequencer implements AutoCloseable {
   private final BackgroundScheduler scheduler;
   private final HistoryServer historyServer;
   private final LongSupplier wallClock;
+  private final long monotonicClockId;
   private final ClockReference clockReference;
   private final BooleanSupplier isDiskStalled;
   private final RandomGenerator random;
@@ -149,6 +150,7 @@ public final class Sequencer implements AutoCloseable {
     snapshotDelegate = new SnapshotDelegate(environment.getRandom());
     random = environment.getRandom();
     wallClock = environment::getEpochMillis;
+    monotonicClockId = environment.readMonotonicClockId();
     clockReference = new ClockReference(loop::getNanoTime);
     isDiskStalled = environment::isDiskStalled;
     keyExpiry = new KeyExpiry(settings, committedLog.getOutcomes(), loop.getNanoTime());
@@ -332,7 +334,7 @@ public final class Sequencer implements AutoCloseable {
     register(
         ClockMethods.READ_TIME,
         (leader, _) -> CompletableFuture.completedFuture(leader.getTimes().readKnownTime()));
-    VoterClocks.registerHandler(transport, wallClock, clockReference);
+    VoterClocks.registerHandler(loop, transport, wallClock, monotonicClockId, clockReference);
     transport.register(LeaderMethods.JOIN, loop, this::join);
     registerChange(
         LeaderMethods.DECOMMISSION,
@@ -480,14 +482,12 @@ public final class Sequencer implements AutoCloseable {
     @Override
     public void onLeadershipGained() {
       counters.recordElection(log.getElectionCause());
-      VoterClocks voterClocks = new VoterClocks(loop, transport, self.getNodeId(), wallClock);
+      VoterClocks voterClocks =
+          new VoterClocks(loop, transport, self.getNodeId(), wallClock, monotonicClockId);
       TimeIndex times = committedLog.getTimes();
       ClusterClock clock =
           new ClusterClock(
-              voterClocks::estimateTimes,
-              clockReference,
-              times.getClockState(),
-              times.getLastEpochMillis());
+              voterClocks, clockReference, times.getClockState(), times.getLastEpochMillis());
       LogAppender appender = new LogAppender(log, committedLog, clock);
       if (appender.getState().getNodes().isEmpty()) {
         int version = transport.getClusterVersion().getProgram().newestClusterVersion();

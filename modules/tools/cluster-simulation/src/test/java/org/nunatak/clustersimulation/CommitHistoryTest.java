@@ -157,8 +157,8 @@ final class CommitHistoryTest {
     setClock(sessions.get(nodeIndex), getTrueMillis() - Duration.ofDays(1).toMillis());
     simulation.runFor(Duration.ofSeconds(1));
     CompletableFuture<Void> delivery = new CompletableFuture<>();
-    leader.getSession().getTransport().setCallDelay("log.readClock", () -> delivery);
-    leader.getSession().getTransport().setResponseDelay("log.readClock", CompletableFuture::new);
+    leader.getSession().getTransport().setCallDelay("log.readClocks", () -> delivery);
+    leader.getSession().getTransport().setResponseDelay("log.readClocks", CompletableFuture::new);
     simulation.runFor(Duration.ofMillis(400));
     leader.getMachine().pause(Duration.ofSeconds(30));
     simulation.runFor(Duration.ofMillis(30_001));

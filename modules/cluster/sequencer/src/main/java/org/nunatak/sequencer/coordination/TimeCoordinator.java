@@ -14,7 +14,6 @@ import org.nunatak.runtime.StoreException;
 import org.nunatak.sequencer.committed.HistoryServer;
 import org.nunatak.sequencer.leader.AcknowledgementTracker;
 import org.nunatak.sequencer.leader.LeaderContext;
-import org.nunatak.sequencer.time.ClockSteps;
 import org.nunatak.sequencer.time.ClusterClock;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,7 +28,10 @@ public final class TimeCoordinator {
   private final LeaderContext context;
   private final AcknowledgementTracker acknowledgements;
   private final ClusterClock clock;
-  private final ClockSteps steps = new ClockSteps();
+  private boolean hasCheckedSteps;
+
+  /** The position of this leadership's last record that abandons times, or 0. */
+  private long abandonmentPosition;
 
   public TimeCoordinator(LeaderContext context, AcknowledgementTracker acknowledgements) {
     this.context = context;
@@ -44,7 +46,7 @@ public final class TimeCoordinator {
   public void tick() {
     boolean isKnown = clock.readRecordTime().isPresent();
     clock.checkRecordedTime().ifPresent(this::correctTime);
-    clock.readTime().ifPresent(this::checkSteps);
+    checkSteps();
     if (isKnown && (clock.isRecordDue() || context.committedLog().getTimes().hasOpenInterval())) {
       context.appender().appendClockState();
     } else {
@@ -64,10 +66,12 @@ public final class TimeCoordinator {
   }
 
   /** Lets no time name a snapshot from a period in which the clock had another setting. */
-  private void checkSteps(long nowMillis) {
-    steps
-        .addSample(nowMillis, context.loop().getNanoTime(), context.appender().getLastPosition())
-        .ifPresent(position -> context.appender().append(new LogRecord.AbandonTimes(position)));
+  private void checkSteps() {
+    hasCheckedSteps = true;
+    clock
+        .checkSteps(context.appender().getLastPosition())
+        .ifPresent(position ->
+            abandonmentPosition = context.appender().append(new LogRecord.AbandonTimes(position)));
   }
 
   private void correctTime(long nowMillis) {
@@ -75,8 +79,7 @@ public final class TimeCoordinator {
         "the cluster's clock was ahead; commit times return from {} to {}",
         Instant.ofEpochMilli(clock.getLastRecordMillis()),
         Instant.ofEpochMilli(nowMillis));
-    steps.acceptCorrection(
-        nowMillis, context.loop().getNanoTime(), context.appender().getLastPosition());
+    clock.acceptCorrection(context.appender().getLastPosition());
     clock.reopenTime(nowMillis);
     // Voters interpret a correction by the preceding state, whose record may be released earlier.
     context.appender().appendClockState();
@@ -86,6 +89,10 @@ public final class TimeCoordinator {
 
   /** Returns the snapshot that {@code epochMillis} names, once every new snapshot includes it. */
   public CompletableFuture<Long> findSnapshot(long epochMillis, HistoryServer history) {
+    if (!hasCheckedSteps) {
+      // The clock may have returned to an earlier setting before this leadership.
+      tick();
+    }
     return waitForTime(epochMillis)
         .thenCompose(_ -> closeTime(epochMillis))
         .thenCompose(_ -> history.findSnapshot(epochMillis))
@@ -126,7 +133,7 @@ public final class TimeCoordinator {
                   Instant.ofEpochMilli(nowMillis)));
     }
     if (isClosed) {
-      return CompletableFuture.completedFuture(Empty.INSTANCE);
+      return context.appender().waitForCommit(abandonmentPosition).thenApply(_ -> Empty.INSTANCE);
     }
     if (context.appender().isClosed()) {
       throw new StoreException(StoreException.Code.WRONG_NODE, "the node is no longer the leader");
@@ -145,7 +152,7 @@ public final class TimeCoordinator {
     }
     if (jump != null) {
       // The jump may be the return of the clock to an earlier setting since the last tick.
-      checkSteps(nowMillis);
+      checkSteps();
     }
     clock.closeTime(epochMillis);
     context.appender().appendClockChange();

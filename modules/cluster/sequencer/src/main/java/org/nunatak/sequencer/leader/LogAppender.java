@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.log.ReplicatedLog;
@@ -72,14 +73,15 @@ public final class LogAppender {
     if (record instanceof LogRecord.Checkpoint && !state.getNodes().isEmpty()) {
       appendClockState();
     } else if (record instanceof LogRecord.Checkpoint) {
-      clock.assignTime();
+      clock.assignTime(lastPosition);
     } else if (record instanceof LogRecord.Commit
         || record instanceof LogRecord.Publish
         || record instanceof LogRecord.SetAccessRules
         || record instanceof LogRecord.SetShapeBindings
         || record instanceof LogRecord.SetNamedSnapshots) {
-      clock.assignTime();
-      if (clock.getState().isUnknown() != appendedClockState.isUnknown()) {
+      clock.assignTime(lastPosition);
+      if (clock.getState().isUnknown() != appendedClockState.isUnknown()
+          || !Objects.equals(clock.getState().settings(), appendedClockState.settings())) {
         appendClockState();
       }
     }
@@ -138,7 +140,7 @@ public final class LogAppender {
   }
 
   public void appendClockState() {
-    clock.assignTime();
+    clock.assignTime(lastPosition);
     if (appendedClockState.isUnknown() && !clock.getState().isUnknown()) {
       // The record that began the unknown times may be released before the commits under them.
       append(new LogRecord.SetClock(appendedClockState));

@@ -1,8 +1,9 @@
 package org.nunatak.sequencer.time;
 
 import java.time.Duration;
+import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.function.Supplier;
+import org.nunatak.protocol.ClockSettings;
 import org.nunatak.protocol.ClockState;
 
 /**
@@ -23,25 +24,28 @@ public final class ClusterClock {
   /** Clocks that differ by no more than this agree. */
   public static final long SKEW_LIMIT_MILLIS = 1000;
 
-  private final Supplier<long[]> voterTimes;
+  private final VoterClocks voterClocks;
+  private final ClockSteps steps;
   private final ClockReference reference;
   private ClockState state;
   private long lastRecordMillis;
   private long lastReadMillis;
   private boolean canRetireTimes;
+  private boolean hasReadTime;
 
   /**
    * Continues after the last record of the log.
    *
-   * @param voterTimes see {@link VoterClocks#estimateTimes}
    * @param lastRecordMillis the time of that record, or 0 if no record has one
    */
   public ClusterClock(
-      Supplier<long[]> voterTimes,
-      ClockReference reference,
-      ClockState state,
-      long lastRecordMillis) {
-    this.voterTimes = voterTimes;
+      VoterClocks voterClocks, ClockReference reference, ClockState state, long lastRecordMillis) {
+    this.voterClocks = voterClocks;
+    steps =
+        new ClockSteps(
+            voterClocks::readMonotonicMillis,
+            voterClocks::estimateMonotonicClocks,
+            Objects.requireNonNullElse(state.settings(), ClockSettings.INITIAL));
     this.reference = reference;
     this.state = state;
     this.lastRecordMillis = lastRecordMillis;
@@ -59,8 +63,15 @@ public final class ClusterClock {
     if (time.isPresent()) {
       long nowMillis = time.getAsLong();
       long reachedMillis = Math.max(lastReadMillis, lastRecordMillis);
-      if (lastRecordMillis != 0 && nowMillis - reachedMillis > MINIMUM_JUMP_MILLIS) {
-        state = state.withJump(new ClockState.Jump(reachedMillis, nowMillis));
+      long jumpStartMillis = reachedMillis;
+      if (!hasReadTime) {
+        hasReadTime = true;
+        // An outage that a monotonic clock has measured is no jump, so no correction enters it.
+        long expectedMillis = steps.resumeMonotonicTime(nowMillis).orElse(reachedMillis);
+        jumpStartMillis = Math.max(reachedMillis, expectedMillis - SKEW_LIMIT_MILLIS);
+      }
+      if (lastRecordMillis != 0 && nowMillis - jumpStartMillis > MINIMUM_JUMP_MILLIS) {
+        state = state.withJump(new ClockState.Jump(jumpStartMillis, nowMillis));
         if (canRetireTimes) {
           state = state.withOpenLastJump();
         }
@@ -78,7 +89,7 @@ public final class ClusterClock {
   }
 
   private OptionalLong estimateTime() {
-    long[] times = voterTimes.get();
+    long[] times = voterClocks.estimateTimes();
     long lowerMillis = times[(times.length - 1) / 2];
     long upperMillis = times[times.length / 2];
     if (times.length == 2 && upperMillis - lowerMillis > SKEW_LIMIT_MILLIS) {
@@ -105,12 +116,46 @@ public final class ClusterClock {
     return lastRecordMillis - nowMillis > SKEW_LIMIT_MILLIS;
   }
 
-  /** Advances {@link #getLastRecordMillis} to the time of a new record, or marks that unknown. */
-  public void assignTime() {
-    readRecordTime()
+  /**
+   * Advances {@link #getLastRecordMillis} to the time of the record after {@code lastPosition}, or
+   * marks that unknown. The state then has the setting of that time.
+   */
+  public void assignTime(long lastPosition) {
+    OptionalLong time =
+        canRetireTimes ? steps.sampleTime(this::readTime, lastPosition) : readTime();
+    copySettings();
+    time.stream()
+        .filter(nowMillis -> !isBehindLog(nowMillis))
+        .findFirst()
         .ifPresentOrElse(
             nowMillis -> lastRecordMillis = Math.max(lastRecordMillis, nowMillis),
             () -> state = state.withUnknownTime(true));
+  }
+
+  /**
+   * Returns the position after which the records had a wrong time, if the clock has returned to an
+   * earlier setting. The caller must abandon those times before it appends the state.
+   */
+  public OptionalLong checkSteps(long lastPosition) {
+    if (steps.sampleTime(this::readTime, lastPosition).isEmpty()) {
+      return OptionalLong.empty();
+    }
+    steps.updateMonotonicClocks();
+    OptionalLong lastTimedPosition = steps.removeRevertedSteps();
+    copySettings();
+    return lastTimedPosition;
+  }
+
+  /** Prevents {@link #checkSteps} from reporting the period that a correction is about to cover. */
+  public void acceptCorrection(long lastPosition) {
+    steps.sampleTime(this::readTime, lastPosition);
+    steps.acceptCorrection();
+  }
+
+  private void copySettings() {
+    if (canRetireTimes && !Objects.equals(steps.getSettings(), state.settings())) {
+      state = state.withSettings(steps.getSettings());
+    }
   }
 
   /** Returns whether the log needs a record of the time that {@link #readTime} last returned. */
@@ -142,7 +187,7 @@ public final class ClusterClock {
    * time rules that out.
    */
   public OptionalLong checkRecordedTime() {
-    long[] times = voterTimes.get();
+    long[] times = voterClocks.estimateTimes();
     // More than half of the clocks are at or before the upper median.
     long nowMillis = times[times.length / 2];
     boolean isFirstComparison = awaitsComparison(times.length);

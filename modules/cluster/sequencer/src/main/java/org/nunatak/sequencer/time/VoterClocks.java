@@ -1,19 +1,23 @@
 package org.nunatak.sequencer.time;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.protocol.ClockSettings.MonotonicClock;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.rpc.Transport;
 import org.nunatak.runtime.EventLoop;
 
-/** The leader's estimates of the log voters' wall clocks. Confined to the log's event loop. */
+/** The leader's estimates of the log voters' clocks. Confined to the log's event loop. */
 public final class VoterClocks {
   /**
    * Announces the cluster's time, or {@link #UNKNOWN_TIME}, and returns the node's wall-clock time.
@@ -22,6 +26,10 @@ public final class VoterClocks {
   private static final RpcMethod<Long, Long> READ_CLOCK =
       RpcMethod.ofControl("log.readClock", Long.class, Long.class);
 
+  /** Replaces {@link #READ_CLOCK} from cluster version 5 on. */
+  private static final RpcMethod<Long, Reading> READ_CLOCKS =
+      RpcMethod.ofControl("log.readClocks", Long.class, Reading.class);
+
   private static final long UNKNOWN_TIME = Long.MIN_VALUE;
 
   private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(250);
@@ -29,24 +37,38 @@ public final class VoterClocks {
   /** Also limits the extrapolation of a sample, in case the leader's monotonic clock jumps. */
   private static final Duration SAMPLE_TIMEOUT = Duration.ofSeconds(1);
 
-  /** A voter's clock showed {@code epochMillis} between the two local times. */
-  private record Sample(long epochMillis, long requestNanos, long responseNanos) {}
+  /** A slower sample says too little about the voter's monotonic clock. */
+  private static final Duration MAXIMUM_ROUND_TRIP = Duration.ofMillis(400);
+
+  /** The monotonic clock is null only in a result of {@link #READ_CLOCK}. */
+  record Reading(long epochMillis, @Nullable MonotonicReading monotonic) {}
+
+  record MonotonicReading(long clockId, long nanos) {}
+
+  /** A voter's clocks showed {@code reading} between the two local times. */
+  private record Sample(Reading reading, long requestNanos, long responseNanos) {}
 
   private final EventLoop loop;
   private final Transport transport;
   private final long localNodeId;
   private final LongSupplier localClock;
+  private final long monotonicClockId;
   private final Map<Long, Sample> samplesByNodeId = new HashMap<>();
   private long lastRequestNanos;
   private int voterCount;
   private boolean hasSampledMajority;
 
   public VoterClocks(
-      EventLoop loop, Transport transport, long localNodeId, LongSupplier localClock) {
+      EventLoop loop,
+      Transport transport,
+      long localNodeId,
+      LongSupplier localClock,
+      long monotonicClockId) {
     this.loop = loop;
     this.transport = transport;
     this.localNodeId = localNodeId;
     this.localClock = localClock;
+    this.monotonicClockId = monotonicClockId;
   }
 
   /** Returns whether the clocks of a majority of the voters have been read in this leadership. */
@@ -56,16 +78,26 @@ public final class VoterClocks {
 
   /** Answers the leader's requests, and passes the times that it announces to {@code reference}. */
   public static void registerHandler(
-      Transport transport, LongSupplier localClock, ClockReference reference) {
-    transport.register(
-        READ_CLOCK,
-        Runnable::run,
+      EventLoop loop,
+      Transport transport,
+      LongSupplier localClock,
+      long monotonicClockId,
+      ClockReference reference) {
+    Function<Long, CompletableFuture<Reading>> handler =
         clusterMillis -> {
           if (clusterMillis != UNKNOWN_TIME) {
             reference.acceptAnnouncement(clusterMillis);
           }
-          return CompletableFuture.completedFuture(localClock.getAsLong());
-        });
+          return CompletableFuture.completedFuture(
+              new Reading(
+                  localClock.getAsLong(),
+                  new MonotonicReading(monotonicClockId, loop.getNanoTime())));
+        };
+    transport.register(READ_CLOCKS, Runnable::run, handler);
+    transport.register(
+        READ_CLOCK,
+        Runnable::run,
+        clusterMillis -> handler.apply(clusterMillis).thenApply(Reading::epochMillis));
   }
 
   /**
@@ -87,13 +119,12 @@ public final class VoterClocks {
     long clusterMillis = hasSampledMajority ? clock.readTime().orElse(UNKNOWN_TIME) : UNKNOWN_TIME;
     for (Peer voter : voters) {
       if (voter.nodeId() != localNodeId) {
-        transport
-            .call(voter, READ_CLOCK, clusterMillis, SAMPLE_TIMEOUT)
+        requestReading(voter, clusterMillis)
             .whenCompleteAsync(
-                (epochMillis, failure) -> {
+                (reading, failure) -> {
                   if (failure == null) {
                     samplesByNodeId.put(
-                        voter.nodeId(), new Sample(epochMillis, requestNanos, loop.getNanoTime()));
+                        voter.nodeId(), new Sample(reading, requestNanos, loop.getNanoTime()));
                     hasSampledMajority |= isMajority(samplesByNodeId.size());
                   } else if (isMajority(samplesByNodeId.size() - 1)) {
                     // The last samples stay, so that the local clock never decides alone.
@@ -103,6 +134,35 @@ public final class VoterClocks {
                 loop);
       }
     }
+  }
+
+  private CompletableFuture<Reading> requestReading(Peer voter, long clusterMillis) {
+    return transport.getClusterVersion().getActiveVersion() >= 5
+        ? transport.call(voter, READ_CLOCKS, clusterMillis, SAMPLE_TIMEOUT)
+        : transport
+            .call(voter, READ_CLOCK, clusterMillis, SAMPLE_TIMEOUT)
+            .thenApply(epochMillis -> new Reading(epochMillis, null));
+  }
+
+  long readMonotonicMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(loop.getNanoTime());
+  }
+
+  /** Returns the local and the sampled monotonic clocks. Each offset is the local one minus it. */
+  List<MonotonicClock> estimateMonotonicClocks() {
+    List<MonotonicClock> clocks = new ArrayList<>();
+    clocks.add(new MonotonicClock(localNodeId, monotonicClockId, 0));
+    samplesByNodeId.forEach((nodeId, sample) -> {
+      MonotonicReading monotonic = sample.reading().monotonic();
+      long roundTripNanos = sample.responseNanos() - sample.requestNanos();
+      if (monotonic != null && roundTripNanos <= MAXIMUM_ROUND_TRIP.toNanos()) {
+        long offsetNanos = sample.requestNanos() + roundTripNanos / 2 - monotonic.nanos();
+        clocks.add(
+            new MonotonicClock(
+                nodeId, monotonic.clockId(), TimeUnit.NANOSECONDS.toMillis(offsetNanos)));
+      }
+    });
+    return clocks;
   }
 
   /**
@@ -128,7 +188,7 @@ public final class VoterClocks {
   }
 
   private static long extrapolateTime(Sample sample, long elapsedNanos) {
-    return sample.epochMillis()
+    return sample.reading().epochMillis()
         + TimeUnit.NANOSECONDS.toMillis(Math.min(elapsedNanos, SAMPLE_TIMEOUT.toNanos()));
   }
 

@@ -30,10 +30,10 @@ final class VoterClocksTest {
             loop,
             leader.getTransport(),
             self.nodeId(),
-            () -> getTrueMillis() + LEADER_ERROR_MILLIS);
+            () -> getTrueMillis() + LEADER_ERROR_MILLIS,
+            /* monotonicClockId= */ 1);
     ClusterClock clock =
-        new ClusterClock(
-            clocks::estimateTimes, new ClockReference(loop::getNanoTime), ClockState.INITIAL, 0);
+        new ClusterClock(clocks, new ClockReference(loop::getNanoTime), ClockState.INITIAL, 0);
     clocks.requestSamples(List.of(self, others.get(0), others.get(1)), clock);
     simulation.runFor(Duration.ofMillis(300));
 
@@ -49,7 +49,11 @@ final class VoterClocksTest {
     SimulatedNode node = simulation.addNode("voter" + nodeId);
     node.getTransport().setIdentity(1, nodeId);
     VoterClocks.registerHandler(
-        node.getTransport(), this::getTrueMillis, new ClockReference(simulation::getNanoTime));
+        node.getEnvironment().createEventLoop("log"),
+        node.getTransport(),
+        this::getTrueMillis,
+        /* monotonicClockId= */ nodeId,
+        new ClockReference(simulation::getNanoTime));
     return node.createPeer(nodeId);
   }
 

@@ -153,8 +153,7 @@ final class ArchiveReader {
     }
     long position = times.positions()[earlierCount] - 1;
     if (Longs.contains(times.untimedSnapshots(), position)
-        || end.times().untimedRanges().stream()
-            .anyMatch(range -> range.containsPosition(position))) {
+        || isAbandoned(last, position, endIndex)) {
       throw createInputError(
           ("the time %s names no snapshot, because the source's clocks disagreed or were behind"
                   + " then, or it was started from copied directories. Restore to an earlier time,"
@@ -190,6 +189,28 @@ final class ArchiveReader {
                   last.timeline().toTimestamp(position)));
     }
     return planReplay(location, lastIndex, position, lastTimedPosition, epochMillis);
+  }
+
+  /**
+   * Returns whether the source abandoned the time of a snapshot after {@code record} had stored it.
+   * The last record of its archive, at {@code endIndex}, or of a later archive then says so.
+   */
+  private boolean isAbandoned(ArchiveRecord record, long position, int endIndex) {
+    // A later archive may be of another history, in which this position has another successor.
+    long nextTimestamp = record.timeline().toTimestamp(position + 1);
+    for (int index = ids.size() - 1; index >= endIndex; index = findArchiveStart(index) - 1) {
+      ArchiveRecord end = readRecord(index);
+      boolean isSameHistory =
+          index == endIndex
+              || (end.clusterId() == record.clusterId()
+                  && end.timeline().toTimestamp(position + 1) == nextTimestamp);
+      if (isSameHistory
+          && end.times().untimedRanges().stream()
+              .anyMatch(range -> range.containsPosition(position))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**

@@ -153,6 +153,25 @@ final class ArchiveReaderTest {
   }
 
   @Test
+  void refusesATimeThatTheSourceAbandonedAfterTheEndOfItsArchive() {
+    appendRecord(List.of(), List.of(), createEntry(22, 2000), createEntry(25, 3000));
+    startLaterArchive(new SnapshotRange(21, 31));
+
+    assertRefused(1500, "clocks disagreed");
+    assertRefused(2999, "clocks disagreed");
+    assertThat(LongStream.of(1499, 4000).map(this::findPosition)).containsExactly(14L, 44L);
+  }
+
+  @Test
+  void anArchiveAfterARecoveryKeepsTheTimesOfTheLostCommits() {
+    appendRecord(List.of(), List.of(), createEntry(22, 2000), createEntry(25, 3000));
+    timeline = new Timeline(List.of(new Timeline.Fork(21, 1000)));
+    startLaterArchive(new SnapshotRange(21, 31));
+
+    assertThat(LongStream.of(1500, 2999).map(this::findPosition)).containsExactly(21L, 24L);
+  }
+
+  @Test
   void anArchiveThatStartedUnderAClockThatWasAheadHasTheTimesAfterTheCorrection() {
     writeBackup(2, 40);
     lastTimes = ArchiveRecord.Times.createEmpty(900_000);
@@ -227,6 +246,23 @@ final class ArchiveReaderTest {
     writeRecord(new ArchiveRecord.Id(40, 0), 40, 50, 4000, 45);
 
     assertThat(findPosition(4200)).isEqualTo(44);
+  }
+
+  /** Starts an archive at position 40, whose source has abandoned {@code untimedRange}. */
+  private void startLaterArchive(SnapshotRange untimedRange) {
+    long timestamp = timeline.toTimestamp(40);
+    writeBackup(2, timestamp);
+    lastTimes = ArchiveRecord.Times.createEmpty(4000);
+    writePage(
+        new ArchiveRecord.Id(timestamp, 0),
+        40,
+        new HistoryPage(
+            List.of(createEntry(45, 5000)),
+            50,
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(untimedRange)));
   }
 
   private void writeBackup(int number, long snapshot) {

@@ -1,0 +1,11 @@
+"""A clock that goes back while only the process is stopped adds no commit to an earlier time."""
+
+from clock import FakeClock, check_steps_between_restarts
+from harness import Harness, start_nodes
+
+
+def run_test(harness: Harness) -> None:
+    (node,) = harness.create_nodes(1)
+    clock = FakeClock(node, harness.directory)
+    start_nodes([node])
+    check_steps_between_restarts(node, clock, harness.is_control)
