@@ -3,6 +3,7 @@
 import gzip
 import itertools
 import os
+import re
 import shutil
 import time
 from threading import Event
@@ -13,22 +14,24 @@ from preconditions import require_condition
 from s3_mock import ROOT_LOCATION, S3Mock
 
 LOCATION = f"{ROOT_LOCATION}/export"
-SECOND_FILE_SUFFIX = "-00001.nq.gz"
+SECOND_FILE_PATTERN = re.compile(r"-00001\.nq\.gz(\.source)?$")
 
 os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
 
 
-def check_delayed_file(harness: Harness, request_index: int, supports_if_match: bool) -> None:
+def check_delayed_file(
+    harness: Harness, request_index: int, supports_if_match: bool, supports_copy: bool = True
+) -> None:
     """Delays a cancelled export's request for its second file, until the next export has ended."""
     received_event, release_event = Event(), Event()
     request_indexes = itertools.count()
 
     def delay_second_file(key: str) -> None:
-        if key.endswith(SECOND_FILE_SUFFIX) and next(request_indexes) >= request_index:
+        if SECOND_FILE_PATTERN.search(key) and next(request_indexes) >= request_index:
             received_event.set()
             release_event.wait()
 
-    storage = S3Mock(delay_second_file, supports_if_match)
+    storage = S3Mock(delay_second_file, supports_if_match, supports_copy)
     (node,) = harness.start_cluster(1, storage.create_node_options(harness.directory))
     # Over 32 MiB of text, so the first export has a file name that the second one lacks.
     node.commit_upload("".join(f'<urn:s> <urn:p> "{index:01000}" .\n' for index in range(40_000)))

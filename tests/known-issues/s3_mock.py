@@ -14,9 +14,15 @@ ROOT_LOCATION = "s3://bucket/root"
 class S3Mock(ThreadingHTTPServer):
     """Calls put_listener with the key of each received object, before it checks the conditions."""
 
-    def __init__(self, put_listener: Callable[[str], None], supports_if_match: bool) -> None:
+    def __init__(
+        self,
+        put_listener: Callable[[str], None],
+        supports_if_match: bool,
+        supports_copy: bool = True,
+    ) -> None:
         super().__init__(("127.0.0.1", 0), S3Handler)
         self.supports_if_match = supports_if_match
+        self.supports_copy = supports_copy
         self.objects: dict[str, bytes] = {}
         self.put_listener = put_listener
         Thread(target=self.serve_forever, daemon=True).start()
@@ -59,7 +65,9 @@ class S3Handler(BaseHTTPRequestHandler):
         objects = self.server.objects
         expected_tag = self.headers.get("If-Match")
         source_key = unquote(self.headers.get("x-amz-copy-source", "")).partition("/")[2]
-        if expected_tag and not self.server.supports_if_match:
+        if (expected_tag and not self.server.supports_if_match) or (
+            source_key and not self.server.supports_copy
+        ):
             self._send_error(501, "NotImplemented")
         elif (expected_tag and key not in objects) or (source_key and source_key not in objects):
             self._send_error(404, "NoSuchKey")

@@ -27,18 +27,22 @@ final class ExportFiles extends OutputStream {
   /** The same on all nodes, because two attempts at a task must cut equal files. */
   private static final int FILE_TEXT_BYTES = 32 << 20;
 
+  /** A variant of {@link ObjectStore#createObject}. */
+  interface ObjectCreator {
+    boolean createObject(String name, byte[] contents);
+  }
+
   private final ObjectStore store;
   private final int taskNumber;
-  private final byte @Nullable [] placeholder;
+  private final ObjectCreator creator;
   private final ByteArrayOutputStream contents = new ByteArrayOutputStream();
   private @Nullable OutputStream compressor;
   private int textByteCount;
   private int fileCount;
   private long byteCount;
 
-  /** With {@code placeholderComment}, each file replaces a gzip file that has only this comment. */
-  ExportFiles(ObjectStore store, int taskNumber, @Nullable String placeholderComment) {
-    placeholder = placeholderComment == null ? null : createPlaceholder(placeholderComment);
+  ExportFiles(ObjectStore store, int taskNumber, ObjectCreator creator) {
+    this.creator = creator;
     this.store = store;
     this.taskNumber = taskNumber;
   }
@@ -105,9 +109,7 @@ final class ExportFiles extends OutputStream {
 
   /** Returns the file's size. An existing file counts only if it has the same text. */
   private long storeFile(String name, byte[] file) {
-    if (placeholder == null
-        ? store.createObject(name, file)
-        : store.createOverPlaceholder(name, placeholder, file)) {
+    if (creator.createObject(name, file)) {
       return file.length;
     }
     byte[] storedFile = store.readObject(name);
@@ -117,7 +119,8 @@ final class ExportFiles extends OutputStream {
     return storedFile.length;
   }
 
-  private static byte[] createPlaceholder(String comment) {
+  /** Returns a gzip file that has only {@code comment}. */
+  static byte[] createPlaceholder(String comment) {
     GzipParameters parameters = new GzipParameters();
     parameters.setComment(comment);
     ByteArrayOutputStream file = new ByteArrayOutputStream();

@@ -36,6 +36,7 @@ import org.nunatak.storage.key.IndexOrder;
 final class ExportJobs {
   private static final String JOB_DIRECTORY = "_job/";
   private static final String PLAN_NAME = JOB_DIRECTORY + "plan";
+  private static final String PROBE_PREFIX = JOB_DIRECTORY + "probe-";
   private static final String SUCCESS_NAME = "_SUCCESS";
   private static final int WIDTH = IndexOrder.COLUMN_COUNT;
 
@@ -119,7 +120,7 @@ final class ExportJobs {
               return new Plan(
                   job.getId(),
                   admin.getReads().getRangeSpans(Keyspace.SPO),
-                  hasClusterVersion5() && store.probeDependentWrites(JOB_DIRECTORY + "probe-"));
+                  hasClusterVersion5() && store.probeDependentWrites(PROBE_PREFIX));
             });
     if (plan.jobId() != job.getId()) {
       throw createRefusal(store);
@@ -154,9 +155,10 @@ final class ExportJobs {
             gateway.getTimelines().toTimestamp(request.position()),
             Arrays.stream(statementCounts).sum(),
             results.stream().mapToLong(Result::byteCount).sum());
+    boolean usesCopy = plan.usesDependentWrites() || store.probeCopies(PROBE_PREFIX);
     job.beginCompletion(result);
-    if (plan.usesDependentWrites()) {
-      store.createEmptyCopy(SUCCESS_NAME, JOB_DIRECTORY + job.getId() + ".end");
+    if (usesCopy) {
+      store.createThroughCopy(SUCCESS_NAME, JOB_DIRECTORY + job.getId() + ".end", new byte[0]);
     } else {
       store.createObject(SUCCESS_NAME, new byte[0]);
     }
@@ -211,10 +213,21 @@ final class ExportJobs {
     }
   }
 
+  /** Selects requests that fail after the location was emptied, if the storage has such. */
+  private static ExportFiles.ObjectCreator selectCreator(ObjectStore store, Task task) {
+    String markerName = task.location().markerName();
+    if (task.usesDependentWrites()) {
+      byte[] placeholder = ExportFiles.createPlaceholder(markerName);
+      return (name, file) -> store.createOverPlaceholder(name, placeholder, file);
+    }
+    // A copy doubles the stored bytes, but needs neither If-Match nor cluster version 5.
+    return store.probeCopies(PROBE_PREFIX)
+        ? (name, file) -> store.createThroughCopy(name, markerName + "-" + name + ".source", file)
+        : store::createObject;
+  }
+
   private Result exportSpan(ObjectStore store, Task task) {
-    ExportFiles files =
-        new ExportFiles(
-            store, task.number(), task.usesDependentWrites() ? task.location().markerName() : null);
+    ExportFiles files = new ExportFiles(store, task.number(), selectCreator(store, task));
     QuadWriter writer =
         new QuadWriter(gateway, files, /* bracketsBlankNodes= */ false, Deadline.createUnlimited());
     long[] statementCounts = new long[Math.max(1, task.graphIds().length)];

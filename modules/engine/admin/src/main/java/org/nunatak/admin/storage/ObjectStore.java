@@ -20,7 +20,7 @@ public interface ObjectStore {
 
   /**
    * Returns whether the storage needs and supports the conditional requests of {@link
-   * #createOverPlaceholder} and {@link #createEmptyCopy}, which fail if they arrive after the
+   * #createOverPlaceholder} and {@link #createThroughCopy}, which fail if they arrive after the
    * location was emptied. It may store objects whose names start with {@code namePrefix}.
    */
   default boolean probeDependentWrites(String namePrefix) {
@@ -35,9 +35,18 @@ public interface ObjectStore {
     return createObject(name, contents);
   }
 
-  /** Stores an empty object, but a delayed request can store only {@code sourceName}. */
-  default void createEmptyCopy(String name, String sourceName) {
-    createObject(name, new byte[0]);
+  /** Like {@link #probeDependentWrites}, but only for {@link #createThroughCopy}. */
+  default boolean probeCopies(String namePrefix) {
+    return false;
+  }
+
+  /**
+   * Like {@link #createObject}, but a delayed request can store only {@code sourceName}, which must
+   * be unique to the job and stays in the location. Also returns false if that existed, in which
+   * case the object gets its contents.
+   */
+  default boolean createThroughCopy(String name, String sourceName, byte[] contents) {
+    return createObject(name, contents);
   }
 
   /**

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -49,24 +50,40 @@ record S3Store(S3Client client, String bucket, String prefix, @Nullable String m
     return putIfAbsent(name, contents).isPresent();
   }
 
-  /** A server may refuse {@code If-Match} or a copy, or ignore that header and overwrite. */
+  /** A server may refuse {@code If-Match}, or ignore that header and overwrite. */
   @Override
   public boolean probeDependentWrites(String namePrefix) {
     String name = namePrefix + UUID.randomUUID();
+    return runProbe(() -> {
+      String entityTag =
+          putIfAbsent(name, new byte[0])
+              .orElseThrow(() -> createFailure("the response for %s was lost".formatted(name)))
+              .eTag();
+      return entityTag != null
+          && !putIfMatch(name + "-absent", entityTag, new byte[0])
+          && !putIfMatch(name, OTHER_ENTITY_TAG, new byte[0])
+          && putIfMatch(name, entityTag, new byte[0]);
+    })
+        && probeCopies(namePrefix);
+  }
+
+  /** A server may refuse a copy, or ignore its source and store an empty object. */
+  @Override
+  public boolean probeCopies(String namePrefix) {
+    String name = namePrefix + UUID.randomUUID();
+    byte[] contents = {'\n'};
+    createObject(name, contents);
+    return runProbe(() -> {
+      copyObject(name, name + "-copy");
+      return Arrays.equals(readObject(name + "-copy"), contents);
+    });
+  }
+
+  /** Returns false if the server refuses a request of {@code probe}. */
+  private boolean runProbe(BooleanSupplier probe) {
     return sendRequest(() -> {
       try {
-        String entityTag =
-            putIfAbsent(name, new byte[0])
-                .orElseThrow(() -> createFailure("the response for %s was lost".formatted(name)))
-                .eTag();
-        if (entityTag == null
-            || putIfMatch(name + "-absent", entityTag, new byte[0])
-            || putIfMatch(name, OTHER_ENTITY_TAG, new byte[0])
-            || !putIfMatch(name, entityTag, new byte[0])) {
-          return false;
-        }
-        copyObject(name, name + "-copy");
-        return true;
+        return probe.getAsBoolean();
       } catch (S3Exception response) {
         if (!REFUSAL_STATUSES.contains(response.statusCode())) {
           throw response;
@@ -92,10 +109,15 @@ record S3Store(S3Client client, String bucket, String prefix, @Nullable String m
   }
 
   @Override
-  public void createEmptyCopy(String name, String sourceName) {
-    createObject(sourceName, new byte[0]);
+  public boolean createThroughCopy(String name, String sourceName, byte[] contents) {
+    if (hasObject(name)) {
+      return false;
+    }
+    boolean isCreated = createObject(sourceName, contents);
+    // If the location is emptied after this check, the source is deleted with it.
     checkMarker();
     var _ = sendRequest(() -> copyObject(sourceName, name));
+    return isCreated;
   }
 
   @Override

@@ -123,6 +123,18 @@ class S3StoreTest {
   }
 
   @Test
+  void usesNoCopyIfTheServerIgnoresOrRefusesItsSource() throws IOException {
+    for (int status : List.of(200, 501)) {
+      ObjectStore store =
+          startServer(request ->
+              request.startsWith("PUT") && request.contains("-copy")
+                  ? formatResponse(status, "<CopyObjectResult/>")
+                  : formatResponse(200, ""));
+      assertThat(store.probeCopies("probe-")).isFalse();
+    }
+  }
+
+  @Test
   void abortsATlsUploadThatTheServerStopsReading() throws Exception {
     Path keyStoreFile = directory.resolve("server.p12");
     ServerSocket server = createTlsServer(keyStoreFile);
