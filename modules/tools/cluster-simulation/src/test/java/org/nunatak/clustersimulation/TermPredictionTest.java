@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.commit.Transaction;
@@ -74,12 +75,24 @@ final class TermPredictionTest {
     List<Session> sessions = traffic.getContext().cluster().listSessions();
     Gateway gateway = sessions.getFirst().getNode().getGateway();
     TermBatch terms = CommitTraffic.createTerms("early", 0, 12);
+    // Counts only requests, because the response to a hedge may follow the end of its lookup.
+    AtomicInteger lookupCount = new AtomicInteger();
+    for (Session session : sessions) {
+      session
+          .getTransport()
+          .setCallDelay(
+              "lexicon.findNewTerms",
+              () -> {
+                lookupCount.incrementAndGet();
+                return CompletableFuture.completedFuture(null);
+              });
+    }
     EarlyLookup earlyLookup = gateway.startEarlyLookup(terms);
     assertThat(simulation.await(earlyLookup.result()).newTerms().terms().getCount()).isEqualTo(12);
     long[] ids =
         simulation.await(
             sessions.getLast().call("intern", other -> other.getTermResolver().internTerms(terms)));
-    long lookupCount = simulation.getNetwork().getMessageCounts().get("lexicon.findNewTerms");
+    int earlierLookupCount = lookupCount.get();
     long[] quad = {Placeholders.create(0), Placeholders.create(1), Placeholders.create(2), 0};
 
     long timestamp =
@@ -89,8 +102,7 @@ final class TermPredictionTest {
                 earlyLookup,
                 new Deadline(Readers.TIMEOUT, simulation::getNanoTime)));
 
-    assertThat(simulation.getNetwork().getMessageCounts())
-        .containsEntry("lexicon.findNewTerms", lookupCount);
+    assertThat(lookupCount.get()).isPositive().isEqualTo(earlierLookupCount);
     List<Span> spans = List.of(Span.ofAll(Keyspace.SPO));
     assertThat(
             simulation.await(
