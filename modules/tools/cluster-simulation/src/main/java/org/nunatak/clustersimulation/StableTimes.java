@@ -4,7 +4,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.nunatak.protocol.ClockCorrection;
 import org.nunatak.protocol.LeaderMethods.HistoryEntry;
+import org.nunatak.protocol.LeaderMethods.HistoryPage;
 
 /**
  * Times do not decrease along the log, and a time that has named a snapshot never names another. A
@@ -61,9 +63,15 @@ final class StableTimes {
   }
 
   /** Checks consecutive entries of the history against each other and the named snapshots. */
-  void checkEntries(List<HistoryEntry> entries) {
+  void checkEntries(HistoryPage page) {
+    List<HistoryEntry> entries = page.entries();
     if (!entries.isEmpty()) {
-      history.runAt(entries.getLast().position(), () -> checkEntryTimes(entries));
+      // The entries have the times of later corrections, whose retired times must be known first.
+      long position =
+          page.corrections().stream()
+              .mapToLong(ClockCorrection::position)
+              .reduce(entries.getLast().position(), Math::max);
+      history.runAt(position, () -> checkEntryTimes(entries));
     }
   }
 

@@ -18,7 +18,7 @@ record TimeReaders(RunContext context, Checkers checkers) {
     return session
         .call("history", gateway -> gateway.getCommitHistory().readPage(afterPosition, snapshot))
         .thenCompose(page -> {
-          checkers.stableTimes().checkEntries(page.entries());
+          checkers.stableTimes().checkEntries(page);
           return resolveTime(session, drawTime(page.entries(), clockMillis));
         });
   }
