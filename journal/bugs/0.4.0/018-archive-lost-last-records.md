@@ -31,6 +31,8 @@ Had the source been destroyed at that time, the location would be S too, with no
 | Announcing the next record in each one | S then announces a record also after a true end, so every restore after a disaster would be refused |
 | Requiring a final record | The same, since a destroyed source writes none |
 | Comparing the archive's end with the current time | The reader does not know when the source ended |
+| The object versions of a bucket | They show deletions, as the receipts do, but are rolled back with the storage, and absent from an old copy |
+| Storing the source's addresses, and asking it | It must be unreachable in the case that a restore is for, so silence cannot be a reason to refuse |
 
 Only a witness outside the location can tell: the source's job, or the `archivedTimestamp` that an operator has recorded. A restore to that timestamp is refused if the archive ends earlier.
 `archive_without_last_records` now removes the receipts too, and stays an expected failure.

@@ -22,7 +22,7 @@ The first fix assumed that no S3 write can depend on the emptying. That was wron
 | Option | Result |
 |---|---|
 | A multipart upload, which the next export aborts | Rejected: it needs two permissions that the manual of 0.4.0 did not ask for |
-| A `PUT` to a name with the job's ID, and then a copy | Chosen for `_SUCCESS`. For data it would double the storage, since the nodes may not delete |
+| A `PUT` to a name with the job's ID, and then a copy | Chosen for `_SUCCESS`. For data it doubles the storage, since the nodes may not delete |
 | A placeholder, and then a `PUT` with `If-Match` | Chosen for data |
 | Refusing a location that an earlier job has used | Rejected: another cluster does not know that job |
 
@@ -33,7 +33,22 @@ A node of 0.4.0 would adopt a placeholder as a complete file, so both need clust
 
 **Cost.** One more `PUT` and `HEAD` for each file of 32 MiB, and five requests for the probe. A versioned bucket keeps each placeholder as an old version.
 
-**What remains.** Without `If-Match`, the storage executes a `PUT` of an absent key whatever has happened since it was sent, and the next export cannot know the key: `late_s3_export_write`.
-With it, a late write needs two delayed requests for one file: a repetition of the placeholder, and then the contents.
-
 **Test.** `delayed_s3_export_requests` failed without the fix. `S3BackupTest` runs the requests against SeaweedFS, and `S3StoreTest` the probe against servers that lack them.
+
+## Without `If-Match`, and before cluster version 5
+
+These cases stayed open only because the copy doubles the storage, which is no reason to accept a wrong export.
+
+**Fix.** Without placeholders, a task stores each file in `_job/`, under a name with the job's ID, checks the marker, and copies it. The emptying deletes the source, so a late copy fails.
+Only complete files appear, which a node of 0.4.0 can adopt, and each task probes the copy itself, so no plan or message changes. The probe reads its copy back: a server that ignores the source would store empty files.
+
+**Cost.** Such an export takes twice the space until `_job/` is deleted, and three requests for each task's probe.
+
+**Tests.** `delayed_s3_export_copy` failed without the fix. `S3StoreTest.usesNoCopyIfTheServerIgnoresOrRefusesItsSource` covers the probe.
+
+## What remains
+
+A storage that cannot copy objects gets plain writes. It executes a `PUT` of an absent key whatever has happened since it was sent, and the next export cannot know the key: `late_s3_export_write`.
+Refusing such a storage would end exports that the manual of 0.4.0 permits. A node that still runs 0.4.0 writes plainly too.
+
+On any storage, two delayed requests for one file still suffice: a repetition of the placeholder or the source, and then the contents or the copy. Such a copy can also replace a file of the next export.

@@ -11,7 +11,7 @@
 **Attempts.** Checking on every first use of a time failed two tests, by refusing times from before a step. Correcting past closed times only for jumps that a leader has watched would bring back bug 49 for a node that starts with a wrong clock.
 
 **Cost.** The correction is not undone: the commits between the outage and the step keep its time in the change feed, and the times from the start of the outage to the return get 400.
-Until the clock returns, the step cannot be told from the correction of a node that started with a clock that was ahead. That, and a restart before the return, belong to the known issue `clock_set_back`.
+Until the clock returns, the step cannot be told from the correction of a node that started with a clock that was ahead. [Bug 46](046-clock-behind-includes-later-commits.md#across-leaders-restarts-and-archives) later limited that to an outage with a reboot (`clock_set_back_into_outage`).
 
 **Tests.** The three cases of `ClockCorrectionTest.aRevertedStepIntoAnOutageAddsNoCommitToATimeOfTheOutage` failed without the fix.
 
