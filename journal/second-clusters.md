@@ -42,6 +42,7 @@ N is the node that decides, and S a node from whose directory the recovery was m
 | Any, while the state of either node lacks that node | Any | No description, so no decision until the next call |
 | N calls | Release 0.4.0, which gives no description | N runs |
 | N is called as a member | Release 0.4.0 | N exits if it is alone, as in that release, and its timeline has no recovery or restore |
+| N has cluster version 5, and is called | Release 0.4.0 | The transport refuses the connection and logs that, so N runs |
 | N runs release 0.4.0 | Any | N exits only if it is alone and is called as a member |
 
 ## Why the open cases stay open
