@@ -79,7 +79,17 @@ Median (range) of the same runs. One run of 0.4.0 lost 733 s of CPU time to the 
 | Analytic geometric mean, ms | 2,482 (2,234-3,437) | 2,258 (2,244-2,685) |
 | Analytic queries that exceeded 15 s | 0 in each run | **2, 0 and 2** |
 
-The timeouts that were printed are of `potency-by-organism`, in the two runs that lost CPU time. Whether a fix has made that query slower under contention is not known.
+The timeouts that were printed are of `potency-by-organism`, in the two runs that lost CPU time. That suggested a regression, but a further series did not confirm it.
+It ran `benchmarks/stand_in/run.py` with the same nodes, 100 million triples, and `day --warmup 30 --duration 90` directly after the load, which overloads them at first. Three alternating runs, of which the first of each build lost over 500 s of CPU time:
+
+| | 0.4.0 | 107dfec2 |
+|---|---|---|
+| Failed requests, with the warm-up. All that were printed are timeouts of analytic queries | 13, 6, 5 | 14, 6, 4 |
+| Analytic timeouts after the warm-up | 5, 0, 0 | 6, 0, 0 |
+| `potency-by-organism`, p50 in ms | 9,044, 1,737, 2,949 | 6,324, 1,835, 1,532 |
+| Analytic geometric mean, ms | 5,979, 1,209, 1,647 | 3,769, 1,277, 1,360 |
+
+So both builds time out when overloaded, on that query among others.
 
 ## Mistakes
 
