@@ -125,6 +125,28 @@ class DeterministicAggregateTest {
 
   @ParameterizedTest
   @EnumSource(names = {"NEVER", "ALWAYS"})
+  void pagesOfASortedSubqueryHaveTheSameSamplesAndConcatenations(DistributionMode mode) {
+    DifferentialTest.setMode(cluster, mode);
+    String subquery =
+        "{ SELECT ?panel (%s AS ?x) { ?s :panel ?panel; :name ?n } GROUP BY ?panel ORDER BY ?x ?panel }";
+    for (String frame :
+        List.of(
+            "SELECT ?x { %s } LIMIT 2",
+            "SELECT ?x { %s FILTER(BOUND(?x)) OPTIONAL { ?panel :name ?label } } OFFSET 38",
+            "SELECT ?x { SELECT * { %s } } LIMIT 2 OFFSET 2")) {
+      String query = frame.formatted(subquery);
+
+      assertThat(cluster.selectLines(query.formatted("SAMPLE(?n)")))
+          .as(frame)
+          .containsExactly("\"n000\"", "\"n000\"");
+      assertThat(cluster.selectLines(query.formatted("SUBSTR(GROUP_CONCAT(?n), 1, 9)")))
+          .as(frame)
+          .containsExactly("\"n000 n001\"", "\"n000 n001\"");
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NEVER", "ALWAYS"})
   void pagesFollowTheUnprojectedKeysOfADistinctSubquery(DistributionMode mode) {
     DifferentialTest.setMode(cluster, mode);
     String query =

@@ -11,11 +11,15 @@ import java.util.function.UnaryOperator;
 import org.apache.jena.query.Query;
 import org.apache.jena.query.SortCondition;
 import org.apache.jena.sparql.algebra.Op;
+import org.apache.jena.sparql.algebra.op.Op1;
+import org.apache.jena.sparql.algebra.op.Op2;
 import org.apache.jena.sparql.algebra.op.OpDistinct;
 import org.apache.jena.sparql.algebra.op.OpGroup;
+import org.apache.jena.sparql.algebra.op.OpMinus;
 import org.apache.jena.sparql.algebra.op.OpOrder;
 import org.apache.jena.sparql.algebra.op.OpProject;
 import org.apache.jena.sparql.algebra.op.OpReduced;
+import org.apache.jena.sparql.algebra.op.OpService;
 import org.apache.jena.sparql.algebra.op.OpSlice;
 import org.apache.jena.sparql.core.Var;
 import org.apache.jena.sparql.expr.Expr;
@@ -85,7 +89,7 @@ final class ModifierTranslator {
     List<SortCondition> order = op instanceof OpOrder sort ? sort.getConditions() : List.of();
     boolean isSliced = offset > 0 || limit < Long.MAX_VALUE;
     boolean wasInPagedQuery = names.symbols().isInPagedQuery();
-    names.symbols().setInPagedQuery(wasInPagedQuery || (isSliced && !order.isEmpty()));
+    names.symbols().setInPagedQuery(wasInPagedQuery || (isSliced && hasSortedRows(op)));
     SubqueryOrder subqueryOrder = names.symbols().getSubqueryOrder();
     Op inputOp = op instanceof OpOrder sort ? sort.getSubOp() : op;
     OrderedPattern input =
@@ -112,6 +116,18 @@ final class ModifierTranslator {
     }
     subqueryOrder.addKeys(outputKeys);
     return isSliced ? repeatPerGraph(pattern) : pattern;
+  }
+
+  /** Returns whether an ORDER BY, also one of a subquery, sorts rows that {@code op} passes on. */
+  private static boolean hasSortedRows(Op op) {
+    return switch (op) {
+      case OpOrder _ -> true;
+      case OpGroup _, OpService _ -> false;
+      case OpMinus minus -> hasSortedRows(minus.getLeft());
+      case Op1 unary -> hasSortedRows(unary.getSubOp());
+      case Op2 binary -> hasSortedRows(binary.getLeft()) || hasSortedRows(binary.getRight());
+      default -> false;
+    };
   }
 
   private void addDistinct(SlotSet slots, boolean keepsKeys) {
