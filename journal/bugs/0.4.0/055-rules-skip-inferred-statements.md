@@ -18,6 +18,6 @@ domain.
 **Cost.** Only schemas with such axioms get larger patterns. In 21 of 60 random schemas with about five such axioms among 14 properties, a
 query exceeded a limit of 256 MiB or of its size and got 413. The answers before each such refusal, and all those of the other 39 schemas,
 equalled a rule engine's. That is why `InferenceDifferentialTest` fails with more seeds. It now goes on after a refusal: of 6,000 queries on 200 schemas,
-1,206 on 59 schemas got 413, and no answer was wrong. The refusals stay open as `recursive_type_axioms`: they need a fixpoint at run time in place of the unfolding, which was not attempted.
+1,206 on 59 schemas got 413, and no answer was wrong. A [closed form](new-recursive-type-axioms.md) has since replaced the unfolding.
 
 **Test.** `InferenceTest.rulesApplyToInferredStatements`, and a third case of `InferenceDifferentialTest` with axioms about the vocabulary.

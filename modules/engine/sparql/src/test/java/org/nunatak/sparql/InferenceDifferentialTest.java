@@ -71,7 +71,12 @@ class InferenceDifferentialTest {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @CsvSource({"1, NEVER, 0, false", "3, ALWAYS, 100000, false", "1, NEVER, 200000, true"})
+  @CsvSource({
+    "1, NEVER, 0, false",
+    "3, ALWAYS, 100000, false",
+    "1, NEVER, 200000, true",
+    "3, ALWAYS, 200004, true"
+  })
   void agreesWithTheRulesOnRandomSchemas(
       int nodeCount, DistributionMode mode, int seedOffset, boolean describesVocabulary) {
     List<String> differences = new ArrayList<>();
@@ -101,8 +106,9 @@ class InferenceDifferentialTest {
           try {
             rows = cluster.selectRows(query, TestCluster.createOptions().withInference());
           } catch (StoreException failure) {
-            // Axioms about rdf:type can exceed a limit, which must not hide later differences.
-            refusals.add("\nseed " + seed + ": " + failure.getMessage());
+            // A refusal must not hide later differences.
+            refusals.add(
+                "\nseed " + seed + ": " + failure.getMessage() + query.replace(PREFIXES, ""));
             continue;
           }
           String difference =

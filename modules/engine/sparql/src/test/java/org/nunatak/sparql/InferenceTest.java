@@ -257,6 +257,26 @@ class InferenceTest {
     assertThat(selectLines("SELECT * { ?s ?p ?o }")).contains(":x :in :L", ":L :has :x");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          :in a owl:SymmetricProperty, owl:TransitiveProperty; rdfs:domain :K; rdfs:range :L . rdfs:subClassOf rdfs:subPropertyOf :in | :x a :L . :A a :K . :x a :x
+          :in a owl:SymmetricProperty . :x rdfs:subClassOf :w . :A rdfs:subClassOf :B | :B a :w . :w a :B
+          :in a owl:TransitiveProperty . :A rdfs:subClassOf :B . :B a :C . :C rdfs:subClassOf :D . :D a :E . :E rdfs:subClassOf :F . :F a :G . :G rdfs:subClassOf :H . :H a :I . :I rdfs:subClassOf :J | :x a :J
+          :in owl:equivalentProperty rdfs:subClassOf . :p rdfs:range :K | :z a :z . :K a :K
+          """)
+  void answersIfAxiomsLeadFromTypeBackToIt(String statements, String pattern) {
+    cluster.runUpdate(
+        PREFIXES
+            + "INSERT DATA { :in owl:equivalentProperty rdf:type . %s }".formatted(statements));
+
+    assertThat(selectLines("SELECT (COUNT(*) AS ?n) { %s }".formatted(pattern)))
+        .containsExactly("1");
+    assertThat(selectLines("SELECT * { ?s ?p ?o }")).contains(":x :in :A");
+  }
+
   /** The subproperties of all 400 properties are 80,000 terms of over 200 bytes. */
   @Test
   void theExpansionOfADeepHierarchyIsInTheAccountOfItsRequest() {

@@ -36,6 +36,11 @@ record Derivation(Rule rule, Set<DirectedProperty> properties, boolean chainsTyp
         : Optional.empty();
   }
 
+  /** Returns whether the inverse of each type is a type. */
+  static boolean isTypeSymmetric(SchemaSource schema) {
+    return TYPE_PROPERTY.findSubproperties(schema).contains(TYPE_PROPERTY.invertDirection());
+  }
+
   /** The transitivity of rdf:type itself applies only to stated types. */
   static Derivation createClosure(DirectedProperty transitiveStep, SchemaSource schema) {
     Set<DirectedProperty> properties = transitiveStep.findSubproperties(schema);
@@ -62,11 +67,25 @@ record Derivation(Rule rule, Set<DirectedProperty> properties, boolean chainsTyp
     return derivations;
   }
 
+  /** Returns this closure without inferred types as links. */
+  Derivation omitTypeLinks() {
+    return new Derivation(rule, properties, false);
+  }
+
+  /** Returns whether inferred types are a premise of this rule, which is not that of the types. */
+  boolean readsTypes() {
+    return chainsTypes || rule == Rule.INVERSE_TYPE;
+  }
+
+  boolean isReflexive() {
+    return REFLEXIVE_RULES.containsValue(rule);
+  }
+
   /** The closure of a property contains those of its subproperties. */
   boolean containsClosure(Derivation inner) {
     CompilationDeadline.countStep();
     return inner.rule == Rule.TRANSITIVE
-        && (rule == Rule.TRANSITIVE || REFLEXIVE_RULES.containsValue(rule))
+        && (rule == Rule.TRANSITIVE || isReflexive())
         && (chainsTypes || !inner.chainsTypes)
         && properties.containsAll(inner.properties);
   }

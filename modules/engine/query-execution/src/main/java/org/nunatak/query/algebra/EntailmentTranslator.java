@@ -25,12 +25,6 @@ import org.nunatak.query.algebra.SchemaSource.Relation;
  * </pre>
  */
 final class EntailmentTranslator {
-  /**
-   * How often inferred types are the premise of further types, through a superproperty of rdf:type
-   * with a domain or range. Its range types the classes, then itself, and then gets its domain.
-   */
-  private static final int MAX_TYPE_DEPTH = 3;
-
   /** The statements of a property: those stored for {@code steps}, and the derived ones. */
   private record Expansion(Set<DirectedProperty> steps, List<Derivation> derivations) {}
 
@@ -91,7 +85,7 @@ final class EntailmentTranslator {
     Expansion expansion = expandProperty(property);
     List<Pattern> branches = stated.createSteps(subject, expansion.steps, object);
     for (Derivation derivation : expansion.derivations) {
-      branches.add(matchDerivation(subject, derivation, object, context, MAX_TYPE_DEPTH));
+      branches.add(matchDerivation(subject, derivation, object, context));
     }
     return uniteBranches(branches);
   }
@@ -117,12 +111,24 @@ final class EntailmentTranslator {
         .forEach((derivation, predicates) ->
             branches.add(
                 JoinFlattening.joinItems(
-                    matchDerivation(subject, derivation, object, context, MAX_TYPE_DEPTH),
+                    matchDerivation(subject, derivation, object, context),
                     stated.createValues(predicateSlot, predicates))));
     return uniteBranches(branches);
   }
 
+  /** Omits the derivations that lead from rdf:type back to it, whose results are types as well. */
   private Expansion expandProperty(Node property) {
+    Expansion expansion = listDerivations(property);
+    expansion.derivations.stream()
+        .filter(derivation -> derivation.rule() == Derivation.Rule.TYPE)
+        .findAny()
+        .ifPresent(types ->
+            expansion.derivations.removeIf(
+                other -> other.readsTypes() && types.properties().containsAll(other.properties())));
+    return expansion;
+  }
+
+  private Expansion listDerivations(Node property) {
     Set<DirectedProperty> steps = new DirectedProperty(property, false).findSubproperties(schema);
     List<Derivation> candidates = new ArrayList<>();
     for (DirectedProperty step : steps) {
@@ -142,16 +148,10 @@ final class EntailmentTranslator {
     return new Expansion(steps, derivations);
   }
 
-  /**
-   * Returns the statements of {@code derivation}.
-   *
-   * @param typeDepth how often inferred types may still be a premise; if negative, only stated
-   *     types match
-   */
-  Pattern matchDerivation(
-      int subject, Derivation derivation, int object, StepContext stepContext, int typeDepth) {
+  /** Returns the statements of {@code derivation}. */
+  Pattern matchDerivation(int subject, Derivation derivation, int object, StepContext stepContext) {
     Set<DirectedProperty> properties = derivation.properties();
-    StatedPatterns.Edges edges = createEdges(derivation, typeDepth);
+    StatedPatterns.Edges edges = createEdges(derivation);
     return switch (derivation.rule()) {
       case TRANSITIVE ->
           stepContext.followsChains()
@@ -168,82 +168,56 @@ final class EntailmentTranslator {
                       listNodeTypes(derivation),
                       !stepContext.followsChains()),
                   subject);
-      case TYPE ->
-          typeDepth < 0
-              ? uniteBranches(stated.createSteps(subject, properties, object))
-              : createTypeEntailment(typeDepth, true).matchTypes(subject, object);
+      case TYPE -> createTypeEntailment(true).matchTypes(subject, object, stepContext);
       case INVERSE_TYPE -> {
         hasInverseType = true;
         // A range gives a literal no type, but a stored statement matches whatever its object is.
         List<Pattern> branches = stated.createSteps(subject, properties, object);
-        if (typeDepth >= 0) {
-          branches.add(matchTypes(object, subject, typeDepth, typeDepth == MAX_TYPE_DEPTH));
-        }
+        Pattern types = createTypeEntailment(true).matchTypes(object, subject, stepContext);
+        branches.add(StatedPatterns.excludeLiterals(types, object));
         yield uniteBranches(branches);
       }
     };
   }
 
-  /**
-   * Returns the subjects of a result of {@link Derivation#listSubjectDerivations}, with repeats. At
-   * a {@code typeDepth} of 0, all that matters is whether there is one.
-   */
-  Pattern matchSubjects(int subject, Derivation derivation, int typeDepth) {
-    int other = symbols.createHiddenSlot();
-    Pattern subjects =
-        switch (derivation.rule()) {
-          case TYPE -> createTypeEntailment(typeDepth, false).matchDirectTypes(subject, other);
-          // Deeper derivations add instances, but no further class that has one.
-          case INVERSE_TYPE ->
-              typeDepth > 0
-                  ? createTypeEntailment(1, false).matchClasses(subject)
-                  : createTypeEntailment(0, false).matchDirectClasses(subject);
-          default ->
-              stated.matchNodes(
-                  subject,
-                  createEdges(derivation, Math.min(0, typeDepth)),
-                  listNodeTypes(derivation));
-        };
-    return StatedPatterns.excludeLiterals(subjects, subject);
+  /** Returns the subjects of the reflexive {@code hierarchy}. */
+  Pattern matchSubjects(int subject, Derivation hierarchy) {
+    return StatedPatterns.excludeLiterals(
+        stated.matchNodes(subject, createEdges(hierarchy), listNodeTypes(hierarchy)), subject);
   }
 
-  private StatedPatterns.Edges createEdges(Derivation closure, int typeDepth) {
+  private StatedPatterns.Edges createEdges(Derivation closure) {
     Set<DirectedProperty> properties = closure.properties();
     return new StatedPatterns.Edges(
         properties,
         (from, to, branches) -> {
-          if (closure.chainsTypes() && properties.contains(Derivation.TYPE_PROPERTY)) {
-            addTypes(from, to, typeDepth, branches);
+          if (!closure.chainsTypes()) {
+            return;
           }
-          if (closure.chainsTypes()
-              && properties.contains(Derivation.TYPE_PROPERTY.invertDirection())) {
-            addTypes(to, from, typeDepth, branches);
+          if (properties.contains(Derivation.TYPE_PROPERTY)) {
+            branches.add(matchTypeLinks(from, to));
+          }
+          if (properties.contains(Derivation.TYPE_PROPERTY.invertDirection())
+              && !Derivation.isTypeSymmetric(schema)) {
+            branches.add(matchTypeLinks(to, from));
           }
         });
   }
 
-  private void addTypes(int instance, int type, int typeDepth, List<Pattern> branches) {
-    if (typeDepth >= 0) {
-      branches.add(
-          StatedPatterns.excludeLiterals(
-              createTypeEntailment(typeDepth, false).matchLinks(instance, type), instance));
-    }
-  }
-
-  private Pattern matchTypes(int instance, int type, int typeDepth, boolean needsChains) {
+  /** Returns inferred types of which the chains include all others. */
+  Pattern matchTypeLinks(int instance, int type) {
     return StatedPatterns.excludeLiterals(
-        createTypeEntailment(typeDepth, needsChains).matchTypes(instance, type), instance);
+        createTypeEntailment(false).matchLinks(instance, type), instance);
   }
 
-  /** A premise needs no chains of types: they add no subject, no object and no longer chain. */
-  private TypeEntailment createTypeEntailment(int typeDepth, boolean needsChains) {
+  /** The links of a chain need no chains of types, which add no longer chain. */
+  private TypeEntailment createTypeEntailment(boolean needsChains) {
     List<Derivation> typeDerivations =
-        expandProperty(RDF.Nodes.type).derivations.stream()
+        listDerivations(RDF.Nodes.type).derivations.stream()
             .filter(derivation -> derivation.rule() != Derivation.Rule.TYPE)
             .filter(derivation -> needsChains || derivation.rule() != Derivation.Rule.TRANSITIVE)
             .toList();
-    return new TypeEntailment(
-        symbols, schema, stated, this, typeDerivations, typeDepth - 1, !needsChains);
+    return new TypeEntailment(symbols, schema, stated, this, typeDerivations);
   }
 
   private static List<Node> listNodeTypes(Derivation hierarchy) {

@@ -147,6 +147,12 @@ final class StatedPatterns {
         () -> selectDistinct(start, createLinks(start, edges, symbols.createHiddenSlot())));
   }
 
+  /** Like {@link #createClosure}. If no end is bound, the chains start at {@code startBranches}. */
+  Pattern createOneOrMore(int start, Edges edges, int end, Supplier<List<Pattern>> startBranches) {
+    return createClosure(
+        start, edges, end, false, true, () -> selectDistinct(start, startBranches.get()));
+  }
+
   /**
    * Like {@link #createClosure} with chains of length zero. If no end is bound, they start at
    * {@code startBranches}.

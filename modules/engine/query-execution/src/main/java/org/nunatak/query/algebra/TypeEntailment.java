@@ -1,14 +1,14 @@
 package org.nunatak.query.algebra;
 
+import static org.nunatak.query.algebra.StatedPatterns.excludeLiterals;
 import static org.nunatak.query.algebra.StatedPatterns.uniteBranches;
 
-import com.google.common.collect.LinkedHashMultimap;
-import com.google.common.collect.Multimap;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiFunction;
 import org.apache.jena.graph.Node;
-import org.apache.jena.vocabulary.RDF;
 import org.apache.jena.vocabulary.RDFS;
 import org.nunatak.query.algebra.SchemaSource.Relation;
 
@@ -19,8 +19,25 @@ import org.nunatak.query.algebra.SchemaSource.Relation;
  * <pre>
  * ?x a :C  =>  Union(?x a ?d . ?d rdfs:subClassOf* :C,  ?x :hasDomainC ?y,  ?y :hasRangeC ?x)
  * </pre>
+ *
+ * <p>Axioms can make types a premise of further types. That recursion has a closed form, in which B
+ * is the base types, whose premises are no inferred types, and H the class hierarchy:
+ *
+ * <pre>
+ * classes with an instance   C = (objects(B) + the domains and ranges of types) / H*
+ * direct types               E = B + subjects(B) x their domains + C x their ranges and domains
+ * types                      T = E / H*
+ * if rdf:type is symmetric   T = ^H* / (E + ^E) / H*
+ * if it is transitive        the closure T+
+ * </pre>
  */
 final class TypeEntailment {
+  /** Creates the branches of a union that matches some of the direct types. */
+  @FunctionalInterface
+  private interface BranchFactory {
+    List<Pattern> listBranches(int instance, int typeSlot);
+  }
+
   private final Symbols symbols;
   private final SchemaSource schema;
   private final StatedPatterns stated;
@@ -28,48 +45,61 @@ final class TypeEntailment {
 
   private final EntailmentTranslator translator;
 
-  /** The type depth of the premises; see {@link EntailmentTranslator#matchDerivation}. */
-  private final int premiseDepth;
+  /** The closures of the subproperties of rdf:type, over stored statements. */
+  private final List<Derivation> storedDerivations;
 
-  /** Whether these types are a premise of other statements, which multiplies their patterns. */
-  private final boolean isNested;
+  /** Whether the inverse of an inferred type is a type. */
+  private final boolean isSymmetric;
 
-  /** The derivations of the subproperties of rdf:type, such as the closure of a transitive one. */
-  private final List<Derivation> typeDerivations;
+  /** Whether a chain of inferred types is a type. */
+  private final boolean isTransitive;
 
-  /** For each class, the properties and the derivations whose subjects belong to it. */
-  private record Domains(
-      Multimap<DirectedProperty, Node> byProperty, Multimap<Derivation, Node> byDerivation) {}
+  /** Whether rdf:type is equivalent to a reflexive hierarchy. It is then transitive as well. */
+  private final boolean isReflexive;
 
+  /** {@code typeDerivations} are those of the subproperties of rdf:type. */
   TypeEntailment(
       Symbols symbols,
       SchemaSource schema,
       StatedPatterns stated,
       EntailmentTranslator translator,
-      List<Derivation> typeDerivations,
-      int premiseDepth,
-      boolean isNested) {
+      List<Derivation> typeDerivations) {
     this.translator = translator;
-    this.premiseDepth = premiseDepth;
-    this.typeDerivations = typeDerivations;
     this.symbols = symbols;
     this.schema = schema;
     this.stated = stated;
     typeProperties = Derivation.TYPE_PROPERTY.findSubproperties(schema);
-    this.isNested = isNested;
+    isSymmetric = Derivation.isTypeSymmetric(schema);
+    isTransitive = typeDerivations.stream().anyMatch(Derivation::chainsTypes);
+    isReflexive =
+        typeDerivations.stream().anyMatch(rule -> rule.chainsTypes() && rule.isReflexive());
+    storedDerivations =
+        typeDerivations.stream()
+            .filter(derivation -> derivation.isReflexive() || !derivation.readsTypes())
+            .map(Derivation::omitTypeLinks)
+            .distinct()
+            .toList();
   }
 
   /** Returns a pattern whose solutions can repeat. */
-  Pattern matchTypes(int instance, int type) {
+  Pattern matchTypes(int instance, int type, StepContext context) {
+    if (isTransitive) {
+      StatedPatterns.Edges edges =
+          new StatedPatterns.Edges(
+              typeProperties,
+              (from, to, branches) -> branches.add(translator.matchTypeLinks(from, to)));
+      return context.followsChains()
+          ? matchLinks(instance, type)
+          : stated.createOneOrMore(instance, edges, type, () -> listInstances(instance));
+    }
+    if (isSymmetric) {
+      return matchSymmetricTypes(instance, type, this::listDomainBranches);
+    }
     Node fixedClass = symbols.findFixedConstant(type);
     if (fixedClass != null) {
       return matchInstances(instance, fixedClass);
     }
     int directType = symbols.createHiddenSlot();
-    if (canSearchFromDirectTypes(type)) {
-      return JoinFlattening.joinItems(
-          matchDirectTypes(instance, directType), searchFromDirectTypes(directType, type));
-    }
     // Between two variables, a path of length zero would have to list every class of the data.
     boolean isParameter = Operands.isConstant(type);
     Pattern inherited =
@@ -86,8 +116,8 @@ final class TypeEntailment {
    * compute all types of the store instead of looking up those of a bound end.
    */
   Pattern matchLinks(int instance, int type) {
-    if (!canSearchFromDirectTypes(type)) {
-      return matchTypes(instance, type);
+    if (isSymmetric) {
+      return matchSymmetricTypes(instance, type, this::listUndirectedDomainLinks);
     }
     int directType = symbols.createHiddenSlot();
     List<Pattern> branches = listDomainBranches(instance, directType);
@@ -97,34 +127,38 @@ final class TypeEntailment {
     return uniteBranches(branches);
   }
 
-  /** Matches the classes that have an instance, without a solution for each instance. */
-  Pattern matchClasses(int type) {
-    if (!canSearchFromDirectTypes(type)) {
-      int instance = symbols.createHiddenSlot();
-      return selectClasses(instance, type, matchTypes(instance, type));
+  private Pattern matchSymmetricTypes(int instance, int type, BranchFactory domainBranches) {
+    int left = symbols.createHiddenSlot();
+    int right = symbols.createHiddenSlot();
+    List<Pattern> branches = listStatedTypeBranches(left, right);
+    branches.add(excludeLiterals(uniteBranches(domainBranches.listBranches(left, right)), left));
+    branches.add(excludeLiterals(uniteBranches(domainBranches.listBranches(right, left)), right));
+    return JoinFlattening.joinItems(
+        JoinFlattening.joinItems(uniteBranches(branches), searchFromDirectTypes(left, instance)),
+        searchFromDirectTypes(right, type));
+  }
+
+  /** Symmetric chains lead from each class to a base instance, so only those need a domain. */
+  private List<Pattern> listUndirectedDomainLinks(int instance, int typeSlot) {
+    TypeDomains domains = TypeDomains.findAllDomains(schema);
+    List<Pattern> branches = listBaseDomainBranches(instance, typeSlot, domains);
+    if (!domains.ofInstances().isEmpty()) {
+      branches.add(
+          joinClasses(matchBaseInstances(instance, domains), typeSlot, domains.ofInstances()));
     }
-    int directType = symbols.createHiddenSlot();
-    Pattern classes =
-        JoinFlattening.joinItems(
-            matchDirectClasses(directType), searchFromDirectTypes(directType, type));
-    return stated.selectDistinct(type, List.of(classes));
+    return branches;
   }
 
-  /** Like {@link #matchClasses}, for the types that do not depend on the class hierarchy. */
-  Pattern matchDirectClasses(int typeSlot) {
-    int instance = symbols.createHiddenSlot();
-    return selectClasses(instance, typeSlot, matchDirectTypes(instance, typeSlot));
-  }
-
-  private Pattern selectClasses(int instance, int type, Pattern types) {
-    return stated.selectDistinct(type, List.of(StatedPatterns.excludeLiterals(types, instance)));
-  }
-
-  private boolean canSearchFromDirectTypes(int type) {
-    return isNested
-        && Operands.isVariable(type)
-        && typeDerivations.stream()
-            .allMatch(derivation -> derivation.rule() == Derivation.Rule.TRANSITIVE);
+  /** Lists patterns that together match at least each resource that has a type. */
+  private List<Pattern> listInstances(int instance) {
+    TypeDomains domains = TypeDomains.findAllDomains(schema);
+    if (areInstancesClasses()) {
+      return List.of(matchClasses(instance, domains));
+    }
+    Pattern baseInstances = matchBaseInstances(instance, domains);
+    return domains.ofClasses().isEmpty()
+        ? List.of(baseInstances)
+        : List.of(baseInstances, matchClasses(instance, domains));
   }
 
   private Pattern matchInstances(int instance, Node fixedClass) {
@@ -140,12 +174,9 @@ final class TypeEntailment {
           stated.createAlternatives(subclasses, type -> matchStatedTypes(instance, type)));
     }
     List<Node> classes = schema.findTerms(Relation.DOMAIN_AND_RANGE_SUBCLASSES, fixedClass);
-    Domains domains = findDomains(classes);
-    branches.addAll(
-        stated.createSteps(instance, domains.byProperty.keySet(), symbols.createHiddenSlot()));
-    for (Derivation derivation : domains.byDerivation.keySet()) {
-      branches.add(translator.matchSubjects(instance, derivation, premiseDepth));
-    }
+    TypeDomains domains = TypeDomains.findDomains(classes, schema);
+    branches.addAll(listBaseMembers(instance, domains));
+    branches.addAll(listRecursiveMembers(instance, domains, (members, _) -> members));
     return uniteBranches(branches);
   }
 
@@ -155,70 +186,147 @@ final class TypeEntailment {
 
   private List<Pattern> listStatedTypeBranches(int instance, int type) {
     List<Pattern> branches = stated.createSteps(instance, typeProperties, type);
-    for (Derivation derivation : typeDerivations) {
-      int depth =
-          derivation.rule() == Derivation.Rule.TRANSITIVE
-              ? premiseDepth + 1
-              : Math.min(0, premiseDepth);
+    if (isReflexive && !isSymmetric) {
+      // The closure of all types has the chains, and listDomainBranches those of length zero.
+      return branches;
+    }
+    for (Derivation derivation : storedDerivations) {
       branches.add(
-          translator.matchDerivation(
-              instance, derivation, type, StepContext.IGNORES_DUPLICATES, depth));
+          translator.matchDerivation(instance, derivation, type, StepContext.IGNORES_DUPLICATES));
     }
     return branches;
   }
 
   /** Matches the types that do not depend on the class hierarchy. */
-  Pattern matchDirectTypes(int instance, int typeSlot) {
+  private Pattern matchDirectTypes(int instance, int typeSlot) {
     List<Pattern> branches = listStatedTypeBranches(instance, typeSlot);
     branches.addAll(listDomainBranches(instance, typeSlot));
     return uniteBranches(branches);
   }
 
   private List<Pattern> listDomainBranches(int instance, int typeSlot) {
-    Domains domains = findDomains(schema.findTerms(Relation.ALL_DOMAINS_AND_RANGES));
-    List<Pattern> branches =
-        stated.createMappedSteps(
-            instance, domains.byProperty, symbols.createHiddenSlot(), typeSlot);
-    domains
-        .byDerivation
-        .asMap()
-        .forEach((derivation, classes) ->
-            branches.add(
-                JoinFlattening.joinItems(
-                    translator.matchSubjects(instance, derivation, premiseDepth),
-                    stated.createValues(typeSlot, classes))));
+    TypeDomains domains = TypeDomains.findAllDomains(schema);
+    List<Pattern> branches = listBaseDomainBranches(instance, typeSlot, domains);
+    if (isReflexive) {
+      // One pattern of the members serves both their domains and their own classes.
+      Pattern types =
+          uniteBranches(
+              List.of(
+                  stated.createValues(typeSlot, domains.getRecursiveClasses()),
+                  searchFromDirectTypes(instance, typeSlot)));
+      branches.add(JoinFlattening.joinItems(matchClasses(instance, domains), types));
+    } else {
+      branches.addAll(
+          listRecursiveMembers(
+              instance, domains, (members, classes) -> joinClasses(members, typeSlot, classes)));
+    }
     return branches;
   }
 
-  /** A range is an inverse's domain. Those of rdf:type itself apply only to stated types. */
-  private Domains findDomains(List<Node> classes) {
-    Domains domains = new Domains(LinkedHashMultimap.create(), LinkedHashMultimap.create());
-    for (Node domain : classes) {
-      for (boolean isInverse : List.of(false, true)) {
-        Relation relation =
-            isInverse ? Relation.PROPERTIES_WITH_RANGE : Relation.PROPERTIES_WITH_DOMAIN;
-        for (Node property : schema.findTerms(relation, domain)) {
-          Set<DirectedProperty> steps =
-              new DirectedProperty(property, isInverse).findSubproperties(schema);
-          steps.forEach(step -> domains.byProperty.put(step, domain));
-          if (!property.equals(RDF.Nodes.type)) {
-            Derivation.listSubjectDerivations(steps, schema).stream()
-                .filter(this::canAddTypes)
-                .forEach(derivation -> domains.byDerivation.put(derivation, domain));
-          }
-        }
-      }
-    }
-    return domains;
+  private List<Pattern> listBaseDomainBranches(int instance, int typeSlot, TypeDomains domains) {
+    List<Pattern> branches =
+        stated.createMappedSteps(
+            instance, domains.byProperty(), symbols.createHiddenSlot(), typeSlot);
+    domains
+        .byHierarchy()
+        .asMap()
+        .forEach((hierarchy, classes) ->
+            branches.add(
+                joinClasses(translator.matchSubjects(instance, hierarchy), typeSlot, classes)));
+    return branches;
   }
 
-  /** At depth 1, only the subjects of these types are read, and those of TYPE are among them. */
-  private boolean canAddTypes(Derivation derivation) {
-    return switch (derivation.rule()) {
-      case TYPE -> premiseDepth >= 0 && premiseDepth != 1;
-      case INVERSE_TYPE -> premiseDepth >= 0;
-      default -> true;
-    };
+  private Pattern joinClasses(Pattern members, int typeSlot, Collection<Node> classes) {
+    return JoinFlattening.joinItems(members, stated.createValues(typeSlot, classes));
+  }
+
+  /** Lists the members of {@code domains} whose premises are no inferred types. */
+  private List<Pattern> listBaseMembers(int instance, TypeDomains domains) {
+    List<Pattern> branches =
+        stated.createSteps(instance, domains.byProperty().keySet(), symbols.createHiddenSlot());
+    for (Derivation hierarchy : domains.byHierarchy().keySet()) {
+      branches.add(translator.matchSubjects(instance, hierarchy));
+    }
+    return branches;
+  }
+
+  /**
+   * Lists the members of {@code domains} whose premises are types.
+   *
+   * @param branchFactory receives a pattern of members and the classes that they all belong to
+   */
+  private List<Pattern> listRecursiveMembers(
+      int instance, TypeDomains domains, BiFunction<Pattern, Set<Node>, Pattern> branchFactory) {
+    List<Pattern> branches = new ArrayList<>();
+    Set<Node> classes = domains.getRecursiveClasses();
+    if (classes.isEmpty()) {
+      return branches;
+    }
+    TypeDomains allDomains = TypeDomains.findAllDomains(schema);
+    if (!domains.ofInstances().isEmpty() && !areInstancesClasses()) {
+      branches.add(
+          branchFactory.apply(matchBaseInstances(instance, allDomains), domains.ofInstances()));
+    }
+    // A class that has a type is an instance too.
+    if (!allDomains.ofClasses().isEmpty()) {
+      branches.add(branchFactory.apply(matchClasses(instance, allDomains), classes));
+    }
+    return branches;
+  }
+
+  private boolean areInstancesClasses() {
+    return isSymmetric || isReflexive;
+  }
+
+  /** Matches the subjects of the base types, with repeats. */
+  private Pattern matchBaseInstances(int instance, TypeDomains allDomains) {
+    List<Pattern> branches =
+        stated.createSteps(instance, typeProperties, symbols.createHiddenSlot());
+    branches.addAll(listBaseMembers(instance, allDomains));
+    branches.addAll(listHierarchyNodes(instance));
+    return excludeLiterals(uniteBranches(branches), instance);
+  }
+
+  /** Matches the objects of the base types, without a solution for each instance. */
+  private Pattern matchBaseClasses(int typeSlot, TypeDomains allDomains) {
+    int instance = symbols.createHiddenSlot();
+    List<Pattern> types = stated.createSteps(instance, typeProperties, typeSlot);
+    types.addAll(listBaseDomainBranches(instance, typeSlot, allDomains));
+    List<Pattern> branches = listHierarchyNodes(typeSlot);
+    branches.add(excludeLiterals(uniteBranches(types), instance));
+    return stated.selectDistinct(typeSlot, branches);
+  }
+
+  /** Lists the resources that are their own type through a subproperty of rdf:type. */
+  private List<Pattern> listHierarchyNodes(int node) {
+    List<Pattern> branches = new ArrayList<>();
+    storedDerivations.stream()
+        .filter(Derivation::isReflexive)
+        .forEach(hierarchy -> branches.add(translator.matchSubjects(node, hierarchy)));
+    return branches;
+  }
+
+  /** Matches each class that has an instance and is no literal. */
+  private Pattern matchClasses(int type, TypeDomains allDomains) {
+    int directType = symbols.createHiddenSlot();
+    List<Pattern> branches = new ArrayList<>(List.of(matchBaseClasses(directType, allDomains)));
+    if (areInstancesClasses()) {
+      branches.add(matchBaseInstances(directType, allDomains));
+    }
+    Set<Node> domains = allDomains.getRecursiveClasses();
+    if (!domains.isEmpty()) {
+      // One type gives each of these an instance, unless all classes are literals.
+      int anyType = symbols.createHiddenSlot();
+      Pattern anyClass = matchBaseClasses(anyType, allDomains);
+      boolean needsResource = allDomains.ofInstances().stream().allMatch(Node::isLiteral);
+      branches.add(
+          joinClasses(
+              needsResource ? excludeLiterals(anyClass, anyType) : anyClass, directType, domains));
+    }
+    Pattern classes =
+        JoinFlattening.joinItems(
+            stated.selectDistinct(directType, branches), searchFromDirectTypes(directType, type));
+    return excludeLiterals(stated.selectDistinct(type, List.of(classes)), type);
   }
 
   /** Equivalences elsewhere in the hierarchy would triple the lookups for each subclass. */
@@ -241,10 +349,19 @@ final class TypeEntailment {
    */
   private Pattern searchFromDirectTypes(int directType, int superclass) {
     StatedPatterns allGraphs = new StatedPatterns(symbols, Operands.ALL_GRAPHS);
-    List<Pattern> classes =
-        allGraphs.createSteps(symbols.createHiddenSlot(), typeProperties, directType);
-    classes.add(
-        allGraphs.createValues(directType, schema.findTerms(Relation.ALL_DOMAINS_AND_RANGES)));
+    int other = symbols.createHiddenSlot();
+    List<Pattern> classes;
+    if (isSymmetric || storedDerivations.stream().anyMatch(Derivation::isReflexive)) {
+      int predicate = symbols.createHiddenSlot();
+      classes =
+          List.of(
+              allGraphs.createStep(directType, predicate, other, false),
+              allGraphs.createStep(other, predicate, directType, false));
+    } else {
+      classes = allGraphs.createSteps(other, typeProperties, directType);
+      classes.add(
+          allGraphs.createValues(directType, schema.findTerms(Relation.ALL_DOMAINS_AND_RANGES)));
+    }
     return allGraphs.createZeroOrMore(directType, findClassEdges(), superclass, classes);
   }
 
