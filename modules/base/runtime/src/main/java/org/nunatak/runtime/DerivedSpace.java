@@ -47,6 +47,14 @@ public final class DerivedSpace {
     return Math.max(limit, (long) (kind.share * totalLimit));
   }
 
+  /**
+   * Returns an account for a store of derived data. {@code freeBytes} already excludes the space
+   * that replicas need, so the floor of the account must not exclude it again.
+   */
+  public DiskAccount createDiskAccount() {
+    return new DiskAccount(() -> freeBytes.getAsLong() + DiskAccount.Floor.GROWTH.getByteCount());
+  }
+
   public long getUsedBytes() {
     return IntStream.range(0, usedBytesByKind.length()).mapToLong(usedBytesByKind::get).sum();
   }

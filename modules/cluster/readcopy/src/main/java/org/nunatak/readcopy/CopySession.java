@@ -16,6 +16,7 @@ import org.nunatak.protocol.LogFetch;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.Span;
 import org.nunatak.protocol.SpanSet;
+import org.nunatak.runtime.DiskAccount;
 import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.WorkAccount;
@@ -87,6 +88,7 @@ final class CopySession implements AutoCloseable {
       CopyContext context,
       CopySources sources,
       QuotaDisk directory,
+      DiskAccount diskAccount,
       long memoryBytes,
       long copyBytesPerSecond) {
     this.context = context;
@@ -101,6 +103,7 @@ final class CopySession implements AutoCloseable {
         new StatementCopies(
             context, LsmStore.open(environment, directory.openDirectory("statements"), shareBytes));
     budget = new CopyBudget(this::getStoredBytes, directory::getUsedBytes);
+    statements.getStore().setDiskAccount(diskAccount);
     statements.getStore().setCompactionAdmission(budget::hasDiskSpace);
     WorkAccount fillAccount = environment.getBackgroundScheduler().getAccount(WorkClass.READ_COPY);
     fillAccount.setMaxByteRate(FILL_RATE_FACTOR * copyBytesPerSecond);

@@ -345,6 +345,7 @@ public final class NodeReadCopies implements ReadCopies {
                     new QuotaDisk(
                         disk.openDirectory(DIRECTORY_NAME).openDirectory(name),
                         settings.localCopyByteLimit()),
+                    space.createDiskAccount(),
                     memoryBytes,
                     settings.copyBytesPerSecond()),
             environment.getBackgroundExecutor()),

@@ -83,7 +83,7 @@ public final class Replica {
         new ReplicaContext(environment, loop, transport, leaderTracker, self, storage, writer);
     derivedSpace =
         new DerivedSpace(() ->
-            (environment.getDisk().getUsableBytes() - DiskAccount.Floor.GROWTH.getByteCount())
+            (environment.getDisk().getUsableBytes() - getDerivedDataFloor().getByteCount())
                 / countDiskUsers());
     getStoreMaintenance().setReclaimableBytes(derivedSpace::getUsedBytes);
     DiskAccount diskAccount =
@@ -115,6 +115,13 @@ public final class Replica {
         .scheduleReport();
     loop.execute(this::tick);
     loop.execute(new LostBatchRepairer(context)::checkGaps);
+  }
+
+  /** Only a disk with replicas needs space for deletions and their compactions. */
+  private DiskAccount.Floor getDerivedDataFloor() {
+    return countDiskUsers() == 1 && context.getState().coverage().stored().getSpans().isEmpty()
+        ? DiskAccount.Floor.COMPACTION
+        : DiskAccount.Floor.GROWTH;
   }
 
   /** Nodes on one host may share a disk, and receive about as much data as this one. */

@@ -32,6 +32,7 @@ import org.nunatak.runtime.DiskFile;
 import org.nunatak.runtime.FileDisk;
 import org.nunatak.runtime.FileFormat;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.simulatedruntime.SimulatedDisk;
 import org.nunatak.simulatedruntime.SimulatedNode;
 import org.nunatak.simulatedruntime.Simulation;
 import org.nunatak.storage.file.StoreDamage;
@@ -664,6 +665,35 @@ class LsmStoreTest {
     runMaintenance(Duration.ofSeconds(20));
 
     assertThat(node.getDisk().listNames()).containsExactly("manifest");
+  }
+
+  @Test
+  void aCompactionWhoseOutputExceedsItsInputStaysAboveTheFloor() {
+    SimulatedDisk disk = node.getDisk();
+    store.setCompactionAdmission(_ -> false);
+    loadKeys(1, createKeys(0, 8000));
+    byte[] retractions = StoreReads.encodeLoadSegment(createKeys(0, 8000), true);
+    simulation.await(store.stageSegment(2, 0, ORDER, retractions));
+    simulation.await(store.sealLoad(2, new long[] {0}));
+    assertThat(store.publishLoad(2, 2)).isTrue();
+    simulation.await(store.checkpoint(new byte[0], DONE));
+    simulation.runFor(Duration.ofSeconds(1));
+    long usedBytes = disk.getUsedBytes();
+    long inputBytes = store.getStatistics().currentBytes();
+    long freeBytes = DiskAccount.Floor.COMPACTION.getByteCount() + inputBytes;
+    store.setDiskAccount(new DiskAccount(() -> freeBytes + usedBytes - disk.getUsedBytes()));
+    store.setCompactionAdmission(_ -> true);
+
+    // Snapshot 1 needs all versions, and their history files have filters, unlike the loads'.
+    for (int step = 0; step < 30; step++) {
+      simulation.runFor(Duration.ofSeconds(1));
+      assertThat(disk.getUsedBytes() - usedBytes).isLessThanOrEqualTo(inputBytes);
+    }
+    assertThat(readKeys(1)).isEqualTo(createKeys(0, 8000));
+
+    store.setWatermark(2);
+    runMaintenance(Duration.ofMinutes(1));
+    assertThat(disk.listNames()).containsExactly("manifest");
   }
 
   @Test

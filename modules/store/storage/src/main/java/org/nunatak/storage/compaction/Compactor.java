@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -18,6 +19,7 @@ import org.nunatak.runtime.WorkAccount;
 import org.nunatak.runtime.WorkClass;
 import org.nunatak.storage.file.SegmentDirectory;
 import org.nunatak.storage.file.SegmentFile;
+import org.nunatak.storage.file.SegmentWriter;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.state.HistorySlice;
 import org.nunatak.storage.state.Rewrite;
@@ -33,6 +35,9 @@ public final class Compactor {
   private static final Duration IDLE_DELAY = Duration.ofSeconds(5);
 
   private static final Duration ADMISSION_RETRY_DELAY = Duration.ofSeconds(1);
+
+  /** After an output did not fit, only smaller jobs run for this long. */
+  private static final Duration REFUSED_OUTPUT_DELAY = Duration.ofSeconds(10);
 
   private final StateManager states;
   private final SegmentDirectory directory;
@@ -50,6 +55,8 @@ public final class Compactor {
   private long lastDurationNanos;
   private long lastMaxTimestamp;
   private long lastWriteNanos;
+  private long refusedInputBytes = Long.MAX_VALUE;
+  private long lastRefusalNanos;
 
   private final AtomicLong compactedRowCount = new AtomicLong();
 
@@ -170,7 +177,10 @@ public final class Compactor {
     Map<DiskAccount.Floor, Long> limitsByFloor = new EnumMap<>(DiskAccount.Floor.class);
     ToLongFunction<DiskAccount.Floor> byteLimit =
         floor ->
-            limitsByFloor.computeIfAbsent(floor, directory.getDiskAccount()::getReservableBytes);
+            Math.min(
+                getInputByteLimit(),
+                limitsByFloor.computeIfAbsent(
+                    floor, directory.getDiskAccount()::getReservableBytes));
     if (countBytes(job) <= byteLimit.applyAsLong(getDiskFloor(job))) {
       return job;
     }
@@ -179,11 +189,29 @@ public final class Compactor {
   }
 
   /** Runs {@code rewrite} now if its output fits, and else looks for work again later. */
-  private void runIfAdmitted(long inputBytes, DiskAccount.Floor floor, Runnable rewrite) {
-    if (!admission.test(inputBytes)
-        || !directory.getDiskAccount().tryWrite(inputBytes, floor, rewrite)) {
-      requestCompactionAfter(ADMISSION_RETRY_DELAY);
+  private void runIfAdmitted(
+      long inputBytes, DiskAccount.Floor floor, Consumer<SegmentWriter> rewrite) {
+    try (OutputReservation output = new OutputReservation(directory, floor)) {
+      if (inputBytes <= getInputByteLimit()
+          && admission.test(inputBytes)
+          && output.tryReserveBytes(inputBytes)) {
+        rewrite.accept(output);
+        return;
+      }
+    } catch (OutputReservation.RefusedException _) {
+      refusedInputBytes = inputBytes;
+      lastRefusalNanos = eventLoop.getNanoTime();
     }
+    requestCompactionAfter(ADMISSION_RETRY_DELAY);
+  }
+
+  /**
+   * Keeps a job whose output did not fit from repeating at once, and from blocking smaller ones.
+   */
+  private long getInputByteLimit() {
+    return eventLoop.getNanoTime() - lastRefusalNanos < REFUSED_OUTPUT_DELAY.toNanos()
+        ? refusedInputBytes / 2
+        : Long.MAX_VALUE;
   }
 
   private void runJob(StateManager.Task task, CompactionJob job) {
@@ -194,13 +222,15 @@ public final class Compactor {
       requestCompactionAfter(Duration.ofNanos(delayNanos));
       return;
     }
-    runIfAdmitted(countBytes(job), getDiskFloor(job), () -> compactSlices(task, job, account));
+    runIfAdmitted(
+        countBytes(job), getDiskFloor(job), output -> compactSlices(task, job, account, output));
   }
 
-  private void compactSlices(StateManager.Task task, CompactionJob job, WorkAccount account) {
+  private void compactSlices(
+      StateManager.Task task, CompactionJob job, WorkAccount account, SegmentWriter output) {
     long startNanos = eventLoop.getNanoTime();
     Rewrite rewrite =
-        new VersionRewriter(directory, segmentRowCount, task.retention, task.flushedTimestamp)
+        new VersionRewriter(output, segmentRowCount, task.retention, task.flushedTimestamp)
             .compactSlices(job, task.getIndex());
     try {
       states.installCompaction(task, rewrite);
@@ -218,8 +248,7 @@ public final class Compactor {
   private void filterHistory(IndexOrder order) {
     StateManager.Task task = states.beginTask(order);
     try {
-      HistoryFilter filter =
-          new HistoryFilter(directory, segmentRowCount, task.getIndex(), task.retention);
+      HistoryFilter filter = new HistoryFilter(segmentRowCount, task.getIndex(), task.retention);
       List<HistorySlice> inputs = filter.selectSlices();
       if (inputs.isEmpty()) {
         return;
@@ -233,9 +262,9 @@ public final class Compactor {
       runIfAdmitted(
           countBytes(inputs),
           DiskAccount.Floor.COMPACTION,
-          () -> {
+          output -> {
             long startNanos = eventLoop.getNanoTime();
-            List<HistorySlice> outputs = filter.filterSlices(inputs);
+            List<HistorySlice> outputs = filter.filterSlices(inputs, output);
             try {
               states.installRetainedHistory(task, inputs, outputs);
             } finally {
@@ -250,7 +279,7 @@ public final class Compactor {
   }
 
   private void mergeHistory(StateManager.Task task) {
-    HistoryMerger merger = new HistoryMerger(directory, segmentRowCount);
+    HistoryMerger merger = new HistoryMerger(segmentRowCount);
     List<HistorySlice> inputs = merger.selectSlices(task.getIndex().getHistory());
     if (inputs.isEmpty()) {
       return;
@@ -258,8 +287,8 @@ public final class Compactor {
     runIfAdmitted(
         countBytes(inputs),
         DiskAccount.Floor.GROWTH,
-        () -> {
-          List<SegmentFile> files = merger.mergeSlices(inputs);
+        output -> {
+          List<SegmentFile> files = merger.mergeSlices(inputs, output);
           try {
             states.replaceHistory(task.order, inputs, Slice.ofAll(files, 0));
           } finally {

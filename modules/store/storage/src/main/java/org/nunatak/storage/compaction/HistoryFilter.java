@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.nunatak.storage.file.SegmentDirectory;
+import org.nunatak.storage.file.SegmentWriter;
 import org.nunatak.storage.key.KeyInterval;
 import org.nunatak.storage.read.SourceSelector;
 import org.nunatak.storage.read.VersionCursor;
@@ -23,8 +23,7 @@ import org.nunatak.storage.state.Slice;
  *
  * @param retention no version up to its watermark is in a memtable
  */
-record HistoryFilter(
-    SegmentDirectory directory, int segmentRowCount, SegmentIndex index, Retention retention) {
+record HistoryFilter(int segmentRowCount, SegmentIndex index, Retention retention) {
   private static final int MAX_INPUT_COUNT = 64;
   private static final int MIN_MERGED_COUNT = 4;
 
@@ -54,7 +53,7 @@ record HistoryFilter(
    * Returns the retained slices that replace {@code inputs}. The caller owns one reference to each
    * file.
    */
-  List<HistorySlice> filterSlices(List<HistorySlice> inputs) {
+  List<HistorySlice> filterSlices(List<HistorySlice> inputs, SegmentWriter output) {
     KeyInterval bounds =
         inputs.stream().map(HistorySlice::bounds).reduce(KeyInterval::span).orElseThrow();
     List<HistorySlice> overlapping =
@@ -82,7 +81,7 @@ record HistoryFilter(
         if (snapshot != Retention.NO_SNAPSHOT) {
           writersBySnapshot
               .computeIfAbsent(
-                  snapshot, _ -> new RunWriter(directory, "history", segmentRowCount, true))
+                  snapshot, _ -> new RunWriter(output, "history", segmentRowCount, true))
               .addVersion(cursor.row, version);
         }
       }

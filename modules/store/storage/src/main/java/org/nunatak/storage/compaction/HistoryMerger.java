@@ -1,8 +1,8 @@
 package org.nunatak.storage.compaction;
 
 import java.util.List;
-import org.nunatak.storage.file.SegmentDirectory;
 import org.nunatak.storage.file.SegmentFile;
+import org.nunatak.storage.file.SegmentWriter;
 import org.nunatak.storage.key.KeyInterval;
 import org.nunatak.storage.read.SourceSelector;
 import org.nunatak.storage.read.VersionCursor;
@@ -14,7 +14,7 @@ import org.nunatak.storage.state.SegmentIndex;
  * Merges small history slices once there are many. The default retention never needs this; one of
  * many hours would otherwise exhaust the memory mappings of the process.
  */
-record HistoryMerger(SegmentDirectory directory, int segmentRowCount) {
+record HistoryMerger(int segmentRowCount) {
   private static final int SLICE_LIMIT = 1024;
   private static final int MERGED_SLICE_COUNT = 16;
 
@@ -38,11 +38,11 @@ record HistoryMerger(SegmentDirectory directory, int segmentRowCount) {
   }
 
   /** Returns files with the versions of {@code slices}. The caller owns one reference to each. */
-  List<SegmentFile> mergeSlices(List<HistorySlice> slices) {
+  List<SegmentFile> mergeSlices(List<HistorySlice> slices, SegmentWriter output) {
     SegmentIndex inputs = new SegmentIndex(SegmentIndex.EMPTY.getPartitions(), slices);
     VersionCursor cursor =
         new SourceSelector(inputs, List.of(), VersionFilter.ALL).openVersionCursor(KeyInterval.ALL);
-    RunWriter writer = new RunWriter(directory, "history", segmentRowCount, true);
+    RunWriter writer = new RunWriter(output, "history", segmentRowCount, true);
     writer.addVersions(cursor);
     return writer.finish();
   }

@@ -2,22 +2,21 @@ package org.nunatak.storage.compaction;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.nunatak.storage.file.SegmentDirectory;
 import org.nunatak.storage.file.SegmentFile;
+import org.nunatak.storage.file.SegmentWriter;
 import org.nunatak.storage.read.VersionCursor;
 import org.nunatak.storage.segment.SegmentEncoder;
 
 /** Writes sorted versions to segment files, never separating the versions of one key. */
 public final class RunWriter {
-  private final SegmentDirectory directory;
+  private final SegmentWriter output;
   private final String label;
   private final int segmentRowCount;
   private final SegmentEncoder encoder;
   private final List<SegmentFile> files = new ArrayList<>();
 
-  public RunWriter(
-      SegmentDirectory directory, String label, int segmentRowCount, boolean hasFilter) {
-    this.directory = directory;
+  public RunWriter(SegmentWriter output, String label, int segmentRowCount, boolean hasFilter) {
+    this.output = output;
     this.label = label;
     this.segmentRowCount = segmentRowCount;
     encoder = new SegmentEncoder(hasFilter);
@@ -45,6 +44,6 @@ public final class RunWriter {
   }
 
   private void writeSegment() {
-    files.add(directory.writeSegment(label, encoder.finish()));
+    files.add(output.writeSegment(label, encoder.finish()));
   }
 }

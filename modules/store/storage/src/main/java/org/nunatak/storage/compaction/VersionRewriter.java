@@ -1,7 +1,7 @@
 package org.nunatak.storage.compaction;
 
 import java.util.List;
-import org.nunatak.storage.file.SegmentDirectory;
+import org.nunatak.storage.file.SegmentWriter;
 import org.nunatak.storage.key.KeyInterval;
 import org.nunatak.storage.memtable.MemtableReference;
 import org.nunatak.storage.memtable.MemtableView;
@@ -24,7 +24,7 @@ import org.nunatak.storage.state.Slice;
  * @param flushedTimestamp up to this timestamp, no version is in a memtable that is not an input
  */
 public record VersionRewriter(
-    SegmentDirectory directory, int segmentRowCount, Retention retention, long flushedTimestamp) {
+    SegmentWriter output, int segmentRowCount, Retention retention, long flushedTimestamp) {
 
   public Rewrite flushMemtable(MemtableView memtable, SegmentIndex index) {
     VersionCursor input =
@@ -57,8 +57,8 @@ public record VersionRewriter(
       SegmentIndex remainder,
       boolean isMajor,
       int outputRowCount) {
-    RunWriter current = new RunWriter(directory, "current", outputRowCount, !isMajor);
-    RunWriter history = new RunWriter(directory, "history", segmentRowCount, true);
+    RunWriter current = new RunWriter(output, "current", outputRowCount, !isMajor);
+    RunWriter history = new RunWriter(output, "history", segmentRowCount, true);
     KeyProbe otherSlices = new KeyProbe(remainder);
     boolean hasHistory = !remainder.getHistory().isEmpty();
 

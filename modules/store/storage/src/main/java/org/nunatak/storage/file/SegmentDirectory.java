@@ -20,7 +20,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Creates, maps and deletes the segment files of a store, and runs its background tasks. */
-public final class SegmentDirectory {
+public final class SegmentDirectory implements SegmentWriter {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(SegmentDirectory.class);
   private static final String TEMPORARY_SUFFIX = ".tmp";
@@ -83,10 +83,7 @@ public final class SegmentDirectory {
     return disk;
   }
 
-  /**
-   * Writes a file named by {@link SegmentNames}. Its name is durable after the next directory sync.
-   * The caller owns one reference.
-   */
+  @Override
   public SegmentFile writeSegment(String label, byte[] data) {
     try {
       return DeletedFiles.retryWrite(() -> createSegment(label, data));
