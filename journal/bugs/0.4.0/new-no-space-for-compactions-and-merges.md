@@ -17,6 +17,6 @@ A reservation of the whole merge would count its finished files twice, and refus
 Nodes of one host refuse writes and loads earlier, also if they have separate disks. The reported free space is lower by what the largest compaction needs beyond 12 MiB.
 
 **What remains.** If another program takes the space of that compaction, deletions stay refused until space is added or the ballast is deleted.
-A compaction that keeps history can write more than its input, which is all that it reserves; free space then falls below 4 MiB for some seconds.
+A compaction could also [write more than it had reserved](new-compaction-exceeds-reservation.md).
 
 **Test.** Three new cases of `LsmStoreTest`, and the tester's two scenarios.
