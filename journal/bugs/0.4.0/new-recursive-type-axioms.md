@@ -31,4 +31,8 @@ The four refusals are of two schemas, and each query has a variable predicate or
 
 **Cost.** Other schemas keep their patterns: of 4,924 expansions for 30 random ones, 4,912 were identical in two runs of each build. The other 12 have the same size, and the one that was read lists the same predicates in another order, which also varies between runs. With the schema above, 50,000 classes and 50,000 instances, three queries about types took 3 to 7 s in single cold runs on a busy machine; two of them count 100,005 rows.
 
+**Later check.** A tester of clients reported differences with `rdf:type` or its inverse below `rdfs:subClassOf`, and with literals. The fifth case of `InferenceDifferentialTest` generates such statements.
+Two of 40 schemas differed, because the test's rules let a literal inherit superclasses as a subject, which the manual excludes. With that corrected, a run that a timeout ended in its 44th schema had no difference
+and two refusals. The unfolding was refused on 33 of 40 and gave no wrong answer either, so the tester's lost statements were not reproduced.
+
 **Test.** `InferenceTest.answersIfAxiomsLeadFromTypeBackToIt`, whose first row failed without the fix, and the fourth case of `InferenceDifferentialTest`, which did too.

@@ -47,13 +47,18 @@ class InferenceDifferentialTest {
       [(?p <schema:equivalentProperty> ?q) -> (?p <schema:subPropertyOf> ?q) (?q <schema:subPropertyOf> ?p)]
       [(?p <schema:inverseOf> ?q) -> (?q <schema:inverseOf> ?p)]
       [(?p <schema:inverseOf> ?q) (?x ?p ?y) -> (?y ?q ?x)]
-      [(?p <schema:type> owl:SymmetricProperty) (?x ?p ?y) -> (?y ?p ?x)]
+      [(?p <schema:type> owl:SymmetricProperty) -> (?p <schema:inverseOf> ?p)]
       [(?p <schema:type> owl:TransitiveProperty) (?x ?p ?y) (?y ?p ?z) notLiteral(?y) -> (?x ?p ?z)]
       [(?p <schema:domain> ?c) (?x ?p ?y) notLiteral(?x) -> (?x rdf:type ?c)]
       [(?p <schema:range> ?c) (?x ?p ?y) notLiteral(?y) -> (?y rdf:type ?c)]
-      [(?c <schema:subClassOf> ?d) (?x rdf:type ?c) -> (?x rdf:type ?d)]
+      [(?c <schema:subClassOf> ?d) (?x rdf:type ?c) notLiteral(?x) -> (?x rdf:type ?d)]
       [(?c <schema:equivalentClass> ?d) -> (?c <schema:subClassOf> ?d) (?d <schema:subClassOf> ?c)]
-      [(?p <schema:subPropertyOf> rdfs:subClassOf) (?c <schema:broader> ?d) -> (?c <schema:subClassOf> ?d)]
+      [-> (rdfs:subClassOf <schema:edge> 'up')]
+      [(?p <schema:subPropertyOf> ?q) (?q <schema:edge> ?direction) -> (?p <schema:edge> ?direction)]
+      [(?p <schema:inverseOf> ?q) (?q <schema:edge> 'up') -> (?p <schema:edge> 'down')]
+      [(?p <schema:inverseOf> ?q) (?q <schema:edge> 'down') -> (?p <schema:edge> 'up')]
+      [(?p <schema:edge> 'up') (?p <schema:copy> ?copy) (?c ?copy ?d) -> (?c <schema:subClassOf> ?d)]
+      [(?p <schema:edge> 'down') (?p <schema:copy> ?copy) (?d ?copy ?c) notLiteral(?c) -> (?c <schema:subClassOf> ?d)]
       [(?c owl:equivalentClass ?d) -> (?d owl:equivalentClass ?c) (?c rdfs:subClassOf ?d)]
       [(?p owl:equivalentProperty ?q) -> (?q owl:equivalentProperty ?p) (?p rdfs:subPropertyOf ?q)]
       [(?c rdfs:subClassOf ?d) -> (?c rdfs:subClassOf ?c) (?d rdfs:subClassOf ?d)]
@@ -72,13 +77,18 @@ class InferenceDifferentialTest {
 
   @ParameterizedTest
   @CsvSource({
-    "1, NEVER, 0, false",
-    "3, ALWAYS, 100000, false",
-    "1, NEVER, 200000, true",
-    "3, ALWAYS, 200004, true"
+    "1, NEVER, 0, false, false",
+    "3, ALWAYS, 100000, false, false",
+    "1, NEVER, 200000, true, false",
+    "3, ALWAYS, 200004, true, false",
+    "1, NEVER, 300000, true, true"
   })
   void agreesWithTheRulesOnRandomSchemas(
-      int nodeCount, DistributionMode mode, int seedOffset, boolean describesVocabulary) {
+      int nodeCount,
+      DistributionMode mode,
+      int seedOffset,
+      boolean describesVocabulary,
+      boolean linksHierarchy) {
     List<String> differences = new ArrayList<>();
     List<String> refusals = new ArrayList<>();
     try (TestCluster cluster =
@@ -86,8 +96,8 @@ class InferenceDifferentialTest {
       DifferentialTest.setMode(cluster, mode);
       for (int seed : DifferentialTest.getSeeds(3)) {
         RandomInference generator = new RandomInference(seedOffset + seed, describesVocabulary);
-        String update =
-            PREFIXES + "DROP ALL; INSERT DATA { %s }".formatted(generator.createQuads());
+        String quads = linksHierarchy ? generator.createHierarchyQuads() : generator.createQuads();
+        String update = PREFIXES + "DROP ALL; INSERT DATA { %s }".formatted(quads);
         cluster.runUpdate(update);
         DatasetGraph expected = DatasetGraphFactory.create();
         UpdateAction.parseExecute(TestCluster.PREFIXES + update, expected);
@@ -202,13 +212,20 @@ class InferenceDifferentialTest {
   }
 
   private static List<Triple> copyAsSchema(DatasetGraph dataset) {
-    return dataset.stream()
-        .map(quad ->
-            Triple.create(
-                quad.getSubject(),
-                NodeFactory.createURI("schema:" + quad.getPredicate().getLocalName()),
-                quad.getObject()))
-        .toList();
+    List<Triple> schema = new ArrayList<>();
+    dataset.stream()
+        .forEach(quad -> {
+          String name = quad.getPredicate().getLocalName();
+          // No rule adds to the statements of this predicate.
+          Node copy = NodeFactory.createURI("schema:stored-" + name);
+          schema.add(
+              Triple.create(
+                  quad.getSubject(), NodeFactory.createURI("schema:" + name), quad.getObject()));
+          schema.add(Triple.create(quad.getSubject(), copy, quad.getObject()));
+          schema.add(
+              Triple.create(quad.getPredicate(), NodeFactory.createURI("schema:copy"), copy));
+        });
+    return schema;
   }
 
   /** Adds to each graph what follows from its statements and {@code schema}. */

@@ -24,9 +24,34 @@ final class RandomInference {
   String createQuads() {
     return repeatText(
         4 * nameCount,
-        () ->
-            choose("%s", "GRAPH :g0 { %s }", "GRAPH :g1 { %s }")
-                .formatted(random.nextInt(5) < 3 ? createAxiom() : createFact()));
+        () -> chooseGraph().formatted(random.nextInt(5) < 3 ? createAxiom() : createFact()));
+  }
+
+  /**
+   * Like {@link #createQuads}, with a few statements that connect rdf:type to the class hierarchy
+   * or to a literal.
+   */
+  String createHierarchyQuads() {
+    return createQuads()
+        + " . "
+        + repeatText(3, () -> chooseGraph().formatted(createHierarchyStatement()));
+  }
+
+  private String createHierarchyStatement() {
+    String property = createName("p");
+    return choose(
+        "rdf:type rdfs:subPropertyOf rdfs:subClassOf",
+        "rdf:type owl:inverseOf %s . %<s rdfs:subPropertyOf rdfs:subClassOf".formatted(property),
+        "rdf:type owl:equivalentProperty " + choose(property, "rdfs:subClassOf"),
+        "rdf:type a owl:SymmetricProperty",
+        "rdfs:subClassOf rdfs:subPropertyOf rdf:type",
+        createName("C") + " a " + createName("C"),
+        createName("i") + " a 'text'",
+        ":hasInstance owl:inverseOf rdf:type . %s :hasInstance 'text'".formatted(createName("C")));
+  }
+
+  private String chooseGraph() {
+    return choose("%s", "GRAPH :g0 { %s }", "GRAPH :g1 { %s }");
   }
 
   String createQuery() {
