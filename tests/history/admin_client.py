@@ -155,7 +155,7 @@ class AdminClient(Client):
         self.run_update("edit", *edit)
 
     def _start_job(self, kind: str, location: str, parameters: str) -> Job:
-        path = f"/jobs/{kind}?location={self.settings.get_storage_path(location)}{parameters}"
+        path = f"/jobs/{kind}?location={self.settings.get_location(location)}{parameters}"
         path = add_parameter(path, "outage-timeout", self.random.choice([None, None, 1, 3]))
         exchange = self.http.send_request("POST", path, timeout_seconds=ADMIN_TIMEOUT_SECONDS)
         job = Job(exchange, kind, location)

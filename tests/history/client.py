@@ -219,7 +219,7 @@ class Client:
                 arguments += ["--join", load_name, "--shard", f"{shard}/{loader_count}"]
             write.attempts.append(Exchange(address, "load", time.monotonic()))
             processes.append(start_command(self.settings, [*arguments, str(path)]))
-        if self.draw_chance(0.25):
+        if self.draw_chance(0.1 if "edited" in self.settings.features else 0.25):
             time.sleep(self.random.uniform(2, 6))
             self.random.choice([processes[0].terminate, processes[0].kill])()
         deadline = time.monotonic() + LOAD_TIMEOUT_SECONDS

@@ -2,10 +2,13 @@
 
 import json
 import random
+import subprocess
+import sys
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
+import s3_server
 from clock import FakeClock
 from http_client import HttpClient
 from loop_device import LoopDevice
@@ -47,6 +50,33 @@ class Cluster:
         self._has_devices = any("power" in kind for kind in settings.faults)
         self.storage_device = LoopDevice(settings.get_storage_path()) if self._has_devices else None
         settings.get_storage_path().mkdir(exist_ok=True)
+        self._s3_fault_flag_path = settings.work_directory / "s3-faults"
+        if settings.s3_fault_probability is not None:
+            self._start_s3_server()
+
+    def set_injecting(self, is_injecting: bool) -> None:
+        """Switches the faults of the proxy and of the S3 server."""
+        if self.proxy:
+            self.proxy.is_injecting = is_injecting
+        if is_injecting:
+            self._s3_fault_flag_path.touch()
+        else:
+            self._s3_fault_flag_path.unlink(missing_ok=True)
+
+    def replace_cluster(self, node_count: int) -> None:
+        """Stops all members, and makes the nodes of an empty cluster the members."""
+        for node in self.nodes:
+            node.stop_process()
+        hosts = [get_host(len(self.created_nodes) + index) for index in range(node_count)]
+        options = ["--replication-factor", str(min(3, node_count))]
+        options += ["--memory", "800m"] if node_count == 1 else []
+        self.nodes = [self._create_node(hosts[:SEED_COUNT], options[:]) for _ in hosts]
+        for node in self.nodes:
+            if self.proxy:
+                self.proxy.add_node(node)
+            node.start_process()
+        self.publish_addresses()
+        self._initialize_cluster(self.nodes)
 
     def start_cluster(self) -> None:
         for _ in range(self.settings.node_count):
@@ -71,14 +101,6 @@ class Cluster:
         self.nodes.append(node)
         self.publish_addresses()
 
-    def start_empty_node(self) -> Node:
-        """Returns the only node of another cluster, which can read the shared storage."""
-        host = get_host(len(self.created_nodes))
-        node = self._create_node([host], ["--replication-factor", "1", "--memory", "800m"])
-        node.start_process()
-        self._initialize_cluster([node])
-        return node
-
     def get_zone(self, node: Node) -> int:
         return self.created_nodes.index(node) % self.settings.zone_count
 
@@ -96,12 +118,30 @@ class Cluster:
                 return json.loads(exchange.body)
         return None
 
+    def find_inconsistency(self, query_string: str = "") -> Exchange | None:
+        """Returns the response of POST /check if it fails or reports a problem."""
+        result = self.http.retry_request("POST", f"/check{query_string}")
+        return result if result.status != 200 or json.loads(result.body)["problems"] else None
+
     def find_leader(self) -> Node | None:
         address = (self.fetch_status() or {}).get("leader")
         return next((node for node in self.nodes if node.address == address), None)
 
     def wait_until_settled(self, timeout_seconds: float = SETTLE_TIMEOUT_SECONDS) -> bool:
         return wait_until(lambda: all(node.is_settled() for node in self.nodes), timeout_seconds)
+
+    def _start_s3_server(self) -> None:
+        """The server ends with the PID namespace."""
+        settings = self.settings
+        settings.get_secret_path("s3").write_text("mock-key\nmock-secret\n")
+        arguments = [
+            settings.get_storage_path(),
+            self._s3_fault_flag_path,
+            settings.s3_fault_probability,
+        ]
+        with (settings.work_directory / "s3.log").open("w") as log_file:
+            command = [sys.executable, "-B", s3_server.__file__, *map(str, arguments)]
+            subprocess.Popen(command, stdout=log_file)
 
     def _create_credentials(self) -> None:
         command: list[str | Path] = [self.settings.launcher, "credentials"]
@@ -115,11 +155,14 @@ class Cluster:
         defaults = {
             "--credentials": str(settings.get_secret_path("node")),
             "--https": "false",
-            "--backup-roots": str(settings.get_storage_path()),
+            "--backup-roots": settings.get_location(),
             "--retention": f"{settings.retention}s",
             "--load-timeout": "20s",
             "--memory": settings.memory,
         }
+        if settings.s3_fault_probability is not None:
+            defaults["--s3-endpoint"] = f"http://{s3_server.HOST}:{s3_server.PORT}"
+            defaults["--s3-credentials"] = str(settings.get_secret_path("s3"))
         for name, value in defaults.items():
             options += [] if name in options else [name, value]
         host = get_host(len(self.created_nodes))

@@ -37,6 +37,7 @@ PREDICATES = [f"<urn:p:{name}>" for name in "abcd"]
 SMALL_GRAPH = "<urn:g:b>"
 GRAPHS = ["", "", "<urn:g:a>", SMALL_GRAPH]
 DOCUMENT_GRAPHS = [f"<urn:g:document{index}>" for index in range(3)]
+EDITED_STATEMENT_COUNT = 2000
 EXISTS, NOT_EXISTS = "FILTER EXISTS", "FILTER NOT EXISTS"
 
 
@@ -70,6 +71,8 @@ class DataClient(Client):
             (self.write_inverse, 2, "undo"),
             (self.change_names, 0.2, "names"),
             (self.write_bulk_graph, 10, "hot-bulk"),
+            (self.edit_replaced_graph, 30, "edited"),
+            (self.read_replaced_graph, 15, "edited"),
             (self.write_new_terms, 0.2, "new-terms"),
         ]
 
@@ -323,6 +326,39 @@ class DataClient(Client):
     def write_bulk_graph(self) -> None:
         quad = self.create_marker()[0], BULK, "0", self.random.choice(BULK_GRAPHS)
         self.run_update("data", Data("INSERT", [quad]))
+
+    def choose_edited_quad(self) -> Quad:
+        index = self.random.randrange(self.random.choice([8, 100, EDITED_STATEMENT_COUNT + 100]))
+        value = str(self.random.randrange(6))
+        return f"<urn:bulk:{index}x>", BULK, value, self.random.choice(model.EDITED_GRAPHS)
+
+    def edit_replaced_graph(self) -> None:
+        quad, base = self.choose_edited_quad(), self.choose_base(0.2)
+        kind = self.random.choice(["data", "data", "increment", "assignment"])
+        if kind == "data":
+            operations = [Data(self.choose_verb(), [self.choose_edited_quad()]) for _ in range(4)]
+            self.run_update(kind, *operations, base=base)
+        elif kind == "increment":
+            self.run_update(kind, create_increment(quad[0], BULK, quad[3], 6), base=base)
+        else:
+            self.run_conditional(kind, create_assignment(quad), base)
+
+    def read_replaced_graph(self) -> None:
+        subject, _, value, graph = self.choose_edited_quad()
+        patterns: list[Pattern] = [
+            Count(Basic(("?x", BULK, value, graph))),
+            Count(Basic(("?x", "?z", value, graph))),
+            Count(Basic(("?z", "?y", "?x", graph)), "?x"),
+            Basic((subject, BULK, "?n", "?y")),
+        ]
+        self.run_query(self.random.choices(patterns, [1, 1, 0.3, 10])[0])
+
+    def replace_edited_graph(self) -> None:
+        graph, count = self.random.choice(model.EDITED_GRAPHS), self.random.choice(
+            [50, EDITED_STATEMENT_COUNT]
+        )
+        quads = BulkQuads(graph, self.random.randrange(2), count)
+        self.run_load(graph, quads, True, self.random.choice([1, 1, 1, 2]))
 
     def write_new_terms(self) -> None:
         """Concurrent clients introduce the same terms."""

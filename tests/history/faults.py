@@ -68,15 +68,18 @@ class FaultInjector:
 
     def run_faults(self, deadline: float) -> None:
         while time.monotonic() < deadline and self._settings.faults:
-            self._run_fault(self._random.choice(self._settings.faults))
-            heal_links()
-            nodes = self._cluster.nodes
-            if not wait_until(
-                lambda: all(node.is_ready() or node.get_exit_status() for node in nodes), 120
-            ):
-                self._record.violations.append(f"not ready 120 s after {self._record.faults[-1]}")
-            self.restart_exited_nodes()
+            self.run_fault_and_recover(self._random.choice(self._settings.faults))
             time.sleep(self._random.uniform(1, 5))
+
+    def run_fault_and_recover(self, kind: str) -> None:
+        self._run_fault(kind)
+        heal_links()
+        nodes = self._cluster.nodes
+        if not wait_until(
+            lambda: all(node.is_ready() or node.get_exit_status() for node in nodes), 120
+        ):
+            self._record.violations.append(f"not ready 120 s after {self._record.faults[-1]}")
+        self.restart_exited_nodes()
 
     def restart_exited_nodes(self) -> None:
         for node in self._cluster.nodes:
@@ -96,10 +99,22 @@ class FaultInjector:
         time.sleep(seconds)
         node.start_process()
 
+    def inject_rolling_restart(self, node: Node, seconds: float) -> None:
+        for each in node, *self._list_others(node):
+            self.inject_terminate(each, 0)
+            each.wait_for_start()
+            self._cluster.wait_until_settled(5)
+
     def inject_pause(self, node: Node, seconds: float) -> None:
         node.send_signal(signal.SIGSTOP)
         time.sleep(seconds)
         node.send_signal(signal.SIGCONT)
+
+    def inject_slow(self, node: Node, seconds: float) -> None:
+        deadline = time.monotonic() + seconds + 3
+        while time.monotonic() < deadline:
+            self.inject_pause(node, 0.07)
+            time.sleep(0.005)
 
     def inject_kill_and_pause(self, node: Node, seconds: float) -> None:
         node.stop_process()
@@ -209,6 +224,16 @@ class FaultInjector:
         if self._cluster.wait_until_settled(10):
             node.stop_process()
             shutil.rmtree(node.data_directory)
+            self._repair_node(node)
+
+    def inject_wipe_two(self, node: Node, seconds: float) -> None:
+        """Needs the replication factor 5."""
+        if self._cluster.wait_until_settled(10):
+            other = self._list_others(node)[0]
+            for each in node, other:
+                each.stop_process()
+                shutil.rmtree(each.data_directory)
+            other.start_process()
             self._repair_node(node)
 
     def inject_rollback(self, node: Node, seconds: float) -> None:

@@ -34,6 +34,7 @@ MARKER_GRAPH, SHAPED_GRAPH, REBOUND_GRAPH, ONTOLOGY_GRAPH, INFERENCE_GRAPH = (
     f"<urn:g:{name}>" for name in ("marker", "shaped", "rebound", "ontology", "inferred")
 )
 BULK_GRAPHS = ["<urn:g:bulk0>", "<urn:g:bulk1>"]
+EDITED_GRAPHS = ["<urn:g:edited0>", "<urn:g:edited1>"]
 ACCESS_GRAPHS = [f"<urn:g:access{index}>" for index in range(3)]
 RESTORED_GRAPH_COUNT = 240
 

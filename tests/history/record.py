@@ -5,6 +5,7 @@ from pathlib import Path
 from typing import Any
 
 from model import Quad
+from s3_mock import ROOT_LOCATION
 from sparql import Data, Operation, Pattern
 
 CONNECT_FAILED = 0
@@ -40,6 +41,14 @@ class Settings:
     faults: list[str]
     late_interval: float
     late_methods: list[str]
+    s3_fault_probability: float | None = None
+    restore_faults: list[str] = field(default_factory=list)
+
+    def get_location(self, name: str = "") -> str:
+        """Returns the location at which the nodes access get_storage_path(name)."""
+        if self.s3_fault_probability is None:
+            return str(self.get_storage_path(name))
+        return f"{ROOT_LOCATION}/{name}".rstrip("/")
 
     def get_storage_path(self, name: str = "") -> Path:
         return self.work_directory / "storage" / name

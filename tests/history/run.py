@@ -29,6 +29,7 @@ from cluster import Cluster, require_success
 from data_client import SMALL_GRAPH
 from faults import FaultInjector, list_fault_kinds
 from http_client import HttpClient
+from large_joins import check_large_joins
 from peer_proxy import METHODS
 from preconditions import require_condition, run_command, wait_until
 from record import Dump, FeedPage, Job, Record, Settings, Write
@@ -73,20 +74,23 @@ def parse_arguments() -> argparse.Namespace:
             "--features",
             split_list,
             DEFAULT_FEATURES,
-            "hot-bulk adds writes that contend with large",
+            "hot-bulk adds writes that contend with large; edited adds replacements beside editors",
         ),
         ("--weights", json.loads, "{}", 'of actions and kinds of jobs, such as {"write_data": 50}'),
         ("--faults", split_list, DEFAULT_FAULTS, fault_help),
         ("--late-interval", float, 1.5, "mean seconds between message faults; 0 omits the proxy"),
         ("--late-methods", split_list, ",".join(METHODS), "whose messages get those faults"),
+        ("--s3-fault-probability", float, None, "per request; stores the jobs on an S3 server"),
+        ("--restore-faults", split_list, "", "of the 3 or 4 nodes that restore the archive"),
         ("--work-directory", Path, None, argparse.SUPPRESS),
     ]
     for name, parse_value, default, description in options:
         parser.add_argument(name, type=parse_value, default=default, help=description)
+    parser.add_argument("--large-joins", action="store_true", help="runs large_joins.py instead")
     arguments = parser.parse_args()
-    for kind in arguments.faults:
+    for kind in [*arguments.faults, *arguments.restore_faults]:
         if kind.removeprefix("long-") not in list_fault_kinds():
-            parser.error(f"--faults has the unknown kind {kind}")
+            parser.error(f"--faults or --restore-faults has the unknown kind {kind}")
     return arguments
 
 
@@ -103,7 +107,7 @@ def list_jobs(http: HttpClient) -> list[dict[str, Any]]:
     return list(json.loads(require_success(http.retry_request("GET", "/jobs")).body))
 
 
-def run_job(http: HttpClient, kind: str, location: Path, parameters: str = "") -> dict[str, Any]:
+def run_job(http: HttpClient, kind: str, location: str, parameters: str = "") -> dict[str, Any]:
     """Returns the ended job, or a substitute with the status "refused"."""
     exchange = http.retry_request("POST", f"/jobs/{kind}?location={location}{parameters}")
     if not exchange.is_successful():
@@ -132,17 +136,17 @@ def prepare_data(cluster: Cluster) -> int:
         headers = {"Content-Type": media_type, "Idempotency-Key": path}
         timestamp = require_success(http.retry_request("POST", path, body, headers)).timestamp
     if "shapes" in settings.features:
-        graphs = [model.SHAPED_GRAPH, model.BULK_GRAPHS[0]]
+        graphs = [model.SHAPED_GRAPH, model.BULK_GRAPHS[0], model.EDITED_GRAPHS[0]]
         graphs += map(model.get_restored_graph, graph_indexes[::3])
         selection = "&".join(map(format_graph_parameter, graphs))
         path = f"/shapes?shapes={model.PERMANENT_SHAPES}&{selection}"
         require_success(http.retry_request("PUT", path))
     if "jobs" in settings.features:
         for index in range(settings.process_count):
-            location = settings.get_storage_path(get_initial_backup_location(index))
+            location = settings.get_location(get_initial_backup_location(index))
             job = run_job(http, "backup", location)
             require_condition(job["status"] == "succeeded", f"the first backup failed: {job}")
-        path = f"/jobs/archive?location={settings.get_storage_path(ARCHIVE_LOCATION)}"
+        path = f"/jobs/archive?location={settings.get_location(ARCHIVE_LOCATION)}"
         require_success(http.retry_request("POST", path))
     return timestamp
 
@@ -176,12 +180,11 @@ def run_workload(cluster: Cluster, record: Record) -> None:
             for index in range(settings.process_count)
         ]
         time.sleep(8)
-        if cluster.proxy:
-            cluster.proxy.is_injecting = True
+        cluster.set_injecting(True)
         injector.run_faults(deadline - 10)
         time.sleep(max(0, deadline - 10 - time.monotonic()))
+        cluster.set_injecting(False)
         if cluster.proxy:
-            cluster.proxy.is_injecting = False
             record.message_faults = cluster.proxy.injected_faults
         record.requests = [request for future in futures for request in future.result()]
     injector.restart_exited_nodes()
@@ -198,16 +201,20 @@ def run_workload(cluster: Cluster, record: Record) -> None:
         record.violations.append(f"work remains after the last fault: {list_open_work()[:3]}")
 
 
+def fetch_timestamps_by_name(http: HttpClient) -> dict[str, int]:
+    listing = json.loads(require_success(http.retry_request("GET", "/snapshots")).body)
+    return {entry["name"]: entry["snapshot"] for entry in listing["snapshots"]}
+
+
 def collect_snapshots(cluster: Cluster, record: Record) -> None:
     """Adds the exports of the current and of named snapshots, and checks their consistency."""
     http = cluster.http
-    listing = json.loads(require_success(http.retry_request("GET", "/snapshots")).body)
-    names = [entry["name"] for entry in listing["snapshots"]]
+    names = list(fetch_timestamps_by_name(http))
     for snapshot in [record.raw_feed[-1].exchange.timestamp, *names[:1], *names[-1:]]:
         export = http.retry_request("GET", f"/export?snapshot={snapshot}")
-        result = http.retry_request("POST", f"/check?snapshot={snapshot}")
-        if export.status != 200 or result.status != 200 or json.loads(result.body)["problems"]:
-            record.violations.append(f"the export or the check failed: {export} {result}")
+        problem = cluster.find_inconsistency(f"?snapshot={snapshot}")
+        if export.status != 200 or problem:
+            record.violations.append(f"the export or the check failed: {export} {problem}")
         else:
             record.dumps.append(Dump(f"the export of {snapshot}", export.timestamp, export.body))
 
@@ -221,7 +228,8 @@ def collect_job_outputs(cluster: Cluster, record: Record) -> None:
             job.states.append(states[job.states[0]["id"]])
         location = cluster.settings.get_storage_path(job.location)
         if job.kind == "backup" and job.location != ARCHIVE_LOCATION:
-            listing = cluster.http.retry_request("GET", f"/backups?location={location}")
+            query = f"location={cluster.settings.get_location(job.location)}"
+            listing = cluster.http.retry_request("GET", f"/backups?{query}")
             job.is_output_complete = listing.status == 200 and bool(json.loads(listing.body))
         elif job.kind == "export":
             job.is_output_complete = (location / "_SUCCESS").exists()
@@ -247,21 +255,52 @@ def restore_archive(cluster: Cluster, record: Record) -> None:
     if not wait_until(lambda: (get_archive()["archivedTimestamp"] or 0) >= max(timestamps), 90):
         record.violations.append(f"the archive has not caught up: {get_archive()}")
         return
-    location = cluster.settings.get_storage_path(ARCHIVE_LOCATION)
+    location = cluster.settings.get_location(ARCHIVE_LOCATION)
     if (job := run_job(cluster.http, "verify", location))["status"] != "succeeded":
         record.violations.append(f"the verification of the archive failed: {job}")
-    for node in cluster.nodes:
-        node.stop_process()
+    timestamps_by_name = fetch_timestamps_by_name(cluster.http)
     for timestamp in random.choice(timestamps), max(timestamps):
-        node = cluster.start_empty_node()
-        http = HttpClient(cluster.settings, node.address)
-        job = run_job(http, "restore", location, f"&until={timestamp}")
-        if job["status"] == "succeeded":
-            text = require_success(http.retry_request("GET", "/export")).body
-            record.dumps.append(Dump("the restored archive", timestamp, text))
-        else:
-            record.violations.append(f"the restore to {timestamp} failed: {job}")
-        node.stop_process()
+        restore_point(cluster, record, location, timestamp, timestamps_by_name)
+
+
+def restore_point(
+    cluster: Cluster,
+    record: Record,
+    location: str,
+    timestamp: int,
+    timestamps_by_name: dict[str, int],
+) -> None:
+    """Restores a new cluster under faults, adds the exports of its snapshots, and checks it."""
+    http, fault_kinds = cluster.http, cluster.settings.restore_faults
+    cluster.replace_cluster(random.choice([3, 4]) if fault_kinds else 1)
+    start = http.retry_request("POST", f"/jobs/restore?location={location}&until={timestamp}")
+    if not start.is_successful():
+        record.violations.append(f"the restore to {timestamp} was refused: {start}")
+        return
+
+    def is_running() -> bool:
+        return bool(list_jobs(http)[0]["status"] == "running")
+
+    injector, deadline = FaultInjector(cluster, record), time.monotonic() + 100
+    cluster.set_injecting(bool(fault_kinds))
+    while fault_kinds and time.monotonic() < deadline and is_running():
+        time.sleep(random.uniform(0, 1.5))
+        injector.run_fault_and_recover(random.choice(fault_kinds))
+    cluster.set_injecting(False)
+    wait_until(lambda: not is_running(), 180)
+    print("restore:", job := list_jobs(http)[0], flush=True)
+    if job["status"] != "succeeded":
+        record.violations.append(f"the restore to {timestamp} failed: {job}")
+        return
+    text = require_success(http.retry_request("GET", "/export")).body
+    record.dumps.append(Dump("the restored archive", timestamp, text))
+    names = [name for name in fetch_timestamps_by_name(http) if name in timestamps_by_name]
+    for name in random.sample(names, min(2, len(names))):
+        text = require_success(http.retry_request("GET", f"/export?snapshot={name}")).body
+        record.dumps.append(Dump(f"the restored {name}", timestamps_by_name[name], text))
+    cluster.wait_until_settled()
+    if problem := cluster.find_inconsistency():
+        record.violations.append(f"the check of the restored cluster failed: {problem}")
 
 
 def print_log_errors(cluster: Cluster) -> None:
@@ -303,7 +342,7 @@ def run_in_namespaces(arguments: argparse.Namespace) -> int:
     cluster = Cluster(settings)
     try:
         cluster.start_cluster()
-        record_history(cluster, record)
+        (check_large_joins if arguments.large_joins else record_history)(cluster, record)
     finally:
         for node in cluster.created_nodes:
             node.stop_process()
@@ -313,6 +352,9 @@ def run_in_namespaces(arguments: argparse.Namespace) -> int:
             for path in settings.work_directory.glob("*.log"):
                 shutil.copy(path, arguments.output_directory)
     print_log_errors(cluster)
+    if arguments.large_joins:
+        print(*record.violations, f"{len(record.violations)} violations", sep="\n")
+        return int(bool(record.violations))
     return int(bool(check_and_print(record)))
 
 

@@ -53,6 +53,9 @@ def run_clients(
         if feature in settings.features:
             client = create_data_client()
             threads.append((client, partial(data_action, client), settings.large_interval))
+    if "edited" in settings.features:
+        client = create_data_client()
+        threads.append((client, client.replace_edited_graph, 1))
     for feature, admin_action, pause_seconds in [
         ("roles", AdminClient.change_role, 1),
         ("roles", AdminClient.use_role, 0.03),

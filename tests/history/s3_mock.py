@@ -1,0 +1,1 @@
+../known-issues/s3_mock.py
