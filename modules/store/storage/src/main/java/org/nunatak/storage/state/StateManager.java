@@ -289,10 +289,19 @@ public final class StateManager {
 
   private void installRewrite(Task task, Rewrite rewrite, OrderState current) {
     checkOpen();
-    SegmentIndex index = rewrite.applyTo(current.index(), task.droppedIntervals);
+    // The earlier history was prepared when the late versions arrived. Cutting it again would read
+    // its files, whose damage must not fail a flush.
+    SegmentIndex output =
+        rewrite.applyTo(
+            new SegmentIndex(current.index().getPartitions(), List.of()), task.droppedIntervals);
     if (task.lateInterval != null) {
-      index = restoreHistory(task.order, index, task.lateInterval, task.minLateTimestamp);
+      output = restoreHistory(task.order, output, task.lateInterval, task.minLateTimestamp);
     }
+    SegmentIndex index =
+        new SegmentIndex(output.getPartitions(), current.index().getHistory())
+            .addHistory(
+                output.getHistory().stream().map(HistorySlice::slice).toList(),
+                rewrite.obsoleteTimestamp());
     replaceOrder(task.order, current.withIndex(index), rewrite.retention());
   }
 

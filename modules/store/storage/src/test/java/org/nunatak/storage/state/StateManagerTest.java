@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.nunatak.runtime.Environment;
+import org.nunatak.simulatedruntime.SimulatedNode;
 import org.nunatak.simulatedruntime.Simulation;
 import org.nunatak.storage.StoreReads;
 import org.nunatak.storage.compaction.CompactionJob;
@@ -18,12 +19,13 @@ import org.nunatak.storage.row.Retention;
 import org.nunatak.storage.row.Rows;
 import org.nunatak.storage.row.VersionFilter;
 
-/** Interleaves a compaction with late versions, which the simulator runs as one step. */
+/** Interleaves a flush or compaction with late versions, which the simulator runs as one step. */
 class StateManagerTest {
   private static final long[] KEY = {5, 1, 1, 0};
   private static final int SEGMENT_ROW_COUNT = 64;
 
-  private final Environment environment = new Simulation(1).addNode("host").getEnvironment();
+  private final SimulatedNode node = new Simulation(1).addNode("host");
+  private final Environment environment = node.getEnvironment();
   private final SegmentDirectory directory =
       new SegmentDirectory(environment, environment.getDisk());
   private final StateManager states =
@@ -55,16 +57,39 @@ class StateManagerTest {
     states.installCompaction(task, rewrite);
     states.endTask(task);
 
-    StoreState state = states.retainState();
-    long newestVersion =
-        new SourceSelector(
-                new SegmentIndex(state.getOrder(IndexOrder.SPO).index().getPartitions(), List.of()),
-                List.of(),
-                VersionFilter.ALL)
-            .findNewestVersion(KEY);
-    assertThat(newestVersion)
-        .as("the newest version outside the history")
-        .isEqualTo(Rows.encodeVersion(30, true));
+    assertThat(findNewestCurrentVersion()).isEqualTo(Rows.encodeVersion(30, true));
+  }
+
+  @Test
+  void aFlushWithLateVersionsDoesNotReadTheEarlierHistory() {
+    addVersion(KEY, 10, false);
+    addVersion(KEY, 20, true);
+    flushMemtable();
+    String historyName = getIndex().getHistory().getFirst().slice().file().getName();
+    node.getDisk().corruptByte(historyName, 40);
+    addVersion(KEY, 40, false);
+    addVersion(KEY, 50, true);
+    List<StateManager.Task> tasks = states.beginFlush();
+
+    // Newer than the damaged history, but older than the retraction that the flush moves there.
+    addVersion(KEY, 30, false);
+    installFlush(tasks);
+
+    assertThat(findNewestCurrentVersion()).isEqualTo(Rows.encodeVersion(50, true));
+    assertThat(getIndex().getHistory())
+        .extracting(entry -> entry.slice().file().getName())
+        .containsExactly(historyName);
+  }
+
+  private SegmentIndex getIndex() {
+    return states.retainState().getOrder(IndexOrder.SPO).index();
+  }
+
+  /** Returns the newest version of {@link #KEY} in the segments outside the history. */
+  private long findNewestCurrentVersion() {
+    return new SourceSelector(
+            new SegmentIndex(getIndex().getPartitions(), List.of()), List.of(), VersionFilter.ALL)
+        .findNewestVersion(KEY);
   }
 
   private void addVersion(long[] key, long timestamp, boolean isRetraction) {
@@ -75,7 +100,11 @@ class StateManagerTest {
   }
 
   private void flushMemtable() {
-    for (StateManager.Task task : states.beginFlush()) {
+    installFlush(states.beginFlush());
+  }
+
+  private void installFlush(List<StateManager.Task> tasks) {
+    for (StateManager.Task task : tasks) {
       states.installFlush(
           task,
           createRewriter(task)
