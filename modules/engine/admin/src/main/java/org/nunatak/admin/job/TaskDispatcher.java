@@ -122,7 +122,10 @@ public final class TaskDispatcher implements AutoCloseable {
                 account.forceSetBytes(taskBytes);
                 return CompletableFuture.completedFuture(handler.apply(request));
               } catch (RuntimeException failure) {
-                throw JobService.classifyFailure(failure);
+                // A task may outlive the services that it uses, such as the S3 client.
+                throw executor.isShutdown()
+                    ? new StoreException(StoreException.Code.WRONG_NODE, "the node is stopping")
+                    : JobService.classifyFailure(failure);
               }
             });
   }

@@ -1,6 +1,8 @@
 package org.nunatak.admin.job;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.time.Duration;
@@ -11,6 +13,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.nunatak.gateway.Gateway;
+import org.nunatak.protocol.Futures;
+import org.nunatak.rpc.Peer;
 import org.nunatak.runtime.StoreException;
 
 /** A node that has closed some of its services still answers, and must not end a job. */
@@ -48,6 +53,25 @@ class StoppingNodeTest {
               throw new RejectedExecutionException("the executor is shut down");
             });
     assertSucceeds(harness.startJob(OUTAGE_TIMEOUT, harness::runTaskOnEachNode));
+  }
+
+  @Test
+  void aTaskThatOutlivesItsDispatcherReportsNoInternalError() {
+    TaskDispatcher dispatcher = harness.dispatchers.getLast();
+    dispatcher.registerTask(
+        JobHarness.TASK,
+        _ -> {
+          dispatcher.close();
+          throw new IllegalStateException("Connection pool shut down");
+        });
+    Gateway gateway = harness.nodes.getGateway(1);
+    Peer peer = requireNonNull(gateway.getClusterState().findNode(gateway.getNodeId())).peer();
+
+    assertThatThrownBy(() ->
+            Futures.await(gateway.getTransport().call(peer, JobHarness.TASK, 1L, OUTAGE_TIMEOUT)))
+        .isInstanceOfSatisfying(
+            StoreException.class,
+            failure -> assertThat(failure.getCode()).isEqualTo(StoreException.Code.WRONG_NODE));
   }
 
   @Test

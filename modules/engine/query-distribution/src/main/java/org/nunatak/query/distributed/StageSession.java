@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
@@ -99,10 +100,18 @@ final class StageSession implements SessionTable.Session {
               StoreException.Code.UNAVAILABLE,
               "the node has no memory for %d bytes of a task's input".formatted(inlineBytes)));
     }
-    return CompletableFuture.supplyAsync(
-            () -> runTask(request),
-            request.context().isDelegated() ? Thread::startVirtualThread : taskThreads)
-        .whenComplete((_, _) -> account.releaseBytes(inlineBytes));
+    return submitTask(request).whenComplete((_, _) -> account.releaseBytes(inlineBytes));
+  }
+
+  private CompletableFuture<TaskResult> submitTask(TaskRequest request) {
+    try {
+      return CompletableFuture.supplyAsync(
+          () -> runTask(request),
+          request.context().isDelegated() ? Thread::startVirtualThread : taskThreads);
+    } catch (RejectedExecutionException _) {
+      return CompletableFuture.failedFuture(
+          new StoreException(StoreException.Code.UNAVAILABLE, "the node is stopping"));
+    }
   }
 
   private TaskResult runTask(TaskRequest request) {

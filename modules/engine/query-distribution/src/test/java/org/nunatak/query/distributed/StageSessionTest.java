@@ -1,5 +1,6 @@
 package org.nunatak.query.distributed;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.fail;
 
@@ -7,6 +8,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nunatak.gateway.Gateway;
@@ -29,6 +32,7 @@ import org.nunatak.query.stage.FragmentSpec;
 import org.nunatak.query.table.ArrayPool;
 import org.nunatak.query.table.MemoryLimits;
 import org.nunatak.query.table.QueryMemory;
+import org.nunatak.runtime.StoreException;
 import org.nunatak.term.TermBatch;
 
 class StageSessionTest {
@@ -97,6 +101,34 @@ class StageSessionTest {
       assertThatThrownBy(
               () -> Futures.await(gateway.openSnapshotAt(lostTimestamp, TIMEOUT)).close())
           .hasMessageContaining("is newer than the current snapshot");
+    }
+  }
+
+  @Test
+  void aStoppingNodeRefusesATaskWithoutAnInternalError(@TempDir Path directory) {
+    try (LocalCluster cluster = LocalCluster.start(directory.resolve("nodes"), 1)) {
+      Gateway gateway = cluster.getGateway(0);
+      try (QueryScheduler scheduler =
+          new QueryScheduler(1, MEMORY_BYTES, () -> 1, gateway.getOverloadController())) {
+        NodeServices services =
+            createServices(
+                gateway,
+                scheduler,
+                directory.resolve("spill"),
+                (read, _, _) -> new LocalSource(read));
+        ExecutorService taskThreads = Executors.newCachedThreadPool();
+        taskThreads.shutdown();
+        StageSession session =
+            new StageSession(services, taskThreads, (_, _) -> PLAN, "tester", TIMEOUT);
+        TaskRequest request = createRequest(gateway.getLeaderTracker().getKnownPoint(), 0);
+
+        assertThatThrownBy(() -> Futures.await(session.startTask(request)))
+            .isInstanceOfSatisfying(
+                StoreException.class,
+                failure ->
+                    assertThat(failure.getCode()).isEqualTo(StoreException.Code.UNAVAILABLE));
+        session.closeSession();
+      }
     }
   }
 
