@@ -18,7 +18,6 @@ import org.nunatak.admin.job.JobRequest;
 import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.protocol.Attribution;
 import org.nunatak.protocol.ClusterJob;
-import org.nunatak.protocol.Futures;
 import org.nunatak.runtime.AuditLog;
 import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.Deadline;
@@ -181,14 +180,10 @@ record BackupRoutes(AdminRoutes admin, BackupService service) {
     }
   }
 
-  /** Starts at the snapshot of a closed time, from which every time can be restored. */
   private JobReport startArchive(HttpExchange exchange, String location) {
-    long epochMillis = service.getJobs().getClock().fetchMillis();
-    long position =
-        Futures.await(
-            admin.service().getReads().getGateway().getCommitHistory().findSnapshot(epochMillis));
-    try (Snapshot _ = admin.service().openSnapshot(OptionalLong.of(position))) {
-      return startJob(exchange, new JobRequest.Archive(location, position, epochMillis), position);
+    JobRequest.Archive request = service.planArchive(location);
+    try (Snapshot _ = admin.service().openSnapshot(OptionalLong.of(request.position()))) {
+      return startJob(exchange, request, request.position());
     }
   }
 

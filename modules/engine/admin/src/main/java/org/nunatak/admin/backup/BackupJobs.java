@@ -99,7 +99,7 @@ final class BackupJobs {
    * Plans again if the manifest of another job takes the planned number, as the delayed last write
    * of a failed job can.
    */
-  JobResult writeBackup(RunningJob job, long position) {
+  JobResult writeBackup(RunningJob job, BackupWriter.PositionSelector selector) {
     SharedLocation shared = findLocation(job);
     ObjectStore store = roots.openStore(shared);
     for (String planName = getPlanName(job); ; ) {
@@ -107,12 +107,13 @@ final class BackupJobs {
           BackupWriter.Plan.FORMAT.computeIfAbsent(
               store,
               planName,
-              () -> writer.planBackup(store, job.getId(), position, job.getState().start()));
+              () -> writer.planBackup(store, job.getId(), selector, job.getState().start()));
       Manifest manifest = runPlan(job, shared, store, plan);
       if (manifest.jobId() == job.getId()) {
         return createResult(plan, manifest);
       }
       job.abandonCompletion(plan.number());
+      long position = selector.selectPosition(manifest.snapshot());
       if (manifest.snapshot() > writer.reads().toTimestamp(position)) {
         throw new StoreException(
             StoreException.Code.CONFLICT,

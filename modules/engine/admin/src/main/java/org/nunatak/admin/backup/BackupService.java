@@ -31,6 +31,7 @@ import org.nunatak.load.write.BulkWriters;
 import org.nunatak.load.write.GraphScanner;
 import org.nunatak.protocol.Attribution;
 import org.nunatak.protocol.ClusterJob;
+import org.nunatak.protocol.Futures;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.WorkClass;
@@ -103,6 +104,13 @@ public final class BackupService implements AutoCloseable {
     var _ = roots.openStore(location).listNames("");
   }
 
+  /** Starts at the snapshot of a closed time, from which every time can be restored. */
+  public JobRequest.Archive planArchive(String location) {
+    long epochMillis = jobs.getClock().fetchMillis();
+    long position = Futures.await(reads.getGateway().getCommitHistory().findSnapshot(epochMillis));
+    return new JobRequest.Archive(location, position, epochMillis);
+  }
+
   /** Plans the restore of a backup, by default the last one. A null {@code graphs} selects all. */
   public JobRequest planRestore(
       String location, OptionalLong backupNumber, @Nullable GraphSelection graphs) {
@@ -159,7 +167,7 @@ public final class BackupService implements AutoCloseable {
         writer.planBackup(
             store,
             ThreadLocalRandom.current().nextLong(Long.MAX_VALUE),
-            snapshot.getTimestamp(),
+            _ -> snapshot.getTimestamp(),
             attribution);
     Manifest manifest =
         writer.writeBackup(
@@ -242,10 +250,10 @@ public final class BackupService implements AutoCloseable {
 
   private JobResult runJob(RunningJob job) {
     return switch (job.getState().request()) {
-      case JobRequest.Backup request -> backupJobs.writeBackup(job, request.position());
+      case JobRequest.Backup request -> backupJobs.writeBackup(job, _ -> request.position());
       case JobRequest.Verify(String location) -> backupJobs.verifyLocation(job, location);
       case JobRequest.Export request -> exportJobs.exportStatements(job, request);
-      case JobRequest.Archive request -> runArchive(job, request);
+      case JobRequest.Archive _ -> runArchive(job);
       case JobRequest.Restore request when StreamedRestoreJobs.isStreamed(request) ->
           streamedRestores.runJob(job);
       case JobRequest.Restore request ->
@@ -257,17 +265,44 @@ public final class BackupService implements AutoCloseable {
     };
   }
 
-  private JobResult runArchive(RunningJob job, JobRequest.Archive request) {
+  private JobResult runArchive(RunningJob job) {
     if (job.getState().checkpoint() == null) {
-      JobResult backup = backupJobs.writeBackup(job, request.position());
+      JobResult backup =
+          backupJobs.writeBackup(job, minTimestamp -> advanceArchiveStart(job, minTimestamp));
+      JobRequest.Archive request = getArchiveRequest(job);
       job.saveCheckpoint(
           new JobCheckpoint.Archive(
               backup.backupNumber(), 0, backup.timestamp(), request.epochMillis()),
           request.position());
     }
     return new ArchiveWriter(
-            job, request, backupJobs.findLocation(job), roots, backupWriter, changeCollector, jobs)
+            job,
+            getArchiveRequest(job),
+            backupJobs.findLocation(job),
+            roots,
+            backupWriter,
+            changeCollector,
+            jobs)
         .archiveChanges(jobs.getClock());
+  }
+
+  /**
+   * Returns the position of an archive's first backup. The backups of a location ascend, so it
+   * moves to the current snapshot if another job has stored one at {@code minTimestamp} first.
+   */
+  private long advanceArchiveStart(RunningJob job, long minTimestamp) {
+    JobRequest.Archive request = getArchiveRequest(job);
+    if (reads.toTimestamp(request.position()) < minTimestamp) {
+      request = planArchive(request.location());
+      try (Snapshot _ = reads.openSnapshot(OptionalLong.of(request.position()))) {
+        job.replaceRequest(request);
+      }
+    }
+    return request.position();
+  }
+
+  private static JobRequest.Archive getArchiveRequest(RunningJob job) {
+    return (JobRequest.Archive) job.getState().request();
   }
 
   private JobResult restoreGraphs(RunningJob job, JobRequest.RestoreGraphs request) {

@@ -50,11 +50,18 @@ record BackupWriter(AdminReads reads, TermReader termReader, Deadline deadline) 
     List<IndexWriter.Result> runTasks(List<IndexWriter.Task> tasks);
   }
 
-  /**
-   * Fails unless a backup of this cluster at {@code position} can extend the chain in {@code
-   * store}.
-   */
-  Plan planBackup(ObjectStore store, long jobId, long position, Attribution attribution) {
+  /** Selects the snapshot of a backup. */
+  @FunctionalInterface
+  interface PositionSelector {
+    /**
+     * Returns a held position, which is too early if its timestamp is below {@code minTimestamp}.
+     */
+    long selectPosition(long minTimestamp);
+  }
+
+  /** Fails unless a backup of this cluster can extend the chain in {@code store}. */
+  Plan planBackup(
+      ObjectStore store, long jobId, PositionSelector selector, Attribution attribution) {
     // A restore orders the backups and records by timestamp, so they must be of one history.
     new ArchiveReader(store).findLastRecord().ifPresent(this::checkHistory);
     BackupChain chain = new BackupChain(store);
@@ -62,9 +69,10 @@ record BackupWriter(AdminReads reads, TermReader termReader, Deadline deadline) 
     Manifest base = chain.findManifest(baseNumber);
     if (base != null) {
       checkHistory(base.clusterId(), base.getTermDigests());
-      if (base.snapshot() > reads.toTimestamp(position)) {
-        throw createRefusal("the earlier backup has the later snapshot " + base.snapshot());
-      }
+    }
+    long position = selector.selectPosition(base == null ? 0 : base.snapshot());
+    if (base != null && base.snapshot() > reads.toTimestamp(position)) {
+      throw createRefusal("the earlier backup has the later snapshot " + base.snapshot());
     }
     ClusterCatalog catalog = new ClusterCatalog(reads.getGateway(), deadline);
     // The current roles also govern reads of earlier snapshots.

@@ -55,6 +55,11 @@ public record JobState(
         newResult);
   }
 
+  JobState withRequest(JobRequest newRequest) {
+    return new JobState(
+        newRequest, start, outageTimeoutMillis, status, problem, tasks, checkpoint, result);
+  }
+
   JobState withProgress(TaskCounts newTasks, @Nullable JobCheckpoint newCheckpoint) {
     return new JobState(
         request, start, outageTimeoutMillis, status, problem, newTasks, newCheckpoint, result);

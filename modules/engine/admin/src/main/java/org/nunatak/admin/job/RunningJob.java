@@ -81,6 +81,11 @@ public final class RunningJob {
     }
   }
 
+  /** Moves an archive without a backup of its own to the open snapshot of {@code request}. */
+  public synchronized void replaceRequest(JobRequest.Archive request) {
+    saveState(state.withRequest(request), request.position());
+  }
+
   /**
    * Precedes the object that completes a backup or an export, and the roles of a restore. Either
    * this call or a cancellation fails.
