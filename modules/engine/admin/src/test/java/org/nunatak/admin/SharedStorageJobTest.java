@@ -29,9 +29,13 @@ import org.nunatak.admin.backup.BackupDirectory;
 import org.nunatak.admin.job.JobReport;
 import org.nunatak.admin.job.JobRequest;
 import org.nunatak.admin.job.JobService;
+import org.nunatak.admin.job.JobState;
+import org.nunatak.gateway.access.AccessService;
 import org.nunatak.gateway.snapshot.Snapshot;
+import org.nunatak.protocol.AccessRules;
 import org.nunatak.protocol.Attribution;
 import org.nunatak.protocol.ClusterJob;
+import org.nunatak.protocol.GraphPermissions;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.FileDisk;
 
@@ -84,6 +88,18 @@ class SharedStorageJobTest {
     Files.delete(location.resolve("jobs/" + jobId + ".start"));
     Files.delete(location.resolve("1"));
     assertThat(awaitEnd(jobId).status()).isEqualTo("succeeded");
+  }
+
+  @Test
+  void continuesAnArchiveThatHasOnlyTheBackupOfThePreviousRelease() throws Exception {
+    long jobId = startJob(new JobRequest.Archive(location.toString(), position, 0));
+    awaitArchived(jobId, position);
+    cluster.stopServices(0);
+    MoreFiles.deleteRecursively(location.resolve("jobs"));
+    cluster.startServices(0);
+    jobs = cluster.getBackupService().getJobs();
+
+    awaitArchived(jobId, cluster.commitText("<urn:s> <urn:p> <urn:later> .\n", ""));
   }
 
   /** A recovery gives the cluster a new ID, so the marker is then that of another cluster. */
@@ -246,6 +262,45 @@ class SharedStorageJobTest {
     }
   }
 
+  /** An owner of release 0.4.0 takes every checkpoint to follow the roles. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRestoreSetsTheRolesBeforeItsFirstCheckpointOnlyInVersion4(boolean isVersion4)
+      throws Exception {
+    List<AccessRules.GraphRole> roles =
+        List.of(
+            new AccessRules.GraphRole(
+                "curators", List.of("ada"), List.of(), GraphPermissions.NONE));
+    cluster.getGateway().getAccess().putRole(roles.getFirst(), new Deadline(AdminCluster.TIMEOUT));
+    cluster.addBackup(new BackupDirectory(Files.createDirectory(location)));
+    Path targetDirectory = Files.createDirectory(directory.resolve("target"));
+    try (AdminCluster target = new AdminCluster(targetDirectory, directory, 1, FileDisk::new)) {
+      target.reportsVersion4 = isVersion4;
+      JobService targetJobs = target.getBackupService().getJobs();
+      AccessService access = target.getGateway().getAccess();
+      CompletableFuture<AccessRules> checkpointRules = new CompletableFuture<>();
+      CompletableFuture<Boolean> rolesFollowCheckpoint = new CompletableFuture<>();
+      target.accessListener = () -> rolesFollowCheckpoint.complete(hasCheckpoint(target));
+      // After its last commit, a restore converts its position to a timestamp.
+      target.timelineListener =
+          () -> {
+            if (hasCheckpoint(target)) {
+              checkpointRules.complete(access.fetchRules(AdminCluster.TIMEOUT));
+            }
+          };
+
+      JobRequest request = new JobRequest.Restore(location.toString(), 1, null);
+      long jobId =
+          targetJobs.startJob(request, ClusterJob.NO_HOLD, "admin", AdminCluster.TIMEOUT).id();
+
+      assertThat(JobStorage.awaitJob(targetJobs, jobId, _ -> false).status())
+          .isEqualTo("succeeded");
+      assertThat(rolesFollowCheckpoint).isCompletedWithValue(!isVersion4);
+      assertThat(checkpointRules.resultNow().roles()).isEqualTo(isVersion4 ? roles : List.of());
+      assertThat(access.fetchRules(AdminCluster.TIMEOUT).roles()).isEqualTo(roles);
+    }
+  }
+
   @Test
   void theRetriesOfAnArchiveStoreItsChangesOnce() throws Exception {
     long jobId = startJob(new JobRequest.Archive(location.toString(), position, 0));
@@ -318,6 +373,11 @@ class SharedStorageJobTest {
     long jobId = startJob(new JobRequest.Backup(location.toString(), position));
     awaitProblem(jobId, "cannot access");
     return jobId;
+  }
+
+  private static boolean hasCheckpoint(AdminCluster target) {
+    return target.getGateway().getClusterState().getMetadata().jobs().stream()
+        .anyMatch(job -> JobState.decodeState(job).checkpoint() != null);
   }
 
   private boolean hasRecord() {

@@ -177,6 +177,10 @@ record ClusterCatalog(Gateway gateway, Deadline deadline) {
             bindingsByIri ->
                 bindings.forEach(binding -> bindingsByIri.put(binding.shapesIri(), binding)),
             new Deadline(AdminReads.READ_TIMEOUT));
+    restoreAccessRules(accessRules, job);
+  }
+
+  void restoreAccessRules(AccessRules accessRules, RunningJob job) {
     gateway
         .getAccess()
         .withFence(job.getFence())

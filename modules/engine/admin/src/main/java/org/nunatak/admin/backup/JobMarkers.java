@@ -1,5 +1,6 @@
 package org.nunatak.admin.backup;
 
+import org.nunatak.admin.job.JobCheckpoint;
 import org.nunatak.admin.job.JobRequest;
 import org.nunatak.admin.job.JobService;
 import org.nunatak.admin.job.RunningJob;
@@ -45,20 +46,39 @@ record JobMarkers(Gateway gateway, StorageRoots roots) {
       origin = FORMAT.readValue(roots.openStore(location), markerName);
     } catch (StoreException failure) {
       SharedLocation planLocation = new SharedLocation(request.location(), planName);
-      if (hasOnlyPlan(planLocation, markerName)) {
+      if (lacksMarker(planLocation, markerName)) {
         return planLocation;
+      }
+      if (job.getState().checkpoint() instanceof JobCheckpoint.Archive archive) {
+        // Release 0.4.0 needs no plan once the archive's first backup is complete.
+        SharedLocation backupLocation =
+            new SharedLocation(
+                request.location(), BackupChain.getManifestName(archive.backupNumber()));
+        if (lacksMarker(backupLocation, markerName)) {
+          Manifest backup =
+              new BackupChain(roots.openStore(backupLocation)).findManifest(archive.backupNumber());
+          if (backup != null && backup.jobId() == job.getId()) {
+            checkCluster(backup.clusterId());
+            return backupLocation;
+          }
+        }
       }
       throw failure;
     }
-    if (origin.clusterId() != gateway.getClusterId()) {
-      throw new StoreException(StoreException.Code.INVALID_INPUT, JobService.RECOVERY_PROBLEM);
-    }
+    checkCluster(origin.clusterId());
     return location;
   }
 
-  private boolean hasOnlyPlan(SharedLocation planLocation, String markerName) {
+  private void checkCluster(long clusterId) {
+    if (clusterId != gateway.getClusterId()) {
+      throw new StoreException(StoreException.Code.INVALID_INPUT, JobService.RECOVERY_PROBLEM);
+    }
+  }
+
+  /** Returns whether the storage has the marker of {@code location}, but not {@code markerName}. */
+  private boolean lacksMarker(SharedLocation location, String markerName) {
     try {
-      return !roots.openStore(planLocation).hasObject(markerName);
+      return !roots.openStore(location).hasObject(markerName);
     } catch (StoreException _) {
       return false;
     }

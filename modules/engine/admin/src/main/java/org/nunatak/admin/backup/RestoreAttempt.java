@@ -20,6 +20,7 @@ import org.nunatak.admin.storage.SharedLocation;
 import org.nunatak.admin.storage.StorageRoots;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.snapshot.Snapshot;
+import org.nunatak.protocol.AccessRules;
 import org.nunatak.protocol.ClusterJob;
 import org.nunatak.protocol.Keyspace;
 import org.nunatak.runtime.Deadline;
@@ -86,7 +87,10 @@ final class RestoreAttempt {
         replay == null ? null : new ArchiveReplayer(this, gateway, store, replay, target.names());
     List<StoredContents> snapshots = listSnapshots(manifest);
     prepareCluster(
-        manifest, snapshots, replayer == null ? manifest.snapshot() : replayer.getLastTimestamp());
+        manifest,
+        snapshots,
+        replayer == null ? manifest.snapshot() : replayer.getLastTimestamp(),
+        target.accessRules());
     // An earlier owner could otherwise publish its load after a later commit of this attempt.
     new JobLoads(gateway).abortLoad(job.getState());
     commitSnapshots(snapshots, target.names());
@@ -135,7 +139,10 @@ final class RestoreAttempt {
    * that is done.
    */
   private void prepareCluster(
-      Manifest manifest, List<StoredContents> snapshots, long lastTimestamp) {
+      Manifest manifest,
+      List<StoredContents> snapshots,
+      long lastTimestamp,
+      AccessRules accessRules) {
     RestoreAdmission admission = new RestoreAdmission(admin);
     boolean hasTimeline = job.getState().checkpoint() != null;
     boolean isVerified = false;
@@ -151,7 +158,7 @@ final class RestoreAttempt {
       AdminReads.waitFor(
           gateway.getTimelines().beginTimeline(lastTimestamp, admission.checkEmpty()));
       // Beginning the timeline again would wait for a node that has failed since.
-      if (gateway.getClusterState().getMetadata().getClusterVersion() >= 5) {
+      if (!supportsRelease040()) {
         saveCheckpoint(
             new JobCheckpoint.Restore(
                 0, checkpoint.sequence(), checkpoint.position(), 0, /* lacksTerms= */ true));
@@ -163,8 +170,17 @@ final class RestoreAttempt {
       }
       loader.mintTerms(job, location, manifest.termIndexes());
       admission.checkEmpty();
+      // An owner of release 0.4.0 sets the roles only if the job has no checkpoint.
+      if (supportsRelease040()) {
+        job.checkOwned();
+        catalog.restoreAccessRules(accessRules, job);
+      }
       saveCheckpoint(new JobCheckpoint.Restore(0, checkpoint.sequence(), checkpoint.position(), 0));
     }
+  }
+
+  private boolean supportsRelease040() {
+    return gateway.getClusterState().getMetadata().getClusterVersion() < 5;
   }
 
   /** Finds damage that the restore would otherwise meet only after its first commit. */
