@@ -3,8 +3,11 @@ package org.nunatak.admin.backup;
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import java.time.Instant;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.nunatak.admin.job.JobRequest;
@@ -28,11 +31,31 @@ final class ArchiveReader {
   ArchiveReader(ObjectStore store) {
     this.store = store;
     chain = new BackupChain(store);
-    ids =
+    ids = findRecordIds(store);
+  }
+
+  /**
+   * The listing of a directory is not atomic: it may lack a record that was stored during it, and
+   * have a later one. So the unlisted predecessors of each record are requested by name.
+   */
+  private static List<ArchiveRecord.Id> findRecordIds(ObjectStore store) {
+    List<ArchiveRecord.Id> listedIds =
         store.listNames(ArchiveRecord.DIRECTORY).stream()
-            .sorted()
             .flatMap(name -> ArchiveRecord.Id.parseName(name).stream())
             .toList();
+    Set<ArchiveRecord.Id> foundIds = new HashSet<>(listedIds);
+    for (ArchiveRecord.Id listedId : listedIds) {
+      for (ArchiveRecord.Id id = listedId.getPrevious();
+          id.sequence() >= 0 && !foundIds.contains(id) && store.hasObject(id.getObjectName());
+          id = id.getPrevious()) {
+        foundIds.add(id);
+      }
+    }
+    return foundIds.stream()
+        .sorted(
+            Comparator.comparingLong(ArchiveRecord.Id::archiveId)
+                .thenComparingLong(ArchiveRecord.Id::sequence))
+        .toList();
   }
 
   List<ArchiveRecord.Id> listIds() {

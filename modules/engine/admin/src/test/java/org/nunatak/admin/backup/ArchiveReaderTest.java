@@ -3,6 +3,7 @@ package org.nunatak.admin.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -36,6 +37,27 @@ final class ArchiveReaderTest {
     store = new DirectoryStore(directory, /* isShared= */ false);
     writeBackup(1, 10);
     writeRecord(new ArchiveRecord.Id(10, 0), 10, 20, 1000, 15);
+  }
+
+  @Test
+  void findsTheRecordsThatWereStoredBehindTheCursorOfAListing() {
+    for (int sequence = 1; sequence <= 4; sequence++) {
+      appendRecord(List.of(), List.of());
+    }
+    List<ArchiveRecord.Id> expectedIds = new ArchiveReader(store).listIds();
+    ObjectStore slowStore =
+        Reflection.newProxy(
+            ObjectStore.class,
+            (_, method, arguments) ->
+                method.getName().equals("listNames") && arguments[0].equals(ArchiveRecord.DIRECTORY)
+                    ? List.of("0000000000000010-0000000004", "0000000000000010-0000000001")
+                    : method.invoke(store, arguments));
+
+    ArchiveReader reader = new ArchiveReader(slowStore);
+
+    reader.checkComplete();
+    assertThat(reader.listIds()).hasSize(5).isEqualTo(expectedIds);
+    assertThat(reader.planLatest("")).isEqualTo(new ArchiveReader(store).planLatest(""));
   }
 
   @Test
