@@ -85,7 +85,10 @@ final class Leadership {
     lineage = new LineageCoordinator(context, leadershipId);
     service =
         new ServiceState(
-            context, isLogRestored, mayFollowFullStop ? lineage.forkTimeline(isLogRestored) : 0);
+            transport,
+            context,
+            isLogRestored,
+            mayFollowFullStop ? lineage.forkTimeline(isLogRestored) : 0);
     heartbeats = new HeartbeatSender(self, transport, context, slowNodes, lineage);
     this.context = context;
     snapshots = new SnapshotCoordinator(transport, context, this::scheduleAcknowledgements);

@@ -3,6 +3,10 @@ package org.nunatak.clustersimulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.read.ListAppender;
 import com.google.common.base.Throwables;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,6 +16,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.apache.jena.graph.NodeFactory;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -22,6 +28,7 @@ import org.nunatak.gateway.read.RangeReader;
 import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.ClusterStatus;
+import org.nunatak.protocol.Heartbeat;
 import org.nunatak.protocol.HistoryCheck;
 import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.LeaderMethods;
@@ -38,6 +45,7 @@ import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermIds;
+import org.slf4j.LoggerFactory;
 
 /**
  * All nodes but one are rolled back and go on without commits that the last one has. That loss is
@@ -55,6 +63,22 @@ final class DivergedNodeTest {
   private long commitCount;
   private Member diverged;
   private List<Member> others;
+  private final ListAppender<ILoggingEvent> serviceLog = new ListAppender<>();
+  private final Logger serviceLogger =
+      (Logger) LoggerFactory.getLogger("org.nunatak.sequencer.leader.ServiceState");
+
+  @BeforeEach
+  void attachLog() {
+    serviceLog.start();
+    serviceLogger.setLevel(Level.ERROR);
+    serviceLogger.addAppender(serviceLog);
+  }
+
+  @AfterEach
+  void detachLog() {
+    serviceLogger.detachAppender(serviceLog);
+    serviceLogger.setLevel(null);
+  }
 
   /** The cluster's log then ends before the node's position, includes it, or starts after it. */
   @ParameterizedTest
@@ -251,6 +275,51 @@ final class DivergedNodeTest {
     commitQuads(others.getFirst(), 1);
   }
 
+  /** The check is the one that answers a late first heartbeat of the deposed leadership. */
+  @Test
+  void aDeposedLeaderNeitherReportsALossNorStopsANodeOfItsSuccessor() {
+    startCluster(4);
+    Member predecessor = cluster.findMember(getTracker(diverged).getLeader().nodeId());
+    List<Heartbeat> heartbeats = new ArrayList<>();
+    simulation.getNetwork().partition(List.of(predecessor.getMachine()));
+    long term = getTracker(diverged).getTerm();
+    getTracker(diverged).addListener(heartbeats::add);
+    simulation.runUntil(() -> getTracker(diverged).getTerm() > term, TIMEOUT);
+    simulation.getNetwork().heal();
+    Heartbeat first =
+        heartbeats.stream().filter(heartbeat -> heartbeat.term() > term).findFirst().orElseThrow();
+    commitQuads(diverged, 20);
+    simulation.runFor(Duration.ofSeconds(1));
+    Member leader = cluster.findMember(first.leader().nodeId());
+
+    leader.getMachine().suspend(Duration.ofSeconds(5));
+    simulation.getNetwork().partition(List.of(leader.getMachine()));
+    simulation.runUntil(() -> getTracker(diverged).getTerm() > first.term(), TIMEOUT);
+    commitQuads(diverged, 20);
+    Lineage.Mark firstMark = first.lineage().marks().getLast();
+    assertThat(first.snapshot()).as("the snapshot of a leader that does not serve yet").isZero();
+    assertThat(firstMark.firstPosition()).isLessThanOrEqualTo(first.committedPosition());
+    HistoryCheck check =
+        new HistoryCheck(
+            firstMark.leadershipId(), getTracker(diverged).getAppliedPoint(), firstMark);
+    HistoryCheck.Result result =
+        simulation.await(
+            leader.getSession().getTransport().callHandler(LeaderMethods.CHECK_HISTORY, check));
+    simulation.getNetwork().heal();
+    simulation.runFor(TIMEOUT);
+
+    assertThat(result).isEqualTo(HistoryCheck.Result.LEADER_INCOMPLETE);
+    assertThat(countLossReports()).isZero();
+    assertThat(haltedMembers).isEmpty();
+    commitQuads(leader, 1);
+  }
+
+  private long countLossReports() {
+    return serviceLog.list.stream()
+        .filter(event -> event.getMessage().contains("nunatak recover"))
+        .count();
+  }
+
   /** The new leader's own entries cover the position of one commit, but not those of 20. */
   @ParameterizedTest
   @ValueSource(ints = {1, 20})
@@ -271,6 +340,7 @@ final class DivergedNodeTest {
     }
     simulation.runFor(TIMEOUT);
     assertThat(commits).allMatch(CompletableFuture::isCompletedExceptionally);
+    assertThat(countLossReports()).isPositive();
     assertThat(haltedMembers).isEmpty();
   }
 

@@ -3,8 +3,12 @@ package org.nunatak.sequencer.leader;
 import java.time.Duration;
 import java.util.List;
 import org.nunatak.log.ElectionCause;
+import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.NodeInfo;
+import org.nunatak.protocol.TermProbe;
 import org.nunatak.rpc.Peer;
+import org.nunatak.rpc.Transport;
+import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.StoreException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,6 +29,8 @@ public final class ServiceState {
   /** Longer than the silence after which a node no longer counts toward a write's majority. */
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
 
+  private static final Duration PROBE_INTERVAL = Duration.ofMillis(500);
+
   private enum Phase {
     POLLING,
     /** Like {@link #POLLING}, but the timeout leads to {@link #AWAITING_MAJORITY}. */
@@ -37,9 +43,12 @@ public final class ServiceState {
   }
 
   private final LeaderContext context;
+  private final Transport transport;
+  private final long term;
   private final long timelinePosition;
   private volatile Phase phase;
   private long phaseStartNanos;
+  private int confirmingVoterCount;
 
   /**
    * Starts the poll.
@@ -48,7 +57,10 @@ public final class ServiceState {
    * @param timelinePosition the record of a new timeline, before whose commit the poll does not
    *     end, or 0
    */
-  public ServiceState(LeaderContext context, boolean isLogRestored, long timelinePosition) {
+  public ServiceState(
+      Transport transport, LeaderContext context, boolean isLogRestored, long timelinePosition) {
+    this.transport = transport;
+    term = context.log().getTerm();
     this.timelinePosition = timelinePosition;
     this.context = context;
     phase = isLogRestored ? Phase.POLLING_AFTER_RESTORE : Phase.POLLING;
@@ -104,13 +116,36 @@ public final class ServiceState {
   /** Stops serving, because a node has applied an entry at {@code position} that the log lacks. */
   public void markIncomplete(long position) {
     if (!isIncomplete()) {
-      LOGGER.error(
-          "serving nothing: a node has applied an entry at position {} that this log lacks. To continue"
-              + " from the replicas, stop all nodes and run 'nunatak recover'; to discard its"
-              + " commits, stop that node",
-          position);
       enterPhase(Phase.INCOMPLETE);
+      context.log().getLatestVoters().forEach(voter -> probeVoter(voter, position));
     }
+  }
+
+  /**
+   * Reports the loss once a majority of the voters has no later term. Until then the node may have
+   * applied the entries of a successor that this leader does not know of, as after a pause.
+   */
+  private void probeVoter(Peer voter, long position) {
+    if (!isIncomplete()) {
+      return;
+    }
+    Runnable retry =
+        () -> context.loop().schedule(PROBE_INTERVAL, () -> probeVoter(voter, position));
+    Futures.onCompletion(
+        transport.call(voter, TermProbe.METHOD, Empty.INSTANCE, POLL_TIMEOUT),
+        context.loop(),
+        probe -> {
+          if (!isIncomplete() || probe.term() > term) {
+            retry.run();
+          } else if (++confirmingVoterCount == context.log().getLatestVoters().size() / 2 + 1) {
+            LOGGER.error(
+                "serving nothing: a node has applied an entry at position {} that this log lacks. To continue"
+                    + " from the replicas, stop all nodes and run 'nunatak recover'; to discard its"
+                    + " commits, stop that node",
+                position);
+          }
+        },
+        _ -> retry.run());
   }
 
   public void markEnded() {
