@@ -22,9 +22,6 @@ record ShapeRoutes(AdminRoutes adminRoutes, ShapeAdministration service) {
   private static final int DEFAULT_RESULT_LIMIT = 1000;
   private static final int MAX_RESULT_LIMIT = 100_000;
 
-  /** A typical result, and its copies in the response. */
-  private static final int BYTES_PER_RESULT = 2048;
-
   void addTo(Routes routes) {
     routes.add("GET", PATH, Role.ADMIN, createHandler("shapes", this::listBindings));
     routes.add(
@@ -104,7 +101,6 @@ record ShapeRoutes(AdminRoutes adminRoutes, ShapeAdministration service) {
       throw Parameters.createInvalidValueException(
           "limit", Long.toString(resultLimit), "1 to " + MAX_RESULT_LIMIT);
     }
-    exchange.reserveMemory(resultLimit * BYTES_PER_RESULT);
     try (Snapshot snapshot = adminRoutes.openSnapshot(exchange)) {
       List<ShapeRules.Binding> bindings =
           parameters.get("shapes") == null && parameters.getAll("graph").isEmpty()

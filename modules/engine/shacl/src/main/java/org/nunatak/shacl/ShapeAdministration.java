@@ -113,7 +113,7 @@ public final class ShapeAdministration {
    */
   public ShapeReport validateSnapshot(
       List<ShapeRules.Binding> bindings, Snapshot snapshot, int resultLimit, Deadline deadline) {
-    ShapeReport report = ShapeReport.createWithWarnings(resultLimit);
+    ShapeReport report = ShapeReport.createWithWarnings(resultLimit, deadline.getMemory());
     new ParallelScan(
             context,
             Maps.toMap(bindings, binding -> getWellFormedModel(binding, deadline)),

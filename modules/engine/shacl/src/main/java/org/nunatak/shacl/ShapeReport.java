@@ -23,23 +23,37 @@ import org.apache.jena.sparql.path.Path;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.GraphScope;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.runtime.memory.MemoryAccount;
 import org.nunatak.term.TermNodes;
 
 /** A SHACL validation report with a bounded number of results. Thread-safe. */
 public final class ShapeReport {
   private static final int REFUSAL_RESULT_LIMIT = 100;
   private static final int TEXT_LENGTH_LIMIT = 1000;
+
+  /** A typical result, and its copies in the response. */
+  private static final int BYTES_PER_RESULT = 2048;
+
   private static final String HEADER =
       "@prefix sh: <" + SHACL.getURI() + "> .\n\n[] a sh:ValidationReport ;\n  sh:conforms ";
 
   private final int resultLimit;
   private final boolean includesWarnings;
   private final GraphScope readableGraphs;
+
+  /** Null for the report of a write, which is small. */
+  private final @Nullable MemoryAccount memory;
+
   private final Set<FocusValidator.Focus> reportedFoci = new HashSet<>();
   private final SortedMultiset<String> results = TreeMultiset.create();
   private boolean hasHiddenResults;
 
-  private ShapeReport(int resultLimit, boolean includesWarnings, GraphScope readableGraphs) {
+  private ShapeReport(
+      int resultLimit,
+      boolean includesWarnings,
+      GraphScope readableGraphs,
+      @Nullable MemoryAccount memory) {
+    this.memory = memory;
     this.resultLimit = resultLimit;
     this.includesWarnings = includesWarnings;
     this.readableGraphs = readableGraphs;
@@ -47,11 +61,12 @@ public final class ShapeReport {
 
   /** Creates the report of a write, without results of severity sh:Warning or sh:Info. */
   static ShapeReport createForWrite(GraphScope readableGraphs) {
-    return new ShapeReport(REFUSAL_RESULT_LIMIT, false, readableGraphs);
+    return new ShapeReport(REFUSAL_RESULT_LIMIT, false, readableGraphs, null);
   }
 
-  static ShapeReport createWithWarnings(int resultLimit) {
-    return new ShapeReport(resultLimit, true, GraphScope.ALL);
+  /** Creates a report that reserves each of its results in {@code memory}. */
+  static ShapeReport createWithWarnings(int resultLimit, MemoryAccount memory) {
+    return new ShapeReport(resultLimit, true, GraphScope.ALL, memory);
   }
 
   /**
@@ -74,6 +89,9 @@ public final class ShapeReport {
               return false;
             }
             if (readableGraphs.allowsStorageOrder()) {
+              if (memory != null) {
+                memory.reserveBytes(BYTES_PER_RESULT);
+              }
               reportedFoci.add(focus);
               results.add(formatResult(entry, graphName));
             } else {
