@@ -30,6 +30,7 @@ record OperationRoutes(
   private static final long REPORT_BYTES_PER_RANGE = 1 << 10;
 
   void addTo(Routes routes) {
+    routes.setRequestLookup(statusService::hasRequest);
     routes.add("GET", "/health", Role.NONE, this::checkHealth, "settled");
     routes.add("GET", "/status", Role.READ, this::sendStatus, "count");
     routes.add("GET", "/metrics", Role.READ, this::sendMetrics);

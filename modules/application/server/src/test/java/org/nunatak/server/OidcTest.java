@@ -12,9 +12,12 @@ import com.nimbusds.jose.util.Base64URL;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.PlainJWT;
 import com.nimbusds.jwt.SignedJWT;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterAll;
@@ -115,6 +118,37 @@ class OidcTest {
                 new RSAKeyGenerator(2048).keyID(PROVIDER.getKey().getKeyID()).generate()))) {
       assertThat(createClient(invalidToken).sendRequest("GET", "/running?id=probe").statusCode())
           .isEqualTo(401);
+    }
+  }
+
+  @Test
+  void aUserWithoutGrantsCanAskOnlyAboutItsOwnRequests() throws Exception {
+    TestClient former = signIn("ada", "team-a");
+    // The renewed token has lost the group.
+    TestClient renewed = signIn("ada");
+    CompletableFuture<HttpResponse<String>> query =
+        former
+            .client()
+            .sendAsync(
+                former
+                    .createRequest("/sparql")
+                    .header("Content-Type", "application/sparql-query")
+                    .header("Nunatak-Request-Id", "endless")
+                    .POST(HttpRequest.BodyPublishers.ofString(HttpInterfaceTest.ENDLESS_QUERY))
+                    .build(),
+                HttpResponse.BodyHandlers.ofString());
+    try {
+      while (former.sendRequest("GET", "/running?id=endless").statusCode() != 204) {
+        Thread.sleep(10);
+      }
+
+      assertThat(renewed.sendRequest("GET", "/running?id=endless").statusCode()).isEqualTo(204);
+      assertThat(renewed.sendRequest("GET", "/running?id=other").statusCode()).isEqualTo(403);
+      assertThat(renewed.sendRequest("GET", "/status").statusCode()).isEqualTo(403);
+      assertThat(signIn("mallory").sendRequest("GET", "/running?id=endless").statusCode())
+          .isEqualTo(403);
+    } finally {
+      query.cancel(true);
     }
   }
 

@@ -2,8 +2,11 @@ package org.nunatak.server.http;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Strings;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
 import com.sun.management.OperatingSystemMXBean;
 import io.vertx.core.Context;
 import io.vertx.core.Vertx;
@@ -12,6 +15,7 @@ import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
 import java.lang.management.ManagementFactory;
+import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -75,7 +79,13 @@ public final class HttpDispatcher {
   private final ObjIntConsumer<HttpExchange> completionListener;
   private final ThreadFactory threadFactory = Thread.ofVirtual().name("request").factory();
 
+  /** Has each ID also in the form of {@link #qualifyRequestId}. */
   private final Multiset<String> activeRequestIds = ConcurrentHashMultiset.create();
+
+  /** A request's ID, and the digest of the {@code Authorization} header that admitted it. */
+  private record RequestKey(String requestId, HashCode credentialsDigest) {}
+
+  private final Multiset<RequestKey> activeRequestKeys = ConcurrentHashMultiset.create();
 
   private final HandlerQueue handlers =
       new HandlerQueue(task -> threadFactory.newThread(task).start());
@@ -185,12 +195,36 @@ public final class HttpDispatcher {
       checkFraming(request);
       accessPolicy.checkOrigin(request);
       Routes.Route route = findRoute(request);
-      if (route != null) {
+      if (route != null && !confirmOwnRequest(request, route)) {
         authorizeRequest(request, route);
       }
     } catch (HttpException e) {
       sendError(request.response(), e);
     }
+  }
+
+  /**
+   * Answers the question whether a request is running, if this node serves it for the same
+   * credentials. Those may be invalid by now, or their identity provider may be unreachable.
+   */
+  private boolean confirmOwnRequest(HttpServerRequest request, Routes.Route route) {
+    String query = request.query();
+    if (!route.path().equals(AccessPolicy.RUNNING_PATH) || query == null) {
+      return false;
+    }
+    Parameters parameters = new Parameters();
+    parameters.addEncoded(query.getBytes(StandardCharsets.ISO_8859_1));
+    String requestId = parameters.get("id");
+    if (requestId == null || !activeRequestKeys.contains(createRequestKey(requestId, request))) {
+      return false;
+    }
+    request.response().setStatusCode(204).putHeader(HttpHeaders.CACHE_CONTROL, "no-store").end();
+    return true;
+  }
+
+  private static RequestKey createRequestKey(String requestId, HttpServerRequest request) {
+    String credentials = Strings.nullToEmpty(request.getHeader(HttpHeaders.AUTHORIZATION));
+    return new RequestKey(requestId, Hashing.sha256().hashUnencodedChars(credentials));
   }
 
   /** After a refusal, the start of the connection's next request is unknown. */
@@ -331,6 +365,8 @@ public final class HttpDispatcher {
     String requestId = request.getHeader(REQUEST_ID);
     if (requestId != null) {
       activeRequestIds.add(requestId);
+      activeRequestIds.add(qualifyRequestId(requestId, exchange));
+      activeRequestKeys.add(createRequestKey(requestId, request));
     }
     Context context = requireNonNull(Vertx.currentContext());
     ActiveRequest active = new ActiveRequest(request, context, new AtomicBoolean());
@@ -399,7 +435,8 @@ public final class HttpDispatcher {
     try {
       // The handler may start long after the headers: at the end of a short body, or after a queue.
       exchange.getRequestAuthorization().checkToken();
-      if (exchange.getPrincipal().role() == Role.RESTRICTED) {
+      if (exchange.getPrincipal().role() == Role.RESTRICTED
+          && !asksAboutOwnRequest(exchange, route)) {
         requireNonNull(routes).authorizeRestrictedUser(exchange, route);
       }
       if (!route.parameterNames().contains(Routes.ANY_PARAMETER)) {
@@ -429,6 +466,21 @@ public final class HttpDispatcher {
             (_, _) -> context.runOnContext(_ -> finishRequest(request, exchange, responder)));
   }
 
+  /** A request outlives the grants of its user, who may then still ask any node about it. */
+  private boolean asksAboutOwnRequest(HttpExchange exchange, Routes.Route route) {
+    if (!route.path().equals(AccessPolicy.RUNNING_PATH) || exchange.getPrincipal().isAnonymous()) {
+      return false;
+    }
+    String requestId = exchange.getParameters().get("id");
+    return requestId != null
+        && requireNonNull(routes).hasRequest(qualifyRequestId(requestId, exchange));
+  }
+
+  /** No header has a line break, so the result differs from every ID that a client sends. */
+  private static String qualifyRequestId(String requestId, HttpExchange exchange) {
+    return exchange.getPrincipal().name() + "\n" + requestId;
+  }
+
   /** {@code responder} returns the status of the outcome. */
   private void finishRequest(
       HttpServerRequest request, HttpExchange exchange, IntSupplier responder) {
@@ -440,6 +492,8 @@ public final class HttpDispatcher {
       admission.finishRequest(exchange.getMemory());
       String requestId = request.getHeader(REQUEST_ID);
       if (requestId != null) {
+        activeRequestKeys.remove(createRequestKey(requestId, request));
+        activeRequestIds.remove(qualifyRequestId(requestId, exchange));
         activeRequestIds.remove(requestId);
       }
     }

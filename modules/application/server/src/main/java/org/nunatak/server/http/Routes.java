@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.snapshot.SnapshotService;
 import org.nunatak.runtime.Cancellable;
@@ -43,6 +44,7 @@ public final class Routes {
               "no resource at %s; queries go to /sparql\nresources: %s"
                   .formatted(path, String.join(" ", routesByPath.keySet())));
   private @Nullable GrantAuthorizer grantAuthorizer;
+  private Predicate<String> requestLookup = _ -> false;
   private LongSupplier ticketSource = () -> SnapshotService.NO_TICKET;
   private LongSupplier expiredKeySource = () -> NO_POSITION;
   private BiFunction<String, Long, Cancellable> keyWatcher = (_, _) -> () -> {};
@@ -73,6 +75,15 @@ public final class Routes {
     } else {
       grantAuthorizer.authorizeExchange(exchange, route);
     }
+  }
+
+  /** Sets the function that applies {@link HttpDispatcher#hasRequest} on all nodes. */
+  public void setRequestLookup(Predicate<String> lookup) {
+    requestLookup = lookup;
+  }
+
+  boolean hasRequest(String requestId) {
+    return requestLookup.test(requestId);
   }
 
   /** Sets the source of {@link HttpExchange#getSnapshotTicket}, which must not block. */

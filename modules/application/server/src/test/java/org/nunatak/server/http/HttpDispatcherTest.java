@@ -49,9 +49,18 @@ class HttpDispatcherTest {
 
   @BeforeEach
   void startListener() throws IOException {
+    startListener(
+        new AccessPolicy(null, Role.ADMIN, Set.of("https://app.example"), Set.of("localhost")));
+    routes.add("GET", "/text", Role.READ, exchange -> exchange.sendText("text/plain", "secret"));
+    routes.add(
+        "POST",
+        "/echo",
+        Role.WRITE,
+        exchange -> exchange.sendText("text/plain", exchange.readText(1000)));
+  }
+
+  private void startListener(AccessPolicy policy) throws IOException {
     port = Ports.findFreeBasePort(1);
-    AccessPolicy policy =
-        new AccessPolicy(null, Role.ADMIN, Set.of("https://app.example"), Set.of("localhost"));
     dispatcher =
         new HttpDispatcher(policy, REQUEST_LIMIT, new NodeMemory(256 * MEBIBYTE), (_, _) -> {});
     dispatcher.setRoutes(routes);
@@ -64,17 +73,60 @@ class HttpDispatcherTest {
             new ConnectionTimeouts(Duration.ofMinutes(1), Duration.ofMinutes(1)),
             dispatcher);
     client = new TestClient("http://127.0.0.1:" + port);
-    routes.add("GET", "/text", Role.READ, exchange -> exchange.sendText("text/plain", "secret"));
-    routes.add(
-        "POST",
-        "/echo",
-        Role.WRITE,
-        exchange -> exchange.sendText("text/plain", exchange.readText(1000)));
   }
 
   @AfterEach
   void stopListener() {
     listener.stop(Duration.ZERO);
+  }
+
+  /** 401 follows the withdrawal of a key, and 503 an outage of the identity provider. */
+  @ParameterizedTest
+  @ValueSource(ints = {401, 503})
+  void confirmsARunningRequestToItsCredentialsAfterTheyFail(int failureStatus) throws Exception {
+    CompletableFuture<Void> handlerStart = new CompletableFuture<>();
+    CompletableFuture<Void> handlerEnd = new CompletableFuture<>();
+    routes.add("GET", AccessPolicy.RUNNING_PATH, Role.READ, exchange -> exchange.setStatus(404));
+    addHandler(_ -> {
+      handlerStart.complete(null);
+      handlerEnd.join();
+    });
+    listener.stop(Duration.ZERO);
+    startListener(
+        new AccessPolicy(
+            _ ->
+                handlerStart.isDone()
+                    ? CompletableFuture.failedFuture(new HttpException(failureStatus, "no key"))
+                    : CompletableFuture.completedFuture(new Principal("ada", Role.ADMIN)),
+            Role.NONE,
+            Set.of(),
+            Set.of()));
+    TestClient owner = client.withHeaders("Authorization", "Bearer first");
+    TestClient stranger = client.withHeaders("Authorization", "Bearer second");
+    CompletableFuture<HttpResponse<String>> response =
+        owner
+            .client()
+            .sendAsync(
+                owner.createRequest("/test").header("Nunatak-Request-Id", "own").build(),
+                HttpResponse.BodyHandlers.ofString());
+    handlerStart.join();
+
+    try {
+      assertThat(owner.sendRequest("GET", "/running?id=own").statusCode()).isEqualTo(204);
+      assertThat(owner.sendRequest("GET", "/running?id=other").statusCode())
+          .isEqualTo(failureStatus);
+      assertThat(owner.sendRequest("GET", "/text?id=own").statusCode()).isEqualTo(failureStatus);
+      assertThat(stranger.sendRequest("GET", "/running?id=own").statusCode())
+          .isEqualTo(failureStatus);
+      assertThat(client.sendRequest("GET", "/running?id=own").statusCode()).isEqualTo(401);
+    } finally {
+      handlerEnd.complete(null);
+    }
+    response.join();
+    while (dispatcher.hasRequest("own")) {
+      Thread.sleep(10);
+    }
+    assertThat(owner.sendRequest("GET", "/running?id=own").statusCode()).isEqualTo(failureStatus);
   }
 
   @ParameterizedTest
