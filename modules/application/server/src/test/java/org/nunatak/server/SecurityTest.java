@@ -93,7 +93,8 @@ class SecurityTest {
                   "POST /load/snapshot",
                   "POST /load/sort",
                   "POST /load/stage",
-                  "POST /load/synchronize"),
+                  "POST /load/synchronize",
+                  "POST /load/timeline"),
           Role.ADMIN,
               List.of(
                   "POST /init",

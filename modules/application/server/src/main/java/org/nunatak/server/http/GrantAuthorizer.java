@@ -34,7 +34,7 @@ public final class GrantAuthorizer {
           .putAll("POST", "/sparql", "/update", "/data", "/data/*", "/patch")
           .putAll("POST", "/revert", "/undo", "/cancel")
           .putAll("POST", "/load/nodes", "/load/open", "/load/poll", "/load/part", "/load/intern")
-          .putAll("POST", "/load/quads", "/load/reserve")
+          .putAll("POST", "/load/quads", "/load/reserve", "/load/timeline")
           .putAll("POST", "/load/retract", "/load/snapshot", "/load/count", "/load/sort")
           .putAll("POST", "/load/stage", "/load/close", "/load/synchronize")
           .build();

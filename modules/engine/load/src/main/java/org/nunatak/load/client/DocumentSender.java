@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.load.parse.DocumentPart;
 import org.nunatak.load.parse.DocumentSplitter;
@@ -30,6 +32,7 @@ final class DocumentSender {
   private final SendTotals totals;
   private final InputBlankQuads blankQuads;
   private final List<RemoteSession> partSessions = new ArrayList<>();
+  private final Set<Integer> partIndexesWithTermIds = ConcurrentHashMap.newKeySet();
   private final InputCoverage coverage;
   private boolean wasReadToEnd;
   private long failedPartIndex = Long.MAX_VALUE;
@@ -67,6 +70,17 @@ final class DocumentSender {
         throw coverage.createCoverageError("part %d is not staged".formatted(partIndex));
       }
     }
+    try {
+      // The reader is far ahead of the nodes, so it may have met the end of an unfinished file.
+      document.checkFileUnchanged();
+    } catch (IOException error) {
+      throw document.createReadError(error);
+    }
+  }
+
+  /** Makes the next result of each part supply its graph IDs and its quads with blank nodes. */
+  void discardTermIds() {
+    partIndexesWithTermIds.clear();
   }
 
   /** Starts a request for each part that no session has. Errors go to {@link #getFailure}. */
@@ -196,8 +210,10 @@ final class DocumentSender {
           totals.offerBuffer(part.data());
           blankQuads.checkResult(result.blankQuads());
           if (coverage.recordParsedPart(partIndex, result.parsedText())) {
-            blankQuads.addQuads(result.blankQuads());
             totals.addResult(result);
+          }
+          if (partIndexesWithTermIds.add(partIndex)) {
+            blankQuads.addQuads(result.blankQuads());
             graphs.addGraphs(result.graphIds());
           }
         }

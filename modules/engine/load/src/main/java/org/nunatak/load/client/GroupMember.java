@@ -66,7 +66,7 @@ final class GroupMember implements AutoCloseable {
     return groupState;
   }
 
-  /** Reports, once, that the whole input is parsed. */
+  /** Reports that the whole input is parsed. A later {@code summary} replaces an earlier one. */
   synchronized void reportInput(InputSummary summary) {
     input = summary;
     reportState();

@@ -12,14 +12,23 @@ import org.nunatak.runtime.memory.NodeMemory;
  */
 final class InputBlankQuads {
   private final List<SealedQuads> batches = new ArrayList<>();
-  private long remainingBytes = NodeMemory.getProcessHeapBytes() / 4;
+  private final boolean isReplacement;
+  private long remainingBytes;
   private boolean isComplete;
 
   InputBlankQuads(boolean isReplacement) {
+    this.isReplacement = isReplacement;
+    resetQuads();
+  }
+
+  /** Requires that no session has parsed a part, or that all which have are lost. */
+  synchronized void resetQuads() {
+    batches.clear();
+    remainingBytes = NodeMemory.getProcessHeapBytes() / 4;
     isComplete = isReplacement;
   }
 
-  /** Returns whether no session has added such a quad by itself. Once false, it stays so. */
+  /** Returns whether no session has added such a quad by itself since {@link #resetQuads}. */
   synchronized boolean isComplete() {
     return isComplete;
   }

@@ -119,6 +119,11 @@ final class InputDocument implements AutoCloseable {
           "the file changed during the load: read %d bytes, expected %d"
               .formatted(readByteCount.get(), getByteCount()));
     }
+    checkFileUnchanged();
+  }
+
+  /** Throws if the file that was read has changed since the start of the load. */
+  void checkFileUnchanged() throws IOException {
     if (path == null || attributes == null) {
       return;
     }

@@ -69,6 +69,9 @@ final class LoadAttempt implements AutoCloseable {
   /** Whether {@link #retractingSession} was told that it has all quads with blank nodes. */
   private boolean hasSentAllBlankQuads;
 
+  /** Identifies the history of the term IDs that this loader holds. */
+  private long timelineOffset;
+
   private int replacedGraphCount;
   private long earlierStatementCount;
   private final List<LoadConnection> preferredNodes;
@@ -178,12 +181,21 @@ final class LoadAttempt implements AutoCloseable {
   }
 
   private List<StagedData> stageInput() throws InterruptedException {
+    timelineOffset = requestTimelineOffset();
     InputGraphs graphs = new InputGraphs(options, internTargetGraph());
     GroupLoad load = null;
     boolean hasReportedInput = false;
     while (true) {
       phase = Phase.PARSING;
       sendMissingParts(graphs);
+      long currentOffset = requestTimelineOffset();
+      if (currentOffset != timelineOffset) {
+        timelineOffset = currentOffset;
+        discardParsedInput();
+        graphs = new InputGraphs(options, internTargetGraph());
+        hasReportedInput = false;
+        continue;
+      }
       if (!hasSentInput()) {
         continue;
       }
@@ -216,6 +228,22 @@ final class LoadAttempt implements AutoCloseable {
         return collectStagedData();
       }
     }
+  }
+
+  /** Returns 0 for a single loader that only adds, since no node uses the term IDs it holds. */
+  private long requestTimelineOffset() throws InterruptedException {
+    return options.isReplacement() || options.getLoaderCount() > 1
+        ? callAnySession(LoadMethods.GET_TIMELINE_OFFSET, Empty.INSTANCE)
+        : 0;
+  }
+
+  /** Requires that no part is in flight. */
+  private void discardParsedInput() {
+    warningListener.accept("the cluster was restarted or restored; sending all input again");
+    sessions.listSessions().forEach(RemoteSession::discard);
+    senders.forEach(DocumentSender::discardTermIds);
+    blankQuads.resetQuads();
+    hasSentAllBlankQuads = false;
   }
 
   /** Begins the load if {@code knownLoad} is null and it {@code isReady}. Returns it, or null. */
@@ -301,6 +329,11 @@ final class LoadAttempt implements AutoCloseable {
       matchesBlankNodes = state.matchingShard() == membership.index();
     }
     RemoteSession session = sessions.acquireSession(0);
+    Long sessionOffset = callSession(session, LoadMethods.GET_TIMELINE_OFFSET, Empty.INSTANCE);
+    if (sessionOffset == null || sessionOffset != timelineOffset) {
+      // The retraction is still needed, so the caller repeats its own check of the timeline.
+      return;
+    }
     retractingSession = session;
     replacedGraphCount = graphIds.length;
     earlierStatementCount = 0;

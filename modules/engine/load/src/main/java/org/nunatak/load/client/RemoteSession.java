@@ -186,6 +186,12 @@ final class RemoteSession {
     }
   }
 
+  /** Closes the session and makes it lost, even if it is staged. */
+  void discard() {
+    close();
+    stagedData = null;
+  }
+
   private void sendClose() {
     try {
       connection.call(LoadMethods.CLOSE_SESSION, getSessionId(), CONTROL_TIMEOUT);

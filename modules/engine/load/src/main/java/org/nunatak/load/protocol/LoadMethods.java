@@ -68,6 +68,13 @@ public final class LoadMethods {
   public static final RpcMethod<Empty, Long> GET_SNAPSHOT =
       RpcMethod.of("snapshot", Empty.class, Long.class);
 
+  /**
+   * Returns a number that changes with each fork of the timeline. A fork may abandon terms, whose
+   * IDs are then minted for others.
+   */
+  public static final RpcMethod<Empty, Long> GET_TIMELINE_OFFSET =
+      RpcMethod.of("timeline", Empty.class, Long.class);
+
   /** Takes the timestamp of a commit. */
   public static final RpcMethod<Long, Long> COUNT_RETRACTIONS =
       RpcMethod.of("count", Long.class, Long.class);
@@ -201,7 +208,8 @@ public final class LoadMethods {
    * one that a member has reported, so all stage into the same.
    *
    * @param processIds by the index of their shard
-   * @param signature proves that a node began the load for this restricted user; else empty
+   * @param signature binds {@code loadId} to its history, and proves to nodes that it is of this
+   *     restricted user; for other users, release 0.4.0 leaves it empty
    */
   public record GroupLoad(long loadId, List<Long> processIds, String signature) {}
 

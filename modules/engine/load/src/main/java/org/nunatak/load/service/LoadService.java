@@ -163,6 +163,7 @@ public final class LoadService implements AutoCloseable {
                     graphScanner,
                     user.access()));
     bind(LoadMethods.GET_SNAPSHOT, (_, _, _) -> requestTimestamp());
+    bind(LoadMethods.GET_TIMELINE_OFFSET, (_, _, _) -> requestTimelineOffset());
     bind(LoadMethods.COUNT_RETRACTIONS, (timestamp, _, user) -> countRetractions(timestamp, user));
     bind(
         LoadMethods.SORT_SESSION,
@@ -361,6 +362,12 @@ public final class LoadService implements AutoCloseable {
             .retryAsync(
                 RetryPolicy.BULK,
                 () -> gateway.requestTimestamp(ticket, LoadSession.SNAPSHOT_TIMEOUT)));
+  }
+
+  private long requestTimelineOffset() {
+    // A node gets no snapshot until it knows the timeline of the leader.
+    requestTimestamp();
+    return gateway.getTimelines().getTimeline().getLatestOffset();
   }
 
   private Empty closeSession(SessionKey key) {

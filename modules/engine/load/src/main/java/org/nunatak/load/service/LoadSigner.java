@@ -40,13 +40,14 @@ final class LoadSigner {
   }
 
   String signLoad(long loadId, String user, GraphScope writableGraphs) {
-    if (writableGraphs.includesAll()) {
-      return "";
-    }
     History history = historySupplier.get();
+    long loadTimestamp = history.timeline().toTimestamp(loadId);
+    if (writableGraphs.includesAll()) {
+      // Such users may share a load, which also outlasts a change of the secret.
+      return Long.toString(loadTimestamp);
+    }
     SignedContent content =
-        new SignedContent(
-            history.clusterId(), history.timeline().toTimestamp(loadId), user, writableGraphs);
+        new SignedContent(history.clusterId(), loadTimestamp, user, writableGraphs);
     return hashContent("load", CODEC.encode(content)).toString();
   }
 
@@ -57,6 +58,11 @@ final class LoadSigner {
           StoreException.Code.FORBIDDEN,
           "this load was not begun for user %s with the current write grants and node certificate"
               .formatted(user.name()));
+    }
+    if (!load.signature().isEmpty() && !isEqual(expected, load.signature())) {
+      throw new StoreException(
+          StoreException.Code.INVALID_INPUT,
+          "this load was begun with other write grants, or in a history that a restore, a recovery or a start from other data directories has abandoned");
     }
   }
 

@@ -13,6 +13,7 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -32,6 +33,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.load.TestCluster;
 import org.nunatak.load.parse.RdfFormat;
+import org.nunatak.load.protocol.LoadMethods;
 import org.nunatak.runtime.StoreException;
 
 /** A load stores all of its input or fails, whatever happens to the input. */
@@ -205,6 +207,23 @@ class InputFaultTest {
             : body);
     assertThatThrownBy(() -> runLoad(null, InputStream.nullInputStream(), file.toString()))
         .hasMessageContainingAll("does not cover " + file, "part 0 was parsed as");
+    assertThat(cluster.readGraph(0, GRAPH)).isEmpty();
+  }
+
+  @Test
+  void failsIfAFileGrowsAfterItWasRead() throws IOException {
+    Path file = Files.writeString(directory.resolve("a.nt"), formatLines(LINE, 10));
+    cluster.setRequestListener((_, methodName) -> {
+      if (methodName.equals(LoadMethods.STAGE_SESSION.name())) {
+        try {
+          Files.writeString(file, LINE.formatted(10), StandardOpenOption.APPEND);
+        } catch (IOException failure) {
+          throw new UncheckedIOException(failure);
+        }
+      }
+    });
+    assertThatThrownBy(() -> runLoad(null, InputStream.nullInputStream(), file.toString()))
+        .hasMessageContainingAll("cannot read " + file, "changed during the load");
     assertThat(cluster.readGraph(0, GRAPH)).isEmpty();
   }
 

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.nunatak.gateway.access.GraphAccess;
 import org.nunatak.load.encode.ProvisionalNodes;
 import org.nunatak.load.protocol.LoadMethods.GroupLoad;
@@ -21,16 +23,20 @@ class LoadSignerTest {
   private final LoadSigner signer =
       new LoadSigner(new byte[] {1}, () -> new LoadSigner.History(1, timeline));
 
-  @Test
-  void aRollbackInvalidatesOnlyTheLoadsThatItAbandons() {
-    GroupLoad keptLoad = createLoad(10);
-    GroupLoad abandonedLoad = createLoad(11);
+  @ParameterizedTest
+  @CsvSource({"true, not begun for user ada", "false, has abandoned"})
+  void aRollbackInvalidatesOnlyTheLoadsThatItAbandons(
+      boolean isRestricted, String expectedMessage) {
+    LoadUser user = isRestricted ? USER : new LoadUser("admin", GraphAccess.UNRESTRICTED);
+    GroupLoad keptLoad = createLoad(10, user);
+    GroupLoad abandonedLoad = createLoad(11, user);
 
     timeline = timeline.restartAt(10, 2);
 
-    signer.checkLoad(keptLoad, USER);
-    assertThatThrownBy(() -> signer.checkLoad(abandonedLoad, USER))
-        .hasMessageContaining("not begun for user ada");
+    signer.checkLoad(keptLoad, user);
+    assertThatThrownBy(() -> signer.checkLoad(abandonedLoad, user))
+        .hasMessageContaining(expectedMessage);
+    signer.checkLoad(createLoad(11, user), user);
   }
 
   @Test
@@ -47,7 +53,8 @@ class LoadSignerTest {
         .hasMessageContaining("were not parsed");
   }
 
-  private GroupLoad createLoad(long loadId) {
-    return new GroupLoad(loadId, List.of(1L), signer.signLoad(loadId, USER.name(), GRANTS));
+  private GroupLoad createLoad(long loadId, LoadUser user) {
+    return new GroupLoad(
+        loadId, List.of(1L), signer.signLoad(loadId, user.name(), user.access().writable()));
   }
 }
