@@ -55,3 +55,36 @@ Native memory tracking of the same workload on 4 cores, near a peak of 295 MiB, 
 The guess that malloc and the compiler held the excess was wrong: the class metadata does, and no option bounds it without ending the process.
 The archive moves most of that into the page cache, but leaves no margin for direct buffers. It is also valid only for one build of the JDK and unchanged jar files, whereas `dist/` runs on any JDK 25.
 Neither attempt was adopted. A true bound needs a heap of about 80 MiB, with the lower limits that follow from it, or the archive together with smaller direct buffers.
+
+### A third attempt, with a smaller heap
+
+The excess is not confined to `256m`. These are peaks of anonymous resident memory in 60 s of the same workload, one run each, with `--cores 2` on a busy machine:
+
+| `memory` | Heap, MiB | Optimizing compiler | Peak, MiB | Adopted |
+|---|---|---|---|---|
+| `256m` | 93 | No | 245 | No |
+| `256m` | 87 | No | 251 | No |
+| `320m` | 150, the default | No | 339 | Unchanged |
+| `320m` | 137 | No | 317 | No |
+| `360m` | 168 | No | 355 | Yes |
+| `400m` | 187 | Yes, as in 0.4.0 | 437 | No |
+| `400m` | 187 | No | 372 | Yes |
+| `480m` | 225 | Yes, as in 0.4.0 | 501 | No |
+| `512m` | 240 | Yes | 497 | Unchanged |
+
+With at least 144 MiB for the JVM, the heaps are 87 and 137 MiB, and both nodes fit. That was not adopted, because a node of `256m` then refuses data that it accepts today:
+
+| Limit at `256m` | Today | With 87 MiB | Test that failed |
+|---|---|---|---|
+| A restored frame | 24.3 MB | 17.9 MB | `test_term_above_limit` |
+| A new term | 3.8 MB | 2.8 MB | `SmallHeapTest.storesConcurrentUploadsOfLiteralsAtTheTermLimit` |
+| The strings of a request | 30.4 MB | 22.2 MB | `test_term_above_limit` with a frame limit of a third of the heap: the restore succeeded, and the export got 413 |
+
+`AdminCommandsTest.restoresAndExportsTermsAboveAnEighthOfTheHeap` failed too. Keeping all these limits on the smaller heap would take the headroom that prevents an `OutOfMemoryError`.
+
+**Partial fix.** The optimizing compiler and its huge pages took 65 MiB at `400m`, so they now start at `500m` instead of `342m`. No limit changes. `JvmOptionsTest` checks the threshold.
+
+**Cost.** Nodes from `342m` to `499m` are slower. `SmallHeapTest` took 178 s, against 135 s in an earlier run; neither had a quiet machine.
+
+**What remains.** Nodes under about `360m` exceed their memory. With the optimizing compiler, the process took 250 to 276 MiB beside the heap, which fits only from about `520m`.
+Nodes of `500m` and `512m` keep that compiler, because the many tests of those sizes were not run without it.

@@ -15,7 +15,7 @@ import org.nunatak.server.settings.SharedSettings;
 /** Derives the JVM options of a node from its memory and cores. See journal/jvm-options.md. */
 final class JvmOptions {
   private static final int SMALL_CORE_COUNT = 4;
-  private static final long MIN_OPTIMIZED_HEAP_BYTES = 160 << 20;
+  private static final long MIN_OPTIMIZED_HEAP_BYTES = 234 << 20;
   private static final long SMALL_HEAP_BYTES = 512 << 20;
   private static final long LARGE_HEAP_BYTES = 4L << 30;
   private static final long FILE_MAPPING_COUNT = 32_768;
@@ -108,7 +108,7 @@ final class JvmOptions {
   }
 
   /** On the smallest nodes, the optimizing compiler would exceed the JVM's part of the memory. */
-  private static List<String> listFootprintOptions(long heapBytes) {
+  static List<String> listFootprintOptions(long heapBytes) {
     return heapBytes < MIN_OPTIMIZED_HEAP_BYTES
         ? List.of("-XX:TieredStopAtLevel=1", "-XX:CompileThresholdScaling=10")
         : List.of("-XX:+UseTransparentHugePages");

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.nunatak.runtime.memory.ProcessMemory;
 
 class JvmOptionsTest {
   @ParameterizedTest
@@ -34,5 +35,15 @@ class JvmOptionsTest {
         .startsWith(collectorOption);
     assertThat(JvmOptions.listHeapOptions(heapMebibytes << 20, nodeCount, 64L << 30))
         .startsWith(heapOption);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"400, true", "499, true", "500, false", "1024, false"})
+  void disablesTheOptimizingCompilerUnlessItFitsBesideTheHeap(
+      long totalMebibytes, boolean expected) {
+    long heapBytes = ProcessMemory.computeHeapBytes(totalMebibytes << 20);
+
+    assertThat(JvmOptions.listFootprintOptions(heapBytes).contains("-XX:TieredStopAtLevel=1"))
+        .isEqualTo(expected);
   }
 }
