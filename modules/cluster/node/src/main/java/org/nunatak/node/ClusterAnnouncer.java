@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.LeaderTracker;
 import org.nunatak.protocol.NodeInfo;
@@ -21,6 +22,7 @@ import org.nunatak.runtime.EventLoop;
  */
 final class ClusterAnnouncer {
   private static final Duration TICK_INTERVAL = Duration.ofMillis(200);
+  private static final int VACANT_ADDRESS_PERIOD_TICKS = 5;
 
   private final EventLoop loop;
   private final Discovery discovery;
@@ -31,6 +33,7 @@ final class ClusterAnnouncer {
   private final Map<Peer, Long> nodeIdsBySeed = new HashMap<>();
   private final Set<Peer> pendingPeers = new HashSet<>();
   private int nextSeedIndex;
+  private long tickCount;
   private boolean hasCalledAllPeers;
 
   ClusterAnnouncer(
@@ -74,6 +77,9 @@ final class ClusterAnnouncer {
       hasCalledAllPeers = true;
       activePeers.forEach(peer -> callPeer(peer, false));
     }
+    if (++tickCount % VACANT_ADDRESS_PERIOD_TICKS == 0) {
+      callVacantAddress(state, tickCount / VACANT_ADDRESS_PERIOD_TICKS);
+    }
     // An entry of the join list stands for two seeds if it is unknown which kind of port it names.
     List<Peer> firstSeeds = seeds.stream().limit(2).filter(this::isFirstEntry).toList();
     if (firstSeeds.stream()
@@ -87,6 +93,33 @@ final class ClusterAnnouncer {
     if (isLeader && 2 * missingPeers.size() > activePeers.size() && !seeds.isEmpty()) {
       callPeer(seeds.get(nextSeedIndex), false);
       nextSeedIndex = (nextSeedIndex + 1) % seeds.size();
+    }
+  }
+
+  /**
+   * Calls in turn the addresses of seeds and decommissioned nodes that no member has, since a
+   * recovery may continue the cluster at one of them.
+   */
+  private void callVacantAddress(ClusterState state, long callNumber) {
+    List<Peer> memberAddresses =
+        Stream.concat(
+                state.getNodes().stream().map(NodeInfo::peer),
+                seeds.stream()
+                    .filter(seed ->
+                        state.findNode(nodeIdsBySeed.getOrDefault(seed, Peer.ANY_NODE)) != null))
+            .toList();
+    List<Peer> vacantAddresses =
+        Stream.concat(
+                seeds.stream(),
+                state.getMetadata().nodes().stream()
+                    .filter(node -> node.state() == NodeInfo.State.DECOMMISSIONED)
+                    .map(node -> node.peer().withoutNodeId()))
+            .distinct()
+            .filter(address ->
+                memberAddresses.stream().noneMatch(member -> JoinList.isSameNode(member, address)))
+            .toList();
+    if (!vacantAddresses.isEmpty()) {
+      callPeer(vacantAddresses.get(Math.floorMod(callNumber, vacantAddresses.size())), false);
     }
   }
 

@@ -63,17 +63,20 @@ final class ClusterNode implements Node {
   private final ClusterVersionFile versionFile;
   private final UpgradeCoordinator upgrades;
   private final InitialReplication initialReplication;
+  private final Suspension suspension;
 
   ClusterNode(
       Environment environment,
       EventLoop loop,
-      Transport transport,
+      Transport discoveryTransport,
       NodeSettings settings,
       NodeIdentity identity,
       Discovery discovery,
       Supplier<Placement> placementFactory) {
     this.environment = environment;
     this.loop = loop;
+    suspension = new Suspension(environment.getDisk(), identity.clusterId());
+    Transport transport = new SuspendableTransport(discoveryTransport, suspension);
     Peer peer = new Peer(identity.nodeId(), settings.host(), settings.port());
     NodeInfo self =
         new NodeInfo(
@@ -188,6 +191,18 @@ final class ClusterNode implements Node {
         replica::getClusterState);
     identityUpdater =
         new IdentityUpdater(environment, gateway, tracker, identity, initialReplication);
+    OtherClusterGuard guard =
+        new OtherClusterGuard(
+            environment,
+            loop,
+            discoveryTransport,
+            discovery,
+            gateway,
+            suspension,
+            identityUpdater::isCurrent);
+    discovery.setRequestListener(guard::checkSender);
+    discovery.setAnswerListener(guard::checkAnnouncement);
+    loop.execute(guard::tick);
     membership =
         new MembershipClient(
             environment,
@@ -275,6 +290,7 @@ final class ClusterNode implements Node {
   @Override
   public boolean isReady() {
     return environment.getLifecycle().mayServe()
+        && !suspension.isActive()
         && leaderTracker.hasServingLeader()
         && !gateway.getLeaderClient().isLeaderUnreachable()
         && !environment.isDiskStalled()

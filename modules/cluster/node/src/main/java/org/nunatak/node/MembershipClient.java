@@ -63,10 +63,6 @@ final class MembershipClient {
     this.waitReporter = waitReporter;
     leaderSearch = new LeaderSearch(discovery, seeds);
     joinRequest = new JoinRequest(self, identityUpdater.getDirectoryNodeIds());
-    OtherClusterGuard guard =
-        new OtherClusterGuard(environment, gateway, identityUpdater::isCurrent);
-    discovery.setRequestListener(guard::checkSender);
-    discovery.setAnswerListener(guard::checkAnswer);
     loop.execute(
         new ClusterAnnouncer(
                 loop, discovery, leaderTracker, gateway::getClusterState, self.getNodeId(), seeds)

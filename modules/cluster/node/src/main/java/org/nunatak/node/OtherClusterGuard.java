@@ -1,82 +1,138 @@
 package org.nunatak.node;
 
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.NodeGateway;
 import org.nunatak.protocol.ClusterState;
+import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.NodeInfo;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.RpcMethod;
+import org.nunatak.rpc.Transport;
 import org.nunatak.runtime.DivergenceException;
 import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.Environment;
+import org.nunatak.runtime.EventLoop;
 import org.nunatak.runtime.StoreException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Halts this node if the contact with another cluster shows that its own is a second one. Of two
- * related clusters, only one whose member a recovery has replaced halts. Of two unrelated ones, the
- * one that occupies the other's address halts. See journal/second-clusters.md. Thread-safe.
+ * Stops this node if the contact with another cluster shows that its own may be a second one. A
+ * recovery of its cluster suspends it until a survivor answers in its own cluster, and halts it for
+ * good from a survivor's address. Of two unrelated clusters, the one that occupies the other's
+ * address halts. See journal/second-clusters.md. Thread-safe.
  */
 final class OtherClusterGuard {
   private static final Logger LOGGER = LoggerFactory.getLogger(OtherClusterGuard.class);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration TICK_INTERVAL = Duration.ofMillis(200);
 
   /** It is called at every cluster version, because a release without it only refuses the call. */
   private static final RpcMethod<Empty, ClusterDescription> DESCRIBE_CLUSTER =
       RpcMethod.of("node.describeCluster", Empty.class, ClusterDescription.class);
 
+  /** Asks a member to check the cluster at an address. A release without it ignores the message. */
+  private static final RpcMethod<Peer, Empty> CHECK_ADDRESS =
+      RpcMethod.of("node.checkAddress", Peer.class, Empty.class);
+
   private final Environment environment;
+  private final EventLoop loop;
+  private final Transport transport;
+  private final Discovery discovery;
   private final NodeGateway gateway;
+  private final Suspension suspension;
   private final BooleanSupplier isStateCurrent;
-  private final AtomicBoolean hasReportedRecovery = new AtomicBoolean();
 
-  OtherClusterGuard(Environment environment, NodeGateway gateway, BooleanSupplier isStateCurrent) {
+  /** The recovered clusters that were made from copies, as the answer of an original has shown. */
+  private final Set<Long> copyClusterIds = ConcurrentHashMap.newKeySet();
+
+  private long nextReportNanos;
+
+  /** Creates a guard whose {@code transport} must stay usable during a {@code suspension}. */
+  OtherClusterGuard(
+      Environment environment,
+      EventLoop loop,
+      Transport transport,
+      Discovery discovery,
+      NodeGateway gateway,
+      Suspension suspension,
+      BooleanSupplier isStateCurrent) {
     this.environment = environment;
+    this.loop = loop;
+    this.transport = transport;
+    this.discovery = discovery;
     this.gateway = gateway;
+    this.suspension = suspension;
     this.isStateCurrent = isStateCurrent;
-    gateway.getTransport().register(DESCRIBE_CLUSTER, Runnable::run, _ -> answerDescription());
-  }
-
-  /**
-   * Checks the node at {@code address}, which this node has called as a member or a seed. If its
-   * cluster is a recovery of this one, the members that both have are survivors or were copied.
-   * Only their own addresses show which.
-   */
-  void checkAnswer(Peer address, Discovery.Announcement answer) {
-    if (answer.clusterId() == 0 || answer.clusterId() == gateway.getClusterId()) {
-      return;
-    }
-    fetchDescription(address)
-        .thenAccept(other -> {
-          if (isContinuedBy(other)) {
-            reportRecovery(address, other);
-            gateway.getClusterState().getMetadata().listMembersWithDisks().stream()
-                .map(NodeInfo::peer)
-                .filter(member ->
-                    member.nodeId() != gateway.getNodeId()
-                        && other.confirmedMemberIds().contains(member.nodeId()))
-                .forEach(this::checkMember);
-          }
+    nextReportNanos = loop.getNanoTime();
+    transport.register(DESCRIBE_CLUSTER, Runnable::run, _ -> answerDescription());
+    transport.register(
+        CHECK_ADDRESS,
+        Runnable::run,
+        address -> {
+          checkAddress(address);
+          return CompletableFuture.completedFuture(Empty.INSTANCE);
         });
   }
 
+  /** Stores a suspension, tells the log voters, and tries to end it. Runs on the control loop. */
+  void tick() {
+    if (!suspension.needsFileUpdate()) {
+      loop.schedule(TICK_INTERVAL, this::tick);
+      return;
+    }
+    ClusterState state = gateway.getClusterState();
+    for (Suspension.Recovery recovery : suspension.listRecoveries()) {
+      reportSuspension(recovery);
+      checkAddress(recovery.address());
+      callSurvivors(recovery);
+      listPeers(state.getLogVoters())
+          .forEach(voter -> transport.send(voter, CHECK_ADDRESS, recovery.address()));
+    }
+    Futures.onCompletion(
+        CompletableFuture.runAsync(suspension::updateFile, environment.getIoExecutor()),
+        loop,
+        _ -> loop.schedule(TICK_INTERVAL, this::tick),
+        environment::halt);
+  }
+
+  /** Checks the node at {@code address}, which has answered or sent {@code announcement}. */
+  void checkAnnouncement(Peer address, Discovery.Announcement announcement) {
+    Peer sender = announcement.self();
+    if (sender == null) {
+      return;
+    }
+    if (announcement.clusterId() != gateway.getClusterId()) {
+      checkAddress(address);
+    } else if (suspension.isActive()
+        && !gateway.getClusterState().isDecommissioned(sender.nodeId())) {
+      loop.execute(() ->
+          suspension.listRecoveries().stream()
+              .filter(recovery -> recovery.memberIds().contains(sender.nodeId()))
+              .forEach(recovery -> recordCopy(recovery, sender.nodeId())));
+    }
+  }
+
   /**
-   * Halts a node whose address is that of a member of an unrelated cluster: it was emptied, and
-   * then started standalone or initialized while cut off. A node with peers yields only to a
-   * cluster that has a leader.
+   * Checks a caller. Also halts a node whose address is that of a member of an unrelated cluster:
+   * it was emptied, and then started standalone or initialized while cut off. A node with peers
+   * yields only to a cluster that has a leader.
    */
   void checkSender(Discovery.Request request) {
     Discovery.Announcement announcement = request.announcement();
     Peer sender = announcement.self();
-    if (sender == null
-        || !request.isToMember()
-        || announcement.clusterId() == gateway.getClusterId()) {
+    if (sender == null) {
+      return;
+    }
+    checkAnnouncement(sender.withoutNodeId(), announcement);
+    if (!request.isToMember() || announcement.clusterId() == gateway.getClusterId()) {
       return;
     }
     ClusterDescription own = describeCluster();
@@ -91,6 +147,61 @@ final class OtherClusterGuard {
             haltAtForeignAddress(own, announcement);
           }
         });
+  }
+
+  private void checkAddress(Peer address) {
+    fetchDescription(address)
+        .thenAcceptAsync(
+            other -> {
+              if (isContinuedBy(other)) {
+                handleRecovery(
+                    new Suspension.Recovery(
+                        other.clusterId(), address, other.confirmedMemberIds()));
+              }
+            },
+            loop);
+  }
+
+  /**
+   * The members that both clusters have are survivors, or were copied. Runs on the control loop.
+   */
+  private void handleRecovery(Suspension.Recovery recovery) {
+    if (recovery.memberIds().contains(gateway.getNodeId())) {
+      recordCopy(recovery, gateway.getNodeId());
+    } else if (!copyClusterIds.contains(recovery.clusterId())) {
+      boolean wasActive = suspension.isActive();
+      suspension.addRecovery(recovery);
+      if (!wasActive) {
+        callSurvivors(recovery);
+      }
+    }
+    listPeers(recovery.memberIds()).forEach(this::checkMember);
+  }
+
+  /** Their answers go to {@link #checkAnnouncement}. */
+  private void callSurvivors(Suspension.Recovery recovery) {
+    discovery.askPeers(listPeers(recovery.memberIds()), false);
+  }
+
+  /** Returns the recorded addresses of the other members that are among {@code nodeIds}. */
+  private List<Peer> listPeers(Collection<Long> nodeIds) {
+    return gateway.getClusterState().getMetadata().listMembersWithDisks().stream()
+        .map(NodeInfo::peer)
+        .filter(peer -> peer.nodeId() != gateway.getNodeId() && nodeIds.contains(peer.nodeId()))
+        .toList();
+  }
+
+  /** Runs on the control loop. */
+  private void recordCopy(Suspension.Recovery recovery, long originalNodeId) {
+    suspension.removeRecovery(recovery.clusterId());
+    if (copyClusterIds.add(recovery.clusterId())) {
+      LOGGER.warn(
+          "{}:{} is in cluster {}, which was recovered from a copy of node {}. That node runs in this cluster, so both clusters serve",
+          recovery.address().host(),
+          recovery.address().port(),
+          Long.toHexString(recovery.clusterId()),
+          originalNodeId);
+    }
   }
 
   /** Halts this node for good if a recovery continues {@code member} at its recorded address. */
@@ -129,14 +240,16 @@ final class OtherClusterGuard {
                     sender.clusterId())));
   }
 
-  private void reportRecovery(Peer address, ClusterDescription other) {
-    if (!hasReportedRecovery.getAndSet(true)) {
-      LOGGER.warn(
-          "{}:{} is in cluster {}, which was recovered from this one. Unless that was a recovery of copies, stop all nodes of cluster {}, and keep their data directories",
-          address.host(),
-          address.port(),
-          Long.toHexString(other.clusterId()),
-          Long.toHexString(gateway.getClusterId()));
+  private void reportSuspension(Suspension.Recovery recovery) {
+    if (loop.getNanoTime() - nextReportNanos >= 0) {
+      nextReportNanos = loop.getNanoTime() + WaitReporter.WARNING_INTERVAL.toNanos();
+      LOGGER.error(
+          "this node is suspended: cluster {} at {}:{} was recovered from its cluster, and none of the nodes {} answers in this one. If that recovery has replaced this cluster, stop this node and keep its data directory. If it is a recovered copy, do not run 'nunatak recover' here: start the node that was copied, or else stop the copy and delete the file '{}' in the data directory of each node",
+          Long.toHexString(recovery.clusterId()),
+          recovery.address().host(),
+          recovery.address().port(),
+          recovery.memberIds(),
+          Suspension.FILE_NAME);
     }
   }
 
@@ -150,9 +263,7 @@ final class OtherClusterGuard {
   }
 
   private CompletableFuture<ClusterDescription> fetchDescription(Peer peer) {
-    return gateway
-        .getTransport()
-        .call(peer.withoutNodeId(), DESCRIBE_CLUSTER, Empty.INSTANCE, CALL_TIMEOUT);
+    return transport.call(peer.withoutNodeId(), DESCRIBE_CLUSTER, Empty.INSTANCE, CALL_TIMEOUT);
   }
 
   private CompletableFuture<ClusterDescription> answerDescription() {

@@ -5,25 +5,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.Executor;
-import java.util.function.Consumer;
-import java.util.function.Function;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.rpc.Transport;
-import org.nunatak.runtime.ClusterVersion;
-import org.nunatak.runtime.EventLoop;
 
 /**
  * Sends to the address at which a node was last discovered, in place of its recorded one. Without
  * it, voters that all restart on new addresses could not elect the leader that records them.
  */
-final class RedirectingTransport implements Transport {
-  private final Transport delegate;
+final class RedirectingTransport extends ForwardingTransport {
   private final Map<Long, Peer> discoveredPeersById = new ConcurrentSkipListMap<>();
 
   RedirectingTransport(Transport delegate) {
-    this.delegate = delegate;
+    super(delegate);
   }
 
   void addDiscoveredPeer(Peer peer) {
@@ -40,40 +34,14 @@ final class RedirectingTransport implements Transport {
   }
 
   @Override
-  public ClusterVersion getClusterVersion() {
-    return delegate.getClusterVersion();
-  }
-
-  @Override
-  public void setIdentity(long clusterId, long nodeId) {
-    delegate.setIdentity(clusterId, nodeId);
-  }
-
-  @Override
-  public EventLoop createControlLoop(Consumer<Throwable> failureHandler) {
-    return delegate.createControlLoop(failureHandler);
-  }
-
-  @Override
-  public <Q, R> void register(
-      RpcMethod<Q, R> method, Executor executor, Function<Q, CompletableFuture<R>> handler) {
-    delegate.register(method, executor, handler);
-  }
-
-  @Override
   public <Q, R> CompletableFuture<R> call(
       Peer peer, RpcMethod<Q, R> method, Q request, Duration timeout) {
-    return delegate.call(redirect(peer), method, request, timeout);
+    return super.call(redirect(peer), method, request, timeout);
   }
 
   @Override
   public <Q> void send(Peer peer, RpcMethod<Q, ?> method, Q request) {
-    delegate.send(redirect(peer), method, request);
-  }
-
-  @Override
-  public boolean isCongested() {
-    return delegate.isCongested();
+    super.send(redirect(peer), method, request);
   }
 
   private Peer redirect(Peer peer) {

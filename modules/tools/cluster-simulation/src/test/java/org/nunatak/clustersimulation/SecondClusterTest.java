@@ -1,6 +1,7 @@
 package org.nunatak.clustersimulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Throwables;
 import java.time.Duration;
@@ -70,13 +71,96 @@ final class SecondClusterTest {
     simulation.getNetwork().heal();
     simulation.runFor(Duration.ofSeconds(30));
 
-    assertThat(messagesByHaltedMember).doesNotContainKey(survivor);
-    assertThat(survivor.getSession().getNode().isReady()).isTrue();
+    assertSuspended(listMembersExcept(survivor));
+    assertServing(List.of(survivor));
+  }
+
+  /** The survivor is no seed, and its join list names no removed node. */
+  @Test
+  void removedNodesCallADecommissionedSurvivor() {
+    startCluster(5, 5);
+    Member survivor = members.getLast();
+    simulation.getNetwork().partition(List.of(survivor.getMachine()));
+    cluster.setSeedCount(0);
+    List<Member> removedMembers = recoverMember(survivor);
+    cluster.setSeedCount(1);
+    removedMembers.forEach(cluster::startMember);
+    replaceMember(survivor, removedMembers.getFirst());
+
+    simulation.getNetwork().heal();
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertSuspended(listMembersExcept(survivor));
+    assertServing(List.of(survivor));
+  }
+
+  @Test
+  void removedNodesStaySuspendedAfterMeetingAMovedSurvivor() {
+    Member movedSurvivor = recoverFirstMemberAtSecondAddress();
+    List<Member> removedMembers = members.subList(2, 5);
+    removedMembers.forEach(cluster::startMember);
+    simulation.runFor(Duration.ofSeconds(5));
+    assertSuspended(removedMembers);
+    assertServing(List.of(movedSurvivor));
+
+    movedSurvivor.getMachine().kill();
+    removedMembers.forEach(member -> member.getMachine().crash());
+    removedMembers.forEach(cluster::startMember);
+    simulation.runFor(Duration.ofSeconds(10));
+    assertSuspended(removedMembers);
+  }
+
+  /** Only the first seed is called, and no removed node has the survivor's address on record. */
+  @Test
+  void oneCallFromTheRecoveredClusterSuspendsAllRemovedVoters() {
+    startCluster(5, 5);
+    Member movedSurvivor = cluster.addMember();
+    movedSurvivor.getMachine().kill();
+    members.getLast().getMachine().kill();
+    movedSurvivor.getMachine().getDisk().restoreFrom(copyDisk(members.getLast()));
+
+    startRecoveredMember(movedSurvivor);
+
+    assertSuspended(members.subList(0, 4));
+    assertServing(List.of(movedSurvivor));
+  }
+
+  @Test
+  void aSuspensionEndsWhenTheOriginalOfTheCopyAnswers() {
+    Member copy = recoverFirstMemberAtSecondAddress();
+    List<Member> otherMembers = members.subList(2, 5);
+    otherMembers.forEach(cluster::startMember);
+    simulation.runFor(Duration.ofSeconds(5));
+    assertSuspended(otherMembers);
+
+    cluster.startMember(members.getFirst());
+    simulation.runFor(Duration.ofSeconds(5));
+    assertServing(cluster.listMembers());
+    assertThat(otherMembers).noneMatch(member -> member.getMachine().getDisk().exists("suspended"));
+
+    members.getFirst().getMachine().kill();
+    simulation.runFor(Duration.ofSeconds(10));
+    assertServing(otherMembers);
+    assertServing(List.of(copy));
+  }
+
+  @Test
+  void aRecoveryOfASuspendedNodeServes() {
+    recoverFirstMemberAtSecondAddress();
+    Member suspended = members.getLast();
+    cluster.startMember(suspended);
+    simulation.runFor(Duration.ofSeconds(5));
+    assertThat(suspended.getMachine().getDisk().exists("suspended")).isTrue();
+
+    suspended.getMachine().kill();
+    startRecoveredMember(suspended);
+
+    assertServing(List.of(suspended, members.get(1)));
   }
 
   @ParameterizedTest
   @ValueSource(ints = {0, 4})
-  void theRecoveryOfADecommissionedNodeDoesNotStopTheRunningCluster(int formerIndex) {
+  void theRecoveryOfADecommissionedNodeSuspendsTheClusterUntilItIsDismissed(int formerIndex) {
     startCluster(5, 5);
     Member former = members.get(formerIndex);
     former.getMachine().kill();
@@ -86,7 +170,16 @@ final class SecondClusterTest {
     startRecoveredMember(former);
     simulation.runFor(Duration.ofSeconds(30));
 
-    assertRestartsWithoutHalt(listMembersExcept(former));
+    List<Member> runningMembers = listMembersExcept(former);
+    assertSuspended(runningMembers);
+
+    deleteSuspensionFiles(runningMembers);
+    assertSuspended(runningMembers);
+
+    former.getMachine().kill();
+    deleteSuspensionFiles(runningMembers);
+    assertServing(runningMembers);
+    assertRestartsWithoutHalt(runningMembers);
   }
 
   /** All addresses are seeds. The restart includes a time in which the copied member is down. */
@@ -135,11 +228,7 @@ final class SecondClusterTest {
 
   @Test
   void removedNodesStopIfANewMemberHasTheAddressOfTheMovedSurvivor() {
-    startCluster(5, 5);
-    members.forEach(member -> member.getMachine().kill());
-    Member movedSurvivor = members.get(1);
-    movedSurvivor.getMachine().getDisk().restoreFrom(members.getFirst().getMachine().getDisk());
-    startRecoveredMember(movedSurvivor);
+    recoverFirstMemberAtSecondAddress();
     cluster.startWipedMember(members.getFirst());
     simulation.runFor(Duration.ofSeconds(10));
 
@@ -152,7 +241,7 @@ final class SecondClusterTest {
 
   /** The copy calls the address of its other survivor, where the original of that one runs. */
   @Test
-  void aRecoveredCopyWhoseLeaderTheClusterHasForgottenDoesNotStopIt() {
+  void aRecoveredCopyWhoseLeaderTheClusterHasForgottenDoesNotHaltIt() {
     startCluster(3, 3);
     List<SimulatedDisk> copies = members.stream().map(this::copyDisk).toList();
     for (Member member : members) {
@@ -174,6 +263,8 @@ final class SecondClusterTest {
     }
 
     assertThat(messagesByHaltedMember).isEmpty();
+    deleteSuspensionFiles(members);
+    assertServing(members);
   }
 
   @Test
@@ -266,6 +357,52 @@ final class SecondClusterTest {
   private List<Member> recoverFirstMember() {
     startCluster(3, 3);
     return recoverMember(members.getFirst());
+  }
+
+  /** Returns the recovered member. All others are stopped, and the first keeps its directory. */
+  private Member recoverFirstMemberAtSecondAddress() {
+    startCluster(5, 5);
+    members.forEach(member -> member.getMachine().kill());
+    Member movedSurvivor = members.get(1);
+    movedSurvivor.getMachine().getDisk().restoreFrom(members.getFirst().getMachine().getDisk());
+    startRecoveredMember(movedSurvivor);
+    return movedSurvivor;
+  }
+
+  private void deleteSuspensionFiles(List<Member> suspendedMembers) {
+    suspendedMembers.forEach(member -> member.getMachine().getDisk().delete("suspended"));
+    simulation.runFor(Duration.ofSeconds(10));
+  }
+
+  private void assertSuspended(List<Member> suspendedMembers) {
+    assertThat(messagesByHaltedMember).isEmpty();
+    for (Member member : suspendedMembers) {
+      assertThat(member.getSession().getNode().isReady()).as("%s is ready", member).isFalse();
+      assertThatThrownBy(() -> openSnapshot(member))
+          .hasMessageContaining("cannot reach a majority");
+      assertThatThrownBy(() -> changeAccessRules(member))
+          .hasMessageContaining("cannot reach a majority");
+    }
+  }
+
+  private void assertServing(List<Member> servingMembers) {
+    assertThat(messagesByHaltedMember).isEmpty();
+    for (Member member : servingMembers) {
+      assertThat(member.getSession().getNode().isReady()).as("%s is ready", member).isTrue();
+      openSnapshot(member);
+    }
+  }
+
+  private void openSnapshot(Member member) {
+    simulation
+        .await(member.getSession().getNode().getGateway().openSnapshot(AccessRulesTest.TIMEOUT))
+        .close();
+  }
+
+  private void changeAccessRules(Member member) {
+    simulation.await(
+        AccessRulesTest.getService(member)
+            .commitRules(AccessRulesTest.createRules(1), AccessRulesTest.TIMEOUT));
   }
 
   private List<Member> recoverMember(Member survivor) {

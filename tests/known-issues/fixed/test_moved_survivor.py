@@ -1,4 +1,4 @@
-"""Nodes that recover has removed keep serving if the survivor has moved to another address."""
+"""Nodes that recover has removed stop serving if the survivor has moved to another address."""
 
 import shutil
 import time

@@ -1,4 +1,4 @@
-"""Nodes that recover has removed keep serving if they have decommissioned the survivor."""
+"""Nodes that recover has removed stop serving if they have decommissioned the survivor."""
 
 import signal
 import time
