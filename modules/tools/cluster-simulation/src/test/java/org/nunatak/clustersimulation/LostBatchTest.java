@@ -186,6 +186,8 @@ final class LostBatchTest {
   }
 
   private List<StagedSpan> findLexiconSpans() {
+    // A new cluster is settled between the moves of its first balancing too.
+    simulation.runFor(Duration.ofSeconds(30));
     return settled.recovery().awaitSettled().metadata().ranges().stream()
         .filter(range -> range.span().isLexicon())
         .map(range -> new StagedSpan(range.span(), range.getReplicas()))
