@@ -16,9 +16,10 @@
 | The same, only if the cluster has had a full stop since the histories forked | Any later restart of a healthy cluster meets that condition |
 | The same, only for the decommissioned node's own ID | Not built. No log orders the decommission and the recovery, so the recovery of a dead node's old directory would still stop a healthy cluster |
 
-The calls were removed.
+The calls were removed, and returned with the suspension.
 
-**What remains** (`test_decommissioned_survivor`). Both clusters serve. A tester (a model) showed that this needs no operator: the removed nodes remove the survivor by themselves after five repair delays, once others have its replicas.
-At first they still stopped if they called the survivor as a seed. That [stopped healthy clusters too](new-drill-stops-cluster.md), and [no evidence separates the two cases](../../second-clusters.md#why-the-open-cases-stay-open).
+**Second fix.** Both clusters still served. A tester (a model) showed that this needs no operator: the removed nodes remove the survivor by themselves after five repair delays, once others have its replicas.
+At first they still stopped if they called the survivor as a seed. That [stopped healthy clusters too](new-drill-stops-cluster.md), and [no evidence separates the two cases](../../second-clusters.md#why-the-ambiguous-cases-suspend).
+So the removed nodes are now suspended, which a healthy cluster leaves without loss.
 
-**Test.** In `SecondClusterTest`, `nodesThatHaveDecommissionedTheSurvivorDoNotStopTheRecoveredCluster`, `theRecoveryOfADecommissionedNodeDoesNotStopTheRunningCluster` and `twoRecoveriesOfOneClusterDoNotStopEachOther`.
+**Test.** In `SecondClusterTest`, `nodesThatHaveDecommissionedTheSurvivorDoNotStopTheRecoveredCluster`, `removedNodesCallADecommissionedSurvivor`, `theRecoveryOfADecommissionedNodeSuspendsTheClusterUntilItIsDismissed` and `twoRecoveriesOfOneClusterDoNotStopEachOther`; with processes, `test_decommissioned_survivor`.

@@ -9,6 +9,6 @@ The tester also suspected that a copy with several survivors stops the nodes at 
 
 **Fix.** [One rule](../../second-clusters.md) for all contacts: the recovery must answer at the recorded address of a member that it continues, and a related caller stops nobody.
 
-**Cost.** Removed nodes keep serving if the survivor has moved (`test_moved_survivor`), or [if they have removed it](new-decommissioned-survivor.md), even if they reach it as a seed.
+**Cost.** Removed nodes then kept serving if the survivor had [moved](new-moved-survivor.md), or [if they had removed it](new-decommissioned-survivor.md). They are now suspended, and so is a healthy cluster in which no copied node answers.
 
-**Test.** Seven cases of `SecondClusterTest` failed without the fix: `aRecoveredCopyAtAnotherNodesAddressDoesNotStopTheCluster`, `theRecoveryOfADecommissionedNodeDoesNotStopTheRunningCluster` and `aRecoveredCopyWhoseLeaderTheClusterHasForgottenDoesNotStopIt`.
+**Test.** Seven cases of `SecondClusterTest` failed without the fix: `aRecoveredCopyAtAnotherNodesAddressDoesNotStopTheCluster`, and those that are now `theRecoveryOfADecommissionedNodeSuspendsTheClusterUntilItIsDismissed` and `aRecoveredCopyWhoseLeaderTheClusterHasForgottenDoesNotHaltIt`.
