@@ -21,9 +21,9 @@ That question also stopped healthy clusters, and [a stricter rule](../../second-
 
 **Cost.** One more call per member at the start of a voter. If an operator recovers a node while the majority still runs, that majority stops on contact, and needs its own `recover`.
 
-**What remains.** While a partition separates them, or if all survivors have new addresses, the removed nodes serve. Compare a run in which the survivor was recovered with one in which it stayed down.
+**What remains.** While a partition separates them, or if neither cluster has an address of the other, the removed nodes serve. Compare a run in which the survivor was recovered with one in which it stayed down.
 `recover` writes only to the survivor's disk, so the other two nodes have the same disks and messages in both. In the second run they must serve.
-They stop after the partition, [unless they have decommissioned the survivor](new-decommissioned-survivor.md).
+They stop after the partition, [also if they have decommissioned the survivor](new-decommissioned-survivor.md).
 
 **Test.** Two cases of `SecondClusterTest` failed without the fix. `ForcedRecoveryTest` had a removed node running beside the survivor; that node is now cut off from it, so the test still checks which one a replacement joins.
 The scenario `members-h12-removed-nodes-form-second-cluster` failed on 0.4.0, and passes with its control.
