@@ -202,7 +202,7 @@ final class ClusterNode implements Node {
             identityUpdater::isCurrent);
     discovery.setRequestListener(guard::checkSender);
     discovery.setAnswerListener(guard::checkAnnouncement);
-    loop.execute(guard::tick);
+    guard.startTicks();
     membership =
         new MembershipClient(
             environment,

@@ -54,6 +54,7 @@ final class OtherClusterGuard {
   private final Set<Long> copyClusterIds = ConcurrentHashMap.newKeySet();
 
   private long nextReportNanos;
+  private boolean isTicking;
 
   /** Creates a guard whose {@code transport} must stay usable during a {@code suspension}. */
   OtherClusterGuard(
@@ -82,10 +83,18 @@ final class OtherClusterGuard {
         });
   }
 
-  /** Stores a suspension, tells the log voters, and tries to end it. Runs on the control loop. */
-  void tick() {
-    if (!suspension.needsFileUpdate()) {
+  /** Maintains a suspension until it has ended. Runs on the control loop. */
+  void startTicks() {
+    if (!isTicking && suspension.needsFileUpdate()) {
+      isTicking = true;
       loop.schedule(TICK_INTERVAL, this::tick);
+    }
+  }
+
+  /** Stores the suspension, tells the log voters, and tries to end it. */
+  private void tick() {
+    if (!suspension.needsFileUpdate()) {
+      isTicking = false;
       return;
     }
     ClusterState state = gateway.getClusterState();
@@ -171,6 +180,7 @@ final class OtherClusterGuard {
     } else if (!copyClusterIds.contains(recovery.clusterId())) {
       boolean wasActive = suspension.isActive();
       suspension.addRecovery(recovery);
+      startTicks();
       if (!wasActive) {
         callSurvivors(recovery);
       }
