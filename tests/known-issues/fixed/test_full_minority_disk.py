@@ -49,8 +49,8 @@ def run_test(harness: Harness) -> None:
     for _ in range(2):
         fill_disk(filler_path, 4 << 20)
         insert_statements(healthy, 400)
-    assert not (full.data_directory / "scratch" / "ballast").exists()
     assert_disk_is_full(full, 800 * OBJECT_COUNT)
+    assert not (full.data_directory / "scratch" / "ballast").exists(), "the ballast still exists"
     reports = healthy.get_status()["nodes"]
     assert [report["address"] for report in reports if report["diskFull"]] == [full.address]
 

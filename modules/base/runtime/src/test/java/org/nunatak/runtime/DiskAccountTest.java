@@ -23,5 +23,7 @@ final class DiskAccountTest {
     DiskAccount account = new DiskAccount(() -> 19 << 20, () -> 1 << 20, () -> 3);
 
     assertThat(account.getReservableBytes(COMPACTION)).isEqualTo(4 << 20);
+    assertThat(account.tryReserveBytes(3 << 20, COMPACTION)).isTrue();
+    assertThat(account.getReservableBytes(COMPACTION)).isEqualTo(1 << 20);
   }
 }

@@ -10,12 +10,55 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 final class SpaceAwaitingDiskTest {
+  /** Each write takes one byte, and fails if more remain. Each fsync fails. */
+  private static final class FullFile implements DiskFile {
+    final byte[] contents = new byte[5];
+    int syncCount;
+
+    @Override
+    public void write(long offset, ByteBuffer source) {
+      contents[Math.toIntExact(offset)] = source.get();
+      if (source.hasRemaining()) {
+        throw createSpaceFailure();
+      }
+    }
+
+    @Override
+    public void sync() {
+      syncCount++;
+      throw createSpaceFailure();
+    }
+
+    @Override
+    public void read(long offset, ByteBuffer target) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public long getSize() {
+      return contents.length;
+    }
+
+    @Override
+    public void truncate(long size) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void close() {}
+
+    private static UncheckedIOException createSpaceFailure() {
+      return new UncheckedIOException(new IOException("No space left on device"));
+    }
+  }
+
   private final DiskSpaceMonitor monitor = new DiskSpaceMonitor();
 
   @Test
@@ -44,5 +87,39 @@ final class SpaceAwaitingDiskTest {
 
     assertThatThrownBy(() -> disk.rename("absent", "target"))
         .isInstanceOf(UncheckedIOException.class);
+  }
+
+  @Test
+  void aPartialWriteContinuesAfterItsWrittenBytes(@TempDir Path directory) {
+    FullFile fullFile = new FullFile();
+
+    try (DiskFile file = wrapFile(directory, fullFile, () -> false)) {
+      file.write(2, ByteBuffer.wrap(new byte[] {9, 1, 2, 3}).position(1));
+    }
+
+    assertThat(fullFile.contents).containsExactly(0, 0, 1, 2, 3);
+    assertThat(monitor.isFull()).isFalse();
+  }
+
+  @Test
+  void anFsyncWithoutSpaceIsNotRepeated(@TempDir Path directory) {
+    FullFile fullFile = new FullFile();
+
+    try (DiskFile file = wrapFile(directory, fullFile, () -> fullFile.syncCount > 1)) {
+      assertThatThrownBy(file::sync).isInstanceOf(UncheckedIOException.class);
+    }
+
+    assertThat(fullFile.syncCount).isOne();
+  }
+
+  private DiskFile wrapFile(Path directory, DiskFile file, BooleanSupplier isStopped) {
+    Disk delegate =
+        new ForwardingDisk(new FileDisk(directory)) {
+          @Override
+          public DiskFile openFile(String name) {
+            return file;
+          }
+        };
+    return new SpaceAwaitingDisk(delegate, monitor, isStopped).openFile("file");
   }
 }

@@ -73,25 +73,29 @@ final class TermPredictionTest {
     CommitTraffic traffic = new CommitTraffic(1, 9);
     Simulation simulation = traffic.getContext().simulation();
     List<Session> sessions = traffic.getContext().cluster().listSessions();
-    Gateway gateway = sessions.getFirst().getNode().getGateway();
+    Session committer = sessions.getLast();
+    Gateway gateway = committer.getNode().getGateway();
     TermBatch terms = CommitTraffic.createTerms("early", 0, 12);
     // Counts only requests, because the response to a hedge may follow the end of its lookup.
     AtomicInteger lookupCount = new AtomicInteger();
-    for (Session session : sessions) {
-      session
-          .getTransport()
-          .setCallDelay(
-              "lexicon.findNewTerms",
-              () -> {
-                lookupCount.incrementAndGet();
-                return CompletableFuture.completedFuture(null);
-              });
-    }
+    committer
+        .getTransport()
+        .setCallDelay(
+            "lexicon.findNewTerms",
+            () -> {
+              lookupCount.incrementAndGet();
+              return CompletableFuture.completedFuture(null);
+            });
     EarlyLookup earlyLookup = gateway.startEarlyLookup(terms);
     assertThat(simulation.await(earlyLookup.result()).newTerms().terms().getCount()).isEqualTo(12);
+    assertThat(lookupCount)
+        .as("requests of a committer without a lexicon replica")
+        .hasPositiveValue();
     long[] ids =
         simulation.await(
-            sessions.getLast().call("intern", other -> other.getTermResolver().internTerms(terms)));
+            sessions
+                .getFirst()
+                .call("intern", other -> other.getTermResolver().internTerms(terms)));
     int earlierLookupCount = lookupCount.get();
     long[] quad = {Placeholders.create(0), Placeholders.create(1), Placeholders.create(2), 0};
 
@@ -102,7 +106,7 @@ final class TermPredictionTest {
                 earlyLookup,
                 new Deadline(Readers.TIMEOUT, simulation::getNanoTime)));
 
-    assertThat(lookupCount.get()).isPositive().isEqualTo(earlierLookupCount);
+    assertThat(lookupCount).hasValue(earlierLookupCount);
     List<Span> spans = List.of(Span.ofAll(Keyspace.SPO));
     assertThat(
             simulation.await(
