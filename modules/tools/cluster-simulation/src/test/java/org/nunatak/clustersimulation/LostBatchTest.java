@@ -66,18 +66,21 @@ final class LostBatchTest {
   }
 
   @Test
+  void allLexiconRangesReturnIfLaterIdsCountTheLostTerms() {
+    orderLostBatch(findLexiconSpans());
+    restartCluster();
+
+    assertKeepsTheLoggedIds();
+    settled.recovery().checkRecovery();
+  }
+
+  @Test
   void keepsALaterCommitIfLaterIdsCountTheLostTerms() {
     orderLostBatch(findLexiconSpans().subList(0, 1));
     Change change = commitStatement();
     restartCluster();
 
-    settled.recovery().awaitSettled();
-    for (Member member : cluster.listMembers()) {
-      assertThat(simulation.await(internTerms(member, LATER_TERMS))).isEqualTo(loggedIds);
-    }
-    assertThat(simulation.await(internTerms(leader, LOST_TERMS)))
-        .doesNotHaveDuplicates()
-        .doesNotContain(loggedIds);
+    assertKeepsTheLoggedIds();
     assertThat(settled.context().history().findPosition(change)).isPositive();
     settled.recovery().checkRecovery();
   }
@@ -158,6 +161,16 @@ final class LostBatchTest {
           assertThat(event.getLevel()).isEqualTo(Level.ERROR);
           assertThat(event.getFormattedMessage()).contains("no up-to-date replica", "LEXICON");
         });
+  }
+
+  private void assertKeepsTheLoggedIds() {
+    settled.recovery().awaitSettled();
+    for (Member member : cluster.listMembers()) {
+      assertThat(simulation.await(internTerms(member, LATER_TERMS))).isEqualTo(loggedIds);
+    }
+    assertThat(simulation.await(internTerms(leader, LOST_TERMS)))
+        .doesNotHaveDuplicates()
+        .doesNotContain(loggedIds);
   }
 
   private void orderLostBatchUsedByCommit() {
