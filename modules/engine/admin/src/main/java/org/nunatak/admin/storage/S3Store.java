@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -18,10 +19,12 @@ import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CommonPrefix;
-import software.amazon.awssdk.services.s3.model.CopyObjectResponse;
+import software.amazon.awssdk.services.s3.model.CopyObjectResult;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.PutObjectResponse;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
@@ -29,7 +32,7 @@ import software.amazon.awssdk.services.s3.model.S3Object;
 /**
  * Objects in a bucket of S3-compatible storage that supports conditional writes. An object is
  * absent only if the storage answers {@code NoSuchKey}, since a gateway or a missing bucket also
- * gives the status 404.
+ * gives the status 404. Likewise, the status 200 without an entity tag proves no object.
  *
  * @param prefix empty, or ends in {@code /}
  * @param markerName see {@link StorageRoots#openStore(SharedLocation)}
@@ -74,7 +77,7 @@ record S3Store(S3Client client, String bucket, String prefix, @Nullable String m
     byte[] contents = {'\n'};
     createObject(name, contents);
     return runProbe(() -> {
-      copyObject(name, name + "-copy");
+      copyIfAbsent(name, name + "-copy");
       return Arrays.equals(readObject(name + "-copy"), contents);
     });
   }
@@ -116,8 +119,7 @@ record S3Store(S3Client client, String bucket, String prefix, @Nullable String m
     boolean isCreated = createObject(sourceName, contents);
     // If the location is emptied after this check, the source is deleted with it.
     checkMarker();
-    var _ = sendRequest(() -> copyObject(sourceName, name));
-    return isCreated;
+    return sendRequest(() -> copyIfAbsent(sourceName, name)) && isCreated;
   }
 
   @Override
@@ -162,37 +164,66 @@ record S3Store(S3Client client, String bucket, String prefix, @Nullable String m
   /** Returns nothing if the object exists. */
   private Optional<PutObjectResponse> putIfAbsent(String name, byte[] contents) {
     checkMarker();
-    return sendRequest(() ->
-        catchStatus(
-            PRECONDITION_FAILED,
-            () ->
-                client.putObject(
-                    request -> request.bucket(bucket).key(toKey(name)).ifNoneMatch("*"),
-                    RequestBody.fromBytes(contents))));
+    return sendRequest(() -> putObject(name, contents, request -> request.ifNoneMatch("*")));
   }
 
   /** Returns false if the object is absent, or has another entity tag. */
   private boolean putIfMatch(String name, String entityTag, byte[] contents) {
     try {
-      return catchStatus(
-              PRECONDITION_FAILED,
-              () ->
-                  client.putObject(
-                      request -> request.bucket(bucket).key(toKey(name)).ifMatch(entityTag),
-                      RequestBody.fromBytes(contents)))
-          .isPresent();
+      return putObject(name, contents, request -> request.ifMatch(entityTag)).isPresent();
     } catch (NoSuchKeyException _) {
       return false;
     }
   }
 
-  private CopyObjectResponse copyObject(String sourceName, String name) {
-    return client.copyObject(request ->
-        request
-            .sourceBucket(bucket)
-            .sourceKey(toKey(sourceName))
-            .destinationBucket(bucket)
-            .destinationKey(toKey(name)));
+  /** Returns nothing if {@code condition} fails. */
+  private Optional<PutObjectResponse> putObject(
+      String name, byte[] contents, Consumer<PutObjectRequest.Builder> condition) {
+    Optional<PutObjectResponse> response =
+        catchStatus(
+            PRECONDITION_FAILED,
+            () ->
+                client.putObject(
+                    request -> condition.accept(request.bucket(bucket).key(toKey(name))),
+                    RequestBody.fromBytes(contents)));
+    if (response.isPresent() && response.get().eTag() == null && getSize(name) != contents.length) {
+      throw createFailure("the write of %s returned no ETag, and was not stored".formatted(name));
+    }
+    return response;
+  }
+
+  /** Returns false if the object exists, unless the server lacks conditional copies. */
+  private boolean copyIfAbsent(String sourceName, String name) {
+    try {
+      copyObject(sourceName, name, "*");
+    } catch (S3Exception response) {
+      int status = response.statusCode();
+      if (status != PRECONDITION_FAILED && !REFUSAL_STATUSES.contains(status)) {
+        throw response;
+      }
+      if (hasObject(name)) {
+        return false;
+      }
+      copyObject(sourceName, name, null);
+    }
+    return true;
+  }
+
+  /** S3 sends the status 200 before it copies, so only the body or the object proves the copy. */
+  private void copyObject(String sourceName, String name, @Nullable String ifNoneMatch) {
+    CopyObjectResult result =
+        client
+            .copyObject(request ->
+                request
+                    .sourceBucket(bucket)
+                    .sourceKey(toKey(sourceName))
+                    .destinationBucket(bucket)
+                    .destinationKey(toKey(name))
+                    .ifNoneMatch(ifNoneMatch))
+            .copyObjectResult();
+    if ((result == null || result.eTag() == null) && !hasObject(name)) {
+      throw createFailure("the copy to %s returned no ETag, and was not stored".formatted(name));
+    }
   }
 
   private List<String> listPages(String keyPrefix) {
@@ -257,6 +288,7 @@ record S3Store(S3Client client, String bucket, String prefix, @Nullable String m
         catchStatus(
                 NOT_FOUND,
                 () -> client.headObject(request -> request.bucket(bucket).key(toKey(name))))
+            .map(HeadObjectResponse::eTag)
             .isPresent());
   }
 

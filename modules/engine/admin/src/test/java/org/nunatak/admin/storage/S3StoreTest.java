@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
@@ -37,6 +38,12 @@ import software.amazon.awssdk.services.s3.S3Client;
 @Timeout(60)
 class S3StoreTest {
   private static final String CUT_HEADERS = "HTTP/1.1 200 OK\r\nx-amz-request-id: 1\r\n";
+  private static final String SUCCESS =
+      formatResponse(200, "").replace("Connection:", "ETag: \"1\"\r\nConnection:");
+  private static final String COPY_SUCCESS =
+      formatResponse(200, "<CopyObjectResult><ETag>1</ETag></CopyObjectResult>");
+  private static final String NO_SUCH_KEY =
+      formatResponse(404, "<Error><Code>NoSuchKey</Code></Error>");
   private static final String PASSWORD = "password";
 
   @TempDir Path directory;
@@ -84,8 +91,7 @@ class S3StoreTest {
       assertUnavailable(() -> store.getSize("a"));
       assertUnavailable(() -> store.hasObject("a"));
     }
-    ObjectStore store =
-        startServer(_ -> formatResponse(404, "<Error><Code>NoSuchKey</Code></Error>"));
+    ObjectStore store = startServer(_ -> NO_SUCH_KEY);
     assertThat(store.readObject("a")).isNull();
     assertThat(store.hasObject("a")).isFalse();
   }
@@ -109,11 +115,10 @@ class S3StoreTest {
 
   @Test
   void usesNoPlaceholderIfTheServerIgnoresOrRefusesIfMatch() throws IOException {
-    String success = formatResponse(200, "").replace("Connection:", "ETag: \"1\"\r\nConnection:");
-    assertThat(startServer(_ -> success).probeDependentWrites("probe-")).isFalse();
+    assertThat(startServer(_ -> SUCCESS).probeDependentWrites("probe-")).isFalse();
 
     ObjectStore store =
-        startServer(request -> request.contains("-absent") ? formatResponse(501, "") : success);
+        startServer(request -> request.contains("-absent") ? formatResponse(501, "") : SUCCESS);
     assertThat(store.probeDependentWrites("probe-")).isFalse();
     // The client gets 412 if it repeats a request whose response was lost.
     for (int status : List.of(412, 503)) {
@@ -129,8 +134,65 @@ class S3StoreTest {
           startServer(request ->
               request.startsWith("PUT") && request.contains("-copy")
                   ? formatResponse(status, "<CopyObjectResult/>")
-                  : formatResponse(200, ""));
+                  : SUCCESS);
       assertThat(store.probeCopies("probe-")).isFalse();
+    }
+  }
+
+  @Test
+  void rejectsACopyWithoutAResultOrAnObject() throws IOException {
+    for (String response : List.of(CUT_HEADERS, SUCCESS, formatResponse(200, "<html/>"))) {
+      ObjectStore store =
+          startServer(request -> {
+            if (!request.startsWith("PUT")) {
+              return NO_SUCH_KEY;
+            }
+            return request.contains("x-amz-copy-source") ? response : SUCCESS;
+          });
+      assertUnavailable(() -> store.createThroughCopy("a", "source", new byte[0]));
+      assertUnavailable(() -> store.probeCopies("probe-"));
+    }
+  }
+
+  @Test
+  void verifiesAWriteOrHeadResponseWithoutAnEntityTag() throws IOException {
+    String page = formatResponse(200, "<html/>");
+    ObjectStore store = startServer(request -> request.startsWith("GET") ? NO_SUCH_KEY : page);
+    assertUnavailable(() -> store.createObject("a", new byte[0]));
+    assertThat(store.hasObject("a")).isFalse();
+
+    ObjectStore placeholderStore =
+        startServer(request -> request.contains("If-Match") ? page : SUCCESS);
+    assertUnavailable(() -> placeholderStore.createOverPlaceholder("a", new byte[0], new byte[1]));
+
+    assertThat(startServer(_ -> formatResponse(200, "")).createObject("a", new byte[0])).isTrue();
+  }
+
+  @Test
+  void aCopyKeepsAnObjectThatWasCreatedAfterTheCheck() throws IOException {
+    AtomicBoolean hasObject = new AtomicBoolean();
+    ObjectStore store =
+        startServer(request -> {
+          if (request.contains("x-amz-copy-source")) {
+            hasObject.set(true);
+            return request.contains("If-None-Match") ? formatResponse(412, "") : COPY_SUCCESS;
+          }
+          return request.startsWith("PUT") || hasObject.get() ? SUCCESS : NO_SUCH_KEY;
+        });
+    assertThat(store.createThroughCopy("a", "source", new byte[0])).isFalse();
+  }
+
+  @Test
+  void copiesUnconditionallyIfTheServerRefusesTheCondition() throws IOException {
+    for (int status : List.of(412, 501)) {
+      ObjectStore store =
+          startServer(request -> {
+            if (request.contains("x-amz-copy-source")) {
+              return request.contains("If-None-Match") ? formatResponse(status, "") : COPY_SUCCESS;
+            }
+            return request.startsWith("PUT") ? SUCCESS : NO_SUCH_KEY;
+          });
+      assertThat(store.createThroughCopy("a", "source", new byte[0])).isTrue();
     }
   }
 
@@ -183,7 +245,7 @@ class S3StoreTest {
         .createServerSocket(0, 0, InetAddress.getLoopbackAddress());
   }
 
-  /** {@code responder} maps a request line to the bytes of the response. */
+  /** {@code responder} maps the request line and headers to the bytes of the response. */
   private ObjectStore startServer(Function<String, String> responder) throws IOException {
     ServerSocket server = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
     resources.add(server);
@@ -212,15 +274,14 @@ class S3StoreTest {
     return new S3Store(client, "bucket", "main/", null);
   }
 
-  /** Reads the headers, and returns the request line. */
+  /** Returns the request line and the headers. */
   private static String readRequest(Socket connection) {
     try {
       return new BufferedReader(
               new InputStreamReader(connection.getInputStream(), StandardCharsets.US_ASCII))
           .lines()
           .takeWhile(line -> !line.isEmpty())
-          .toList()
-          .getFirst();
+          .collect(Collectors.joining("\n"));
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
