@@ -173,6 +173,24 @@ final class CommitHistoryTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void anAnnouncementFromBeforeAPauseDoesNotSetBackTheTime(int nodeIndex) {
+    startClusterWithTrueClocks();
+    Member leader = settled.context().cluster().findMember(settled.status().leaderId());
+    sessions = sessions.stream().filter(session -> session.getMember() != leader).toList();
+    setClock(sessions.get(nodeIndex), getTrueMillis() - Duration.ofMinutes(1).toMillis());
+    simulation.runFor(Duration.ofSeconds(1));
+    sessions.forEach(session -> session.getMember().getMachine().pause(Duration.ofSeconds(10)));
+    simulation.runFor(Duration.ofMillis(600));
+    leader.getMachine().kill();
+    simulation.runFor(Duration.ofSeconds(15));
+
+    commitChange();
+
+    assertThat(getTime(readEntries().getLast())).isCloseTo(getTrueMillis(), within(1500L));
+  }
+
+  @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aTimeDuringAFullStopNamesTheLastSnapshot(boolean isPowerLoss) {
     startClusterWithTrueClocks();

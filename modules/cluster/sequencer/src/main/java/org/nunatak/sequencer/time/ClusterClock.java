@@ -93,8 +93,11 @@ public final class ClusterClock {
     long lowerMillis = times[(times.length - 1) / 2];
     long upperMillis = times[times.length / 2];
     if (times.length == 2 && upperMillis - lowerMillis > SKEW_LIMIT_MILLIS) {
+      long localMillis = voterClocks.readLocalMillis();
+      long remoteMillis =
+          localMillis - lowerMillis < upperMillis - localMillis ? upperMillis : lowerMillis;
       // One of the two is right, so the true time is not outside them.
-      return reference.advanceTime().stream()
+      return reference.advanceTime(localMillis, remoteMillis).stream()
           .map(epochMillis -> Math.clamp(epochMillis, lowerMillis, upperMillis))
           .findFirst();
     }

@@ -144,6 +144,10 @@ public final class VoterClocks {
             .thenApply(epochMillis -> new Reading(epochMillis, null));
   }
 
+  long readLocalMillis() {
+    return localClock.getAsLong();
+  }
+
   long readMonotonicMillis() {
     return TimeUnit.NANOSECONDS.toMillis(loop.getNanoTime());
   }
