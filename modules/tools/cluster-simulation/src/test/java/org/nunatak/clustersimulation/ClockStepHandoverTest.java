@@ -144,6 +144,45 @@ final class ClockStepHandoverTest {
     commits.forEach(this::assertExact);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void oppositeCorrectionsAtTwoBootsKeepTheTimesBetweenThem(int nodeCount) {
+    startCluster(nodeCount);
+    interruptLeadership(Interruption.REBOOT, 2);
+    setClockError(0);
+    simulation.runFor(Duration.ofSeconds(5));
+    TimedCommit commit = commitChange();
+    commitChange();
+
+    interruptLeadership(Interruption.REBOOT, -2);
+    setClockError(0);
+    simulation.runFor(Duration.ofSeconds(5));
+
+    assertExact(commit);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, -3})
+  void aGradualReturnKeepsTheTimesAfterARestartAndAStep(int stepSeconds) {
+    startCluster(1);
+    setClockError(stepSeconds);
+    simulation.runFor(Duration.ofSeconds(5));
+    setClockError(2 * stepSeconds);
+    simulation.runFor(Duration.ofSeconds(5));
+    for (int index = 0; index < 12; index++) {
+      members.getFirst().getMachine().shiftWallClock(Duration.ofMillis(-500L * stepSeconds / 3));
+      simulation.runFor(Duration.ofSeconds(1));
+    }
+    TimedCommit commit = commitChange();
+    commitChange();
+
+    interruptLeadership(Interruption.PROCESS_RESTART, 0);
+    assertExact(commit);
+    setClockError(-stepSeconds);
+    simulation.runFor(Duration.ofSeconds(5));
+    assertExact(commit);
+  }
+
   private record TimedCommit(long timestamp, long trueMillis) {}
 
   private void startCluster(int nodeCount) {

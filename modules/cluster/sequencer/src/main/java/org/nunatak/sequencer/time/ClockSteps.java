@@ -2,10 +2,12 @@ package org.nunatak.sequencer.time;
 
 import static org.nunatak.sequencer.time.ClusterClock.SKEW_LIMIT_MILLIS;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.nunatak.protocol.ClockSettings;
 import org.nunatak.protocol.ClockSettings.MonotonicClock;
@@ -15,6 +17,9 @@ import org.nunatak.protocol.ClockSettings.Setting;
  * Compares the cluster's time with a monotonic time. If the time is set and later returns to an
  * earlier setting, it was wrong in between. Continues the {@link ClockSettings} of the log, so the
  * two steps may precede different leaderships.
+ *
+ * <p>The error of the hardware clocks at a reboot is an unmeasured step. So the correction after a
+ * boot can match an unrelated step by chance, and the settings around a reboot expire.
  */
 final class ClockSteps {
   private static final int LIST_SIZE_LIMIT = 8;
@@ -25,13 +30,19 @@ final class ClockSteps {
    */
   private static final long DRIFT_LIMIT_MILLIS = 250;
 
+  /** A step within this time after a reboot may be the correction of the hardware clocks. */
+  private static final long BOOT_DURATION_MILLIS = Duration.ofMinutes(10).toMillis();
+
+  /** Bounds the right times that a match by chance abandons. */
+  private static final long EXPIRY_MILLIS = Duration.ofHours(1).toMillis();
+
+  /** Larger steps do not match by chance, so their settings never expire. */
+  private static final long EXPIRING_STEP_LIMIT_MILLIS = Duration.ofMinutes(1).toMillis();
+
   private final LongSupplier localClock;
   private final Supplier<List<MonotonicClock>> voterClocks;
   private ClockSettings settings;
   private long sampledOffsetMillis;
-
-  /** Initially true, because the previous leader may have ended right after a step. */
-  private boolean hasUncheckedStep = true;
 
   /** The cluster's monotonic time minus the local one. */
   private long localOffsetMillis;
@@ -68,8 +79,11 @@ final class ClockSteps {
             .toArray();
     OptionalLong expectedMillis = OptionalLong.empty();
     if (offsets.length == 0) {
-      localOffsetMillis = epochMillis - localClock.getAsLong() - settings.offsetMillis();
-      settings = new ClockSettings(settings.offsetMillis(), settings.earlierSettings(), List.of());
+      long nowMillis = epochMillis - settings.offsetMillis();
+      localOffsetMillis = nowMillis - localClock.getAsLong();
+      if (!settings.monotonicClocks().isEmpty()) {
+        recordReboot(nowMillis);
+      }
     } else {
       // The upper median, because the monotonic clock of a suspended machine falls behind.
       localOffsetMillis = offsets[offsets.length / 2];
@@ -78,6 +92,25 @@ final class ClockSteps {
     }
     updateMonotonicClocks();
     return expectedMillis;
+  }
+
+  /** Removes the settings of the previous boot's hardware clocks, and the monotonic clocks. */
+  private void recordReboot(long nowMillis) {
+    expireSettings(setting -> setting.endMillis() >= settings.rebootMillis());
+    settings =
+        new ClockSettings(
+            settings.offsetMillis(), settings.earlierSettings(), List.of(), nowMillis);
+  }
+
+  /** Removes matching settings that a small step ended before the last boot was complete. */
+  private void expireSettings(Predicate<Setting> isExpired) {
+    List<Setting> earlierSettings = new ArrayList<>(settings.earlierSettings());
+    earlierSettings.removeIf(setting ->
+        !setting.isRepeated()
+            && Math.abs(setting.stepMillis()) <= EXPIRING_STEP_LIMIT_MILLIS
+            && setting.endMillis() <= settings.rebootMillis() + BOOT_DURATION_MILLIS
+            && isExpired.test(setting));
+    settings = settings.withEarlierSettings(List.copyOf(earlierSettings));
   }
 
   /** Records the voters' monotonic clocks that are new, or have drifted. */
@@ -92,8 +125,7 @@ final class ClockSteps {
         clocks.add(new MonotonicClock(current.nodeId(), current.clockId(), offsetMillis));
       }
     }
-    settings =
-        new ClockSettings(settings.offsetMillis(), settings.earlierSettings(), copyLast(clocks));
+    settings = settings.withMonotonicClocks(copyLast(clocks));
   }
 
   /**
@@ -108,19 +140,31 @@ final class ClockSteps {
     if (time.isEmpty() || localClock.getAsLong() - startMillis > DRIFT_LIMIT_MILLIS) {
       return time;
     }
-    long offsetMillis = time.getAsLong() - startMillis - localOffsetMillis;
+    long nowMillis = startMillis + localOffsetMillis;
+    long offsetMillis = time.getAsLong() - nowMillis;
     if (!isSameSetting(offsetMillis, sampledOffsetMillis)) {
-      hasUncheckedStep = true;
-      List<Setting> earlierSettings = new ArrayList<>(settings.earlierSettings());
-      earlierSettings.add(new Setting(sampledOffsetMillis, lastPosition));
-      settings =
-          new ClockSettings(offsetMillis, copyLast(earlierSettings), settings.monotonicClocks());
+      recordStep(offsetMillis, lastPosition, nowMillis);
     } else if (Math.abs(offsetMillis - settings.offsetMillis()) > DRIFT_LIMIT_MILLIS) {
-      settings =
-          new ClockSettings(offsetMillis, settings.earlierSettings(), settings.monotonicClocks());
+      settings = settings.withOffset(offsetMillis);
     }
     sampledOffsetMillis = offsetMillis;
     return time;
+  }
+
+  /** Only a step returns to an earlier setting; a clock that drifts to it does not. */
+  private void recordStep(long offsetMillis, long lastPosition, long nowMillis) {
+    expireSettings(setting -> nowMillis - setting.endMillis() > EXPIRY_MILLIS);
+    List<Setting> earlierSettings = new ArrayList<>(settings.earlierSettings());
+    earlierSettings.replaceAll(setting ->
+        isSameSetting(setting.offsetMillis(), offsetMillis) ? setting.withRepetition() : setting);
+    earlierSettings.add(
+        new Setting(
+            sampledOffsetMillis,
+            lastPosition,
+            nowMillis,
+            offsetMillis - sampledOffsetMillis,
+            /* isRepeated= */ false));
+    settings = settings.withOffset(offsetMillis).withEarlierSettings(copyLast(earlierSettings));
   }
 
   /**
@@ -128,15 +172,10 @@ final class ClockSteps {
    * position after which the records had a wrong time, if there was such a return.
    */
   OptionalLong removeRevertedSteps() {
-    // A clock that drifts past an earlier setting has not returned to it.
-    if (!hasUncheckedStep) {
-      return OptionalLong.empty();
-    }
-    hasUncheckedStep = false;
     List<Setting> earlierSettings = settings.earlierSettings();
     for (int index = 0; index < earlierSettings.size(); index++) {
       Setting setting = earlierSettings.get(index);
-      if (isRepeated(index)) {
+      if (setting.isRepeated()) {
         retainEarlierSettings(index);
         return OptionalLong.of(setting.lastPosition());
       }
@@ -150,28 +189,14 @@ final class ClockSteps {
    */
   void acceptCorrection() {
     int index = settings.earlierSettings().size() - 2;
-    if (index >= 0 && isRepeated(index)) {
+    if (index >= 0 && settings.earlierSettings().get(index).isRepeated()) {
       retainEarlierSettings(index);
     }
   }
 
-  /** Returns whether the clock has returned to the earlier setting at {@code index}. */
-  private boolean isRepeated(int index) {
-    List<Setting> earlierSettings = settings.earlierSettings();
-    long offsetMillis = earlierSettings.get(index).offsetMillis();
-    return index + 1 < earlierSettings.size()
-        && (isSameSetting(offsetMillis, sampledOffsetMillis)
-            || earlierSettings.stream()
-                .skip(index + 2L)
-                .anyMatch(later -> isSameSetting(offsetMillis, later.offsetMillis())));
-  }
-
   private void retainEarlierSettings(int count) {
     settings =
-        new ClockSettings(
-            settings.offsetMillis(),
-            List.copyOf(settings.earlierSettings().subList(0, count)),
-            settings.monotonicClocks());
+        settings.withEarlierSettings(List.copyOf(settings.earlierSettings().subList(0, count)));
   }
 
   private static boolean isSameSetting(long offsetMillis, long otherOffsetMillis) {
