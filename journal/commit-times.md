@@ -25,8 +25,8 @@ falls behind in small steps, and after a long outage chooses one that is behind.
 
 | The leader has | The time |
 |---|---|
-| A reading from the last 5 s, its own or one that its predecessor sent with a sample request (`ClockReference`) | Continues by the monotonic clock, within the two wall clocks |
-| None, because it has restarted | Is unknown. A `SetClock` record says so, commits repeat the last time, and no time names the snapshots around them |
+| A reading from the last 5 s, its own or one that its predecessor sent with a sample request (`ClockReference`), or an older one that the wall clocks confirm | Continues by the monotonic clock, within the two wall clocks |
+| None of these, as after its restart | Is unknown. A `SetClock` record says so, commits repeat the last time, and no time names the snapshots around them |
 
 Continuing from the last record in the second case would put a commit into the snapshots of the whole outage. Refusing commits would make writes depend on clocks.
 Other members' clocks could break the tie only in a cluster of four, since larger ones have five voters, so that was not built.
@@ -36,7 +36,7 @@ An independent tester (a model) found two faults here by reading, and reproduced
 | Fault | Fix |
 |---|---|
 | The log released the record that began the unknown times, but not the commits under them. After a restart, a time named a snapshot with a commit from 3 s later | The record is repeated when the time becomes known |
-| A former leader's sample request arrived 30 s late, and set the new leader's reading back by that much, for good. A pause alone did not show it, because the resumed node then answers as the third clock | A voter with an unexpired reading ignores an announcement that is over a second earlier |
+| A former leader's sample request arrived 30 s late, and set the new leader's reading back by that much, for good. A pause alone did not show it, because the resumed node then answers as the third clock | A voter ignores an announcement that is over a second earlier than its reading, [also an expired one](bugs/0.4.0/new-stale-announcement-backdates-commits.md) |
 
 **Abandoned histories.** After `recover`, a time that had named a lost commit's snapshot named the last kept one. After a restore, a time since the new cluster's founding named its empty store.
 An `AbandonTimes` record now marks those snapshots like the ones of an unknown time. So does a [start from copies](#starts-from-old-directories).

@@ -51,4 +51,4 @@ Only complete files appear, which a node of 0.4.0 can adopt, and each task probe
 A storage that cannot copy objects gets plain writes. It executes a `PUT` of an absent key whatever has happened since it was sent, and the next export cannot know the key: `late_s3_export_write`.
 Refusing such a storage would end exports that the manual of 0.4.0 permits. A node that still runs 0.4.0 writes plainly too.
 
-On any storage, two delayed requests for one file still suffice: a repetition of the placeholder or the source, and then the contents or the copy. Such a copy can also replace a file of the next export.
+On any storage, two delayed requests for one file still suffice: a repetition of the placeholder or the source, and then the contents or the copy. Such a copy has `If-None-Match`, so it replaces a file of the next export only on a server that ignores or refuses that header in a copy.

@@ -43,7 +43,7 @@ The cost is that up to 40 s before the first step get 400 too, since no record s
 | `/proc/uptime` | It counts a suspension and `System.nanoTime` does not, so a suspension and a restart would look like a step and a return |
 
 **Cost.** A few `SetClock` records for each new monotonic clock or step, up to 8 settings and 8 clocks in each such record, and two more readings of the monotonic clock for each commit. It needs cluster version 5.
-A step back now always writes a record, so the times since the previous record get 400 even if nothing commits. Settings do not expire: two opposite steps of equal size abandon all times between them, however far apart they are.
+A step back now always writes a record, so the times since the previous record get 400 even if nothing commits. Settings expire only [around a reboot](new-boot-corrections-abandon-right-times.md); otherwise two opposite steps of equal size abandon all times between them, however far apart they are.
 As a gain, a restore to a time of a measured outage now works.
 
 **Tests.** 13 of the 16 cases of `ClockStepHandoverTest` fail if a leader ignores the recorded settings; the others check that right times stay exact. `ArchiveReaderTest.refusesATimeThatTheSourceAbandonedAfterTheEndOfItsArchive` and

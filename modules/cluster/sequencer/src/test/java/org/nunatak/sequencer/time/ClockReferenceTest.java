@@ -36,7 +36,7 @@ final class ClockReferenceTest {
     assertThat(advanceWithoutConfirmation()).hasValue(nowMillis - 30_000);
   }
 
-  /** The last two cases are also those of a jump of both local clocks, by 5 s and by -60 s. */
+  /** In the last two cases, both local clocks may have jumped by the remote error. */
   @ParameterizedTest
   @CsvSource({"-60, 0, true", "60, 0, true", "0, -60, true", "0, -5, false", "0, 60, false"})
   void usesAnExpiredReadingOnlyIfTheWallClocksConfirmIt(
