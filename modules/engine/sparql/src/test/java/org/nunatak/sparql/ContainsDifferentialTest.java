@@ -1,6 +1,7 @@
 package org.nunatak.sparql;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.util.List;
@@ -9,13 +10,16 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Compares random queries that have {@code bif:contains} in nested scopes with equivalent queries
@@ -89,6 +93,9 @@ class ContainsDifferentialTest {
           { SELECT ?t { VALUES ?t { 'a gene' 'b' 'c' } } ORDER BY ?t LIMIT 2 } MINUS { ?t bif:contains 'gene' } | b
           GRAPH ?g { ?s :label ?u BIND(UCASE(?u) AS ?t) FILTER(RAND() < 2) } MINUS { ?t bif:contains 'gene' } | RED KINASE
           VALUES ?t { 'new gene' 'old gene' } { ?t bif:contains 'gene' FILTER EXISTS { ?t bif:contains 'new' } } | new gene
+          VALUES ?t { 'new gene' 'old gene' } FILTER EXISTS { ?t bif:contains 'gene' MINUS { ?t bif:contains 'old' } } | new gene
+          VALUES ?t { 'new gene' 'red gene' } FILTER EXISTS { SELECT ?t { ?t bif:contains 'gene' } LIMIT 9 } | red gene
+          VALUES ?t { 'new gene' 'old gene' } FILTER EXISTS { VALUES ?t { 'new gene' } { SELECT ?t { ?t bif:contains 'gene' } } } | new gene
           VALUES (?t ?u) { ('new gene' 'x') ('old gene' 'y') } MINUS { ?t bif:contains 'gene' . ?u bif:contains 'x' } | old gene
           :c :label ?u FILTER EXISTS { BIND('x' AS ?v) { SELECT ?v { ?v bif:contains 'x' } } } BIND(?u AS ?t) | red gene
           { VALUES ?t { 'new gene' 'red x' } } UNION { ?t bif:contains 'red' } { VALUES ?t { 'red y' 'z' } } UNION { ?t bif:contains 'gene' } | new gene, red gene, red y
@@ -99,6 +106,47 @@ class ContainsDifferentialTest {
     assertThat(cluster.selectLines(PREFIXES + "SELECT ?t { %s }".formatted(pattern)))
         .map(line -> line.replace("\"", ""))
         .containsExactlyInAnyOrder(expectedStrings.split(", "));
+  }
+
+  @Test
+  void searchesInExistsMatchRegexFilters() {
+    compareQueries("?s ?t ?hit", ContainsDifferentialTest::generateSubstitutedSearch);
+  }
+
+  @Test
+  void consecutiveSearchesMatchRegexFilters() {
+    compareQueries(
+        "?s ?t ?hit0 ?hit1 ?hit2", ContainsDifferentialTest::generateConsecutiveSearches);
+  }
+
+  @ParameterizedTest
+  @Timeout(60)
+  @ValueSource(
+      strings = {
+        "MINUS { ?t bif:contains 'word#' }",
+        "OPTIONAL { ?t bif:contains 'word#' BIND(STRLEN(?t) AS ?length#) } FILTER(!BOUND(?length#))",
+        "BIND(LCASE(?t) AS ?t#) MINUS { ?t# bif:contains 'word#' }"
+      })
+  void answersManyConsecutiveSearches(String clause) {
+    assertThat(cluster.selectLines(repeatClause(clause))).containsExactly("\"new gene\"");
+  }
+
+  @Test
+  @Timeout(60)
+  void refusesNestedCopiesBeforeBuildingThem() {
+    String clause = "BIND(LCASE(?t) AS ?t#) OPTIONAL { SELECT ?t# { ?t# bif:contains 'word#' } }";
+
+    assertThatThrownBy(() -> cluster.selectLines(repeatClause(clause)))
+        .hasMessageContaining("limit of 64 text searches");
+  }
+
+  /** Returns a query with 24 copies of {@code clause}, in which the index replaces {@code #}. */
+  private static String repeatClause(String clause) {
+    return IntStream.range(0, 24)
+        .mapToObj(index -> clause.replace("#", String.valueOf(index)))
+        .collect(
+            Collectors.joining(
+                " ", PREFIXES + "SELECT ?t { VALUES ?t { 'new gene' 'word1' 'word23' } ", " }"));
   }
 
   @Test
@@ -138,19 +186,7 @@ class ContainsDifferentialTest {
   /** Generates a search that MINUS, a subquery or an operator that reads {@code ?t} encloses. */
   private static Variants generateBindingSearch(Random random) {
     String source = chooseElement(random, SOURCES);
-    String group =
-        chooseElement(
-                random,
-                List.of(
-                    "%s",
-                    "SELECT ?s ?t { %s }",
-                    "SELECT DISTINCT ?t { %s }",
-                    "SELECT ?t (COUNT(*) AS ?hit) { %s } GROUP BY ?t",
-                    "{ %s } FILTER(STRLEN(?t) > 8)",
-                    "{ %s } BIND(STRLEN(?t) AS ?hit)",
-                    "{ %s } OPTIONAL { ?hit :synonym ?t }",
-                    "{ %s } MINUS { [] :synonym ?t }"))
-            .formatted(generateGroup(random, random.nextInt(3)));
+    String group = generateBindingGroup(random);
     String template =
         chooseElement(
             random,
@@ -162,6 +198,69 @@ class ContainsDifferentialTest {
                 "{ %s } GRAPH :g { %s }",
                 "{ %s } MINUS { GRAPH :g { %s } }"));
     return createVariants(random, source, group, template);
+  }
+
+  private static String generateBindingGroup(Random random) {
+    return chooseElement(
+            random,
+            List.of(
+                "%s",
+                "SELECT ?s ?t { %s }",
+                "SELECT DISTINCT ?t { %s }",
+                "SELECT ?t (COUNT(*) AS ?hit) { %s } GROUP BY ?t",
+                "{ %s } FILTER(STRLEN(?t) > 8)",
+                "{ %s } BIND(STRLEN(?t) AS ?hit)",
+                "{ %s } OPTIONAL { ?hit :synonym ?t }",
+                "{ %s } MINUS { [] :synonym ?t }"))
+        .formatted(generateGroup(random, random.nextInt(3)));
+  }
+
+  /** Generates an EXISTS whose operators compare the solutions of its searches. */
+  private static Variants generateSubstitutedSearch(Random random) {
+    String group =
+        chooseElement(
+                random,
+                List.of(
+                    "%s",
+                    "{ %s } MINUS { %s }",
+                    "VALUES ?t { 'red gene' 'new kinase' } { %s }",
+                    "VALUES ?t { 'red gene' 'new kinase' } MINUS { %s }"))
+            .formatted(generateBindingGroup(random), generateGroup(random, random.nextInt(2)));
+    String template =
+        chooseElement(
+            random, List.of("{ %s } FILTER EXISTS { %s }", "{ %s } FILTER NOT EXISTS { %s }"));
+    return compareWithKnownStrings(template.formatted(generateBoundSource(random), group));
+  }
+
+  /** Generates three operators in one group, each with a search of the same computed value. */
+  private static Variants generateConsecutiveSearches(Random random) {
+    StringBuilder pattern = new StringBuilder("{ %s }".formatted(generateBoundSource(random)));
+    for (int index = 0; index < 3; index++) {
+      pattern.append(
+          chooseElement(
+                  random,
+                  List.of(
+                      " MINUS { %s }",
+                      " OPTIONAL { { %s } BIND(STRLEN(?t) AS ?hit%d) }",
+                      " { SELECT DISTINCT ?t { %s } }",
+                      " { %s }"))
+              .formatted(generateGroup(random, 0), index));
+    }
+    return compareWithKnownStrings(pattern.toString());
+  }
+
+  private static String generateBoundSource(Random random) {
+    return chooseElement(random, SOURCES) + " FILTER(BOUND(?t))";
+  }
+
+  /** Compares each search with a filter over all strings that {@link #SOURCES} have. */
+  private static Variants compareWithKnownStrings(String pattern) {
+    String strings =
+        "VALUES ?t { 'red kinase' 'Blue Kinase' 'red gene' 'new kinase' 'RED KINASE'"
+            + " 'red kinase gene' 'Blue Kinase gene' 'red gene gene' }";
+    return new Variants(
+        expandSearches(pattern, "?t bif:contains '%s'"),
+        expandSearches(pattern, "{ " + strings + " FILTER(REGEX(?t, '%s', 'i')) }"));
   }
 
   private static Variants createVariants(

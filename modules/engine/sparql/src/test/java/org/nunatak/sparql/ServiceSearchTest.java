@@ -61,6 +61,14 @@ class ServiceSearchTest {
           ?s :label ?t REMOTE { GRAPH ?g { ?t <bif:contains> "kinase" } } | :shared
           ?s :label ?t REMOTE { ?t <bif:contains> "kinase" OPTIONAL { ?x :name ?t } } | :shared
           ?s :label ?t REMOTE { SELECT ?t { ?t <bif:contains> "kinase" } } | :shared
+          ?s :label ?t FILTER EXISTS { REMOTE { ?t <bif:contains> "kinase" . :x :name+ ?name BIND(STRLEN(?t) AS ?length) } } | :shared
+          ?s :label ?t FILTER EXISTS { REMOTE { SELECT ?t { ?t <bif:contains> "kinase" } LIMIT 9 } } | :shared
+          ?s :label ?t FILTER EXISTS { REMOTE { SELECT DISTINCT ?t { ?t <bif:contains> "kinase" } LIMIT 9 } } | :shared
+          ?s :label ?t FILTER EXISTS { REMOTE { { SELECT DISTINCT ?t { OPTIONAL { ?x :name ?t } } } { ?t <bif:contains> "kinase" } } } | :shared
+          ?s :label ?t FILTER EXISTS { REMOTE { SELECT ?t { { ?t <bif:contains> "kinase" } UNION { } } GROUP BY ?t HAVING(COUNT(*) = 2) } } | :shared
+          ?s :label ?t FILTER EXISTS { REMOTE { OPTIONAL { ?t <bif:contains> "kinase" BIND(1 AS ?hit) } FILTER(!BOUND(?hit)) } } | :local
+          ?s :label ?t FILTER EXISTS { REMOTE { FILTER NOT EXISTS { ?t <bif:contains> "kinase" } } } | :local
+          ?s :label ?t FILTER EXISTS { REMOTE { { SELECT ?t { VALUES ?t { "blue kinase" } } LIMIT 9 } ?t <bif:contains> "kinase" } } | :local
           REMOTE { ?s :name ?t } MINUS { ?t <bif:contains> "gene" } | :x
           REMOTE { ?s :name ?t } { SELECT DISTINCT ?t { ?t <bif:contains> "gene" } } | :remote
           """)

@@ -9,8 +9,10 @@ import static org.nunatak.sparql.syntax.FreeSearches.replaceSearches;
 
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.apache.jena.graph.Triple;
@@ -21,7 +23,6 @@ import org.apache.jena.sparql.algebra.op.Op2;
 import org.apache.jena.sparql.algebra.op.OpBGP;
 import org.apache.jena.sparql.algebra.op.OpExtend;
 import org.apache.jena.sparql.algebra.op.OpFilter;
-import org.apache.jena.sparql.algebra.op.OpGraph;
 import org.apache.jena.sparql.algebra.op.OpJoin;
 import org.apache.jena.sparql.algebra.op.OpLeftJoin;
 import org.apache.jena.sparql.algebra.op.OpMinus;
@@ -65,6 +66,9 @@ final class ContainsScopes {
 
   /** The conditions of {@link ValueTest}, which do not read the value of an enumerated string. */
   private final Set<Expr> branchConditions = Sets.newIdentityHashSet();
+
+  /** The flags of {@link #selectByBinding}. */
+  private final Map<Var, SearchCandidates.BranchFlag> branchFlags = new HashMap<>();
 
   private int variableCount;
 
@@ -174,8 +178,13 @@ final class ContainsScopes {
     Op source = leftNeedsValue ? right : left;
     Op searches = leftNeedsValue ? left : right;
     if (pattern instanceof OpMinus || !canSplit(searches, variable)) {
-      Op extended = new SearchCandidates(source, variable, outerVariables).extendSearches(searches);
-      return selectByBinding(binary, source, variable, extended, searches);
+      Op extended =
+          new SearchCandidates(source, variable, outerVariables, branchFlags)
+              .extendSearches(searches);
+      Op result = selectByBinding(binary, source, variable, extended, searches);
+      // Nested copies grow exponentially, so the limit must apply before the next one is made.
+      TextSearchRewriter.checkSearchCount(result);
+      return result;
     }
     if (pattern instanceof OpLeftJoin join) {
       ExprList joinConditions = new ExprList();
@@ -219,6 +228,8 @@ final class ContainsScopes {
     Expr unbound = createVariable();
     Var boundFlag = createVariable().asVar();
     Var unboundFlag = createVariable().asVar();
+    branchFlags.put(boundFlag, new SearchCandidates.BranchFlag(variable, true));
+    branchFlags.put(unboundFlag, new SearchCandidates.BranchFlag(variable, false));
     Op markedSource =
         OpExtend.create(
             OpExtend.create(source, boundFlag, new E_If(isBound, unbound, NodeValue.FALSE)),
@@ -262,7 +273,11 @@ final class ContainsScopes {
             Operators.mapExistsPatterns(expression, test -> splitSubstituted(test, variable)));
   }
 
+  /** Both branches of a search bind {@code variable}, which MINUS and DISTINCT compare. */
   private static Op splitSubstituted(Op pattern, Var variable) {
+    if (!FreeSearches.acceptsOuterValues(pattern)) {
+      return pattern;
+    }
     return switch (pattern) {
       case OpBGP bgp ->
           replaceSearches(
@@ -270,12 +285,13 @@ final class ContainsScopes {
               variable,
               search ->
                   new OpUnion(
-                      createTest(TextSearchRewriter.createContainsCondition(search)),
+                      OpExtend.create(
+                          createTest(TextSearchRewriter.createContainsCondition(search)),
+                          variable,
+                          new ExprVar(variable)),
                       OpJoin.create(
                           createTest(new E_LogicalNot(new E_Bound(new ExprVar(variable)))),
                           createPattern(search))));
-      // This asks whether the graph has the string.
-      case OpGraph _ -> pattern;
       case OpProject project when !project.getVars().contains(variable) -> pattern;
       default ->
           resolveExists(

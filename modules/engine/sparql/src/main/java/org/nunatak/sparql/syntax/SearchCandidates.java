@@ -3,17 +3,26 @@ package org.nunatak.sparql.syntax;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.jena.graph.Triple;
 import org.apache.jena.sparql.algebra.Op;
 import org.apache.jena.sparql.algebra.op.OpBGP;
 import org.apache.jena.sparql.algebra.op.OpDistinct;
+import org.apache.jena.sparql.algebra.op.OpExtend;
 import org.apache.jena.sparql.algebra.op.OpFilter;
 import org.apache.jena.sparql.algebra.op.OpGraph;
+import org.apache.jena.sparql.algebra.op.OpJoin;
+import org.apache.jena.sparql.algebra.op.OpLeftJoin;
+import org.apache.jena.sparql.algebra.op.OpMinus;
 import org.apache.jena.sparql.algebra.op.OpProject;
+import org.apache.jena.sparql.algebra.op.OpService;
+import org.apache.jena.sparql.algebra.op.OpTable;
 import org.apache.jena.sparql.algebra.op.OpUnion;
 import org.apache.jena.sparql.core.Var;
 import org.apache.jena.sparql.expr.ExprList;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.query.algebra.MentionedVariables;
 import org.nunatak.query.algebra.Repeatability;
 
@@ -27,19 +36,27 @@ import org.nunatak.query.algebra.Repeatability;
  * </pre>
  */
 final class SearchCandidates {
+  /** Selects the branch of a searching pattern by whether a solution binds {@code variable}. */
+  record BranchFlag(Var variable, boolean isBound) {}
+
   private final Var variable;
   private final Set<Var> outerVariables;
+  private final Map<Var, BranchFlag> branchFlags;
   private final Op candidates;
 
   /**
    * Refuses a {@code source} whose values of {@code variable} no subquery can reproduce.
    *
    * @param outerVariables those that an enclosing EXISTS substitutes, except in subqueries
+   * @param branchFlags the flags of the searches that have been extended before
    */
-  SearchCandidates(Op source, Var variable, Set<Var> outerVariables) {
+  SearchCandidates(
+      Op source, Var variable, Set<Var> outerVariables, Map<Var, BranchFlag> branchFlags) {
     this.variable = variable;
     this.outerVariables = outerVariables;
-    candidates = selectCandidates(source);
+    this.branchFlags = branchFlags;
+    candidates =
+        selectCandidates(removeExclusions(source)).reduce(OpUnion::new).orElseGet(OpTable::empty);
   }
 
   Op extendSearches(Op pattern) {
@@ -60,26 +77,68 @@ final class SearchCandidates {
     return OpDistinct.create(new OpProject(matches, List.of(variable)));
   }
 
-  /** Returns a pattern that binds the variable to at least each value that {@code source} has. */
-  private Op selectCandidates(Op source) {
+  /**
+   * Returns patterns that together bind the variable to at least each value that {@code source}
+   * computes. They omit the copies of earlier searches where possible: each would double the query.
+   */
+  private Stream<Op> selectCandidates(Op source) {
     Set<Var> mentionedVariables = new HashSet<>();
     MentionedVariables.collectVariables(source, mentionedVariables);
-    if (Repeatability.isRepeatable(source)
-        && Collections.disjoint(mentionedVariables, outerVariables)) {
-      return source;
+    // The subquery of the candidates projects the variable, so EXISTS does substitute it.
+    mentionedVariables.remove(variable);
+    boolean isReproducible =
+        source instanceof OpTable
+            || (Repeatability.isRepeatable(source)
+                && Collections.disjoint(mentionedVariables, outerVariables));
+    boolean isAssignment = FreeSearches.assignsVariable(source, variable);
+    List<Op> inputs = Operators.listSources(source, variable);
+    // A SERVICE may need its endpoint from the other operand.
+    boolean isIndivisible = isAssignment || inputs.stream().anyMatch(OpService.class::isInstance);
+    if (isReproducible
+        && (isIndivisible || Collections.disjoint(mentionedVariables, branchFlags.keySet()))) {
+      return Stream.of(source);
     }
-    if (FreeSearches.assignsVariable(source, variable)) {
+    if (isAssignment) {
       throw ContainsScopes.createError(
           variable,
           "its value depends on a random function, LIMIT, the order of rows or the outer solution"
               + " of an EXISTS");
     }
-    Op inputCandidates =
-        Operators.listSources(source, variable).stream()
+    // A branch for bound solutions has only the values of the operand that it is joined with.
+    return (isBoundBranchUnion(source) ? inputs.subList(1, 2) : inputs)
+        .stream()
             .filter(input -> FreeSearches.isComputed(input, variable))
-            .map(this::selectCandidates)
-            .reduce(OpUnion::new)
-            .orElseThrow();
-    return source instanceof OpGraph graph ? graph.copy(inputCandidates) : inputCandidates;
+            .flatMap(this::selectCandidates)
+            .map(input -> source instanceof OpGraph graph ? graph.copy(input) : input);
+  }
+
+  private boolean isBoundBranchUnion(Op pattern) {
+    return pattern instanceof OpUnion union
+        && new BranchFlag(variable, true).equals(findBranchFlag(union.getLeft()));
+  }
+
+  /** Removes each MINUS with a copy from {@code pattern}, where that only adds solutions. */
+  private Op removeExclusions(Op pattern) {
+    return switch (pattern) {
+      case OpMinus minus when findBranchFlag(minus.getLeft()) != null -> {
+        Op input = minus.getLeft();
+        while (findBranchFlag(input) != null) {
+          input = ((OpExtend) input).getSubOp();
+        }
+        yield removeExclusions(input);
+      }
+      case OpExtend _, OpFilter _, OpLeftJoin _, OpMinus _ ->
+          Operators.replaceFirstInput(
+              pattern, removeExclusions(Operators.listInputs(pattern).getFirst()));
+      case OpJoin _, OpUnion _ -> Operators.mapInputs(pattern, this::removeExclusions);
+      default -> pattern;
+    };
+  }
+
+  /** Returns the flag that the root of {@code pattern} assigns, if any. */
+  private @Nullable BranchFlag findBranchFlag(Op pattern) {
+    return pattern instanceof OpExtend extend
+        ? branchFlags.get(extend.getVarExprList().getVars().getFirst())
+        : null;
   }
 }

@@ -8,9 +8,11 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.jena.graph.Node;
 import org.apache.jena.sparql.engine.binding.Binding;
 import org.apache.jena.vocabulary.XSD;
+import org.nunatak.expression.WordFunction;
 import org.nunatak.query.execution.ServiceInputs;
 
 /**
@@ -20,6 +22,9 @@ import org.nunatak.query.execution.ServiceInputs;
  * <p>A group that binds a substituted variable is restricted to its value, and an expression reads
  * the value itself. Thus no operand of a MINUS gains a variable that the other one has. In a
  * subquery, only the variables that it projects are substituted.
+ *
+ * <p>A pattern with a {@code bif:contains} search gets no literal from VALUES: the endpoint would
+ * test that instead of searching its own strings.
  */
 final class ServiceSubstitution {
   private static final Set<String> PATH_MODIFIERS = Set.of("+", "*", "?");
@@ -40,9 +45,21 @@ final class ServiceSubstitution {
           "ASC",
           "DESC");
 
+  private static final String VALUES_BLOCK = " VALUES ?%1$s { %2$s }";
+
+  /** Restricts a group whose triple patterns bind the variable. */
+  private static final String SAME_TERM_FILTER = " FILTER(sameTerm(?%1$s, %2$s))";
+
+  /** Binds the variable in every solution if a triple pattern can bind it in any. */
+  private static final String STORED_TERM_LOOKUP =
+      " OPTIONAL { SELECT DISTINCT ?%1$s { VALUES ?%1$s { %2$s }"
+          + " { [] ?%1$s_p ?%1$s } UNION { GRAPH ?%1$s_g { [] ?%1$s_p ?%1$s } } } }";
+
   private final List<String> tokens;
   private final Binding outerRow;
   private final LongConsumer textReserver;
+
+  private final boolean hasSearch;
 
   /** The replacement of each token. */
   private final String[] output;
@@ -53,6 +70,9 @@ final class ServiceSubstitution {
     this.tokens = tokens;
     this.outerRow = inputs.substitution();
     this.textReserver = inputs.textReserver();
+    this.hasSearch =
+        IntStream.range(1, tokens.size())
+            .anyMatch(end -> isSearchPredicate(tokens.get(end - 1), tokens.get(end)));
     this.output = tokens.toArray(String[]::new);
     for (int offset = 0; offset < output.length; offset++) {
       if (tokens.get(offset).equalsIgnoreCase("NOW")) {
@@ -79,6 +99,13 @@ final class ServiceSubstitution {
       text.append(needsSpace ? " " : "").append(substitution.output[index]);
     }
     return text.toString();
+  }
+
+  private static boolean isSearchPredicate(String token, String nextToken) {
+    return token.startsWith("<")
+        && token.endsWith(">")
+        && WordFunction.VIRTUOSO_IRIS.contains(token.substring(1, token.length() - 1))
+        && !nextToken.startsWith("(");
   }
 
   private static boolean endsPath(String token) {
@@ -140,7 +167,7 @@ final class ServiceSubstitution {
     }
     // A variable that is bound from the start would change a MINUS or break a BIND.
     boolean joinsAtEnd = hasMinus || !Collections.disjoint(matchedNames, assignedNames);
-    output[joinsAtEnd ? index - 1 : startIndex] += formatValues(matchedNames);
+    output[joinsAtEnd ? index - 1 : startIndex] += formatValues(matchedNames, SAME_TERM_FILTER);
     scopeNames.addAll(matchedNames);
   }
 
@@ -176,12 +203,18 @@ final class ServiceSubstitution {
       }
     }
     // Solutions must not differ in whether they bind a substituted variable.
+    Set<String> comparedNames = new LinkedHashSet<>();
     if (comparesRows) {
-      patternNames.stream().filter(name -> !isBlank(name)).forEach(joinedNames::add);
+      patternNames.stream()
+          .filter(name -> !isBlank(name) && !joinedNames.contains(name))
+          .forEach(comparedNames::add);
     }
-    if (!joinedNames.isEmpty()) {
+    if (!joinedNames.isEmpty() || !comparedNames.isEmpty()) {
       output[patternStartIndex] = "{ " + output[patternStartIndex];
-      output[patternEndIndex] += formatValues(joinedNames) + " }";
+      output[patternEndIndex] +=
+          formatValues(joinedNames, VALUES_BLOCK)
+              + formatValues(comparedNames, STORED_TERM_LOOKUP)
+              + " }";
     }
     scopeNames.addAll(patternNames);
     scopeNames.addAll(joinedNames);
@@ -306,13 +339,18 @@ final class ServiceSubstitution {
     return isPresent;
   }
 
-  /** A local blank node equals no remote term. rdflib would ignore {@code FILTER(false)}. */
-  private String formatValues(Set<String> names) {
+  /**
+   * A local blank node equals no remote term. rdflib would ignore {@code FILTER(false)}.
+   *
+   * @param searchTemplate formats the name and the value of a literal that a search could test
+   */
+  private String formatValues(Set<String> names, String searchTemplate) {
     return names.stream()
         .map(name ->
             isBlank(name)
                 ? " FILTER(1 = 0)"
-                : " VALUES ?%s { %s }".formatted(name, formatValue(name)))
+                : (hasSearch && outerRow.get(name).isLiteral() ? searchTemplate : VALUES_BLOCK)
+                    .formatted(name, formatValue(name)))
         .collect(Collectors.joining());
   }
 

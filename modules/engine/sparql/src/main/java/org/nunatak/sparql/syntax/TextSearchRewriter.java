@@ -96,6 +96,11 @@ final class TextSearchRewriter extends TransformCopy {
     return rewriter.searchCount == 0 ? pattern : rewritten;
   }
 
+  /** Throws if {@code pattern} has more than {@link #MAX_SEARCH_COUNT} searches. */
+  static void checkSearchCount(Op pattern) {
+    LocalTransformer.transformPattern(new TextSearchRewriter(), pattern);
+  }
+
   @Override
   public Op transform(OpBGP bgp) {
     List<Triple> searches = listSearches(bgp);
