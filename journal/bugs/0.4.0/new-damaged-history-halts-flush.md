@@ -20,6 +20,6 @@ That cuts each earlier history slice, and a cut reads a block. A failed checkpoi
 
 **Elsewhere,** by reading the code. An import or publication of late versions must still cut the earlier history, and each caller handles the damage:
 a copy for a gap or a range move is cancelled and repeated, a publication becomes a gap, a commit or a dropped range is repeated after the repair, a compaction is abandoned, and a read copy is discarded.
-A flush still cuts its own new files. Damage to the block of such a cut, between the write and the installation, would halt the node; no test has shown that.
+A flush still cuts its own new files. Damage to the block of such a cut was [a bug of its own](new-damaged-flush-output-at-cut.md).
 
 **Test.** `StateManagerTest.aFlushWithLateVersionsDoesNotReadTheEarlierHistory` failed without the fix.

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.DamagedReplicaException;
 import org.nunatak.runtime.EventLoop;
 import org.nunatak.runtime.ScrubbedFile;
 import org.nunatak.storage.compaction.VersionRewriter;
@@ -20,9 +21,13 @@ import org.nunatak.storage.state.OrderState;
 import org.nunatak.storage.state.Rewrite;
 import org.nunatak.storage.state.SegmentIndex;
 import org.nunatak.storage.state.StateManager;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Flushes memtables, writes the manifest, and keeps the files that the manifest names. */
 final class Checkpointer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Checkpointer.class);
+
   /** The least time between checkpoints that only release disk space. */
   private static final Duration CLEANUP_INTERVAL = Duration.ofSeconds(5);
 
@@ -105,16 +110,17 @@ final class Checkpointer {
       List<SegmentIndex> indexes = new ArrayList<>();
       Retention retention = tasks.getFirst().base.indexSet().getRetention();
       for (StateManager.Task task : tasks) {
-        OrderState base = task.base.getOrder(task.order);
         SegmentIndex index = task.getIndex();
-        if (!base.frozen().isEmpty()) {
-          Rewrite rewrite =
-              new VersionRewriter(directory, segmentRowCount, task.retention, task.flushedTimestamp)
-                  .flushMemtable(base.frozen(), index);
-          rewrites.add(rewrite);
-          states.installFlush(task, rewrite);
-          index = rewrite.applyTo(index, List.of());
-          retention = retention.intersect(rewrite.retention());
+        if (!task.base.getOrder(task.order).frozen().isEmpty()) {
+          try {
+            index = flushMemtable(task, rewrites);
+          } catch (DamagedReplicaException failure) {
+            // The memtable is still frozen. A second failure means that the disk cannot store it.
+            LOGGER.error(
+                "repeating a flush whose new segment is damaged: {}", failure.getMessage());
+            index = flushMemtable(task, rewrites);
+          }
+          retention = retention.intersect(rewrites.getLast().retention());
         }
         indexes.add(index);
       }
@@ -123,6 +129,21 @@ final class Checkpointer {
       rewrites.forEach(Rewrite::releaseFiles);
       tasks.forEach(states::endTask);
     }
+  }
+
+  /**
+   * Writes and installs the frozen memtable of {@code task}, and returns the task's index with the
+   * output. A failure installs nothing. The caller releases what this adds to {@code rewrites}.
+   */
+  private SegmentIndex flushMemtable(StateManager.Task task, List<Rewrite> rewrites) {
+    Rewrite rewrite =
+        new VersionRewriter(directory, segmentRowCount, task.retention, task.flushedTimestamp)
+            .flushMemtable(task.base.getOrder(task.order).frozen(), task.getIndex());
+    rewrites.add(rewrite);
+    // Both steps read the new files where they cut them, so the installation must be the last.
+    SegmentIndex index = rewrite.applyTo(task.getIndex(), List.of());
+    states.installFlush(task, rewrite);
+    return index;
   }
 
   private synchronized void replaceDurableIndexes(IndexSet indexes) {
