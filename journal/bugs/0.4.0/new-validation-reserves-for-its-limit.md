@@ -10,4 +10,4 @@
 
 **Cost.** A report that does not fit is refused only after the work for its first results.
 
-**Test.** `ValidationMemoryTest` failed without the fix. Its first version used a heap of 384 MiB, where a growing request meets the node's shared limit, with 503, before its own. It now uses a user's limit.
+**Test.** `ValidationMemoryTest` failed without the fix. Its first version used a heap of 384 MiB, where a growing request [meets the node's shared limit](new-refusal-blames-other-requests.md), with 503, before its own. It now uses a user's limit.

@@ -257,10 +257,18 @@ final class MemoryArbiter {
 
   /** Returns why {@code grant} did not get {@code byteCount}. */
   String recordRefusal(RequestGrant grant, long byteCount) {
-    return exceedsUserLimit(grant, byteCount)
-        ? "the requests of %s hold their memory limit of %d bytes (user-limits)"
-            .formatted(grant.user.getName(), grant.user.getLimits().memoryBytes())
-        : recordRefusal();
+    if (exceedsUserLimit(grant, byteCount)) {
+      return "the requests of %s hold their memory limit of %d bytes (user-limits)"
+          .formatted(grant.user.getName(), grant.user.getLimits().memoryBytes());
+    }
+    String shortageMessage = recordRefusal();
+    long requiredBytes = grant.getGrantedBytes() + Math.max(byteCount, RequestGrant.QUANTUM_BYTES);
+    long availableBytes = sharedBytes.getAsLong() / 100 * LARGE_REQUEST_PERCENT;
+    return requiredBytes <= availableBytes
+        ? shortageMessage
+        : ("the request needs %d bytes of memory, but the log and replication currently leave %d"
+                + " for large requests; see the memory setting")
+            .formatted(requiredBytes, availableBytes);
   }
 
   private static boolean exceedsUserLimit(RequestGrant grant, long byteCount) {

@@ -184,6 +184,19 @@ class NodeMemoryTest {
   }
 
   @Test
+  void theRefusalOfASingleRequestNamesTheSystemThatHoldsItsMemory() {
+    RequestAccount request = startRequest("alice", 70).getMemory();
+    request.setWaitTimeout(Duration.ZERO);
+    memory.getSystemAccount().forceReserveBytes(60 * MEBIBYTE);
+
+    assertFailure(
+        () -> request.reserveBytes(8 * MEBIBYTE), Code.UNAVAILABLE, "the log and replication");
+
+    memory.getSystemAccount().shrinkTo(0);
+    request.reserveBytes(8 * MEBIBYTE);
+  }
+
+  @Test
   void refusesAWaitThatWouldDeadlockWithAnEarlierOne() throws Exception {
     Deadline first = startRequest("alice", 40);
     Deadline second = startRequest("alice", 40);
