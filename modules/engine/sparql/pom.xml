@@ -35,5 +35,11 @@
       <type>test-jar</type>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>ch.qos.logback</groupId>
+      <artifactId>logback-classic</artifactId>
+      <version>1.6.10</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>
