@@ -16,6 +16,11 @@ The third required both, but read only the first MiB, and took a line of a log o
 Now every listed file gets the same test, and is read whole: Jena parses it from each line that can begin a document, and one statement refuses the replacement. So does RDF/XML, any JSON object, and a size above 4 MiB.
 Refusing every skipped file needs no guess at all, but a `README.md` or a checksum beside the data worked in 0.4.0, and is common. Statements in the middle of a line, as a log message quotes them, are input of no format, and do not count.
 
+An independent tester of full disks (a model) then found that this skipped Turtle with a byte order mark, in UTF-16, or with an error in its first statement, and took 20 to 30 s for a log of 3 MB whose lines start with a bracket.
+Each parse had begun without the prefixes, and with a new buffer of 128 Ki characters. `StatementFinder` now keeps the prefixes and the base, uses a small buffer, and gives up, which refuses, after 32 Mi parsed characters.
+Byte order marks are dropped, and a NUL refuses any file that is not named as a binary format. Accepting undeclared prefixes was rejected, because nested keys of YAML parse as statements.
+The new tests also showed that a line such as `(1) assert copyright` refused a replacement, since Jena emits a list before its statement; that no longer counts.
+
 **Cost.** Any unlisted file, such as `notes.txt` or `a.nt.bak`, refuses a replacement from its directory, as does a `README.md` with an example of Turtle, or a large log. Hidden files are still ignored.
 
 **Test.** `InputFilesTest`; `aReplacementRefusesStatementsAfterAHeader` has the late statements.

@@ -1,22 +1,11 @@
 package org.nunatak.load.client;
 
-import com.google.common.io.CharStreams;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.StringReader;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
-import org.apache.jena.atlas.AtlasException;
-import org.apache.jena.riot.Lang;
-import org.apache.jena.riot.RDFParser;
-import org.apache.jena.riot.lang.CollectorStreamRDF;
-import org.apache.jena.riot.system.ErrorHandlerFactory;
-import org.apache.jena.shared.JenaException;
-import org.apache.jena.sparql.core.Quad;
 import org.nunatak.load.parse.Decompression;
 import org.nunatak.runtime.StoreException;
 
@@ -38,15 +27,13 @@ final class SkippedFiles {
       Pattern.compile(
           "(?i).*\\.(%s|%s)|(%s|%s)(\\.txt)?".formatted(EXTENSION, CHECKSUM, STEM, CHECKSUM));
 
-  /** The start of each line whose first tokens can begin a document of TriG or N-Quads. */
-  private static final Pattern DOCUMENT_START =
-      Pattern.compile(
-          "(?im)^(?=[ \\t]*+(?:<[^\\s>]*+>\\s*+(?:<[^\\s>:]*+:|[a#{])|\\[\\s*+[<#\\]a]|[({@]|_:|prefix|base|graph))");
+  /** The listed formats that are not plain text. */
+  private static final Pattern BINARY_NAME = Pattern.compile("(?i).*\\.(pdf|png|jpe?g|crc|sig)");
 
   /** RDF/XML, or a JSON object. The parsers of these formats could fetch other documents. */
   private static final Pattern XML_OR_JSON_START =
       Pattern.compile(
-          "(?s)[\uFEFF\uFFFD\\s]*+(?:(?=<)(?>.*?(?=22-rdf-syntax-ns#|<(?i:svg|html)\\b))22|[\\[\\s]*+\\{\\s*+\")");
+          "(?s)[\uFFFD\\s]*+(?:(?=<)(?>.*?(?=22-rdf-syntax-ns#|<(?i:svg|html)\\b))22|[\\[\\s]*+\\{\\s*+\")");
 
   private SkippedFiles() {}
 
@@ -57,50 +44,18 @@ final class SkippedFiles {
     }
     try (InputStream input = Files.newInputStream(file)) {
       byte[] content = Decompression.decompress(input, name).readNBytes(MAX_FILE_BYTES + 1);
+      String text = new String(content, StandardCharsets.UTF_8);
+      // NUL shows an archive, a binary format of RDF, UTF-16 or UTF-32.
       return content.length > MAX_FILE_BYTES
-          || containsStatement(new String(content, StandardCharsets.UTF_8));
+          || (text.contains("\0") && !BINARY_NAME.matcher(name).matches())
+          || mayHoldStatements(text.replace("\0", "").replace("\uFEFF", ""));
     } catch (IOException | StoreException _) {
       // The content is unknown.
       return true;
     }
   }
 
-  /** Parses from each line on, since any text may precede the statements. */
-  private static boolean containsStatement(String text) throws IOException {
-    // XML may be in UTF-16.
-    if (XML_OR_JSON_START.matcher(text.replace("\0", "")).lookingAt()) {
-      return true;
-    }
-    Matcher starts = DOCUMENT_START.matcher(text);
-    for (int offset = 0; offset >= 0; offset = starts.find() ? starts.start() : -1) {
-      if (startsWithStatement(text, offset, Lang.TRIG)
-          || startsWithStatement(text, offset, Lang.NQUADS)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private static boolean startsWithStatement(String text, int offset, Lang language)
-      throws IOException {
-    StringReader reader = new StringReader(text);
-    CharStreams.skipFully(reader, offset);
-    CollectorStreamRDF statements = new CollectorStreamRDF();
-    try {
-      RDFParser.create()
-          .source(reader)
-          .lang(language)
-          .base("file:///")
-          .checking(false)
-          .errorHandler(ErrorHandlerFactory.errorHandlerExceptionOnError())
-          .parse(statements);
-    } catch (JenaException | AtlasException | StackOverflowError _) {
-      // The statements before the error count.
-    }
-    // Three tags of HTML parse as a statement of relative IRIs.
-    return Stream.concat(
-            statements.getTriples().stream(), statements.getQuads().stream().map(Quad::asTriple))
-        .map(triple -> triple.getPredicate().toString())
-        .anyMatch(iri -> offset == 0 || (iri.contains(":") && !iri.startsWith("file:")));
+  private static boolean mayHoldStatements(String text) throws IOException {
+    return XML_OR_JSON_START.matcher(text).lookingAt() || StatementFinder.mayContainStatement(text);
   }
 }

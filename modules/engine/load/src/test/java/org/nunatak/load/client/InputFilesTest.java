@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -87,6 +88,8 @@ class InputFilesTest {
           logo.svg|<?xml version="1.0"?><svg xmlns:rdf="http://www.w3.org/1999/02/22-rdf-syntax-ns#">
           load.log|[main] INFO loaded <urn:s> <urn:p> <urn:o> .
           LICENSE.txt|x
+          CITATION.cff|citation: title: "A"
+          COPYING|(1) assert copyright on the software
           SHA256SUMS|0123abcd  a.nt
           ontology.owl.html|<html>
           load.nt.log|x
@@ -107,6 +110,7 @@ class InputFilesTest {
           README|'# A comment'|100000|<s> <p> <o> .
           README|A title|200000|<urn:s> <urn:p> <urn:o> <urn:g> .
           README|A title|1|[] <urn:p> 1 .
+          README|A title|1|(1) <urn:p> 1 .
           README.md|A title|1|<urn:s> <urn:p> <urn:o> .
           b.log|[main] INFO|5000|PREFIX u: <urn:> u:s u:p u:o .
           b.log|An entry|1000000|<urn:s> <urn:p> <urn:o> .
@@ -119,6 +123,56 @@ class InputFilesTest {
 
     assertThatThrownBy(() -> listDocuments(directory.toString(), true))
         .hasMessageContaining(name + " may hold statements");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          UTF-8|\uFEFF@prefix u: <urn:> .|u:s u:p 1 .
+          UTF-16|@prefix u: <urn:> .|u:s u:p 1 .
+          UTF-16LE|''|<urn:s> <urn:p> 1 .
+          UTF-32|''|<urn:s> <urn:p> 1 .
+          UTF-8|@prefix u: <urn:> . u:s undeclared:p 1 .|u:s u:p 1 .
+          UTF-8|@prefix : <urn:> . :s :p "\\q" .|:s a :C .
+          UTF-8|@prefix u: <urn:> . u:s u:p .|<s> u:p 1 .
+          UTF-8|@prefix u: <urn:> . u:s u:p .|[ u:p 1 ] .
+          UTF-8|@base <http://example.org/> . <s> <p> .|<s> <p> 1 .
+          UTF-8|<s> <p> .|<s> <p> 1 .
+          """)
+  void aReplacementRefusesStatementsInAnyEncodingAndAfterAnError(
+      Charset charset, String firstLine, String statement) throws IOException {
+    Files.writeString(directory.resolve("authors.txt"), firstLine + "\n" + statement, charset);
+
+    assertThatThrownBy(() -> listDocuments(directory.toString(), true))
+        .hasMessageContaining("authors.txt may hold statements");
+  }
+
+  @Test
+  void aReplacementSkipsBinaryContentOnlyUnderTheNameOfABinaryFormat() throws IOException {
+    Path image = Files.write(directory.resolve("logo.png"), new byte[] {-119, 'P', 'N', 'G', 0});
+    assertThat(listDocuments(directory.toString(), true)).hasSize(1);
+
+    Files.move(image, directory.resolve("README"));
+    assertThatThrownBy(() -> listDocuments(directory.toString(), true))
+        .hasMessageContaining("README may hold statements");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"(main) done", "{main} done"})
+  void aReplacementSkipsALongLogWhoseLinesStartWithBrackets(String line) throws IOException {
+    Files.writeString(directory.resolve("load.log"), (line + "\n").repeat(300_000));
+
+    assertThat(listDocuments(directory.toString(), true)).hasSize(1);
+  }
+
+  @Test
+  void aReplacementRefusesAFileWhoseInspectionIsQuadratic() throws IOException {
+    Files.writeString(directory.resolve("load.log"), "@prefix u: <urn:> .\n".repeat(3_000));
+
+    assertThatThrownBy(() -> listDocuments(directory.toString(), true))
+        .hasMessageContaining("load.log may hold statements");
   }
 
   @Test
