@@ -3,6 +3,7 @@ package org.nunatak.server;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.Closer;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
@@ -70,6 +71,7 @@ import org.slf4j.LoggerFactory;
 public final class Server implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Server.class);
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration DISK_POLL_INTERVAL = Duration.ofMillis(10);
 
   /** Half is for statements and half for terms. Both are in the system reserve. */
   private static final int MEMTABLE_HEAP_PERCENT = 16;
@@ -170,6 +172,12 @@ public final class Server implements AutoCloseable {
                     Objects.requireNonNullElse(shared.addedRoundTrip, Duration.ZERO)),
             TrafficMetrics.createCounters(registry));
     closer.register(transport::close);
+    // The transport waits for its threads, and one that waits for disk space ends only with this.
+    closer.register(() -> {
+      if (environment.getDiskSpaceMonitor().isFull()) {
+        environment.close();
+      }
+    });
     StartingNode startingNode = NodeFactory.start(environment, transport, createNodeSettings());
     InitializationRoute initializationRoute = new InitializationRoute(startingNode);
     dispatcher.setRoutes(initializationRoute.createStartupRoutes());
@@ -213,13 +221,27 @@ public final class Server implements AutoCloseable {
     try {
       finishRequests();
       if (node != null && !decommissionFuture.isDone()) {
-        node.prepareShutdown().orTimeout(HANDOVER_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS).join();
+        prepareShutdown(node);
       }
     } catch (CompletionException e) {
       LOGGER.warn("Stopping without a handover: {}", e.getMessage());
     } finally {
       closer.close();
     }
+  }
+
+  /** Does not wait for disk space, because the next start replays what the checkpoint lacks. */
+  private static void prepareShutdown(Node node) {
+    CompletableFuture<Void> preparation =
+        node.prepareShutdown().orTimeout(HANDOVER_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+    while (!preparation.isDone()) {
+      if (node.isDiskFull()) {
+        LOGGER.warn("Stopping without a checkpoint, because the disk is full");
+        return;
+      }
+      Uninterruptibles.sleepUninterruptibly(DISK_POLL_INTERVAL);
+    }
+    preparation.join();
   }
 
   /** The clients of other nodes may be reading results that this node computes. */

@@ -3,6 +3,7 @@ package org.nunatak.server.files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -21,5 +22,14 @@ class BallastFileTest {
     assertThat(path).doesNotExist();
     BallastFile.updateFile(path, 100 << 20);
     assertThat(path).doesNotExist();
+  }
+
+  @Test
+  void aFailedCreationDoesNotEndTheStart(@TempDir Path directory) throws IOException {
+    Path path = Files.createFile(directory.resolve("scratch")).resolve("ballast");
+
+    BallastFile.updateFile(path, 1 << 30);
+
+    assertThat(path.toFile()).doesNotExist();
   }
 }
