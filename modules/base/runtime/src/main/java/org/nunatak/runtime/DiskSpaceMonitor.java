@@ -82,6 +82,11 @@ public final class DiskSpaceMonitor {
     return isRefusalConfirmed || blockedWriteCount.get() > 0;
   }
 
+  /** Returns whether even the space for a start is gone, as when another program has taken it. */
+  public boolean isExhausted() {
+    return spareBytes.get() <= -FLOOR_BYTES || blockedWriteCount.get() > 0;
+  }
+
   /** Records that a write has failed for lack of space, until {@link #endBlockedWrite}. */
   void beginBlockedWrite(Throwable failure) {
     if (blockedWriteCount.getAndIncrement() == 0 && !reserveReleaser.getAsBoolean()) {

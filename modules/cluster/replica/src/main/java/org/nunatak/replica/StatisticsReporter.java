@@ -16,6 +16,7 @@ import org.nunatak.protocol.Span;
 import org.nunatak.rpc.Peer;
 import org.nunatak.runtime.DamagedReplicaException;
 import org.nunatak.runtime.DiskAccount;
+import org.nunatak.runtime.DiskSpaceMonitor;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
 import org.nunatak.storage.read.StoreView;
@@ -130,8 +131,9 @@ final class StatisticsReporter {
   /** Returns the space to report, and adapts the report and checkpoint intervals to it. */
   private long measureDiskSpace() {
     sampleDiskSpace();
+    DiskSpaceMonitor monitor = context.environment().getDiskSpaceMonitor();
     long usableBytes =
-        context.environment().getDiskSpaceMonitor().isFull()
+        monitor.isFull() || !monitor.hasSpareBytes(0)
             ? 0
             : Math.max(0, diskAccount.getAvailableBytes() + reclaimableBytes.getAsLong());
     interval = usableBytes < Heartbeat.RESERVED_DISK_BYTES ? LOW_SPACE_INTERVAL : INTERVAL;

@@ -43,6 +43,7 @@ import org.nunatak.rpc.Transport;
 import org.nunatak.runtime.BackgroundScheduler;
 import org.nunatak.runtime.CommitTimer;
 import org.nunatak.runtime.Disk;
+import org.nunatak.runtime.DiskSpaceMonitor;
 import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.EventLoop;
@@ -105,6 +106,7 @@ public final class Sequencer implements AutoCloseable {
   private final long monotonicClockId;
   private final ClockReference clockReference;
   private final BooleanSupplier isDiskStalled;
+  private final DiskSpaceMonitor diskSpace;
   private final RandomGenerator random;
 
   /** Used on the event loop; other threads only test it for null. */
@@ -153,6 +155,7 @@ public final class Sequencer implements AutoCloseable {
     monotonicClockId = environment.readMonotonicClockId();
     clockReference = new ClockReference(loop::getNanoTime);
     isDiskStalled = environment::isDiskStalled;
+    diskSpace = environment.getDiskSpaceMonitor();
     keyExpiry = new KeyExpiry(settings, committedLog.getOutcomes(), loop.getNanoTime());
     history = new SnapshotHistory(settings.retention());
 
@@ -171,8 +174,8 @@ public final class Sequencer implements AutoCloseable {
    * Must be called on the event loop.
    */
   public void onHeartbeat(Heartbeat heartbeat) {
-    if (leadership != null && isDiskStalled.getAsBoolean()) {
-      leadership.getHandover().startHandover(ElectionCause.STALLED_DISK, isDiskStalled);
+    if (leadership != null) {
+      leadership.getHandover().checkDisk(isDiskStalled, diskSpace);
     }
 
     lastSuspects = heartbeat.suspects();

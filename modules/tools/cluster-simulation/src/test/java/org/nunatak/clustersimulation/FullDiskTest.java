@@ -15,6 +15,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.gateway.commit.Transaction;
 import org.nunatak.node.Node;
 import org.nunatak.protocol.ClusterSettings;
+import org.nunatak.protocol.LeaderTracker;
+import org.nunatak.runtime.DiskSpaceMonitor;
 import org.nunatak.simulatedruntime.SimulatedDisk;
 import org.nunatak.simulatedruntime.Simulation;
 import org.nunatak.term.TermBatch;
@@ -174,18 +176,7 @@ final class FullDiskTest {
   @Test
   void aNewLeaderRefusesAddsBeforeTheFirstReports() {
     setFreeBytes(members, 24 << 20);
-    Member leader =
-        context
-            .cluster()
-            .findMember(
-                members
-                    .getFirst()
-                    .getSession()
-                    .getNode()
-                    .getGateway()
-                    .getLeaderTracker()
-                    .getLeader()
-                    .nodeId());
+    Member leader = findLeader();
     members = members.stream().filter(member -> !member.equals(leader)).toList();
 
     leader.getMachine().crash();
@@ -198,6 +189,52 @@ final class FullDiskTest {
 
     assertThat(commits).allMatch(CompletableFuture::isCompletedExceptionally);
     assertThat(commitQuads(0, NO_QUADS, new long[] {4, 5, 6, 0})).isPositive();
+  }
+
+  @Test
+  void aFullLeaderNeitherResignsNorAppendsWhileNoMajorityHasSpace() {
+    commitQuads(0, QUAD, NO_QUADS);
+    Member leader = findLeader();
+    LeaderTracker tracker = leader.getSession().getNode().getGateway().getLeaderTracker();
+    long position = tracker.getCommittedPosition();
+
+    // The followers have neither refused a record nor reported the lack of space yet.
+    for (Member member : members) {
+      SimulatedDisk disk = member.getMachine().getDisk();
+      disk.setCapacityBytes(disk.getUsedBytes() + (1 << 20));
+    }
+    refuseRecords(leader);
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(leader.getSession().getNode().isDiskFull()).isTrue();
+    assertThat(findLeader()).isEqualTo(leader);
+    assertThat(tracker.getCommittedPosition()).isLessThan(position + 5);
+
+    setFreeBytes(members.stream().filter(member -> !member.equals(leader)).toList(), 1 << 30);
+    assertThat(findLeader()).isNotEqualTo(leader);
+  }
+
+  @Test
+  void aRefusalNamesTheFullDisksOfSilentNodes() {
+    setFreeBytes(members, 1 << 20);
+    members.forEach(FullDiskTest::refuseRecords);
+    simulation.runFor(Duration.ofSeconds(5));
+
+    assertThatThrownBy(() -> commitQuads(0, QUAD, NO_QUADS))
+        .hasMessageContaining("have no free disk space");
+  }
+
+  /** Has the effect of a commit that arrives after another program has filled the disk. */
+  private static void refuseRecords(Member member) {
+    DiskSpaceMonitor monitor = member.getMachine().getEnvironment().getDiskSpaceMonitor();
+    monitor.addSample(0);
+    assertThat(monitor.tryAdmitRecords(1, () -> true)).isFalse();
+    monitor.addSample(0);
+  }
+
+  private Member findLeader() {
+    Node node = members.getFirst().getSession().getNode();
+    return context.cluster().findMember(node.getGateway().getLeaderTracker().getLeader().nodeId());
   }
 
   private void assertWaitsForSpace(Member member) {

@@ -17,7 +17,13 @@ record WriteGuard(LeaderContext context, AcknowledgementTracker acknowledgements
       throw createRefusal(context.initialReplication().describeWait(context.getState()));
     }
     if (!context.nodes().isMajorityReachable()) {
-      throw createRefusal("the leader hears from no more than half of all nodes");
+      // A node whose disk is full stops its progress reports.
+      List<Long> fullIds = context.nodes().findFullDiskNodeIds();
+      throw createRefusal(
+          fullIds.isEmpty()
+              ? "the leader hears from no more than half of all nodes"
+              : "the nodes %s have no free disk space, and no more than half of all nodes can store writes"
+                  .formatted(fullIds));
     }
     if (context.appender().isOverloaded() || acknowledgements.isOverloaded()) {
       throw createRefusal("too many commits are waiting to become durable");

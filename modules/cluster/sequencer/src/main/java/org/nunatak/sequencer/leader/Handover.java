@@ -1,12 +1,15 @@
 package org.nunatak.sequencer.leader;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.log.ElectionCause;
 import org.nunatak.protocol.LogRecord;
+import org.nunatak.runtime.DiskSpaceMonitor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,6 +30,8 @@ public final class Handover {
   private CompletableFuture<?> attempt = CompletableFuture.completedFuture(null);
   private long syncBacklogSinceNanos;
   private long lastHandoverNanos;
+  private boolean isDiskFull;
+  private @Nullable Long diskExhaustionNanos;
 
   public Handover(LeaderContext context) {
     this.context = context;
@@ -68,12 +73,25 @@ public final class Handover {
     }
   }
 
+  /** Hands over if this node's disk is stalled, as a full one is. */
+  public void checkDisk(BooleanSupplier isDiskStalled, DiskSpaceMonitor diskSpace) {
+    isDiskFull = diskSpace.isFull();
+    if (!isDiskFull) {
+      diskExhaustionNanos = null;
+    } else if (diskExhaustionNanos == null && diskSpace.isExhausted()) {
+      diskExhaustionNanos = context.loop().getNanoTime();
+    }
+    if (isDiskStalled.getAsBoolean()) {
+      startHandover(ElectionCause.STALLED_DISK, isDiskStalled);
+    }
+  }
+
   /**
    * Hands over once a new record is committed, if {@code isNeeded} still holds. Only that shows
    * that a majority can fsync, as an election needs. Without a successor, queries would stop too.
    */
-  public void startHandover(ElectionCause cause, BooleanSupplier isNeeded) {
-    if (!attempt.isDone()) {
+  private void startHandover(ElectionCause cause, BooleanSupplier isNeeded) {
+    if (!attempt.isDone() || !canElectSuccessor()) {
       return;
     }
     long position =
@@ -83,8 +101,23 @@ public final class Handover {
             .appender()
             .waitForCommit(position)
             .thenCompose(_ ->
-                isNeeded.getAsBoolean()
+                isNeeded.getAsBoolean() && canElectSuccessor()
                     ? context.log().transferLeadership(cause)
                     : CompletableFuture.completedFuture(null));
+  }
+
+  /**
+   * A full disk can still append within the last block of the log, but a vote needs a new file.
+   * Disks often fill together, so only the reports since this one has been exhausted count. Until
+   * then, the wait for them would cost the space for a start.
+   */
+  private boolean canElectSuccessor() {
+    List<Long> voterIds = context.getState().getLogVoters();
+    long electorCount =
+        voterIds.stream()
+            .filter(nodeId ->
+                !isDiskFull || context.nodes().hasReportedSpace(nodeId, diskExhaustionNanos))
+            .count();
+    return voterIds.size() > 1 && 2 * electorCount > voterIds.size();
   }
 }

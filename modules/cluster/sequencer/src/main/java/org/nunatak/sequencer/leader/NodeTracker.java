@@ -48,6 +48,7 @@ public final class NodeTracker implements ClusterObservation {
   private final Map<Long, Long> reportNanosByNode = new HashMap<>();
   private final Map<Long, Long> earlierSilenceMillisByNode = new HashMap<>();
   private final Map<Long, NodeStatistics> statisticsByNode = new HashMap<>();
+  private final Map<Long, Long> statisticsNanosByNode = new HashMap<>();
 
   /** The members that were silent at the last {@link #refresh}; checked for each commit. */
   private Set<Long> silentNodeIds = Set.of();
@@ -88,6 +89,7 @@ public final class NodeTracker implements ClusterObservation {
 
   public void addStatistics(NodeStatistics statistics) {
     statisticsByNode.put(statistics.nodeId(), statistics);
+    statisticsNanosByNode.put(statistics.nodeId(), loop.getNanoTime());
     ProgressReport progress = progressByNode.get(statistics.nodeId());
     appender
         .getDiskSpace()
@@ -103,7 +105,8 @@ public final class NodeTracker implements ClusterObservation {
     Set<Long> silent = Set.copyOf(findSilentNodes(REACHABILITY_TIMEOUT));
     silentNodeIds = silent;
     isMajorityReachable = isMajority(nodeId -> !silent.contains(nodeId));
-    for (Map<Long, ?> reports : List.of(progressByNode, reportNanosByNode, statisticsByNode)) {
+    for (Map<Long, ?> reports :
+        List.of(progressByNode, reportNanosByNode, statisticsByNode, statisticsNanosByNode)) {
       reports.keySet().removeIf(nodeId -> getState().findNode(nodeId) == null);
     }
     appender.getDiskSpace().removeNodes(nodeId -> getState().findNode(nodeId) == null);
@@ -117,11 +120,33 @@ public final class NodeTracker implements ClusterObservation {
 
   /** See {@link Heartbeat#lowDiskSpaceNodeIds}. */
   public List<Long> findLowDiskSpaceNodeIds() {
+    return findNodeIdsWithLessSpace(Heartbeat.RESERVED_DISK_BYTES);
+  }
+
+  /** Returns the nodes that have last reported no free disk space. */
+  public List<Long> findFullDiskNodeIds() {
+    return findNodeIdsWithLessSpace(1);
+  }
+
+  private List<Long> findNodeIdsWithLessSpace(long byteCount) {
     return statisticsByNode.values().stream()
-        .filter(statistics -> statistics.usableDiskBytes() < Heartbeat.RESERVED_DISK_BYTES)
+        .filter(statistics -> statistics.usableDiskBytes() < byteCount)
         .map(NodeStatistics::nodeId)
         .sorted()
         .toList();
+  }
+
+  /**
+   * Returns whether the node is reachable, and has reported free space after {@code sinceNanos}, if
+   * given.
+   */
+  boolean hasReportedSpace(long nodeId, @Nullable Long sinceNanos) {
+    NodeStatistics statistics = statisticsByNode.get(nodeId);
+    return statistics != null
+        && statistics.usableDiskBytes() > 0
+        && (sinceNanos == null
+            || statisticsNanosByNode.getOrDefault(nodeId, sinceNanos) - sinceNanos > 0)
+        && isReachable(nodeId);
   }
 
   /**
