@@ -20,6 +20,7 @@ An independent tester of full disks (a model) then found that this skipped Turtl
 Each parse had begun without the prefixes, and with a new buffer of 128 Ki characters. `StatementFinder` now keeps the prefixes and the base, uses a small buffer, and gives up, which refuses, after 32 Mi parsed characters.
 Byte order marks are dropped, and a NUL refuses any file that is not named as a binary format. Accepting undeclared prefixes was rejected, because nested keys of YAML parse as statements.
 The new tests also showed that a line such as `(1) assert copyright` refused a replacement, since Jena emits a list before its statement; that no longer counts.
+The time is linear, but a line that starts like Turtle still costs two failed parses: 300,000 lines of `(12) done` took 40 s on an overloaded machine, and those of `(main) done` 0.5 s.
 
 **Cost.** Any unlisted file, such as `notes.txt` or `a.nt.bak`, refuses a replacement from its directory, as does a `README.md` with an example of Turtle, or a large log. Hidden files are still ignored.
 
