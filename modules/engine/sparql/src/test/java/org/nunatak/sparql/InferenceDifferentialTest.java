@@ -52,6 +52,7 @@ class InferenceDifferentialTest {
       [(?p <schema:domain> ?c) (?x ?p ?y) notLiteral(?x) -> (?x rdf:type ?c)]
       [(?p <schema:range> ?c) (?x ?p ?y) notLiteral(?y) -> (?y rdf:type ?c)]
       [(?c <schema:subClassOf> ?d) (?x rdf:type ?c) notLiteral(?x) -> (?x rdf:type ?d)]
+      [(?c rdfs:subClassOf ?d) (?x rdf:type ?c) notLiteral(?x) notLiteral(?c) -> (?x rdf:type ?d)]
       [(?c <schema:equivalentClass> ?d) -> (?c <schema:subClassOf> ?d) (?d <schema:subClassOf> ?c)]
       [-> (rdfs:subClassOf <schema:edge> 'up')]
       [(?p <schema:subPropertyOf> ?q) (?q <schema:edge> ?direction) -> (?p <schema:edge> ?direction)]

@@ -277,6 +277,51 @@ class InferenceTest {
     assertThat(selectLines("SELECT * { ?s ?p ?o }")).contains(":x :in :A");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          rdf:type rdfs:subPropertyOf rdfs:subClassOf . :q rdfs:domain :C . :A :q :y | :A :C
+          rdf:type owl:inverseOf :has . :has rdfs:subPropertyOf rdfs:subClassOf . :q rdfs:domain :A . :C :q :y | :A :C :x
+          rdf:type owl:inverseOf :has . :has rdfs:subPropertyOf rdfs:subClassOf . :C a :B . :B rdfs:subClassOf :A | :A :C :x
+          rdf:type rdfs:subPropertyOf owl:equivalentClass . :C a :B . :B rdfs:subClassOf :A | :A :B :C :x
+          """)
+  void inheritsTypesThroughInferredSubclassLinks(String statements, String expectedTypes) {
+    cluster.runUpdate(PREFIXES + "INSERT DATA { %s }".formatted(statements));
+
+    assertThat(selectLines("SELECT * { :x a ?type }"))
+        .containsExactlyInAnyOrder(expectedTypes.split(" "));
+    assertThat(selectLines("SELECT * { ?instance a :C }")).contains(":x");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "rdf:type rdfs:subPropertyOf owl:equivalentClass",
+    "rdf:type rdfs:subPropertyOf rdfs:subClassOf . rdfs:subClassOf a owl:SymmetricProperty"
+  })
+  void answersIfTypesAreSubclassLinksInBothDirections(String axioms) {
+    long timestamp = changeSchema("INSERT", axioms + " . rdfs:subClassOf rdfs:domain :C");
+    try (RequestAccount memory = new NodeMemory(100 << 20).openRequest("tester")) {
+      RequestOptions limited =
+          TestCluster.createOptions()
+              .withInference()
+              .withSnapshot(timestamp, Deadline.startRequest(Duration.ofMinutes(1), memory));
+
+      assertThat(cluster.selectLines(PREFIXES + "SELECT * { ?s rdfs:subClassOf ?o }", limited))
+          .contains(":C :x");
+      assertThat(cluster.selectLines("SELECT * { ?s ?p ?o }", limited)).contains(":x :p :y");
+    }
+  }
+
+  @Test
+  void aLiteralInheritsNoSuperclassThroughASymmetricType() {
+    changeSchema("INSERT", "rdf:type a owl:SymmetricProperty . :A rdfs:subClassOf :B");
+    cluster.runUpdate("INSERT DATA { :A a 'text' }");
+
+    assertThat(selectLines("SELECT * { ?s a 'text' }")).containsExactly(":A");
+  }
+
   /** The subproperties of all 400 properties are 80,000 terms of over 200 bytes. */
   @Test
   void theExpansionOfADeepHierarchyIsInTheAccountOfItsRequest() {

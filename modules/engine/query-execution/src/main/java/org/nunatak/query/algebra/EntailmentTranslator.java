@@ -188,26 +188,34 @@ final class EntailmentTranslator {
 
   private StatedPatterns.Edges createEdges(Derivation closure) {
     Set<DirectedProperty> properties = closure.properties();
+    if (!closure.chainsTypes()) {
+      return new StatedPatterns.Edges(properties);
+    }
+    boolean isForward = properties.contains(Derivation.TYPE_PROPERTY);
+    boolean isBackward =
+        properties.contains(Derivation.TYPE_PROPERTY.invertDirection())
+            && !Derivation.isTypeSymmetric(schema);
     return new StatedPatterns.Edges(
         properties,
         (from, to, branches) -> {
-          if (!closure.chainsTypes()) {
-            return;
+          if (isForward) {
+            branches.add(matchTypeLinks(from, to, isBackward));
           }
-          if (properties.contains(Derivation.TYPE_PROPERTY)) {
-            branches.add(matchTypeLinks(from, to));
+          if (isBackward) {
+            branches.add(matchTypeLinks(to, from, isForward));
           }
-          if (properties.contains(Derivation.TYPE_PROPERTY.invertDirection())
-              && !Derivation.isTypeSymmetric(schema)) {
-            branches.add(matchTypeLinks(to, from));
-          }
-        });
+        },
+        node -> createTypeEntailment(false).listNodes(node));
   }
 
-  /** Returns inferred types of which the chains include all others. */
-  Pattern matchTypeLinks(int instance, int type) {
+  /**
+   * Returns inferred types of which the chains include all others.
+   *
+   * @param isUndirected whether the chains follow each link in both directions
+   */
+  Pattern matchTypeLinks(int instance, int type, boolean isUndirected) {
     return StatedPatterns.excludeLiterals(
-        createTypeEntailment(false).matchLinks(instance, type), instance);
+        createTypeEntailment(false).matchLinks(instance, type, isUndirected), instance);
   }
 
   /** The links of a chain need no chains of types, which add no longer chain. */

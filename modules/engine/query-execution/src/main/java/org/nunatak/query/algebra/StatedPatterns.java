@@ -12,6 +12,7 @@ import org.apache.jena.sparql.expr.E_LogicalNot;
 import org.apache.jena.sparql.expr.Expr;
 import org.apache.jena.sparql.expr.ExprVar;
 import org.apache.jena.vocabulary.RDF;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.Expression;
 import org.nunatak.query.table.SlotSet;
 
@@ -32,10 +33,18 @@ final class StatedPatterns {
     void addBranches(int from, int to, List<Pattern> branches);
   }
 
-  /** The links of a chain: the stored statements of {@code properties}, and inferred ones. */
-  record Edges(Collection<DirectedProperty> properties, BranchFactory inferredLinks) {
+  /**
+   * The links of a chain: the stored statements of {@code properties}, and inferred ones.
+   *
+   * @param inferredNodes lists patterns of the ends of {@code inferredLinks}, which are far smaller
+   *     than a copy of those links for each end
+   */
+  record Edges(
+      Collection<DirectedProperty> properties,
+      BranchFactory inferredLinks,
+      IntFunction<List<Pattern>> inferredNodes) {
     Edges(Collection<DirectedProperty> properties) {
-      this(properties, (_, _, _) -> {});
+      this(properties, (_, _, _) -> {}, _ -> List.of());
     }
   }
 
@@ -144,13 +153,11 @@ final class StatedPatterns {
         end,
         allowsZeroLength,
         true,
-        () -> selectDistinct(start, createLinks(start, edges, symbols.createHiddenSlot())));
-  }
-
-  /** Like {@link #createClosure}. If no end is bound, the chains start at {@code startBranches}. */
-  Pattern createOneOrMore(int start, Edges edges, int end, Supplier<List<Pattern>> startBranches) {
-    return createClosure(
-        start, edges, end, false, true, () -> selectDistinct(start, startBranches.get()));
+        () -> {
+          List<Pattern> branches = createSteps(start, edges.properties, symbols.createHiddenSlot());
+          branches.addAll(edges.inferredNodes.apply(start));
+          return selectDistinct(start, branches);
+        });
   }
 
   /**
@@ -187,9 +194,9 @@ final class StatedPatterns {
     Pattern startNodes = null;
     Pattern firstEdge = null;
     if (Operands.isConstant(start)) {
-      firstEdge = createSteps(start, edges.properties, toSlot).getFirst();
+      firstEdge = createFirstEdge(start, edges, toSlot);
     } else if (Operands.isConstant(end)) {
-      firstEdge = createSteps(fromSlot, edges.properties, end).getFirst();
+      firstEdge = createFirstEdge(fromSlot, edges, end);
     } else {
       startNodes = startNodeFactory.get();
     }
@@ -214,12 +221,17 @@ final class StatedPatterns {
         Scope.ofLeaf(slots, slots));
   }
 
+  private @Nullable Pattern createFirstEdge(int from, Edges edges, int to) {
+    return edges.properties.isEmpty() ? null : createSteps(from, edges.properties, to).getFirst();
+  }
+
   /** Returns the ends of {@code edges} and the stated instances of {@code nodeTypes}. */
   Pattern matchNodes(int node, Edges edges, List<Node> nodeTypes) {
     int neighbor = symbols.createHiddenSlot();
     int typePredicate = symbols.getConstantOperand(RDF.Nodes.type);
-    List<Pattern> branches = createLinks(node, edges, neighbor);
-    branches.addAll(createLinks(neighbor, edges, node));
+    List<Pattern> branches = createSteps(node, edges.properties, neighbor);
+    branches.addAll(createSteps(neighbor, edges.properties, node));
+    branches.addAll(edges.inferredNodes.apply(node));
     branches.addAll(
         createAlternatives(nodeTypes, type -> createStep(node, typePredicate, type, false)));
     return selectDistinct(node, branches);

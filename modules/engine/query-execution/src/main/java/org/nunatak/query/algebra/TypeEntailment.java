@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.function.BiFunction;
 import org.apache.jena.graph.Node;
 import org.apache.jena.vocabulary.RDFS;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.query.algebra.SchemaSource.Relation;
 
 /**
@@ -29,6 +30,15 @@ import org.nunatak.query.algebra.SchemaSource.Relation;
  * types                      T = E / H*
  * if rdf:type is symmetric   T = ^H* / (E + ^E) / H*
  * if it is transitive        the closure T+
+ * </pre>
+ *
+ * <p>H has only stored links. If rdf:type is a subproperty of rdfs:subClassOf, the inferred links
+ * of a graph make its types transitive. If the inverse of rdf:type is one, each instance of a class
+ * is a superclass of it, and so its own type:
+ *
+ * <pre>
+ * links                      L = (E + each instance to itself) / H*
+ * types                      T = L + (L / ^L)+ / H*
  * </pre>
  */
 final class TypeEntailment {
@@ -57,6 +67,9 @@ final class TypeEntailment {
   /** Whether rdf:type is equivalent to a reflexive hierarchy. It is then transitive as well. */
   private final boolean isReflexive;
 
+  /** Whether each instance is a superclass of its types, although rdf:type is not symmetric. */
+  private final boolean areInstancesSuperclasses;
+
   /** {@code typeDerivations} are those of the subproperties of rdf:type. */
   TypeEntailment(
       Symbols symbols,
@@ -70,7 +83,16 @@ final class TypeEntailment {
     this.stated = stated;
     typeProperties = Derivation.TYPE_PROPERTY.findSubproperties(schema);
     isSymmetric = Derivation.isTypeSymmetric(schema);
-    isTransitive = typeDerivations.stream().anyMatch(Derivation::chainsTypes);
+    Set<DirectedProperty> classEdges = findClassEdges();
+    areInstancesSuperclasses =
+        !isSymmetric && classEdges.contains(Derivation.TYPE_PROPERTY.invertDirection());
+    // Without these rules, each inferred type is already a chain of stored links of the hierarchy.
+    boolean infersClassLinks =
+        classEdges.contains(Derivation.TYPE_PROPERTY)
+            && (isSymmetric
+                || areInstancesSuperclasses
+                || !schema.findTerms(Relation.ALL_DOMAINS_AND_RANGES).isEmpty());
+    isTransitive = infersClassLinks || typeDerivations.stream().anyMatch(Derivation::chainsTypes);
     isReflexive =
         typeDerivations.stream().anyMatch(rule -> rule.chainsTypes() && rule.isReflexive());
     storedDerivations =
@@ -87,10 +109,25 @@ final class TypeEntailment {
       StatedPatterns.Edges edges =
           new StatedPatterns.Edges(
               typeProperties,
-              (from, to, branches) -> branches.add(translator.matchTypeLinks(from, to)));
-      return context.followsChains()
-          ? matchLinks(instance, type)
-          : stated.createOneOrMore(instance, edges, type, () -> listInstances(instance));
+              (from, to, branches) -> branches.add(translator.matchTypeLinks(from, to, false)),
+              this::listInstances);
+      // The links of a common class need two distinct variables, as a closure provides them.
+      return context.followsChains() && findCommonClass(TypeDomains.findAllDomains(schema)) == null
+          ? matchLinks(instance, type, false)
+          : stated.createClosure(instance, edges, type, false);
+    }
+    if (areInstancesSuperclasses) {
+      StatedPatterns.Edges edges =
+          new StatedPatterns.Edges(
+              List.of(),
+              (from, to, branches) -> branches.add(matchInstancePairs(from, to)),
+              this::listInstances);
+      int other = symbols.createHiddenSlot();
+      Pattern inherited =
+          JoinFlattening.joinItems(
+              stated.createClosure(instance, edges, other, false),
+              searchFromDirectTypes(other, type));
+      return uniteBranches(List.of(matchHierarchyLinks(instance, type), inherited));
     }
     if (isSymmetric) {
       return matchSymmetricTypes(instance, type, this::listDomainBranches);
@@ -111,31 +148,124 @@ final class TypeEntailment {
   }
 
   /**
-   * Like {@link #matchTypes}, for the links of a chain. Domains and ranges get searches of their
-   * own: after a shared one, the planner would expect each subclass to be a domain, and so would
-   * compute all types of the store instead of looking up those of a bound end.
+   * Like {@link #matchTypes}, for the links of a chain.
+   *
+   * @param isUndirected whether the chain follows each link in both directions
    */
-  Pattern matchLinks(int instance, int type) {
+  Pattern matchLinks(int instance, int type, boolean isUndirected) {
+    TypeDomains domains = TypeDomains.findAllDomains(schema);
+    Node commonClass = findCommonClass(domains);
+    if (isTransitive && commonClass != null) {
+      Pattern classes = matchClassesAndLiterals(type, domains);
+      return isUndirected
+          ? joinClasses(classes, instance, List.of(commonClass))
+          : matchCommonClassLinks(instance, commonClass, type, classes);
+    }
     if (isSymmetric) {
       return matchSymmetricTypes(instance, type, this::listUndirectedDomainLinks);
     }
+    Pattern links = matchHierarchyLinks(instance, type);
+    return areInstancesSuperclasses && !isUndirected
+        ? uniteBranches(List.of(links, matchInstancePairs(instance, type)))
+        : links;
+  }
+
+  /**
+   * Returns a domain or range that makes each class a type of each instance, or null. The links to
+   * and from that class then suffice for all chains.
+   */
+  private @Nullable Node findCommonClass(TypeDomains domains) {
+    boolean connectsInstances =
+        (areInstancesSuperclasses || (isSymmetric && isTransitive))
+            && hasResource(domains.ofInstances());
+    return connectsInstances
+        ? domains.ofClasses().stream().filter(type -> !type.isLiteral()).findFirst().orElse(null)
+        : null;
+  }
+
+  /** Links each instance to {@code commonClass}, and that class to each of {@code classes}. */
+  private Pattern matchCommonClassLinks(
+      int instanceSlot, Node commonClass, int typeSlot, Pattern classes) {
+    Pattern instances = matchClasses(instanceSlot, TypeDomains.findAllDomains(schema));
+    return uniteBranches(
+        List.of(
+            joinClasses(instances, typeSlot, List.of(commonClass)),
+            joinClasses(classes, instanceSlot, List.of(commonClass))));
+  }
+
+  /** Lists patterns that together match the subjects and objects of all types. */
+  List<Pattern> listNodes(int node) {
+    TypeDomains domains = TypeDomains.findAllDomains(schema);
+    Pattern classes = matchClassesAndLiterals(node, domains);
+    return areInstancesClasses()
+        ? List.of(classes)
+        : List.of(matchBaseInstances(node, domains), classes);
+  }
+
+  /** Matches links whose chains connect any two instances of one class that is no literal. */
+  private Pattern matchInstancePairs(int first, int second) {
+    TypeDomains domains = TypeDomains.findAllDomains(schema);
+    Node commonClass = findCommonClass(domains);
+    if (commonClass != null) {
+      return matchCommonClassLinks(first, commonClass, second, matchClasses(second, domains));
+    }
+    int type = symbols.createHiddenSlot();
+    Pattern pairs =
+        JoinFlattening.joinItems(
+            matchHierarchyLinks(first, type), matchHierarchyLinks(second, type));
+    return excludeLiterals(excludeLiterals(excludeLiterals(pairs, type), first), second);
+  }
+
+  /**
+   * Matches the direct types and their superclasses. Domains and ranges get searches of their own:
+   * after a shared one, the planner would expect each subclass to be a domain, and so would compute
+   * all types of the store instead of looking up those of a bound end.
+   */
+  private Pattern matchHierarchyLinks(int instance, int type) {
     int directType = symbols.createHiddenSlot();
     List<Pattern> branches = listDomainBranches(instance, directType);
     branches.add(matchStatedTypes(instance, directType));
     branches.replaceAll(
         branch -> JoinFlattening.joinItems(branch, searchFromDirectTypes(directType, type)));
+    TypeDomains domains = TypeDomains.findAllDomains(schema);
+    if (areInstancesSuperclasses && !areClassesSelfTyped(domains)) {
+      Pattern instances = matchInstancesOfResources(instance, domains);
+      branches.add(JoinFlattening.joinItems(instances, searchFromDirectTypes(instance, type)));
+    }
     return uniteBranches(branches);
+  }
+
+  /** Matches the subjects of the base types that have a type that is no literal. */
+  private Pattern matchInstancesOfResources(int instance, TypeDomains allDomains) {
+    if (hasResource(allDomains.ofInstances())) {
+      return matchBaseInstances(instance, allDomains);
+    }
+    int type = symbols.createHiddenSlot();
+    List<Pattern> branches = listHierarchyNodes(instance);
+    branches.add(excludeLiterals(matchBaseTypes(instance, type, allDomains), type));
+    return stated.selectDistinct(instance, branches);
+  }
+
+  private Pattern matchBaseTypes(int instance, int typeSlot, TypeDomains allDomains) {
+    List<Pattern> types = stated.createSteps(instance, typeProperties, typeSlot);
+    types.addAll(listBaseDomainBranches(instance, typeSlot, allDomains));
+    return excludeLiterals(uniteBranches(types), instance);
   }
 
   private Pattern matchSymmetricTypes(int instance, int type, BranchFactory domainBranches) {
     int left = symbols.createHiddenSlot();
     int right = symbols.createHiddenSlot();
-    List<Pattern> branches = listStatedTypeBranches(left, right);
+    List<Pattern> branches = new ArrayList<>();
+    branches.add(excludeLiterals(excludeLiterals(matchStatedTypes(left, right), left), right));
     branches.add(excludeLiterals(uniteBranches(domainBranches.listBranches(left, right)), left));
     branches.add(excludeLiterals(uniteBranches(domainBranches.listBranches(right, left)), right));
-    return JoinFlattening.joinItems(
-        JoinFlattening.joinItems(uniteBranches(branches), searchFromDirectTypes(left, instance)),
-        searchFromDirectTypes(right, type));
+    Pattern inherited =
+        JoinFlattening.joinItems(
+            JoinFlattening.joinItems(
+                uniteBranches(branches), searchFromDirectTypes(left, instance)),
+            searchFromDirectTypes(right, type));
+    // A literal inherits no superclass, so only its stated types match.
+    return uniteBranches(List.of(matchStatedTypes(instance, type), inherited));
   }
 
   /** Symmetric chains lead from each class to a base instance, so only those need a domain. */
@@ -207,7 +337,7 @@ final class TypeEntailment {
   private List<Pattern> listDomainBranches(int instance, int typeSlot) {
     TypeDomains domains = TypeDomains.findAllDomains(schema);
     List<Pattern> branches = listBaseDomainBranches(instance, typeSlot, domains);
-    if (isReflexive) {
+    if (areClassesSelfTyped(domains)) {
       // One pattern of the members serves both their domains and their own classes.
       Pattern types =
           uniteBranches(
@@ -215,6 +345,11 @@ final class TypeEntailment {
                   stated.createValues(typeSlot, domains.getRecursiveClasses()),
                   searchFromDirectTypes(instance, typeSlot)));
       branches.add(JoinFlattening.joinItems(matchClasses(instance, domains), types));
+      if (!areInstancesClasses() && domains.ofInstances().stream().anyMatch(Node::isLiteral)) {
+        // An instance whose types are all literals is no class.
+        branches.add(
+            joinClasses(matchBaseInstances(instance, domains), typeSlot, domains.ofInstances()));
+      }
     } else {
       branches.addAll(
           listRecursiveMembers(
@@ -274,8 +409,19 @@ final class TypeEntailment {
     return branches;
   }
 
+  /** Returns whether each class that has an instance is its own type. */
+  private boolean areClassesSelfTyped(TypeDomains allDomains) {
+    return isReflexive || (areInstancesSuperclasses && hasResource(allDomains.ofClasses()));
+  }
+
+  private static boolean hasResource(Set<Node> classes) {
+    return !classes.stream().allMatch(Node::isLiteral);
+  }
+
   private boolean areInstancesClasses() {
-    return isSymmetric || isReflexive;
+    // The inverse of a type that is a literal makes no class.
+    return isReflexive
+        || (isSymmetric && hasResource(TypeDomains.findAllDomains(schema).ofInstances()));
   }
 
   /** Matches the subjects of the base types, with repeats. */
@@ -289,11 +435,8 @@ final class TypeEntailment {
 
   /** Matches the objects of the base types, without a solution for each instance. */
   private Pattern matchBaseClasses(int typeSlot, TypeDomains allDomains) {
-    int instance = symbols.createHiddenSlot();
-    List<Pattern> types = stated.createSteps(instance, typeProperties, typeSlot);
-    types.addAll(listBaseDomainBranches(instance, typeSlot, allDomains));
     List<Pattern> branches = listHierarchyNodes(typeSlot);
-    branches.add(excludeLiterals(uniteBranches(types), instance));
+    branches.add(matchBaseTypes(symbols.createHiddenSlot(), typeSlot, allDomains));
     return stated.selectDistinct(typeSlot, branches);
   }
 
@@ -308,17 +451,23 @@ final class TypeEntailment {
 
   /** Matches each class that has an instance and is no literal. */
   private Pattern matchClasses(int type, TypeDomains allDomains) {
+    return excludeLiterals(matchClassesAndLiterals(type, allDomains), type);
+  }
+
+  private Pattern matchClassesAndLiterals(int type, TypeDomains allDomains) {
     int directType = symbols.createHiddenSlot();
     List<Pattern> branches = new ArrayList<>(List.of(matchBaseClasses(directType, allDomains)));
-    if (areInstancesClasses()) {
+    if (isReflexive) {
       branches.add(matchBaseInstances(directType, allDomains));
+    } else if (isSymmetric || areInstancesSuperclasses) {
+      branches.add(matchInstancesOfResources(directType, allDomains));
     }
     Set<Node> domains = allDomains.getRecursiveClasses();
     if (!domains.isEmpty()) {
       // One type gives each of these an instance, unless all classes are literals.
       int anyType = symbols.createHiddenSlot();
       Pattern anyClass = matchBaseClasses(anyType, allDomains);
-      boolean needsResource = allDomains.ofInstances().stream().allMatch(Node::isLiteral);
+      boolean needsResource = !hasResource(allDomains.ofInstances());
       branches.add(
           joinClasses(
               needsResource ? excludeLiterals(anyClass, anyType) : anyClass, directType, domains));
@@ -326,7 +475,7 @@ final class TypeEntailment {
     Pattern classes =
         JoinFlattening.joinItems(
             stated.selectDistinct(directType, branches), searchFromDirectTypes(directType, type));
-    return excludeLiterals(stated.selectDistinct(type, List.of(classes)), type);
+    return stated.selectDistinct(type, List.of(classes));
   }
 
   /** Equivalences elsewhere in the hierarchy would triple the lookups for each subclass. */
@@ -351,7 +500,9 @@ final class TypeEntailment {
     StatedPatterns allGraphs = new StatedPatterns(symbols, Operands.ALL_GRAPHS);
     int other = symbols.createHiddenSlot();
     List<Pattern> classes;
-    if (isSymmetric || storedDerivations.stream().anyMatch(Derivation::isReflexive)) {
+    if (isSymmetric
+        || areInstancesSuperclasses
+        || storedDerivations.stream().anyMatch(Derivation::isReflexive)) {
       int predicate = symbols.createHiddenSlot();
       classes =
           List.of(
