@@ -286,7 +286,7 @@ final class TypeEntailment {
       return List.of(matchClasses(instance, domains));
     }
     Pattern baseInstances = matchBaseInstances(instance, domains);
-    return domains.ofClasses().isEmpty()
+    return domains.ofClasses().isEmpty() && !isSymmetric
         ? List.of(baseInstances)
         : List.of(baseInstances, matchClasses(instance, domains));
   }
