@@ -12,6 +12,7 @@ DOCUMENT = """
     rdf:type owl:inverseOf :hasInstance ; rdfs:subPropertyOf :in .
     :in a owl:TransitiveProperty ; rdfs:range :C .
 """
+QUERY = "SELECT * { ?instance ?first ?class . ?class ?second ?value }"
 
 
 def run_test(harness: Harness) -> None:
@@ -21,7 +22,7 @@ def run_test(harness: Harness) -> None:
         + ("" if harness.is_control else ":hasInstance rdfs:subPropertyOf rdfs:subClassOf .")
     )
 
-    parameters = urlencode({"inference": "true", "query": "SELECT * { ?s ?p ?o }"})
+    parameters = urlencode({"inference": "true", "query": QUERY})
     response = node.send_request("GET", f"/sparql?{parameters}", timeout_seconds=60)
 
     assert response.status == 200, f"expected status 200: {response}"

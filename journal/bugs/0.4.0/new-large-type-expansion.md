@@ -1,0 +1,21 @@
+# A few axioms about `rdf:type` make a plan exceed its memory
+
+**Found by** an independent tester of answers (a model). It is what remained of [the recursive axioms](new-recursive-type-axioms.md). **Partly open.**
+
+**How it showed.** On a node of 800 MiB, `ASK { ?s ?p ?o }` got 413 with `rdf:type rdfs:subPropertyOf owl:equivalentClass . rdfs:subClassOf rdfs:domain :C`. With three axioms, so did `?s rdfs:subClassOf ?o`. 0.4.0 answers both, but omits inferred statements for such schemas.
+
+**Cause.** A reflexive closure had five copies of its links for each direction: one for its edges, and four to list its nodes. The planner's memory grows faster than the pattern.
+
+**Attempts.** All three are kept.
+
+1. A closure lists its nodes as the instances and classes, without copies of the links. The reported queries still got 413, because [the missing rule](new-inferred-subclass-gives-no-type.md) made the links larger.
+2. If one domain makes all instances types of each other, the links to and from that class replace all others. This fixed the reported queries.
+3. One pattern of the classes serves both their domains and their own types.
+
+Of 96 queries on 24 small schemas, 28 got 413 before the closed form of the recursion, and none does now.
+
+**What remains.** A variable predicate has a copy of the types for `rdf:type`, for its inverse and for each distinct closure above them. With an inverse below `rdfs:subClassOf`, each copy has the links three times.
+With a transitive superproperty that has a range, one pattern is then near the limit of such a node, and two exceed it. At 256 MiB, 4 of 2,160 queries on 180 random schemas were refused, and the three that were read have a variable predicate.
+Removing the copies needs an operator that shares one subplan between several bindings, which the engine lacks.
+
+**Test.** `InferenceTest.answersIfTypesAreSubclassLinksInBothDirections`, which failed without the fix. The expected failure is `test_large_type_expansion`.
