@@ -16,6 +16,7 @@ Of 96 queries on 24 small schemas, 28 got 413 before the closed form of the recu
 
 **What remains.** A variable predicate has a copy of the types for `rdf:type`, for its inverse and for each distinct closure above them. With an inverse below `rdfs:subClassOf`, each copy has the links three times.
 With a transitive superproperty that has a range, one pattern is then near the limit of such a node, and two exceed it. At 256 MiB, 4 of 2,160 queries on 180 random schemas were refused, and the three that were read have a variable predicate.
+Seed 200003 of `InferenceDifferentialTest` is also still refused, on three nodes, for `GRAPH ?g { ?a ?p ?b . ?b ?p ?c }`, so that test skips it.
 Removing the copies needs an operator that shares one subplan between several bindings, which the engine lacks.
 
 **Test.** `InferenceTest.answersIfTypesAreSubclassLinksInBothDirections`, which failed without the fix. The expected failure is `test_large_type_expansion`.
