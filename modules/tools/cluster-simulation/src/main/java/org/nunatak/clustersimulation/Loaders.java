@@ -167,7 +167,7 @@ final class Loaders {
             ? null
             : new BulkCommits.RetractionCheck(
                 change.baseSnapshot(), scope, change.isReplacement(), new long[0]);
-    IdempotencyKey key = random.nextBoolean() ? change.createKey() : null;
+    IdempotencyKey key = writers.drawKey(change);
     BulkCommits.Publication publication =
         new BulkCommits.Publication(
             receipts,

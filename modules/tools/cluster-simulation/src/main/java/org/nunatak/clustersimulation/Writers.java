@@ -32,6 +32,7 @@ final class Writers {
   private final TermGenerator vocabulary;
   private final Readers readers;
   private final RandomGenerator random;
+  private boolean areKeysEnabled = true;
 
   Writers(RunContext context, Checkers checkers, TermGenerator vocabulary, Readers readers) {
     this.context = context;
@@ -222,6 +223,16 @@ final class Writers {
         });
   }
 
+  /** Makes the later plain transactions and loads omit their idempotency keys. */
+  void disableKeys() {
+    areKeysEnabled = false;
+  }
+
+  /** Returns the idempotency key of {@code change} for about half of the calls. */
+  @Nullable IdempotencyKey drawKey(Change change) {
+    return random.nextBoolean() && areKeysEnabled ? change.createKey() : null;
+  }
+
   /** Commits {@code draft} with further terms, and sometimes without its base snapshot. */
   CompletableFuture<Long> commitChange(Session session, Change draft, Duration timeout) {
     boolean isBaseExact = random.nextInt(3) > 0;
@@ -238,7 +249,7 @@ final class Writers {
     long[] placeholders =
         IntStream.range(0, change.terms().getCount()).mapToLong(Placeholders::create).toArray();
     context.history().registerCommit(change);
-    IdempotencyKey key = random.nextBoolean() ? change.createKey() : null;
+    IdempotencyKey key = drawKey(change);
     Transaction transaction =
         new Transaction(
             key,

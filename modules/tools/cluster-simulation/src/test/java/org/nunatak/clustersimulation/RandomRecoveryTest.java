@@ -11,12 +11,14 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.nunatak.node.LogSummary;
 import org.nunatak.node.RecoveryPlan;
 import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.ClusterStatus;
@@ -211,6 +213,16 @@ final class RandomRecoveryTest {
 
   private RecoveryPlan recoverWithPowerLosses(List<Member> survivors) {
     RecoveryPlan plan = Survivors.openRecovery(survivors).getPlan();
+    if (plan.hasUnknownKeys()) {
+      assertThat(
+              plan.listMembers().stream()
+                  .map(node -> requireNonNull(cluster.findMember(node.getNodeId())))
+                  .map(member -> Survivors.openDirectory(member).createReport().log())
+                  .filter(Objects::nonNull)
+                  .map(LogSummary::commitPosition))
+          .as("the commit positions of the surviving logs")
+          .allMatch(position -> position < plan.commitPosition());
+    }
     for (int count = random.nextInt(4); count > 0; count--) {
       Member victim = Choices.pick(random, survivors);
       victim.getMachine().getDisk().schedulePowerLoss(random.nextInt(80));
@@ -239,6 +251,10 @@ final class RandomRecoveryTest {
     Checkers newCheckers = Checkers.create(newContext);
     Workload workload = new Workload(newContext, newCheckers);
     workload.getTermGenerator().skipMarkersOf(oldTerms);
+    if (plan.hasUnknownKeys()) {
+      // Keyed writes fail for one key lifetime, which SurvivorHistoryTest checks.
+      workload.getWriters().disableKeys();
+    }
     Recovery recovery = new Recovery(newContext, newCheckers, workload);
     ClusterStatus status = recovery.awaitSettled();
     long position = plan.commitPosition();

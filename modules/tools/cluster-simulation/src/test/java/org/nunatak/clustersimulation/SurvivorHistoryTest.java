@@ -323,6 +323,9 @@ final class SurvivorHistoryTest {
         .satisfies(failure ->
             assertThat(StoreException.from(failure).getCode())
                 .isEqualTo(StoreException.Code.TIMEOUT));
+    assertThat(simulation.await(publishLoad(survivor, null)))
+        .as("a load without a key, like that of 'nunatak load'")
+        .isPositive();
     simulation.runFor(Duration.ofMinutes(11));
     assertThat(simulation.await(commitTransaction(survivor, transaction))).isPositive();
   }
