@@ -126,6 +126,22 @@ The same command then compared 0.4.0 with 84509843:
 One client's commits take about 0.3 ms longer; which fix causes that was not isolated. The three ballast files explain 101 MB of the disk space, and the statements and the lexicon none of it.
 The other medians lie inside the range of 0.4.0, although those of the query rates are 4 to 5% lower. [A larger run](where-time-goes.md#against-040) compares the working day.
 
+Full disks, clock steps and suspended nodes then added a wrapper to each file write and each message, a size sum to each log batch, and clock readings and a lock to each commit. Against 4bd0f38a:
+
+| | 0.4.0 | 4bd0f38a |
+|---|---|---|
+| Load, s | 9.0 (8.5-9.7) | 8.7 (8.5-9.1) |
+| Queries/s, 32 clients | 30,753 (28,407-31,970) | **27,409 (25,382-29,617)** |
+| Queries/s, 400 clients | 64,974 (62,940-71,914) | **59,504 (59,182-65,625)** |
+| Analytic geometric mean, ms | 7.3 (7.1-9.0) | 8.2 (7.7-8.6) |
+| Peak commits/s | 14,324 (12,108-14,706) | 13,368 (12,349-13,405) |
+| p50 at 2,000 commits/s, ms | 3.2 (2.9-4.0) | 3.5 (3.3-4.1) |
+| p99 at 2,000 commits/s, ms | 8.8 (8.0-10.9) | **11.3 (10.6-13.0)** |
+| p50 of one committing client, ms | 2.04 (1.89-2.61) | 2.21 (1.87-2.59) |
+
+The bold medians lie outside the range of 0.4.0. The host withheld over 9 s of CPU time in two of the new runs and one of the old; the last pair, without that, still has 7 and 9% fewer queries.
+All three series have lower query rates, so a cost of 5 to 10% is likely real. Its cause was not isolated.
+
 The SHACL evaluator is new. These are three alternating runs of `benchmarks/shacl.sh DIRECTORY 2000 3 2000000`, each with three measurements:
 
 | | 0.4.0 | 7b7dec4e |

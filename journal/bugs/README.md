@@ -141,20 +141,35 @@ Found while those were fixed:
 
 - [Two different reports of one load made its replicas diverge](0.4.0/new-altered-report-diverges-replicas.md)
 - [A restricted user chose what the audit log said about a load](0.4.0/new-altered-report-falsifies-audit.md)
+- [An archive of 0.4.0 needed its plan after the upgrade](0.4.0/new-archive-of-040-needs-its-plan.md)
+- [A backup ended an archive that was writing its first backup](0.4.0/new-backup-ends-starting-archive.md)
 - [A backup succeeded although an object that it reuses was deleted while it ran](0.4.0/new-backup-reuses-deleted-object.md)
+- [Unrelated clock corrections abandoned all times between them](0.4.0/new-boot-corrections-abandon-right-times.md)
 - [Cancelling the backup that an archive had started ended the archive](0.4.0/new-cancelled-name-backup-ends-archive.md)
 - [A restore could be cancelled while it set the roles](0.4.0/new-cancelled-restore-sets-roles.md)
 - [A clock step back into an outage added later commits to its times](0.4.0/new-clock-step-into-outage.md)
+- [A compaction wrote more than it had reserved](0.4.0/new-compaction-exceeds-reservation.md)
+- [Each `MINUS` that searched a computed value doubled the query](0.4.0/new-contains-copies-double.md)
+- [Inside `EXISTS`, `bif:contains` gave wrong answers in `MINUS`, `SERVICE` and under `LIMIT`](0.4.0/new-contains-in-exists.md)
 - [Several forms of `bif:contains` matched nothing](0.4.0/new-contains-misses-matches.md)
+- [`bif:contains` refused computed values that 0.4.0 searched](0.4.0/new-contains-refuses-computed-values.md)
 - [The rewrites of `bif:contains` confused variables of different scopes](0.4.0/new-contains-rewrite-ignores-scopes.md)
+- [An export succeeded without a file whose copy had an empty response](0.4.0/new-cut-copy-response-loses-export-file.md)
+- [Damage to a block that a flush cuts halted the node](0.4.0/new-damaged-flush-output-at-cut.md)
+- [One damaged history block halted a node that caught up](0.4.0/new-damaged-history-halts-flush.md)
 - [The refusal of a repairable log advised `recover`, which lost commits](0.4.0/new-damaged-log-advises-recover.md)
 - [`data-dir = ../data` ignored a symbolic link](0.4.0/new-data-dir-symbolic-link.md)
 - [The wrong cluster stopped if removed nodes had decommissioned the survivor](0.4.0/new-decommissioned-survivor.md)
 - [`load DIRECTORY` loaded `old.nt_`](0.4.0/new-directory-loads-disabled-file.md)
 - [Paged aggregates ignored the order of a DISTINCT subquery](0.4.0/new-distinct-subquery-order.md)
+- [A recovered copy stopped a healthy cluster](0.4.0/new-drill-stops-cluster.md)
 - [`load --join ""` was accepted](0.4.0/new-empty-join-name.md)
 - [A valid replacement failed with a SHACL violation after a valid edit](0.4.0/new-false-violation-of-replacement.md)
+- [A file that grew after it was read did not fail the load](0.4.0/new-file-changed-after-read.md)
+- [Pages over a sorted subquery lose rows if another operator follows it](0.4.0/new-filtered-subquery-pages-lose-rows.md)
 - [The web page's formatter changed a literal after an IRI with `|` and `#`](0.4.0/new-formatter-lenient-iris.md)
+- [A full leader resigned without a successor, or appended records without end](0.4.0/new-full-leader-resigns.md)
+- [A node whose disk alone was full halted, and could not start again](0.4.0/new-full-minority-disk.md)
 - [A keyed write that was refused for a future snapshot could commit later](0.4.0/new-future-snapshot-key.md)
 - [The retry of a POST without a graph got 422 on a node of the other release](0.4.0/new-generated-graph-digest.md)
 - [A restore of a graph committed wrong terms after damage to its scratch file](0.4.0/new-graph-restore-damaged-terms.md)
@@ -163,36 +178,57 @@ Found while those were fixed:
 - [A long gzip header stopped a node, and a nested gzip outlasted the timeout](0.4.0/new-gzip-without-content.md)
 - [A write that waited for a reservation committed after a revocation](0.4.0/new-held-write-after-revocation.md)
 - [A change of leader made the times of an idle period impossible to restore](0.4.0/new-idle-time-refused-after-leader-change.md)
+- [A subclass link that follows from an inferred type passed on no instances](0.4.0/new-inferred-subclass-gives-no-type.md)
 - [With an axiom about rdf:type, selective inferred queries computed all types](0.4.0/new-inferred-types-scan.md)
 - [Ctrl-C on a pipe into `update --file /dev/stdin` committed a prefix](0.4.0/new-interrupted-pipe-by-path.md)
 - [Paged aggregates ignored a sorted subquery in a join, an OPTIONAL or a GRAPH](0.4.0/new-joined-subquery-order.md)
 - [A keyed write got a final 413 although its key committed](0.4.0/new-keyed-413-before-key-lookup.md)
+- [A few axioms about `rdf:type` make a plan exceed its memory](0.4.0/new-large-type-expansion.md)
 - [A large update changed a trial after a query had read it as locked](0.4.0/new-large-update-reordered.md)
 - [A change from before the finalization could be executed after it](0.4.0/new-late-change-after-finalization.md)
+- [Nodes that joined after the survivor failed stopped the recovered cluster](0.4.0/new-later-members-stop-recovery.md)
+- [A replacement stored the term IDs of an abandoned history](0.4.0/new-load-across-timeline-fork.md)
 - [LOAD refused a Content-Type with a trailing semicolon](0.4.0/new-load-empty-parameter.md)
 - [LOAD ignored the compression and the charset of a response](0.4.0/new-load-response-encoding.md)
 - [After the loss of a log, a retraction that collided with a replacement committed](0.4.0/new-lost-log-forgets-replacements.md)
+- [Removed nodes kept serving if the survivor had moved](0.4.0/new-moved-survivor.md)
+- [New bugs: Deletions and loads took the space that their merges needed](0.4.0/new-no-space-for-compactions-and-merges.md)
+- [Pages lost rows if `ORDER BY` was in a subquery and `LIMIT` outside it](0.4.0/new-outer-limit-pages-lose-rows.md)
 - [Two SAMPLEs in a paged query sorted the whole join](0.4.0/new-paged-samples-sort.md)
+- [A recovery test expected keyed writes to succeed after every recovery](0.4.0/new-random-recovery-keys.md)
 - [Read copies could use terms that a truncation had removed](0.4.0/new-read-copy-of-removed-terms.md)
 - [A rebased replacement undid half of a commit](0.4.0/new-rebase-skips-empty-graphs.md)
 - [A recovery that rewound applied later grants to earlier data](0.4.0/new-recover-later-grants.md)
 - [After `recover`, a pending decommission removed the survivor](0.4.0/new-recover-pending-decommission.md)
+- [Axioms that lead from `rdf:type` back to it made small queries exceed their limits](0.4.0/new-recursive-type-axioms.md)
+- [The refusal of a single request blamed other requests](0.4.0/new-refusal-blames-other-requests.md)
 - [A removed administrator's request with a short body succeeded](0.4.0/new-removed-user-short-body.md)
 - [A replacement of over 1,024 graphs held back the writers of all graphs](0.4.0/new-replacement-holds-unrelated-writers.md)
 - [A replay could take the terms of another history](0.4.0/new-replay-on-foreign-terms.md)
 - [A replayed load wrote its audit line twice](0.4.0/new-replayed-load-logged-twice.md)
+- [A restore that 0.4.0 finished lacked the backup's roles](0.4.0/new-restore-finished-by-040-lacks-roles.md)
 - [A restore to a time within a reverted clock step had the wrong commits](0.4.0/new-restore-within-reverted-clock-step.md)
+- [A leader that resumed from a pause advised a recovery](0.4.0/new-resumed-leader-advises-recover.md)
 - [A rewound survivor ignored a recovered member](0.4.0/new-rewound-survivor-members.md)
 - [A file that was rewritten during a load committed as a mixture](0.4.0/new-rewritten-input-file.md)
+- [A command aborted its query when its user lost a role](0.4.0/new-role-removal-aborts-running-query.md)
 - [After the loss of a log, a rollback to 0.4.0 committed a keyed retry twice](0.4.0/new-rollback-after-lost-log.md)
 - [The S3 client, compared with S3's documentation](0.4.0/new-s3-documentation-review.md)
+- [The bindings of a `SERVICE` changed its search](0.4.0/new-service-bindings-change-search.md)
 - [Shared shapes had exponentially many dependencies](0.4.0/new-shared-shapes-multiply-dependencies.md)
+- [A routine SIGTERM logged internal errors](0.4.0/new-sigterm-logs-internal-errors.md)
+- [A small disk got no read copies, or never compacted them](0.4.0/new-small-disks-get-no-read-copies.md)
+- [A pause and a failover backdated commits under one wrong clock](0.4.0/new-stale-announcement-backdates-commits.md)
 - [Stalled reads hung queries on a node that looked healthy](0.4.0/new-stalled-reads.md)
+- [A start exited without inodes, and SIGTERM waited for disk space](0.4.0/new-start-and-stop-on-full-disk.md)
 - [A recovered survivor advised emptying its data directory](0.4.0/new-survivor-advised-to-empty-directory.md)
 - [After a rollback of the devices, a time names another snapshot (open)](0.4.0/new-time-after-device-rollback.md)
 - [The error for a blocked handler could have a success status](0.4.0/new-timeout-with-success-status.md)
 - [A command aborted its request when its token expired](0.4.0/new-token-expiry-aborts-command.md)
 - [A typographic quote ended a phrase that an ASCII quote began](0.4.0/new-typographic-quotes.md)
+- [Behind a load balancer, a command aborts if its token cannot be verified (open)](0.4.0/new-unverifiable-token-behind-proxy.md)
+- [A validation with a high limit got 413 for little data](0.4.0/new-validation-reserves-for-its-limit.md)
+- [The verification of a running archive reported a gap](0.4.0/new-verify-of-live-archive-reports-gap.md)
 - [Writers outside the disk limit still halted all nodes](0.4.0/new-writers-bypass-disk-limit.md)
 
 ## Found in 0.2.0, worst first
