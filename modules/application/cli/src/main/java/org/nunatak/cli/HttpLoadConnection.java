@@ -66,10 +66,11 @@ final class HttpLoadConnection implements LoadConnection {
     if (UNNAMED_CLUSTER.equals(clusterId) && !client.equals(loader.endpoint())) {
       throw reportForeignNode("may belong to another cluster than the endpoint, which names none");
     }
-    if (UNNAMED_CLUSTER.equals(clusterId)
-        && methodName.equals(LoadMethods.GET_TIMELINE_OFFSET.name())) {
+    if (UNNAMED_CLUSTER.equals(clusterId) && methodName.equals(LoadMethods.GET_TIMELINE.name())) {
       // A node of release 0.4.0 lacks this method.
-      return LoadMethods.GET_TIMELINE_OFFSET.responseCodec().encode(0L);
+      return LoadMethods.GET_TIMELINE
+          .responseCodec()
+          .encode(new LoadMethods.TimelineState(0, false));
     }
     if (!Strings.isNullOrEmpty(clusterId)) {
       request.setHeader(LoadRoutes.CLUSTER_HEADER, clusterId);

@@ -195,7 +195,9 @@ record BackupRoutes(AdminRoutes admin, BackupService service) {
       throw new HttpException(
           400, "a restore to a point in time takes no backup number and no graphs");
     }
-    checkRestorable(exchange, graphs);
+    if (graphs == null) {
+      service.checkRestorable();
+    }
     JobRequest request;
     if (target == null) {
       request = service.planRestore(location, backupNumber, graphs);
@@ -206,6 +208,9 @@ record BackupRoutes(AdminRoutes admin, BackupService service) {
     } else {
       request =
           service.planRestoreToTime(location, SnapshotTimeResolver.parseTime("until", target));
+    }
+    if (request instanceof JobRequest.Restore restore) {
+      checkRoles(exchange, restore);
     }
     return startJob(exchange, request, ClusterJob.NO_HOLD);
   }
@@ -246,8 +251,13 @@ record BackupRoutes(AdminRoutes admin, BackupService service) {
 
   private void checkRestorable(HttpExchange exchange, @Nullable GraphSelection graphs) {
     if (graphs == null) {
-      service.checkRestorable(exchange.getPrincipal().name(), exchange.getPrincipal().groups());
+      service.checkRestorable();
+      checkRoles(exchange, null);
     }
+  }
+
+  private void checkRoles(HttpExchange exchange, JobRequest.@Nullable Restore request) {
+    service.checkRoles(exchange.getPrincipal().name(), exchange.getPrincipal().groups(), request);
   }
 
   private void restoreBackup(HttpExchange exchange, Deadline deadline) throws IOException {

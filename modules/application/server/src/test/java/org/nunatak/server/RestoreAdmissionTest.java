@@ -77,6 +77,23 @@ class RestoreAdmissionTest {
     }
   }
 
+  /** In cluster version 4, a job that fails leaves the roles of its backup. */
+  @Test
+  void aJobAcceptsOnlyRolesThatEqualThoseOfItsBackup() throws Exception {
+    try (JobCluster target = startCluster(1)) {
+      ClusterContents.putRole(target, "revoked", "mallory");
+      assertThat(target.getClient().sendRequest("POST", "/jobs/" + restore + "&backup=1").body())
+          .contains("'revoked'");
+      ClusterContents.putRole(target, "revoked", "ada");
+      assertThat(target.getClient().sendRequest("POST", "/jobs/" + restore + "&backup=2").body())
+          .contains("'revoked'");
+
+      target.runJob(restore + "&backup=1");
+
+      assertThat(ClusterContents.readContents(target)).isEqualTo(firstContents);
+    }
+  }
+
   @Test
   void aClusterWithOtherTermsKeepsItsTimestamps() throws Exception {
     try (JobCluster target = startCluster(1)) {

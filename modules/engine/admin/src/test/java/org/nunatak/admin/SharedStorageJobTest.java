@@ -301,6 +301,39 @@ class SharedStorageJobTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRestoreThatBeganInVersion4SetsTheRolesOnce(boolean isFinalizedMeanwhile) throws Exception {
+    cluster
+        .getGateway()
+        .getAccess()
+        .putRole(
+            new AccessRules.GraphRole("curators", List.of("ada"), List.of(), GraphPermissions.NONE),
+            new Deadline(AdminCluster.TIMEOUT));
+    cluster.addBackup(new BackupDirectory(Files.createDirectory(location)));
+    Path targetDirectory = Files.createDirectory(directory.resolve("target"));
+    try (AdminCluster target = new AdminCluster(targetDirectory, directory, 1, FileDisk::new)) {
+      target.reportsVersion4 = true;
+      JobService targetJobs = target.getBackupService().getJobs();
+      AccessService access = target.getGateway().getAccess();
+      target.timelineListener =
+          () -> {
+            if (hasCheckpoint(target)) {
+              access.removeRole("curators", new Deadline(AdminCluster.TIMEOUT));
+              target.reportsVersion4 = !isFinalizedMeanwhile;
+            }
+          };
+
+      JobRequest request = new JobRequest.Restore(location.toString(), 1, null);
+      long jobId =
+          targetJobs.startJob(request, ClusterJob.NO_HOLD, "admin", AdminCluster.TIMEOUT).id();
+
+      assertThat(JobStorage.awaitJob(targetJobs, jobId, _ -> false).status())
+          .isEqualTo("succeeded");
+      assertThat(access.fetchRules(AdminCluster.TIMEOUT).roles()).isEmpty();
+    }
+  }
+
   @Test
   void theRetriesOfAnArchiveStoreItsChangesOnce() throws Exception {
     long jobId = startJob(new JobRequest.Archive(location.toString(), position, 0));

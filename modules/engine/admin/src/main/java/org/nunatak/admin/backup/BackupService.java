@@ -1,5 +1,6 @@
 package org.nunatak.admin.backup;
 
+import com.google.common.base.Suppliers;
 import com.google.common.primitives.Ints;
 import java.io.IOException;
 import java.io.InputStream;
@@ -29,6 +30,7 @@ import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.load.write.BulkWriter;
 import org.nunatak.load.write.BulkWriters;
 import org.nunatak.load.write.GraphScanner;
+import org.nunatak.protocol.AccessRules;
 import org.nunatak.protocol.Attribution;
 import org.nunatak.protocol.ClusterJob;
 import org.nunatak.protocol.Futures;
@@ -193,9 +195,30 @@ public final class BackupService implements AutoCloseable {
     return manifest.byteCount();
   }
 
-  /** Fails if the cluster cannot take a whole restore by {@code user}. */
-  public void checkRestorable(String user, List<String> groups) {
-    new RestoreAdmission(admin).checkRequest(user, groups);
+  /** Fails if the jobs or the contents of the cluster exclude a whole restore. */
+  public void checkRestorable() {
+    new RestoreAdmission(admin).checkRequest();
+  }
+
+  /**
+   * Fails if the roles of the cluster exclude a whole restore by {@code user}.
+   *
+   * @param request null for a stream, whose roles are not known in advance
+   */
+  public void checkRoles(String user, List<String> groups, JobRequest.@Nullable Restore request) {
+    new RestoreAdmission(admin)
+        .checkRoles(
+            user,
+            groups,
+            request == null ? List::of : Suppliers.memoize(() -> readRestoredRoles(request)));
+  }
+
+  private List<AccessRules.GraphRole> readRestoredRoles(JobRequest.Restore request) {
+    ObjectStore store = backupJobs.openBackups(request.location());
+    Manifest manifest = new BackupChain(store).readManifest(request.backupNumber());
+    return RestoreAttempt.readTargetCatalog(store, manifest, request.replay())
+        .accessRules()
+        .roles();
   }
 
   /**

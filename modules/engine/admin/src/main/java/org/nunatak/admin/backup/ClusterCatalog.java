@@ -165,11 +165,8 @@ record ClusterCatalog(Gateway gateway, Deadline deadline) {
         0);
   }
 
-  /**
-   * Must follow the last commit of a restore: its earlier snapshots need not conform to the shapes,
-   * and one that fails before must leave no grant.
-   */
-  void restoreRules(AccessRules accessRules, List<ShapeRules.Binding> bindings, RunningJob job) {
+  /** Must follow the last commit of a restore, whose earlier snapshots need not conform. */
+  void restoreShapeBindings(List<ShapeRules.Binding> bindings, RunningJob job) {
     gateway
         .getShapeRules()
         .withFence(job.getFence())
@@ -177,9 +174,9 @@ record ClusterCatalog(Gateway gateway, Deadline deadline) {
             bindingsByIri ->
                 bindings.forEach(binding -> bindingsByIri.put(binding.shapesIri(), binding)),
             new Deadline(AdminReads.READ_TIMEOUT));
-    restoreAccessRules(accessRules, job);
   }
 
+  /** A restore that fails after this call leaves the grants of {@code accessRules}. */
   void restoreAccessRules(AccessRules accessRules, RunningJob job) {
     gateway
         .getAccess()

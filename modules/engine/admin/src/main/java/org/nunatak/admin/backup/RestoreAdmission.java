@@ -2,6 +2,7 @@ package org.nunatak.admin.backup;
 
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Supplier;
 import org.nunatak.admin.AdminReads;
 import org.nunatak.admin.AdminService;
 import org.nunatak.admin.job.JobRequest;
@@ -23,13 +24,18 @@ import org.nunatak.runtime.StoreException;
 record RestoreAdmission(AdminService admin) {
   private static final long NO_JOB = 0;
 
-  /**
-   * Checks the request of {@code user}. Roles of the cluster would grant more than the source did,
-   * so it may have only those that make this user an administrator.
-   */
-  void checkRequest(String user, List<String> groups) {
+  /** Checks a request, apart from {@link #checkRoles}. */
+  void checkRequest() {
     checkJobs(NO_JOB);
     checkEmpty();
+  }
+
+  /**
+   * Roles of the cluster would grant more than the source did, so it may have only those that make
+   * {@code user} an administrator, and those that equal one of {@code restoredRoles}.
+   */
+  void checkRoles(
+      String user, List<String> groups, Supplier<List<AccessRules.GraphRole>> restoredRoles) {
     List<String> roleNames =
         new ClusterCatalog(getGateway(), Deadline.createUnlimited())
             .readAccessRules().roles().stream()
@@ -37,6 +43,7 @@ record RestoreAdmission(AdminService admin) {
                     !new AccessRules(0, List.of(role))
                         .resolvePermissions(user, groups)
                         .isAdministrator())
+                .filter(role -> !restoredRoles.get().contains(role))
                 .map(AccessRules.GraphRole::name)
                 .toList();
     if (!roleNames.isEmpty()) {

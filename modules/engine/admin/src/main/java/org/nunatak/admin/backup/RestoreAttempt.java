@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.admin.AdminReads;
 import org.nunatak.admin.AdminService;
 import org.nunatak.admin.StatementReader;
@@ -74,15 +75,7 @@ final class RestoreAttempt {
   JobResult restoreBackup() {
     Manifest manifest = new BackupChain(store).readManifest(request.backupNumber());
     JobRequest.Replay replay = request.replay();
-    Catalog target =
-        replay == null
-            ? manifest.getCatalog()
-            : new CatalogReader(store)
-                .readCatalog(
-                    new ArchiveRecord.Id(replay.archiveId(), replay.lastSequence()),
-                    replay.throughPosition(),
-                    replay.lastTimedPosition(),
-                    replay.epochMillis());
+    Catalog target = readTargetCatalog(store, manifest, replay);
     ArchiveReplayer replayer =
         replay == null ? null : new ArchiveReplayer(this, gateway, store, replay, target.names());
     List<StoredContents> snapshots = listSnapshots(manifest);
@@ -109,8 +102,24 @@ final class RestoreAttempt {
               0);
     }
     job.beginCompletion(result);
-    catalog.restoreRules(target.accessRules(), target.shapeBindings(), job);
+    catalog.restoreShapeBindings(target.shapeBindings(), job);
+    if (checkpoint.lacksRoles()) {
+      catalog.restoreAccessRules(target.accessRules(), job);
+    }
     return result;
+  }
+
+  /** Returns the catalog at the end of {@code replay}, or that of {@code manifest} without one. */
+  static Catalog readTargetCatalog(
+      ObjectStore store, Manifest manifest, JobRequest.@Nullable Replay replay) {
+    return replay == null
+        ? manifest.getCatalog()
+        : new CatalogReader(store)
+            .readCatalog(
+                new ArchiveRecord.Id(replay.archiveId(), replay.lastSequence()),
+                replay.throughPosition(),
+                replay.lastTimedPosition(),
+                replay.epochMillis());
   }
 
   /** Returns the snapshots to commit before the replay, oldest first. A checkpoint counts them. */
@@ -161,7 +170,12 @@ final class RestoreAttempt {
       if (!supportsRelease040()) {
         saveCheckpoint(
             new JobCheckpoint.Restore(
-                0, checkpoint.sequence(), checkpoint.position(), 0, /* lacksTerms= */ true));
+                0,
+                checkpoint.sequence(),
+                checkpoint.position(),
+                0,
+                /* lacksTerms= */ true,
+                /* lacksRoles= */ true));
       }
     }
     if (!hasTimeline || checkpoint.lacksTerms()) {
@@ -171,11 +185,19 @@ final class RestoreAttempt {
       loader.mintTerms(job, location, manifest.termIndexes());
       admission.checkEmpty();
       // An owner of release 0.4.0 sets the roles only if the job has no checkpoint.
-      if (supportsRelease040()) {
+      boolean lacksRoles = !supportsRelease040();
+      if (!lacksRoles) {
         job.checkOwned();
         catalog.restoreAccessRules(accessRules, job);
       }
-      saveCheckpoint(new JobCheckpoint.Restore(0, checkpoint.sequence(), checkpoint.position(), 0));
+      saveCheckpoint(
+          new JobCheckpoint.Restore(
+              0,
+              checkpoint.sequence(),
+              checkpoint.position(),
+              0,
+              /* lacksTerms= */ false,
+              lacksRoles));
     }
   }
 
@@ -212,7 +234,7 @@ final class RestoreAttempt {
             names.stream().filter(name -> name.timestamp() == snapshot.timestamp()).toList());
       }
       saveCheckpoint(
-          new JobCheckpoint.Restore(index + 1, checkpoint.sequence(), checkpoint.position(), 0));
+          checkpoint.withProgress(index + 1, checkpoint.sequence(), checkpoint.position(), 0));
     }
   }
 
@@ -256,7 +278,7 @@ final class RestoreAttempt {
       List<RestoreLoader.Rows> rows, List<SnapshotName> names, long sequence, long position) {
     commitRows(rows);
     restoreNames(names);
-    saveCheckpoint(new JobCheckpoint.Restore(checkpoint.snapshotCount(), sequence, position, 0));
+    saveCheckpoint(checkpoint.withProgress(checkpoint.snapshotCount(), sequence, position, 0));
   }
 
   private void commitRows(List<RestoreLoader.Rows> rows) {
@@ -266,7 +288,7 @@ final class RestoreAttempt {
         rows,
         loadId ->
             saveCheckpoint(
-                new JobCheckpoint.Restore(
+                checkpoint.withProgress(
                     checkpoint.snapshotCount(),
                     checkpoint.sequence(),
                     checkpoint.position(),

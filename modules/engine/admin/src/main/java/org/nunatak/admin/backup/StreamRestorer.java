@@ -75,7 +75,8 @@ final class StreamRestorer implements AutoCloseable {
     commitStatements();
     long timestamp = admin.getReads().toTimestamp(lastCommitPosition);
     job.beginCompletion(new JobResult(0, timestamp, statementCount, 0));
-    catalog.restoreRules(rules.accessRules(), rules.shapeBindings(), job);
+    catalog.restoreShapeBindings(rules.shapeBindings(), job);
+    catalog.restoreAccessRules(rules.accessRules(), job);
     return new RestoreReport(timestamp, statementCount, end.getTermCount());
   }
 

@@ -37,13 +37,24 @@ public sealed interface JobCheckpoint {
    * @param position the source's position through which changes are committed
    * @param loadId the last load that the job may have asked to publish, or 0
    * @param lacksTerms whether the backup's terms have yet to be minted
+   * @param lacksRoles whether the backup's roles are to be set after the last commit
    */
   @Tag(0xB111)
   record Restore(
-      int snapshotCount, long sequence, long position, long loadId, @Since(5) boolean lacksTerms)
+      int snapshotCount,
+      long sequence,
+      long position,
+      long loadId,
+      @Since(5) boolean lacksTerms,
+      @Since(5) boolean lacksRoles)
       implements JobCheckpoint {
     public Restore(int snapshotCount, long sequence, long position, long loadId) {
-      this(snapshotCount, sequence, position, loadId, false);
+      this(snapshotCount, sequence, position, loadId, false, false);
+    }
+
+    /** Returns a later checkpoint of a restore whose terms are minted. */
+    public Restore withProgress(int snapshotCount, long sequence, long position, long loadId) {
+      return new Restore(snapshotCount, sequence, position, loadId, false, lacksRoles);
     }
   }
 

@@ -5,8 +5,9 @@ import com.google.common.io.CountingInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.load.parse.DocumentPart;
@@ -32,7 +33,7 @@ final class DocumentSender {
   private final SendTotals totals;
   private final InputBlankQuads blankQuads;
   private final List<RemoteSession> partSessions = new ArrayList<>();
-  private final Set<Integer> partIndexesWithTermIds = ConcurrentHashMap.newKeySet();
+  private final Map<Integer, RemoteSession> termIdSourcesByPart = new ConcurrentHashMap<>();
   private final InputCoverage coverage;
   private boolean wasReadToEnd;
   private long failedPartIndex = Long.MAX_VALUE;
@@ -80,7 +81,12 @@ final class DocumentSender {
 
   /** Makes the next result of each part supply its graph IDs and its quads with blank nodes. */
   void discardTermIds() {
-    partIndexesWithTermIds.clear();
+    termIdSourcesByPart.clear();
+  }
+
+  /** Returns the sessions that have supplied graph IDs or quads with blank nodes. */
+  Collection<RemoteSession> getTermIdSources() {
+    return termIdSourcesByPart.values();
   }
 
   /** Starts a request for each part that no session has. Errors go to {@link #getFailure}. */
@@ -212,7 +218,7 @@ final class DocumentSender {
           if (coverage.recordParsedPart(partIndex, result.parsedText())) {
             totals.addResult(result);
           }
-          if (partIndexesWithTermIds.add(partIndex)) {
+          if (termIdSourcesByPart.putIfAbsent(partIndex, session) == null) {
             blankQuads.addQuads(result.blankQuads());
             graphs.addGraphs(result.graphIds());
           }

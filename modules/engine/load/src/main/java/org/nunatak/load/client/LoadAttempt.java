@@ -7,10 +7,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Queue;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -37,6 +39,7 @@ import org.nunatak.load.protocol.LoadMethods.Samples;
 import org.nunatak.load.protocol.LoadMethods.SealedQuads;
 import org.nunatak.load.protocol.LoadMethods.SessionProgress;
 import org.nunatak.load.protocol.LoadMethods.StagedData;
+import org.nunatak.load.protocol.LoadMethods.TimelineState;
 import org.nunatak.load.service.ReplacementGuard;
 import org.nunatak.protocol.Futures;
 import org.nunatak.rpc.RpcMethod;
@@ -71,6 +74,9 @@ final class LoadAttempt implements AutoCloseable {
 
   /** Identifies the history of the term IDs that this loader holds. */
   private long timelineOffset;
+
+  /** The sessions that have supplied the target graph's ID, the snapshot or the retractions. */
+  private final Set<RemoteSession> historySources = new HashSet<>();
 
   private int replacedGraphCount;
   private long earlierStatementCount;
@@ -181,19 +187,21 @@ final class LoadAttempt implements AutoCloseable {
   }
 
   private List<StagedData> stageInput() throws InterruptedException {
-    timelineOffset = requestTimelineOffset();
+    timelineOffset = requestTimeline().offset();
     InputGraphs graphs = new InputGraphs(options, internTargetGraph());
     GroupLoad load = null;
     boolean hasReportedInput = false;
     while (true) {
       phase = Phase.PARSING;
       sendMissingParts(graphs);
-      long currentOffset = requestTimelineOffset();
-      if (currentOffset != timelineOffset) {
-        timelineOffset = currentOffset;
-        discardParsedInput();
-        graphs = new InputGraphs(options, internTargetGraph());
-        hasReportedInput = false;
+      TimelineState timeline = requestTimeline();
+      if (timeline.offset() != timelineOffset) {
+        timelineOffset = timeline.offset();
+        if (!isInputValid(timeline)) {
+          discardParsedInput();
+          graphs = new InputGraphs(options, internTargetGraph());
+          hasReportedInput = false;
+        }
         continue;
       }
       if (!hasSentInput()) {
@@ -230,11 +238,34 @@ final class LoadAttempt implements AutoCloseable {
     }
   }
 
-  /** Returns 0 for a single loader that only adds, since no node uses the term IDs it holds. */
-  private long requestTimelineOffset() throws InterruptedException {
+  /** The offset is 0 for a single loader that only adds, since no node uses its term IDs. */
+  private TimelineState requestTimeline() throws InterruptedException {
     return options.isReplacement() || options.getLoaderCount() > 1
-        ? callAnySession(LoadMethods.GET_TIMELINE_OFFSET, Empty.INSTANCE)
-        : 0;
+        ? callAnySession(LoadMethods.GET_TIMELINE, Empty.INSTANCE)
+        : new TimelineState(0, false);
+  }
+
+  /**
+   * Returns whether all that this loader holds is valid in {@code timeline}. A process that has
+   * used an abandoned term or snapshot never serves the new history; see journal/lineage.md.
+   */
+  private boolean isInputValid(TimelineState timeline) {
+    if (timeline.bindsQuads() && !blankQuads.listBatches().isEmpty()) {
+      return false;
+    }
+    Set<RemoteSession> sources = new HashSet<>(historySources);
+    senders.forEach(sender -> sources.addAll(sender.getTermIdSources()));
+    // The poll comes last, to prove that the session's own process has reported the offset.
+    return sources.stream()
+        .allMatch(session ->
+            hasCurrentOffset(session)
+                && callSession(session, LoadMethods.POLL_SESSION, session.createPoll()) != null);
+  }
+
+  /** Returns whether the node of {@code session} reports {@link #timelineOffset}. */
+  private boolean hasCurrentOffset(RemoteSession session) {
+    TimelineState timeline = callSession(session, LoadMethods.GET_TIMELINE, Empty.INSTANCE);
+    return timeline != null && timeline.offset() == timelineOffset;
   }
 
   /** Requires that no part is in flight. */
@@ -242,6 +273,7 @@ final class LoadAttempt implements AutoCloseable {
     warningListener.accept("the cluster was restarted or restored; sending all input again");
     sessions.listSessions().forEach(RemoteSession::discard);
     senders.forEach(DocumentSender::discardTermIds);
+    historySources.clear();
     blankQuads.resetQuads();
     hasSentAllBlankQuads = false;
   }
@@ -283,23 +315,35 @@ final class LoadAttempt implements AutoCloseable {
     String graphIri = options.graphIri();
     return graphIri == null
         ? IndexOrder.DEFAULT_GRAPH
-        : callAnySession(LoadMethods.INTERN_GRAPH, new GraphName(graphIri));
+        : callAnySession(LoadMethods.INTERN_GRAPH, new GraphName(graphIri), historySources::add);
   }
 
-  /** Sends a request that is harmless to repeat, until a session outlasts it. */
   private <Q, R> R callAnySession(RpcMethod<Q, R> method, Q request) throws InterruptedException {
-    R response = null;
-    while (response == null) {
-      response = callSession(sessions.acquireSession(0), method, request);
+    return callAnySession(method, request, _ -> {});
+  }
+
+  /**
+   * Repeats an idempotent request until a session answers, and passes that to {@code
+   * sourceListener}.
+   */
+  private <Q, R> R callAnySession(
+      RpcMethod<Q, R> method, Q request, Consumer<RemoteSession> sourceListener)
+      throws InterruptedException {
+    while (true) {
+      RemoteSession session = sessions.acquireSession(0);
+      R response = callSession(session, method, request);
+      if (response != null) {
+        sourceListener.accept(session);
+        return response;
+      }
     }
-    return response;
   }
 
   private void reportInput(InputGraphs graphs) throws InterruptedException {
     long snapshot =
         options.getLoaderCount() == 1
             ? 0
-            : callAnySession(LoadMethods.GET_SNAPSHOT, Empty.INSTANCE);
+            : callAnySession(LoadMethods.GET_SNAPSHOT, Empty.INSTANCE, historySources::add);
     InputSummary summary =
         graphs.createSummary(totals.getQuadCount(), totals.getInvalidLineCount(), snapshot);
     checkReplacement(summary);
@@ -329,12 +373,12 @@ final class LoadAttempt implements AutoCloseable {
       matchesBlankNodes = state.matchingShard() == membership.index();
     }
     RemoteSession session = sessions.acquireSession(0);
-    Long sessionOffset = callSession(session, LoadMethods.GET_TIMELINE_OFFSET, Empty.INSTANCE);
-    if (sessionOffset == null || sessionOffset != timelineOffset) {
+    if (!hasCurrentOffset(session)) {
       // The retraction is still needed, so the caller repeats its own check of the timeline.
       return;
     }
     retractingSession = session;
+    historySources.add(session);
     replacedGraphCount = graphIds.length;
     earlierStatementCount = 0;
     for (int start = 0; start < graphIds.length; start += RETRACTION_GRAPH_COUNT) {

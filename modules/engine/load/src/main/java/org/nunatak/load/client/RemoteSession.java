@@ -148,15 +148,15 @@ final class RemoteSession {
     }
   }
 
+  LoadMethods.Poll createPoll() {
+    return new LoadMethods.Poll(getSessionId(), loadSessionCount.getAsInt());
+  }
+
   private void pollUntilClosed() {
     try {
       while (!isLost.get()) {
         Thread.sleep(POLL_INTERVAL);
-        progress =
-            retryingConnection.call(
-                LoadMethods.POLL_SESSION,
-                new LoadMethods.Poll(getSessionId(), loadSessionCount.getAsInt()),
-                CONTROL_TIMEOUT);
+        progress = retryingConnection.call(LoadMethods.POLL_SESSION, createPoll(), CONTROL_TIMEOUT);
         if (progress.isPartitioned() && hasConnectedNode.getAsBoolean()) {
           markLost(
               new StoreException(

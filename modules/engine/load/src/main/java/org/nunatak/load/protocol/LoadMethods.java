@@ -68,12 +68,8 @@ public final class LoadMethods {
   public static final RpcMethod<Empty, Long> GET_SNAPSHOT =
       RpcMethod.of("snapshot", Empty.class, Long.class);
 
-  /**
-   * Returns a number that changes with each fork of the timeline. A fork may abandon terms, whose
-   * IDs are then minted for others.
-   */
-  public static final RpcMethod<Empty, Long> GET_TIMELINE_OFFSET =
-      RpcMethod.of("timeline", Empty.class, Long.class);
+  public static final RpcMethod<Empty, TimelineState> GET_TIMELINE =
+      RpcMethod.of("timeline", Empty.class, TimelineState.class);
 
   /** Takes the timestamp of a commit. */
   public static final RpcMethod<Long, Long> COUNT_RETRACTIONS =
@@ -212,6 +208,14 @@ public final class LoadMethods {
    *     restricted user; for other users, release 0.4.0 leaves it empty
    */
   public record GroupLoad(long loadId, List<Long> processIds, String signature) {}
+
+  /**
+   * The current timeline. A fork of it may abandon terms, whose IDs are then minted for others.
+   *
+   * @param offset changes with each fork
+   * @param bindsQuads whether nodes refuse this user's {@link SealedQuads} of another offset
+   */
+  public record TimelineState(long offset, boolean bindsQuads) {}
 
   /**
    * The progress of a loader.

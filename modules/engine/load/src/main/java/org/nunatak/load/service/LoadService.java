@@ -163,7 +163,7 @@ public final class LoadService implements AutoCloseable {
                     graphScanner,
                     user.access()));
     bind(LoadMethods.GET_SNAPSHOT, (_, _, _) -> requestTimestamp());
-    bind(LoadMethods.GET_TIMELINE_OFFSET, (_, _, _) -> requestTimelineOffset());
+    bind(LoadMethods.GET_TIMELINE, (_, _, user) -> requestTimeline(user));
     bind(LoadMethods.COUNT_RETRACTIONS, (timestamp, _, user) -> countRetractions(timestamp, user));
     bind(
         LoadMethods.SORT_SESSION,
@@ -364,10 +364,11 @@ public final class LoadService implements AutoCloseable {
                 () -> gateway.requestTimestamp(ticket, LoadSession.SNAPSHOT_TIMEOUT)));
   }
 
-  private long requestTimelineOffset() {
+  private LoadMethods.TimelineState requestTimeline(LoadUser user) {
     // A node gets no snapshot until it knows the timeline of the leader.
     requestTimestamp();
-    return gateway.getTimelines().getTimeline().getLatestOffset();
+    return new LoadMethods.TimelineState(
+        gateway.getTimelines().getTimeline().getLatestOffset(), user.isRestricted());
   }
 
   private Empty closeSession(SessionKey key) {

@@ -8,6 +8,8 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -15,6 +17,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.nunatak.gateway.Gateway;
 import org.nunatak.load.TestCluster;
 import org.nunatak.load.parse.RdfFormat;
 
@@ -49,7 +52,7 @@ class TimelineForkTest {
     }
   }
 
-  private void replaceGraph(LoadConnection endpoint, String graphIri, String text)
+  private List<String> replaceGraph(LoadConnection endpoint, String graphIri, String text)
       throws IOException, InterruptedException {
     LoadOptions options =
         new LoadOptions(
@@ -63,15 +66,17 @@ class TimelineForkTest {
             null,
             directory,
             32 << 10);
+    List<String> warnings = new CopyOnWriteArrayList<>();
     try (BulkLoad load =
         new BulkLoad(
             endpoint,
             List.of("-"),
             new ByteArrayInputStream(text.getBytes(StandardCharsets.UTF_8)),
             options,
-            _ -> {})) {
+            warnings::add)) {
       load.run();
     }
+    return warnings;
   }
 
   private static String formatLiterals(int count) {
@@ -106,6 +111,30 @@ class TimelineForkTest {
           .anyMatch(line -> line.startsWith("<urn:s> <urn:p> \"1\""))
           .anyMatch(line -> line.matches("_:\\S+ <urn:q> <urn:o>"));
       assertThat(current.readGraph(0, "urn:other")).hasSize(OTHER_TERM_COUNT);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"timeline", "intern", "part"})
+  void aReplacementSendsItsInputOnceIfItsSessionOutlastsTheFork(String lastMethodName)
+      throws Exception {
+    try (TestCluster cluster = new TestCluster(directory.resolve("cluster"), 1)) {
+      Gateway gateway = cluster.getWriters(0).getGateway();
+      long initialOffset = gateway.getTimelines().getTimeline().getLatestOffset();
+      AtomicBoolean isForked = new AtomicBoolean();
+      cluster.setRequestListener((_, methodName) -> {
+        if (methodName.equals(lastMethodName) && !isForked.getAndSet(true)) {
+          gateway.getTimelines().beginTimeline(initialOffset, cluster.getSnapshot(0)).join();
+        }
+      });
+
+      List<String> warnings =
+          replaceGraph(cluster.connect(0), GRAPH, "<urn:s> <urn:p> 1 . [] <urn:q> <urn:o> .");
+
+      assertThat(gateway.getTimelines().getTimeline().getLatestOffset())
+          .isNotEqualTo(initialOffset);
+      assertThat(warnings).isEmpty();
+      assertThat(cluster.readGraph(0, GRAPH)).hasSize(2);
     }
   }
 }
