@@ -12,7 +12,7 @@ Without checkpoints, no job could continue after its first commit.
 
 **Fix.** In cluster version 4, a job also sets the roles before its first checkpoint.
 
-**Cost.** Until the finalization, a job that fails or is cancelled after that checkpoint leaves the roles, as in 0.4.0. A node of 0.5.0 refuses the next restore until they are removed.
+**Cost.** Until the finalization, a job that fails or is cancelled after that checkpoint leaves the roles, as in 0.4.0. A node of 0.5.0 refused the next restore until they were removed, which [a later fix](new-restore-sets-roles-twice.md) changed.
 A restore from a directory has no other owner, and is unchanged.
 
 **Test.** `SharedStorageJobTest.aRestoreSetsTheRolesBeforeItsFirstCheckpointOnlyInVersion4` failed without the fix. It feigns the version; only the tester's scenario ran 0.4.0.

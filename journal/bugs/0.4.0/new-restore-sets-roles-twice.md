@@ -1,0 +1,17 @@
+# In cluster version 4, a restore job set the roles twice
+
+**Found by.** An independent tester of loads and jobs (a model). It was a regression of [another fix](new-restore-finished-by-040-lacks-roles.md).
+
+**How it showed.** An administrator removed a restored role while the job ran, and its user got 403. When the job ended, the role was back.
+Also, the roles that a failed job had left made the cluster refuse its rerun, which 0.4.0 accepted.
+
+**Cause.** That fix added a step before the first checkpoint, and kept the one after the last commit. The admission did not compare the cluster's roles with the backup's.
+
+**Attempts.** A check of the cluster version at the end was rejected without a trial: a finalization during the job would still set the roles twice.
+
+**Fix.** A checkpoint of version 5 records that the roles are yet to be set, so one of version 4 means what it did in 0.4.0.
+A job is admitted if each role of the cluster equals one that it will set. That grants no more than the source did, so [078](078-roles-of-cancelled-restore.md) stays fixed.
+
+**Cost.** A restore from a directory is admitted before the node knows its roles, so it still refuses such a cluster.
+
+**Test.** `SharedStorageJobTest.aRestoreThatBeganInVersion4SetsTheRolesOnce` and `RestoreAdmissionTest.aJobAcceptsOnlyRolesThatEqualThoseOfItsBackup` failed without the fix.
