@@ -68,6 +68,7 @@ final class Leadership {
    * Starts the poll.
    *
    * @param isLogRestored whether the log was unverified, and no leader has served since
+   * @param followsIncompleteLeader whether no leader has served since one refused service
    * @param mayFollowFullStop whether this process has not heard from a serving leader
    */
   Leadership(
@@ -79,6 +80,7 @@ final class Leadership {
       PeerHealth peerHealth,
       Executor planningExecutor,
       boolean isLogRestored,
+      boolean followsIncompleteLeader,
       boolean mayFollowFullStop) {
     handover = new Handover(context);
     slowNodes = new SlowNodeDetector(peerHealth);
@@ -88,6 +90,7 @@ final class Leadership {
             transport,
             context,
             isLogRestored,
+            followsIncompleteLeader,
             mayFollowFullStop ? lineage.forkTimeline(isLogRestored) : 0);
     heartbeats = new HeartbeatSender(self, transport, context, slowNodes, lineage);
     this.context = context;

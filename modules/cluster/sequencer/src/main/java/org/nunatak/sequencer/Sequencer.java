@@ -61,6 +61,7 @@ import org.nunatak.sequencer.delivery.LogStreamServer;
 import org.nunatak.sequencer.delivery.ServedLog;
 import org.nunatak.sequencer.delivery.VoterLog;
 import org.nunatak.sequencer.leader.ControlPlaneCounters;
+import org.nunatak.sequencer.leader.IncompleteLogNotices;
 import org.nunatak.sequencer.leader.KeyExpiry;
 import org.nunatak.sequencer.leader.LeaderContext;
 import org.nunatak.sequencer.leader.LogAppender;
@@ -95,6 +96,7 @@ public final class Sequencer implements AutoCloseable {
 
   private final SnapshotHistory history;
   private final KeyExpiry keyExpiry;
+  private final IncompleteLogNotices incompleteLogNotices;
   private final ReplicatedLog log;
   private final LogServer logServer;
   private final SnapshotDelegate snapshotDelegate;
@@ -158,6 +160,7 @@ public final class Sequencer implements AutoCloseable {
     diskSpace = environment.getDiskSpaceMonitor();
     keyExpiry = new KeyExpiry(settings, committedLog.getOutcomes(), loop.getNanoTime());
     history = new SnapshotHistory(settings.retention());
+    incompleteLogNotices = new IncompleteLogNotices(loop, transport);
 
     log =
         RaftLog.open(
@@ -184,6 +187,7 @@ public final class Sequencer implements AutoCloseable {
       hasSeenServingLeader = true;
       log.clearUnverifiedHistory();
     }
+    incompleteLogNotices.recordHeartbeat(heartbeat);
     history.addSample(loop.getNanoTime(), heartbeat.snapshot());
     keyExpiry.addSample(loop.getNanoTime(), heartbeat.snapshot());
   }
@@ -525,6 +529,7 @@ public final class Sequencer implements AutoCloseable {
               peerHealth,
               planningExecutor,
               log.hasBeenUnverified(),
+              incompleteLogNotices.hasUnresolvedNotice(),
               !hasSeenServingLeader);
       leadership.tick();
     }

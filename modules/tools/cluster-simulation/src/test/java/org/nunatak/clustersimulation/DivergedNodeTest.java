@@ -344,6 +344,56 @@ final class DivergedNodeTest {
     assertThat(haltedMembers).isEmpty();
   }
 
+  /** The other nodes report to each new leader before the diverged node's check arrives. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theSuccessorOfAnIncompleteLeaderWaitsForADelayedHistoryCheck(boolean killsLeader) {
+    Member leader = startClusterWithIncompleteLeader();
+    diverged
+        .getSession()
+        .getTransport()
+        .setCallDelay(
+            LeaderMethods.CHECK_HISTORY.name(), () -> context.delay(Duration.ofMillis(700)));
+    if (killsLeader) {
+      leader.getMachine().kill();
+    }
+    Member writer = leader == others.getFirst() ? others.getLast() : others.getFirst();
+
+    List<CompletableFuture<Long>> commits = new ArrayList<>();
+    for (int count = 0; count < 250; count++) {
+      commits.add(commitQuad(writer));
+      simulation.runFor(Duration.ofMillis(100));
+    }
+    simulation.runFor(TIMEOUT);
+
+    assertThat(commits).allMatch(CompletableFuture::isCompletedExceptionally);
+    assertThat(countLossReports()).isGreaterThan(2);
+    assertThat(haltedMembers).isEmpty();
+  }
+
+  @Test
+  void theClusterResumesServiceAfterTheNodeWithTheLostCommitsIsStopped() {
+    startClusterWithIncompleteLeader();
+
+    diverged.getMachine().kill();
+    simulation.runFor(Duration.ofSeconds(13));
+
+    assertThat(simulation.await(commitQuad(others.getFirst()))).isPositive();
+  }
+
+  /** Returns the leader. The cluster has a majority without it and the diverged node. */
+  private Member startClusterWithIncompleteLeader() {
+    startCluster(7);
+    List<Runnable> rollbacks = takeDeviceSnapshots();
+    commitQuads(diverged, LOST_COMMIT_COUNT);
+    rollBackOthers(rollbacks, 0, false);
+    Member leader = cluster.findMember(getTracker(others.getFirst()).getLeader().nodeId());
+    cluster.startMember(diverged);
+    simulation.runUntil(() -> countLossReports() > 0, TIMEOUT);
+    simulation.runFor(Duration.ofMillis(500));
+    return leader;
+  }
+
   @ParameterizedTest
   @CsvSource({"false, 0, 0", "true, 0, 0", "true, 1, 0", "true, 0, 3"})
   void anIntactNodeDoesNotUseTheTermIdsOfLostCommits(

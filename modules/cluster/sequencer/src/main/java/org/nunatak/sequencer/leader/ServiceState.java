@@ -18,7 +18,8 @@ import org.slf4j.LoggerFactory;
  * them has applied an entry that this log lacks.
  *
  * <p>Writes always wait for the reports of more than half of all nodes. Queries wait for them only
- * up to {@link #POLL_TIMEOUT}, unless this log comes from restored files.
+ * up to {@link #POLL_TIMEOUT}, unless this log comes from restored files. After an incomplete
+ * leader, both first wait up to that timeout for all nodes.
  */
 public final class ServiceState {
   private static final Logger LOGGER = LoggerFactory.getLogger(ServiceState.class);
@@ -49,16 +50,23 @@ public final class ServiceState {
   private volatile Phase phase;
   private long phaseStartNanos;
   private int confirmingVoterCount;
+  private boolean awaitsAllNodes;
 
   /**
    * Starts the poll.
    *
    * @param isLogRestored whether the log was unverified, and no leader has served since
+   * @param followsIncompleteLeader see {@link IncompleteLogNotices#hasUnresolvedNotice}
    * @param timelinePosition the record of a new timeline, before whose commit the poll does not
    *     end, or 0
    */
   public ServiceState(
-      Transport transport, LeaderContext context, boolean isLogRestored, long timelinePosition) {
+      Transport transport,
+      LeaderContext context,
+      boolean isLogRestored,
+      boolean followsIncompleteLeader,
+      long timelinePosition) {
+    awaitsAllNodes = followsIncompleteLeader;
     this.transport = transport;
     term = context.log().getTerm();
     this.timelinePosition = timelinePosition;
@@ -104,9 +112,9 @@ public final class ServiceState {
     }
   }
 
-  /** Ends the poll if more than half of all nodes have reported, and returns whether it did. */
+  /** Ends the poll if enough nodes have reported, and returns whether it did. */
   public boolean tryActivate() {
-    if (!isPolling() || !isTimelineCommitted() || !context.nodes().isMajority(this::hasReported)) {
+    if (!isPolling() || !isTimelineCommitted() || !hasEnoughReports()) {
       return false;
     }
     enterPhase(Phase.ACTIVE);
@@ -117,8 +125,16 @@ public final class ServiceState {
   public void markIncomplete(long position) {
     if (!isIncomplete()) {
       enterPhase(Phase.INCOMPLETE);
+      notifyVoters();
       context.log().getLatestVoters().forEach(voter -> probeVoter(voter, position));
     }
+  }
+
+  private void notifyVoters() {
+    context
+        .log()
+        .getLatestVoters()
+        .forEach(voter -> transport.send(voter, IncompleteLogNotices.METHOD, term));
   }
 
   /**
@@ -154,6 +170,13 @@ public final class ServiceState {
 
   public void handleTick() {
     long elapsedNanos = context.loop().getNanoTime() - phaseStartNanos;
+    if (isIncomplete()) {
+      // A voter may have missed the earlier notices, or restarted.
+      notifyVoters();
+    } else if (awaitsAllNodes && elapsedNanos > POLL_TIMEOUT.toNanos()) {
+      awaitsAllNodes = false;
+      tryActivate();
+    }
     if (phase == Phase.POLLING && isTimelineCommitted() && elapsedNanos > POLL_TIMEOUT.toNanos()) {
       LOGGER.warn("serving only queries: {}", describePoll());
       enterPhase(Phase.ACTIVE);
@@ -179,6 +202,13 @@ public final class ServiceState {
 
   private boolean isTimelineCommitted() {
     return context.committedLog().getHead().position() >= timelinePosition;
+  }
+
+  private boolean hasEnoughReports() {
+    return context.nodes().isMajority(this::hasReported)
+        && (!awaitsAllNodes
+            || context.getState().getNodes().stream()
+                .allMatch(node -> hasReported(node.getNodeId())));
   }
 
   private boolean hasReported(long nodeId) {
