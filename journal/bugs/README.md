@@ -163,10 +163,12 @@ Found while those were fixed:
 - [`load DIRECTORY` loaded `old.nt_`](0.4.0/new-directory-loads-disabled-file.md)
 - [Paged aggregates ignored the order of a DISTINCT subquery](0.4.0/new-distinct-subquery-order.md)
 - [A recovered copy stopped a healthy cluster](0.4.0/new-drill-stops-cluster.md)
+- [A recovery drill suspends the original cluster (open)](0.4.0/new-drill-suspends-cluster.md)
 - [`load --join ""` was accepted](0.4.0/new-empty-join-name.md)
 - [A valid replacement failed with a SHACL violation after a valid edit](0.4.0/new-false-violation-of-replacement.md)
 - [A file that grew after it was read did not fail the load](0.4.0/new-file-changed-after-read.md)
 - [Pages over a sorted subquery lose rows if another operator follows it](0.4.0/new-filtered-subquery-pages-lose-rows.md)
+- [A loader discarded valid input after a fork of the timeline](0.4.0/new-fork-discards-valid-input.md)
 - [The web page's formatter changed a literal after an IRI with `|` and `#`](0.4.0/new-formatter-lenient-iris.md)
 - [A full leader resigned without a successor, or appended records without end](0.4.0/new-full-leader-resigns.md)
 - [A node whose disk alone was full halted, and could not start again](0.4.0/new-full-minority-disk.md)
@@ -207,6 +209,7 @@ Found while those were fixed:
 - [A replay could take the terms of another history](0.4.0/new-replay-on-foreign-terms.md)
 - [A replayed load wrote its audit line twice](0.4.0/new-replayed-load-logged-twice.md)
 - [A restore that 0.4.0 finished lacked the backup's roles](0.4.0/new-restore-finished-by-040-lacks-roles.md)
+- [In cluster version 4, a restore job set the roles twice](0.4.0/new-restore-sets-roles-twice.md)
 - [A restore to a time within a reverted clock step had the wrong commits](0.4.0/new-restore-within-reverted-clock-step.md)
 - [A leader that resumed from a pause advised a recovery](0.4.0/new-resumed-leader-advises-recover.md)
 - [A rewound survivor ignored a recovered member](0.4.0/new-rewound-survivor-members.md)
@@ -221,6 +224,7 @@ Found while those were fixed:
 - [A pause and a failover backdated commits under one wrong clock](0.4.0/new-stale-announcement-backdates-commits.md)
 - [Stalled reads hung queries on a node that looked healthy](0.4.0/new-stalled-reads.md)
 - [A start exited without inodes, and SIGTERM waited for disk space](0.4.0/new-start-and-stop-on-full-disk.md)
+- [The successor of an incomplete leader could accept writes](0.4.0/new-successor-of-incomplete-leader.md)
 - [A recovered survivor advised emptying its data directory](0.4.0/new-survivor-advised-to-empty-directory.md)
 - [After a rollback of the devices, a time names another snapshot (open)](0.4.0/new-time-after-device-rollback.md)
 - [The error for a blocked handler could have a success status](0.4.0/new-timeout-with-success-status.md)

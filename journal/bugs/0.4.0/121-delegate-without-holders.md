@@ -53,3 +53,11 @@ coordinator alone, because `StageCoordinator.runFragments` tried the owners only
 **Cost.** Their work is repeated, and `--analyze` counts their rows twice.
 
 **Test.** `DelegatedStagesTest.failureOfALaterFragmentOnReadCopiesRepeatsAllOnTheOwners` fails without the fix.
+
+## A fifth cause, open: a copy refuses its snapshot
+
+The test failed once more with one failed attempt, at a load of 90 on 32 cores. The module's tests now log the reason. Loops at the lowest priority beside that load, with three seeds, then failed in 3 of 66 runs,
+each with `WRONG_NODE`, "the node does not have all statements at snapshot". No answer was wrong. Pauses of the whole process, 24 runs at normal priority and 80 runs with one seed showed nothing.
+
+`StageSnapshots` refuses so if the node has not applied the snapshot within 500 ms, or if its copy is incomplete there. The first is intended, and would make the test's count of zero too strict for starved nodes.
+Which of the two it was is not known, so the test is unchanged.
