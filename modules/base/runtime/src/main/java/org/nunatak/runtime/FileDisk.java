@@ -22,6 +22,9 @@ import org.slf4j.LoggerFactory;
 
 /** A directory of the file system. */
 public final class FileDisk implements Disk {
+  /** For a file system that reports no size, such as ramfs. Sums of it do not overflow. */
+  private static final long UNKNOWN_USABLE_BYTES = 1L << 50;
+
   private static final Logger LOGGER = LoggerFactory.getLogger(FileDisk.class);
 
   private final Path directory;
@@ -185,7 +188,10 @@ public final class FileDisk implements Disk {
 
   @Override
   public long getUsableBytes() {
-    return directory.toFile().getUsableSpace();
+    long usableBytes = directory.toFile().getUsableSpace();
+    boolean isSizeUnknown =
+        usableBytes == 0 && directory.toFile().getTotalSpace() == 0 && Files.isDirectory(directory);
+    return isSizeUnknown ? UNKNOWN_USABLE_BYTES : usableBytes;
   }
 
   @Override

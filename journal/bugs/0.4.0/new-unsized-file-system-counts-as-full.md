@@ -1,0 +1,13 @@
+# A file system without a size counted as full
+
+**Found by** CI, in which `test_chmod_without_birth_times` no longer got past its setup.
+
+**How it showed.** A node on ramfs took no commits, so two of three nodes could not commit.
+
+**Cause.** ramfs reports a size of 0 and no free space. Since a node with a full disk pauses, it paused for ever.
+
+**Wrong guess.** That the first failed setup came from an overloaded machine.
+
+**Fix.** `FileDisk` takes a size of 0 for an unknown one, and reports ample space. Writes that find none still wait.
+
+**Test.** That test's setup failed twice before the fix, and passes with it. It is an expected failure for another reason, so CI would only report a return of this bug, and not fail.
