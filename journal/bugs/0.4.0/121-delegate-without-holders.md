@@ -54,10 +54,16 @@ coordinator alone, because `StageCoordinator.runFragments` tried the owners only
 
 **Test.** `DelegatedStagesTest.failureOfALaterFragmentOnReadCopiesRepeatsAllOnTheOwners` fails without the fix.
 
-## A fifth cause, open: a copy refuses its snapshot
+## A fifth cause: a copy did not resume after its flush
 
-The test failed once more with one failed attempt, at a load of 90 on 32 cores. The module's tests now log the reason. Loops at the lowest priority beside that load, with three seeds, then failed in 3 of 66 runs,
-each with `WRONG_NODE`, "the node does not have all statements at snapshot". No answer was wrong. Pauses of the whole process, 24 runs at normal priority and 80 runs with one seed showed nothing.
+**How it showed.** The test failed in two CI runs with one failed attempt. The module's tests now log the reason: `WRONG_NODE`, "the node does not have all statements at snapshot". No answer was wrong.
 
-`StageSnapshots` refuses so if the node has not applied the snapshot within 500 ms, or if its copy is incomplete there. The first is intended, and would make the test's count of zero too strict for starved nodes.
-Which of the two it was is not known, so the test is unchanged.
+**Wrong guesses.** Overload, a stalled disk, and a range move that leaves a gap in a copy. Pauses of the process and a frozen file system showed nothing. A test that tolerated some refusals was written and dropped, since it hid the defect.
+
+**Cause.** An independent reviewer (a model) reproduced it in 5 of 40 shortened runs. `DROP ALL` fills a copy's memtable, so `CopySession` queues the later log parts until the flush. Only the next part resumed that queue,
+up to 1.2 s later, and a stage waits 500 ms for a copy.
+
+**Fix.** Each tick resumes the queue. Nine runs then had no refusal.
+
+**Test.** A slow flush can still take over 500 ms, and the refusal is then intended. So the test now waits until the copies have applied each update, and still allows no failed attempt.
+That wait also hides the defect, which has no test of its own yet.

@@ -272,6 +272,8 @@ final class CopySession implements AutoCloseable {
 
   private void tick() {
     context.loop().schedule(TICK_INTERVAL, this::tick);
+    // Parts stay queued while the memtable is full, and no further part may follow its flush.
+    applyQueuedParts();
     // In this order, because a part is queued before it counts as offered.
     long position = offeredPosition;
     if (queuedBytes.get() == 0) {

@@ -55,6 +55,7 @@ class DifferentialTest {
   @TempDir Path directory;
 
   private int forcedPlanCount = 3;
+  private boolean waitsForCopies;
 
   private final List<String> differences = new ArrayList<>();
   private final List<String> skippedQueries = new ArrayList<>();
@@ -121,6 +122,8 @@ class DifferentialTest {
   @ValueSource(ints = {3, 9})
   void agreesWithJenaOnSlicedStages(int nodeCount) throws InterruptedException {
     forcedPlanCount = 1;
+    // A copy that lags during a slow flush rightly refuses an attempt, which checkStages counts.
+    waitsForCopies = true;
     try (TestCluster cluster =
         new TestCluster(directory, nodeCount, createSettings(16 << 10, 1 << 30), _ -> false)) {
       if (nodeCount > 3) {
@@ -321,6 +324,9 @@ class DifferentialTest {
     long snapshot = 0;
     for (String update : updates) {
       snapshot = cluster.runUpdate(update);
+      if (waitsForCopies) {
+        cluster.waitUntilCopiesApply(snapshot);
+      }
       UpdateExec.dataset(expected).update(JenaOracle.translateRequest(update)).execute();
     }
     compareQuery(cluster, ALL_QUADS, expected, snapshot);

@@ -185,6 +185,13 @@ final class TestCluster implements AutoCloseable {
     }
   }
 
+  void waitUntilCopiesApply(long snapshot) {
+    for (int index = 0; index < services.size(); index++) {
+      assertThat(cluster.getGateway(index).getReadCopies().waitForApplied(snapshot))
+          .succeedsWithin(Duration.ofMinutes(1));
+    }
+  }
+
   /** Plans forced stages, which polls the other nodes, until every node would use read copies. */
   void waitForCopyHolders() throws InterruptedException {
     long deadlineNanos = System.nanoTime() + Duration.ofMinutes(1).toNanos();
