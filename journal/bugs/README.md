@@ -230,6 +230,7 @@ Found while those were fixed:
 - [The error for a blocked handler could have a success status](0.4.0/new-timeout-with-success-status.md)
 - [A command aborted its request when its token expired](0.4.0/new-token-expiry-aborts-command.md)
 - [A typographic quote ended a phrase that an ASCII quote began](0.4.0/new-typographic-quotes.md)
+- [A file system without a size counted as full](0.4.0/new-unsized-file-system-counts-as-full.md)
 - [Behind a load balancer, a command aborts if its token cannot be verified (open)](0.4.0/new-unverifiable-token-behind-proxy.md)
 - [A validation with a high limit got 413 for little data](0.4.0/new-validation-reserves-for-its-limit.md)
 - [The verification of a running archive reported a gap](0.4.0/new-verify-of-live-archive-reports-gap.md)
