@@ -66,4 +66,4 @@ up to 1.2 s later, and a stage waits 500 ms for a copy.
 **Fix.** Each tick resumes the queue. Nine runs then had no refusal.
 
 **Test.** A slow flush can still take over 500 ms, and the refusal is then intended. So the test now waits until the copies have applied each update, and still allows no failed attempt.
-That wait also hides the defect, which has no test of its own yet.
+That wait also hides the defect, so `CopyFlushTest` shows it in the simulation: a copy applies the commit within 35 ms, and without the fix after 27 s or more.
