@@ -10,4 +10,4 @@
 
 **Fix.** `FileDisk` takes a size of 0 for an unknown one, and reports ample space. Writes that find none still wait.
 
-**Test.** That test's setup failed twice before the fix, and passes with it. It is an expected failure for another reason, so CI would only report a return of this bug, and not fail.
+**Test.** `fixed/test_unsized_file_system`, which fails without the fix.
