@@ -11,3 +11,6 @@
 **Cost.** The start after such a stop replays more of the log.
 
 **Test.** `BallastFileTest.aFailedCreationDoesNotEndTheStart` and `fixed/test_sigterm_on_full_disk`.
+
+That test first restarted the node at its old address and required the start to wait. It failed in 6 of 16 runs, because some starts write nothing. A second version accepted both
+states, and a reviewer (a model) rejected it as weaker. It now restarts at a new address, which the node must write to its identity, and requires the wait again.

@@ -1,10 +1,11 @@
 """SIGTERM does not wait for disk space, whether the node runs or its start waits."""
 
+import shutil
 import signal
 
 from harness import Harness, start_nodes
 from node import Node
-from preconditions import run_command, wait_until
+from preconditions import require_condition, run_command, wait_until
 from test_full_minority_disk import COUNT_QUERY, OBJECT_COUNT, fill_disk, insert_statements
 
 
@@ -14,13 +15,9 @@ def assert_sigterm_stops(node: Node) -> None:
     assert node.get_exit_status() == 128 + signal.SIGTERM
 
 
-def is_waiting_or_ready(node: Node) -> bool:
-    response = node.send_request("GET", "/health")
-    return response.status == 200 or "start waits" in response.body or "is full" in response.body
-
-
 def run_test(harness: Harness) -> None:
-    (node,) = harness.create_nodes(1, ["--memory", "500m"])
+    options = ["--memory", "500m"]
+    (node,) = harness.create_nodes(1, options)
     node.data_directory.mkdir(parents=True, exist_ok=True)
     # A disk of this size gets no ballast.
     run_command("mount", "-t", "tmpfs", "-o", "size=300m", "tmpfs", node.data_directory)
@@ -34,10 +31,14 @@ def run_test(harness: Harness) -> None:
     fill_disk(filler_path, 0)
     assert_sigterm_stops(node)
 
+    # A start at the same address may need no space. At a new one, it must rewrite the identity.
+    host = "127.0.0.20"
+    node = Node(harness.launcher, node.data_directory, host, f"{host}:{Node.PORT}", options)
     fill_disk(filler_path, 0)
+    require_condition(shutil.disk_usage(filler_path).free == 0, "the disk has free space")
     node.start_process()
-    # Some starts complete without free space. SIGTERM must stop the node in both states.
-    assert wait_until(lambda: is_waiting_or_ready(node), 60), node.read_last_log_line()
+    is_waiting = wait_until(lambda: "start waits" in node.send_request("GET", "/health").body, 60)
+    assert is_waiting, node.read_last_log_line()
     assert_sigterm_stops(node)
 
     filler_path.unlink()
