@@ -10,4 +10,7 @@
 
 **Fix.** `FileDisk` takes a size of 0 for an unknown one, and reports ample space. Writes that find none still wait.
 
-**Test.** `fixed/test_unsized_file_system`, which fails without the fix.
+An independent tester of the operator's tools (a model) then found the same mistake, as old as 0.4.0, in three callers that asked the JDK directly: a query that spills got 413, `LOAD` 503, and a loader
+did not spool. All four now use `FileDisk.readUsableBytes`.
+
+**Test.** `fixed/test_unsized_file_system` and `fixed/test_unsized_spill_directory`, which fail without their fixes.

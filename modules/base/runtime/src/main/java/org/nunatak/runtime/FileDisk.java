@@ -188,9 +188,14 @@ public final class FileDisk implements Disk {
 
   @Override
   public long getUsableBytes() {
-    long usableBytes = directory.toFile().getUsableSpace();
+    return readUsableBytes(directory);
+  }
+
+  /** Returns the usable space of the file system of {@code path}, or 0 if the path is absent. */
+  public static long readUsableBytes(Path path) {
+    long usableBytes = path.toFile().getUsableSpace();
     boolean isSizeUnknown =
-        usableBytes == 0 && directory.toFile().getTotalSpace() == 0 && Files.isDirectory(directory);
+        usableBytes == 0 && path.toFile().getTotalSpace() == 0 && Files.exists(path);
     return isSizeUnknown ? UNKNOWN_USABLE_BYTES : usableBytes;
   }
 

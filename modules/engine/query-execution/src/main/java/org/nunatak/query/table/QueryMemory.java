@@ -9,6 +9,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.TermMemory;
 import org.nunatak.runtime.Deadline;
+import org.nunatak.runtime.FileDisk;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.memory.MemoryAccount;
 import org.nunatak.runtime.memory.Priority;
@@ -134,7 +135,7 @@ public final class QueryMemory implements AutoCloseable, TermMemory {
     SpillFileDeleter.INSTANCE.awaitCapacity(deadline);
     residentAccount.reserveBytes(SpillFile.computeHeapBytes(byteCount));
     if (spillSpace == null) {
-      spillSpace = new SpillSpace(limits.spillDirectory().toFile()::getUsableSpace);
+      spillSpace = new SpillSpace(() -> FileDisk.readUsableBytes(limits.spillDirectory()));
     }
     SpillFile file =
         SpillFile.createFile(limits.spillDirectory(), wordCount, spillSpace, this::deleteSpillFile);

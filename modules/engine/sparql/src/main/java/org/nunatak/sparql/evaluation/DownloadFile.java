@@ -10,6 +10,7 @@ import java.util.function.LongSupplier;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 import java.util.zip.CheckedOutputStream;
+import org.nunatak.runtime.FileDisk;
 import org.nunatak.runtime.StoreException;
 
 /** A temporary file whose checksum is on the heap. It is written once, and then read. */
@@ -28,7 +29,7 @@ public final class DownloadFile implements AutoCloseable {
   private final CheckedOutputStream output;
 
   public DownloadFile(Path path) throws IOException {
-    this(path, path.toFile()::getUsableSpace);
+    this(path, () -> FileDisk.readUsableBytes(path));
   }
 
   DownloadFile(Path path, LongSupplier usableDiskBytes) throws IOException {
