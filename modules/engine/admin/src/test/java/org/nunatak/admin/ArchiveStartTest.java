@@ -2,6 +2,7 @@ package org.nunatak.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Stopwatch;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.OptionalLong;
@@ -17,9 +18,11 @@ import org.nunatak.admin.job.JobService;
 import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.protocol.ClusterJob;
 
-/** A backup of a later snapshot completes before the first backup of an archive. */
+/** A backup job and the first backup of an archive use one location concurrently. */
 @Timeout(120)
 class ArchiveStartTest {
+  private final CompletableFuture<Boolean> suspension = new CompletableFuture<>();
+  private final CompletableFuture<Boolean> resumption = new CompletableFuture<>();
   @TempDir Path directory;
   private AdminCluster cluster;
   private JobService jobs;
@@ -49,16 +52,7 @@ class ArchiveStartTest {
 
   @Test
   void theArchiveFollowsABackupThatTakesItsPlannedNumber() throws InterruptedException {
-    CompletableFuture<Boolean> suspension = new CompletableFuture<>();
-    CompletableFuture<Boolean> resumption = new CompletableFuture<>();
-    // After its last task, a backup converts its position to a timestamp.
-    cluster.timelineListener =
-        () -> {
-          if (Arrays.toString(Thread.currentThread().getStackTrace()).contains("writeIndexes")
-              && suspension.complete(true)) {
-            resumption.join();
-          }
-        };
+    suspendNextBackup();
     long jobId = startArchive();
     suspension.join();
     addLaterBackup();
@@ -66,8 +60,40 @@ class ArchiveStartTest {
     assertArchivesCommits(jobId);
   }
 
-  private long startArchive() {
+  @Test
+  void theArchiveWaitsForABackupOfAnEarlierSnapshot() throws InterruptedException {
+    suspendNextBackup();
     long position = firstSnapshot.getTimestamp();
+    long backupId = startJob(new JobRequest.Backup(location + "/", position), position);
+    suspension.join();
+    long archiveId = startArchive(cluster.commitText("<urn:s> <urn:p> <urn:second> .", ""));
+    // An archive that does not wait stores its manifest in less than this timeout.
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    JobStorage.awaitJob(
+        jobs,
+        archiveId,
+        report -> report.archivedTimestamp() != null || stopwatch.elapsed().toSeconds() >= 3);
+    resumption.complete(true);
+    assertSucceeds(backupId);
+    assertArchivesCommits(archiveId);
+  }
+
+  /** After its last task, a backup converts its position to a timestamp. */
+  private void suspendNextBackup() {
+    cluster.timelineListener =
+        () -> {
+          if (Arrays.toString(Thread.currentThread().getStackTrace()).contains("writeIndexes")
+              && suspension.complete(true)) {
+            resumption.join();
+          }
+        };
+  }
+
+  private long startArchive() {
+    return startArchive(firstSnapshot.getTimestamp());
+  }
+
+  private long startArchive(long position) {
     return startJob(
         new JobRequest.Archive(location, position, jobs.getClock().fetchMillis()), position);
   }

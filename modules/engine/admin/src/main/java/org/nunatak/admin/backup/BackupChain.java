@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -64,7 +65,26 @@ record BackupChain(ObjectStore store) {
 
   /** Returns the indexes of all backups but those of a {@link LegacyChain}. */
   List<String> listIndexNames() {
-    return IntStream.rangeClosed(1, getBackupCount())
+    return listIndexNames(getBackupCount());
+  }
+
+  /**
+   * Returns the indexes of the backups before {@code baseNumber} that {@code base}, which has that
+   * number, does not use. Fails if one of their manifests is missing or damaged.
+   */
+  List<String> listSupersededIndexNames(int baseNumber, Manifest base) {
+    Set<String> baseNames = Set.copyOf(base.listIndexNames());
+    try {
+      return listIndexNames(baseNumber - 1).stream()
+          .filter(name -> !baseNames.contains(name))
+          .toList();
+    } catch (CorruptDataException failure) {
+      throw createExtensionError(failure);
+    }
+  }
+
+  private List<String> listIndexNames(int lastNumber) {
+    return IntStream.rangeClosed(1, lastNumber)
         .mapToObj(this::findManifest)
         .filter(Objects::nonNull)
         .flatMap(manifest -> manifest.listIndexNames().stream())
@@ -98,8 +118,7 @@ record BackupChain(ObjectStore store) {
 
   static CorruptDataException createExtensionError(CorruptDataException cause) {
     return new CorruptDataException(
-        cause.getMessage()
-            + "; a backup that extends this chain could not be restored, so use another directory",
+        cause.getMessage() + "; not all backups of this chain can be restored, so use another directory",
         cause);
   }
 }

@@ -231,6 +231,7 @@ public final class BackupDirectory {
     }
     if (base != null) {
       base.groupIndexesBySpan().forEach(frameReader::verifyBase);
+      chain.listSupersededIndexNames(number, base).forEach(frameReader::verifySupersededIndex);
       for (String name : base.listIndexNames()) {
         copyObject(name, request);
       }

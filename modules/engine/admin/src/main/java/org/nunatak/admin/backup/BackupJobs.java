@@ -38,6 +38,10 @@ final class BackupJobs {
   private static final RpcMethod<BaseTask, Empty> CHECK_OBJECTS =
       RpcMethod.ofBulk("admin.checkObjects", BaseTask.class, Empty.class);
 
+  /** Like {@link #CHECK_OBJECTS}, it runs only on upgraded nodes. */
+  private static final RpcMethod<VerifyTask, Long> VERIFY_SUPERSEDED_INDEX =
+      RpcMethod.ofBulk("admin.verifySupersededIndex", VerifyTask.class, Long.class);
+
   private static final RpcMethod<WriteTask, IndexWriter.Result> WRITE_INDEX =
       RpcMethod.ofBulk("admin.writeIndex", WriteTask.class, IndexWriter.Result.class);
   private static final RpcMethod<VerifyTask, Long> VERIFY_OBJECT =
@@ -61,12 +65,12 @@ final class BackupJobs {
         request -> indexWriter.writeIndex(roots.openStore(request.location()), request.task()));
     dispatcher.registerTask(
         VERIFY_BASE,
-        task -> {
-          long byteCount =
-              new FrameReader(roots.openStore(task.location())).verifyBase(task.indexes());
-          indexWriter.workAccount().acquireNanos(byteCount * WorkAccount.NANOS_PER_BYTE);
-          return byteCount;
-        });
+        task -> chargeBytes(indexWriter.workAccount(),
+              new FrameReader(roots.openStore(task.location())).verifyBase(task.indexes())));
+    dispatcher.registerTask(
+        VERIFY_SUPERSEDED_INDEX,
+        task -> chargeBytes(indexWriter.workAccount(),
+              new FrameReader(roots.openStore(task.location())).verifySupersededIndex(task.objectName())));
     dispatcher.registerTask(
         CHECK_OBJECTS,
         task -> {
@@ -80,6 +84,12 @@ final class BackupJobs {
         VERIFY_OBJECT,
         task ->
             new LocationVerifier(roots.openStore(task.location())).verifyObject(task.objectName()));
+  }
+
+  /** Waits until {@code account} permits the work of reading {@code byteCount}, and returns that. */
+  private static long chargeBytes(WorkAccount account, long byteCount) {
+    account.acquireNanos(byteCount * WorkAccount.NANOS_PER_BYTE);
+    return byteCount;
   }
 
   void createMarker(String location, long jobId) {
@@ -127,17 +137,7 @@ final class BackupJobs {
   /** Returns the manifest with the number of {@code plan}, which may be that of another job. */
   private Manifest runPlan(
       RunningJob job, SharedLocation shared, ObjectStore store, BackupWriter.Plan plan) {
-    Manifest base = new BackupChain(store).findManifest(plan.number() - 1);
-    if (base != null) {
-      var _ =
-          dispatcher.runTasks(
-              job,
-              VERIFY_BASE,
-              base.groupIndexesBySpan().stream()
-                  .map(indexes -> new BaseTask(shared, indexes))
-                  .toList(),
-              _ -> List.of());
-    }
+    verifyChain(job, shared, new BackupChain(store), plan.number() - 1);
     Workers workers = new Workers(writer.reads().getGateway());
     return writer.writeBackup(
         store,
@@ -152,6 +152,30 @@ final class BackupJobs {
           checkObjects(job, shared, contents);
           job.beginCompletion(createResult(plan, contents));
         });
+  }
+
+  /** Reads backups 1 to {@code baseNumber}, unless the next one is full. */
+  private void verifyChain(RunningJob job, SharedLocation shared, BackupChain chain, int baseNumber) {
+    Manifest base = chain.findManifest(baseNumber);
+    if (base == null) {
+      return;
+    }
+    var _ =
+        dispatcher.runTasks(
+            job,
+            VERIFY_BASE,
+            base.groupIndexesBySpan().stream()
+                .map(indexes -> new BaseTask(shared, indexes))
+                .toList(),
+            _ -> List.of());
+    var _ =
+        dispatcher.runTasks(
+            job,
+            VERIFY_SUPERSEDED_INDEX,
+            chain.listSupersededIndexNames(baseNumber, base).stream()
+                .map(name -> new VerifyTask(shared, name))
+                .toList(),
+            _ -> List.of());
   }
 
   /** The base was verified before the backup, which may have taken hours. */

@@ -60,6 +60,15 @@ record FrameReader(ObjectStore store) {
     }
   }
 
+  /** Like {@link #verifyIndex}, for an earlier backup of a chain that a new one extends. */
+  long verifySupersededIndex(String indexName) {
+    try {
+      return verifyIndex(indexName);
+    } catch (CorruptDataException failure) {
+      throw BackupChain.createExtensionError(failure);
+    }
+  }
+
   /** Reads the frames of {@code indexes}, and returns their size. */
   long verifyIndexes(List<IndexReference> indexes) {
     return verifyFrames(listFrames(indexes));
