@@ -53,10 +53,7 @@ class DamagedChainTest {
 
   private static List<Path> listFirstBackupFiles(Path location) throws IOException {
     try (Stream<Path> files = Files.list(location.resolve("1"))) {
-      return Stream.concat(
-              files,
-              Stream.of(location.resolve("1.manifest")))
-          .toList();
+      return Stream.concat(files, Stream.of(location.resolve("1.manifest"))).toList();
     }
   }
 

@@ -118,7 +118,8 @@ record BackupChain(ObjectStore store) {
 
   static CorruptDataException createExtensionError(CorruptDataException cause) {
     return new CorruptDataException(
-        cause.getMessage() + "; not all backups of this chain can be restored, so use another directory",
+        cause.getMessage()
+            + "; not all backups of this chain can be restored, so use another directory",
         cause);
   }
 }

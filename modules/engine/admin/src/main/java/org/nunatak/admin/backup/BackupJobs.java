@@ -65,12 +65,17 @@ final class BackupJobs {
         request -> indexWriter.writeIndex(roots.openStore(request.location()), request.task()));
     dispatcher.registerTask(
         VERIFY_BASE,
-        task -> chargeBytes(indexWriter.workAccount(),
-              new FrameReader(roots.openStore(task.location())).verifyBase(task.indexes())));
+        task ->
+            chargeBytes(
+                indexWriter.workAccount(),
+                new FrameReader(roots.openStore(task.location())).verifyBase(task.indexes())));
     dispatcher.registerTask(
         VERIFY_SUPERSEDED_INDEX,
-        task -> chargeBytes(indexWriter.workAccount(),
-              new FrameReader(roots.openStore(task.location())).verifySupersededIndex(task.objectName())));
+        task ->
+            chargeBytes(
+                indexWriter.workAccount(),
+                new FrameReader(roots.openStore(task.location()))
+                    .verifySupersededIndex(task.objectName())));
     dispatcher.registerTask(
         CHECK_OBJECTS,
         task -> {
@@ -86,7 +91,9 @@ final class BackupJobs {
             new LocationVerifier(roots.openStore(task.location())).verifyObject(task.objectName()));
   }
 
-  /** Waits until {@code account} permits the work of reading {@code byteCount}, and returns that. */
+  /**
+   * Waits until {@code account} permits the work of reading {@code byteCount}, and returns that.
+   */
   private static long chargeBytes(WorkAccount account, long byteCount) {
     account.acquireNanos(byteCount * WorkAccount.NANOS_PER_BYTE);
     return byteCount;
@@ -149,13 +156,31 @@ final class BackupJobs {
                 tasks.stream().map(task -> new WriteTask(shared, task)).toList(),
                 request -> workers.listReplicas(request.task().span())),
         contents -> {
+          awaitEarlierBackups(job, plan.position());
           checkObjects(job, shared, contents);
           job.beginCompletion(createResult(plan, contents));
         });
   }
 
+  /**
+   * The snapshots of a location ascend, so a manifest at {@code position} would fail the running
+   * backup jobs of earlier ones. It would not fail an archive, which can move its start.
+   */
+  private void awaitEarlierBackups(RunningJob job, long position) {
+    for (ClusterJob other : writer.reads().getGateway().getClusterState().getMetadata().jobs()) {
+      JobState state = JobState.decodeState(other);
+      if (state.status() == JobState.Status.RUNNING
+          && state.request() instanceof JobRequest.Backup backup
+          && backup.position() < position
+          && StorageRoots.isSameLocation(backup.location(), job.getState().request().location())) {
+        job.awaitOtherJob(other.id());
+      }
+    }
+  }
+
   /** Reads backups 1 to {@code baseNumber}, unless the next one is full. */
-  private void verifyChain(RunningJob job, SharedLocation shared, BackupChain chain, int baseNumber) {
+  private void verifyChain(
+      RunningJob job, SharedLocation shared, BackupChain chain, int baseNumber) {
     Manifest base = chain.findManifest(baseNumber);
     if (base == null) {
       return;

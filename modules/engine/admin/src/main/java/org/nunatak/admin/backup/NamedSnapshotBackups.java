@@ -20,8 +20,6 @@ import org.nunatak.runtime.StoreException;
  * archive, so a backup must hold one that gets a name later. Methods block.
  */
 record NamedSnapshotBackups(RunningJob archiveJob, JobService jobs, AdminReads reads) {
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
-
   /**
    * Returns once a backup holds the snapshot of each of {@code names} that has not been dropped.
    */
@@ -83,18 +81,11 @@ record NamedSnapshotBackups(RunningJob archiveJob, JobService jobs, AdminReads r
   }
 
   private JobReport awaitEnd(JobReport started) {
-    while (true) {
-      archiveJob.sleepFor(POLL_INTERVAL);
-      Optional<JobReport> job =
-          jobs.listJobs().stream().filter(other -> other.id() == started.id()).findFirst();
-      if (job.isEmpty() || !isRunning(job.get())) {
-        return job.orElse(started);
-      }
-      // The backup's own outage timeout ends it if it stalls without a problem.
-      if (job.get().problem().isEmpty()) {
-        archiveJob.recordWork(1);
-      }
-    }
+    archiveJob.awaitOtherJob(started.id());
+    return jobs.listJobs().stream()
+        .filter(job -> job.id() == started.id())
+        .findFirst()
+        .orElse(started);
   }
 
   private static boolean isRunning(JobReport job) {

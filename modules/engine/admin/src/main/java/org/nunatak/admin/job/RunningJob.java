@@ -16,6 +16,7 @@ import org.nunatak.runtime.StoreException;
  */
 public final class RunningJob {
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
   private final JobTable table;
   private volatile ClusterJob stored;
@@ -142,6 +143,22 @@ public final class RunningJob {
       Thread.currentThread().interrupt();
     }
     checkOwned();
+  }
+
+  /** Waits until job {@code jobId} has ended, and fails like {@link #checkOwned}. */
+  public void awaitOtherJob(long jobId) {
+    while (true) {
+      sleepFor(POLL_INTERVAL);
+      ClusterJob other = table.findJob(jobId);
+      JobState otherState = other == null ? null : JobState.decodeState(other);
+      if (otherState == null || otherState.status() != JobState.Status.RUNNING) {
+        return;
+      }
+      // The outage timeout of the other job ends it if it stalls without a problem.
+      if (otherState.problem().isEmpty()) {
+        recordWork(1);
+      }
+    }
   }
 
   boolean isLost() {
