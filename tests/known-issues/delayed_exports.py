@@ -20,16 +20,35 @@ os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
 
 
 def check_delayed_file(
-    harness: Harness, request_index: int, supports_if_match: bool, supports_copy: bool = True
+    harness: Harness,
+    request_index: int,
+    supports_if_match: bool,
+    supports_copy: bool = True,
+    delays_first_request: bool = False,
 ) -> None:
-    """Delays a cancelled export's request for its second file, until the next export has ended."""
-    received_event, release_event = Event(), Event()
+    """Delays a cancelled export's request for its second file, until the next export has ended.
+
+    With delays_first_request, request 0 is delayed too, and executed before the other one.
+    """
+    received_event, first_release_event, release_event = Event(), Event(), Event()
     request_indexes = itertools.count()
 
     def delay_second_file(key: str) -> None:
-        if SECOND_FILE_PATTERN.search(key) and next(request_indexes) >= request_index:
+        if not SECOND_FILE_PATTERN.search(key):
+            return
+        index = next(request_indexes)
+        if index >= request_index:
             received_event.set()
             release_event.wait()
+        elif index == 0 and delays_first_request:
+            first_release_event.wait()
+
+    def release_requests() -> None:
+        if delays_first_request:
+            first_release_event.set()
+            time.sleep(1)
+        release_event.set()
+        time.sleep(2)
 
     storage = S3Mock(delay_second_file, supports_if_match, supports_copy)
     (node,) = harness.start_cluster(1, storage.create_node_options(harness.directory))
@@ -39,14 +58,12 @@ def check_delayed_file(
     require_condition(received_event.wait(60), "the export wrote no second file")
     cancel_job(node, job_id)
     if harness.is_control:
-        release_event.set()
-        time.sleep(2)
+        release_requests()
     storage.objects.clear()
     node.commit_update("CLEAR DEFAULT; INSERT DATA { <urn:s> <urn:p> 1 }")
     job = wait_for_job(node, start_job(node, "export", location=LOCATION))
     require_condition(job["status"] == "succeeded", f"the second export failed: {job}")
-    release_event.set()
-    time.sleep(2)
+    release_requests()
     node.stop_process()
     shutil.rmtree(node.data_directory.parent)
 

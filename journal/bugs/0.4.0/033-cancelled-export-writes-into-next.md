@@ -52,3 +52,4 @@ A storage that cannot copy objects gets plain writes. It executes a `PUT` of an 
 Refusing such a storage would end exports that the manual of 0.4.0 permits. A node that still runs 0.4.0 writes plainly too.
 
 On any storage, two delayed requests for one file still suffice: a repetition of the placeholder or the source, and then the contents or the copy. Such a copy has `If-None-Match`, so it replaces a file of the next export only on a server that ignores or refuses that header in a copy.
+`two_late_s3_export_writes` shows it for the placeholder, as an expected failure. A fix needs another placeholder or source for each attempt, also for those inside the SDK, and each such source would keep 32 MiB of text. It was not tried.
