@@ -9,15 +9,25 @@ The tester also predicted from the code that two steps, a gradual return and a f
 
 | Cause | Fix |
 |---|---|
-| The error of the hardware clock is an unmeasured step, but offsets were compared across it | A step of up to a minute expires after an hour if it precedes an unmeasured outage or follows it within 10 minutes. The latter also expires at the next such outage |
+| The error of the hardware clock is an unmeasured step, but offsets were compared across it | A step of up to a minute that follows an unmeasured outage within 10 minutes expires at the next such outage |
 | A new leader did not know whether the last step had been checked, and compared the current offset, which may have drifted | The step itself marks the setting to which it returns, and the log has that mark |
 
 | Not chosen | Why |
 |---|---|
 | Dropping all settings at a reboot, or ignoring a step after a boot | A clock that is set wrong, rebooted and then corrected would give wrong answers at once |
 | Expiring all settings | Without a reboot, the monotonic clock proves the return |
+| Also expiring, after an hour, the small steps before an outage or just after it | This was the first fix. It gave wrong answers in two cases that no ordinary reboot resembles: a return without a reboot since the step, and a return of a step that was long after a boot |
 
-**Cost.** If an expired step was wrong and is reverted later, the times under it can be wrong by its size, as in 0.4.0. The readings of that run equal those of two unrelated corrections, like those of `clock_set_back`.
-A match by chance can still abandon up to an hour of right times. The three limits are judgements about NTP and hardware clocks, not measurements.
+**Cost.** A match by chance abandons all right times between the two steps. It takes a step of over a second that is not within 10 minutes of a recorded reboot, or two opposite steps within one boot. The two limits are judgements about NTP and hardware clocks, not measurements.
 
-**Tests.** `oppositeCorrectionsAtTwoBootsKeepTheTimesBetweenThem` and `aGradualReturnKeepsTheTimesAfterARestartAndAStep` of `ClockStepHandoverTest` failed without the fix. `ClockStepsTest` covers the limits.
+**What remains** (`clock_step_between_reboots`). If an expired step was wrong and is reverted later, the times under it can be wrong by its size, as in 0.4.0. These two runs have equal files and equal readings of both clocks:
+
+| | The run with the wrong answer | The run that must answer |
+|---|---|---|
+| First boot | The hardware clock is right, and the clock is set back by 5 s | The hardware clock is 5 s ahead, and NTP corrects it |
+| Second boot | The clock is still 5 s behind, and NTP corrects it | The outage was 5 s longer than it seems, since the hardware clock has lost 5 s, and NTP corrects it |
+
+A refusal in the first is therefore one in the second, which is the bug above. Keeping these settings only for a return long after a boot does not separate the runs either, since NTP may first reach its server then.
+It would also leave up to 8 settings within a few seconds of each other, one of which most later steps would match.
+
+**Tests.** `oppositeCorrectionsAtTwoBootsKeepTheTimesBetweenThem` and `aGradualReturnKeepsTheTimesAfterARestartAndAStep` of `ClockStepHandoverTest` failed without the fix. `ClockStepsTest` covers the limits. Two of its cases required the expiry after an hour; they now require the refusal, and failed with that expiry.

@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.nunatak.protocol.ClockSettings;
 import org.nunatak.protocol.ClockSettings.MonotonicClock;
@@ -18,8 +17,9 @@ import org.nunatak.protocol.ClockSettings.Setting;
  * earlier setting, it was wrong in between. Continues the {@link ClockSettings} of the log, so the
  * two steps may precede different leaderships.
  *
- * <p>The error of the hardware clocks at a reboot is an unmeasured step. So the correction after a
- * boot can match an unrelated step by chance, and the settings around a reboot expire.
+ * <p>The error of the hardware clocks at a reboot is an unmeasured step. So the corrections after
+ * two boots can match by chance, and the setting that such a correction has ended expires at the
+ * next reboot.
  */
 final class ClockSteps {
   private static final int LIST_SIZE_LIMIT = 8;
@@ -32,9 +32,6 @@ final class ClockSteps {
 
   /** A step within this time after a reboot may be the correction of the hardware clocks. */
   private static final long BOOT_DURATION_MILLIS = Duration.ofMinutes(10).toMillis();
-
-  /** Bounds the right times that a match by chance abandons. */
-  private static final long EXPIRY_MILLIS = Duration.ofHours(1).toMillis();
 
   /** Larger steps do not match by chance, so their settings never expire. */
   private static final long EXPIRING_STEP_LIMIT_MILLIS = Duration.ofMinutes(1).toMillis();
@@ -96,21 +93,15 @@ final class ClockSteps {
 
   /** Removes the settings of the previous boot's hardware clocks, and the monotonic clocks. */
   private void recordReboot(long nowMillis) {
-    expireSettings(setting -> setting.endMillis() >= settings.rebootMillis());
-    settings =
-        new ClockSettings(
-            settings.offsetMillis(), settings.earlierSettings(), List.of(), nowMillis);
-  }
-
-  /** Removes matching settings that a small step ended before the last boot was complete. */
-  private void expireSettings(Predicate<Setting> isExpired) {
     List<Setting> earlierSettings = new ArrayList<>(settings.earlierSettings());
     earlierSettings.removeIf(setting ->
         !setting.isRepeated()
             && Math.abs(setting.stepMillis()) <= EXPIRING_STEP_LIMIT_MILLIS
-            && setting.endMillis() <= settings.rebootMillis() + BOOT_DURATION_MILLIS
-            && isExpired.test(setting));
-    settings = settings.withEarlierSettings(List.copyOf(earlierSettings));
+            && setting.endMillis() >= settings.rebootMillis()
+            && setting.endMillis() <= settings.rebootMillis() + BOOT_DURATION_MILLIS);
+    settings =
+        new ClockSettings(
+            settings.offsetMillis(), List.copyOf(earlierSettings), List.of(), nowMillis);
   }
 
   /** Records the voters' monotonic clocks that are new, or have drifted. */
@@ -153,7 +144,6 @@ final class ClockSteps {
 
   /** Only a step returns to an earlier setting; a clock that drifts to it does not. */
   private void recordStep(long offsetMillis, long lastPosition, long nowMillis) {
-    expireSettings(setting -> nowMillis - setting.endMillis() > EXPIRY_MILLIS);
     List<Setting> earlierSettings = new ArrayList<>(settings.earlierSettings());
     earlierSettings.replaceAll(setting ->
         isSameSetting(setting.offsetMillis(), offsetMillis) ? setting.withRepetition() : setting);

@@ -29,13 +29,13 @@ final class ClockStepsTest {
   @CsvSource({
     "1, 2, 1, 0, true",
     "1, 2, 1, 1, false",
-    "1, 2, 90, 0, false",
+    "1, 2, 90, 0, true",
     "20, 2, 30, 2, true",
-    "20, 2, 90, 1, false",
+    "20, 2, 90, 1, true",
     "20, 2, 9000, 0, true",
     "1, 90, 9000, 2, true"
   })
-  void onlySmallStepsAroundARebootExpire(
+  void onlyASmallStepAfterABootExpiresAtTheNextReboot(
       int uptimeMinutes, int stepSeconds, int delayMinutes, int rebootCount, boolean isReverted) {
     trueMillis += Duration.ofMinutes(uptimeMinutes).toMillis();
     stepClock(stepSeconds);
