@@ -42,8 +42,8 @@ The cost is that up to 40 s before the first step get 400 too, since no record s
 | Only the new leader's own monotonic clock | It misses a step if just that machine has rebooted |
 | `/proc/uptime` | It counts a suspension and `System.nanoTime` does not, so a suspension and a restart would look like a step and a return |
 
-**Cost.** A few `SetClock` records for each new monotonic clock or step, up to 8 settings and 8 clocks in each such record, and two more readings of the monotonic clock for each commit. It needs cluster version 5.
-A step back now always writes a record, so the times since the previous record get 400 even if nothing commits. Settings expire only [around a reboot](new-boot-corrections-abandon-right-times.md); otherwise two opposite steps of equal size abandon all times between them, however far apart they are.
+**Cost.** A few `SetClock` records for each new monotonic clock or step, up to 8 settings and 8 clocks in each such record, and two more readings of the monotonic clock for each commit.
+A step back now always writes a record, so the times since the previous record get 400 even if nothing commits. Settings expire only [between two reboots](new-boot-corrections-abandon-right-times.md); otherwise two opposite steps of equal size abandon all times between them, however far apart they are.
 As a gain, a restore to a time of a measured outage now works.
 
 **Tests.** 13 of the 16 cases of `ClockStepHandoverTest` fail if a leader ignores the recorded settings; the others check that right times stay exact. `ArchiveReaderTest.refusesATimeThatTheSourceAbandonedAfterTheEndOfItsArchive` and
@@ -63,4 +63,4 @@ In each row, the two runs have equal files and equal readings of both clocks. Th
 An archive that starts after the log has released the return knows nothing of it either. The source could keep such ranges longer, but not all of them in a bounded log.
 A step during a reboot of only the first voters that answer a new leader is missed as well: waiting for the others would stop writes while a minority is down.
 
-`clock_set_back_before_finalization` has another cause: release 0.4.0 must be able to read the log, and none of its records can hold a setting. A file beside the log could, but would be a second, unreplicated record for the duration of an upgrade. It was not built.
+Until an upgrade was finalized, the log had no settings. That had [another cause](new-clock-steps-before-finalization.md).

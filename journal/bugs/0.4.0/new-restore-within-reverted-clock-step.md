@@ -10,6 +10,6 @@
 
 **A related error.** An archive that started under a clock that was ahead refused all times after the correction, because it was selected by its start time. Its corrections now count too.
 
-**Cost.** 16 bytes for each such range in every later record. The ranges need cluster version 5, so an upgraded cluster is protected only once it is finalized. An archive that ends before the clock returns cannot know of the return, though a later one in its location may (`archive_ends_under_wrong_clock`).
+**Cost.** 16 bytes for each such range in every later record. Under cluster version 4, they have [another encoding](new-clock-steps-before-finalization.md#archives). An archive that ends before the clock returns cannot know of the return, though a later one in its location may (`archive_ends_under_wrong_clock`).
 
 **Tests.** These failed without the fixes: `ClockCorrectionTest.aLaterPageReportsAllSnapshotsOfARevertedStep`, and in `ArchiveReaderTest` `refusesATimeThatTheSourceAbandonedAfterItsRecordWasArchived` and `anArchiveThatStartedUnderAClockThatWasAheadHasTheTimesAfterTheCorrection`.

@@ -21,7 +21,8 @@ import org.nunatak.runtime.Since;
  * @param openIntervals for each of the jumps, a part in which no time has named a snapshot
  * @param retiredIntervals times that may have named a snapshot before a correction went back past
  *     them, in ascending order. They name none again
- * @param settings null until a leader has read the clocks under cluster version 5
+ * @param settings null until a leader has read the clocks, and in a record of release 0.4.0. See
+ *     {@link EmbeddedClockSettings} for cluster version 4
  */
 public record ClockState(
     long closedMillis,
@@ -136,8 +137,7 @@ public record ClockState(
         closedMillis, jumps, isConfirmed, isNowUnknown, openIntervals, retiredIntervals, settings);
   }
 
-  /** Needs version 5. */
-  public ClockState withSettings(ClockSettings newSettings) {
+  public ClockState withSettings(@Nullable ClockSettings newSettings) {
     return new ClockState(
         closedMillis, jumps, isConfirmed, isUnknown, openIntervals, retiredIntervals, newSettings);
   }

@@ -26,7 +26,8 @@ public final class LeaderMethods {
   /**
    * The retained entries of a {@link HistoryQuery} up to {@code lastPosition}, in order.
    *
-   * @param untimedSnapshots the positions just before an entry that no time names
+   * @param untimedSnapshots the positions just before an entry that no time names; before cluster
+   *     version 5, with {@code earlierUntimedRanges} as {@link EmbeddedSnapshotRanges}
    * @param corrections those after the start of the query, also beyond {@code lastPosition}
    * @param jumps the current {@link ClockState#jumps}
    * @param earlierUntimedRanges the snapshots that no time names, in those ranges that start before

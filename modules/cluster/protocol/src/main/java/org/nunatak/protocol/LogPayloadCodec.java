@@ -28,7 +28,8 @@ final class LogPayloadCodec implements Codec<LogPayload> {
 
   @Override
   public ByteChunks encodeChunks(LogPayload payload, int version) {
-    return storedCodec.encodeChunks(packPayload(payload), version);
+    return storedCodec.encodeChunks(
+        packPayload(EmbeddedClockSettings.embedSettings(payload, version)), version);
   }
 
   private static StoredPayload packPayload(LogPayload payload) {
@@ -47,7 +48,7 @@ final class LogPayloadCodec implements Codec<LogPayload> {
   @Override
   public LogPayload decode(byte[] bytes) {
     return switch (storedCodec.decode(bytes)) {
-      case LogPayload payload -> payload;
+      case LogPayload payload -> EmbeddedClockSettings.extractSettings(payload);
       case StoredPayload.PackedCommit packed ->
           new LogPayload.AttributedRecord(
               new LogRecord.Commit(

@@ -3,6 +3,7 @@ package org.nunatak.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
@@ -37,6 +38,27 @@ class LogPayloadCodecTest {
         (StoredPayload.PackedCommit) Codecs.of(StoredPayload.class).decode(bytes);
 
     assertThat(packed.adds()).containsExactly(8, 0x81, 1, 0x40, 0x81, 1, 0, 0, 0, 0x81, 1, 0);
+  }
+
+  @Test
+  void storesClockSettingsInTheLayoutOfVersion4() {
+    ClockSettings settings =
+        new ClockSettings(
+            -5,
+            List.of(new ClockSettings.Setting(1, 2, 3, -6, true)),
+            List.of(new ClockSettings.MonotonicClock(7, 8, 9)),
+            Long.MIN_VALUE);
+    LogPayload payload =
+        new LogPayload.AttributedRecord(
+            new LogRecord.SetClock(ClockState.INITIAL.withSettings(settings)),
+            null,
+            new Attribution(1, Attribution.NO_USER));
+
+    byte[] bytes = LogPayload.CODEC.encodeChunks(payload, 4).toByteArray();
+
+    assertThat(((LogPayload) Codecs.of(StoredPayload.class).decode(bytes)).getRecord())
+        .isEqualTo(new LogRecord.SetClock(ClockState.INITIAL));
+    assertThat(LogPayload.CODEC.decode(bytes)).isEqualTo(payload);
   }
 
   private static LogPayload createPayload(long[] adds, long[] retractions) {

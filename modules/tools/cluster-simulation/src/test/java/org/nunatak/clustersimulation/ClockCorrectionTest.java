@@ -94,11 +94,28 @@ final class ClockCorrectionTest {
     long epochMillis = getEpochMillis();
     long expectedSnapshot = findSnapshot(epochMillis).join();
 
-    member.getMachine().shiftWallClock(Duration.ofMinutes(-3));
+    // The clock goes back into the jump, but not to its earlier setting.
+    member.getMachine().shiftWallClock(Duration.ofSeconds(-170));
     for (int minute = 0; minute < 4; minute++) {
       simulation.runFor(Duration.ofMinutes(1));
       commitChange();
       assertThat(findSnapshot(epochMillis)).isCompletedWithValue(expectedSnapshot);
+    }
+  }
+
+  @Test
+  void underVersion4ATimeThatWasResolvedUnderARevertedStepIsRefused() {
+    startCluster(VERSION_4);
+    member.getMachine().shiftWallClock(Duration.ofMinutes(3));
+    commitChange();
+    long epochMillis = getEpochMillis();
+    assertThat(findSnapshot(epochMillis)).isCompleted();
+
+    member.getMachine().shiftWallClock(Duration.ofMinutes(-3));
+    for (int minute = 0; minute < 4; minute++) {
+      simulation.runFor(Duration.ofMinutes(1));
+      commitChange();
+      assertInvalidInput(findSnapshot(epochMillis));
     }
   }
 

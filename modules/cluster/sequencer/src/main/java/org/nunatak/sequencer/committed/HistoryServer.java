@@ -13,6 +13,7 @@ import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.nunatak.log.LogEntry;
 import org.nunatak.log.ReplicatedLog;
 import org.nunatak.protocol.Attribution;
@@ -20,6 +21,7 @@ import org.nunatak.protocol.CatalogVersion;
 import org.nunatak.protocol.ClockCorrection;
 import org.nunatak.protocol.ClockState;
 import org.nunatak.protocol.ClusterState;
+import org.nunatak.protocol.EmbeddedSnapshotRanges;
 import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.protocol.LeaderMethods.HistoryEntry;
 import org.nunatak.protocol.LeaderMethods.HistoryPage;
@@ -57,8 +59,10 @@ public final class HistoryServer {
             .getUntimedSnapshots()
             .subRangeSet(Range.lessThan(committedLog.getHead().position() + 1));
     List<ClockState.Jump> jumps = committedLog.getTimes().getClockState().jumps();
+    boolean embedsRanges = committedLog.getHead().state().getMetadata().getClusterVersion() < 5;
     return CompletableFuture.supplyAsync(
-        () -> readPage(query, untimedSnapshots, corrections, jumps), environment.getIoExecutor());
+        () -> readPage(query, untimedSnapshots, corrections, jumps, embedsRanges),
+        environment.getIoExecutor());
   }
 
   /** See {@link LeaderMethods#READ_CATALOG}. */
@@ -171,26 +175,33 @@ public final class HistoryServer {
       LeaderMethods.HistoryQuery query,
       RangeSet<Long> untimedSnapshots,
       List<ClockCorrection> corrections,
-      List<ClockState.Jump> jumps) {
+      List<ClockState.Jump> jumps,
+      boolean embedsRanges) {
     RecordPage page = readRecords(query.afterPosition(), query.throughPosition());
+    List<LeaderMethods.SnapshotRange> earlierRanges =
+        untimedSnapshots.asRanges().stream()
+            .filter(range -> range.lowerEndpoint() < query.afterPosition())
+            .map(range ->
+                new LeaderMethods.SnapshotRange(range.lowerEndpoint(), range.upperEndpoint() - 1))
+            .toList();
+    LongStream untimedPositions =
+        page.recordsByPosition().keySet().stream()
+            .mapToLong(position -> position - 1)
+            .filter(untimedSnapshots::contains);
     return new HistoryPage(
         page.recordsByPosition().entrySet().stream()
             .map(entry -> createEntry(entry.getKey(), entry.getValue().attribution(), corrections))
             .toList(),
         page.lastPosition(),
-        page.recordsByPosition().keySet().stream()
-            .map(position -> position - 1)
-            .filter(untimedSnapshots::contains)
+        EmbeddedSnapshotRanges.embedRanges(
+                untimedPositions, embedsRanges ? earlierRanges : List.of())
+            .boxed()
             .toList(),
         corrections.stream()
             .filter(correction -> correction.position() > query.afterPosition())
             .toList(),
         jumps,
-        untimedSnapshots.asRanges().stream()
-            .filter(range -> range.lowerEndpoint() < query.afterPosition())
-            .map(range ->
-                new LeaderMethods.SnapshotRange(range.lowerEndpoint(), range.upperEndpoint() - 1))
-            .toList());
+        earlierRanges);
   }
 
   private static HistoryEntry createEntry(

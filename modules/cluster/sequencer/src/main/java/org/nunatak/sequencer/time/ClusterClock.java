@@ -124,8 +124,7 @@ public final class ClusterClock {
    * marks that unknown. The state then has the setting of that time.
    */
   public void assignTime(long lastPosition) {
-    OptionalLong time =
-        canRetireTimes ? steps.sampleTime(this::readTime, lastPosition) : readTime();
+    OptionalLong time = steps.sampleTime(this::readTime, lastPosition);
     copySettings();
     time.stream()
         .filter(nowMillis -> !isBehindLog(nowMillis))
@@ -156,7 +155,7 @@ public final class ClusterClock {
   }
 
   private void copySettings() {
-    if (canRetireTimes && !Objects.equals(steps.getSettings(), state.settings())) {
+    if (!Objects.equals(steps.getSettings(), state.settings())) {
       state = state.withSettings(steps.getSettings());
     }
   }

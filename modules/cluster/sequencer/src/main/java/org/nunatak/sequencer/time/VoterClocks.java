@@ -26,7 +26,7 @@ public final class VoterClocks {
   private static final RpcMethod<Long, Long> READ_CLOCK =
       RpcMethod.ofControl("log.readClock", Long.class, Long.class);
 
-  /** Replaces {@link #READ_CLOCK} from cluster version 5 on. */
+  /** Replaces {@link #READ_CLOCK}, except for a node of release 0.4.0. */
   private static final RpcMethod<Long, Reading> READ_CLOCKS =
       RpcMethod.ofControl("log.readClocks", Long.class, Reading.class);
 
@@ -137,11 +137,17 @@ public final class VoterClocks {
   }
 
   private CompletableFuture<Reading> requestReading(Peer voter, long clusterMillis) {
-    return transport.getClusterVersion().getActiveVersion() >= 5
-        ? transport.call(voter, READ_CLOCKS, clusterMillis, SAMPLE_TIMEOUT)
-        : transport
-            .call(voter, READ_CLOCK, clusterMillis, SAMPLE_TIMEOUT)
-            .thenApply(epochMillis -> new Reading(epochMillis, null));
+    CompletableFuture<Reading> reading =
+        transport.call(voter, READ_CLOCKS, clusterMillis, SAMPLE_TIMEOUT);
+    if (transport.getClusterVersion().getActiveVersion() >= 5) {
+      return reading;
+    }
+    // Release 0.4.0 answers only this call. Sending both at once keeps its sample's round trip
+    // short.
+    CompletableFuture<Long> wallClockReading =
+        transport.call(voter, READ_CLOCK, clusterMillis, SAMPLE_TIMEOUT);
+    return reading.exceptionallyCompose(
+        _ -> wallClockReading.thenApply(epochMillis -> new Reading(epochMillis, null)));
   }
 
   long readLocalMillis() {

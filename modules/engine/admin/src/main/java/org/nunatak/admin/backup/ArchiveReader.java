@@ -228,7 +228,7 @@ final class ArchiveReader {
               || (end.clusterId() == record.clusterId()
                   && end.timeline().toTimestamp(position + 1) == nextTimestamp);
       if (isSameHistory
-          && end.times().untimedRanges().stream()
+          && end.times().listUntimedRanges().stream()
               .anyMatch(range -> range.containsPosition(position))) {
         return true;
       }

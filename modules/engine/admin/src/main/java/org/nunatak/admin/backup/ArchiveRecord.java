@@ -14,6 +14,7 @@ import org.nunatak.admin.storage.ObjectStore;
 import org.nunatak.lexicon.ShardDigest;
 import org.nunatak.protocol.ClockCorrection;
 import org.nunatak.protocol.ClockState;
+import org.nunatak.protocol.EmbeddedSnapshotRanges;
 import org.nunatak.protocol.LeaderMethods.SnapshotRange;
 import org.nunatak.protocol.RuleVersion;
 import org.nunatak.protocol.Timeline;
@@ -54,7 +55,8 @@ record ArchiveRecord(
    * The times of the log entries that have one, unless the log had released them.
    *
    * @param startMillis no earlier commit has a later time, after {@code corrections}
-   * @param untimedSnapshots the positions just before an entry that no time names
+   * @param untimedSnapshots the positions just before an entry that no time names; before cluster
+   *     version 5, with {@code untimedRanges} as {@link EmbeddedSnapshotRanges}
    * @param corrections all since the start of the archive, because they affect earlier records. The
    *     times decrease only for one of these
    * @param jumps all since the start of the archive, because the log records one after its first
@@ -80,6 +82,13 @@ record ArchiveRecord(
       int index = Arrays.binarySearch(positions, position);
       int lastIndex = index >= 0 ? index : -index - 2;
       return lastIndex < 0 ? startMillis : epochMillis[lastIndex];
+    }
+
+    /** Returns the untimed ranges of a record of any cluster version. */
+    List<SnapshotRange> listUntimedRanges() {
+      return untimedRanges.isEmpty()
+          ? EmbeddedSnapshotRanges.extractRanges(untimedSnapshots)
+          : untimedRanges;
     }
 
     long getEndMillis() {

@@ -1,5 +1,6 @@
 package org.nunatak.admin.backup;
 
+import com.google.common.primitives.Longs;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -10,6 +11,7 @@ import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import org.nunatak.protocol.ClockCorrection;
 import org.nunatak.protocol.ClockState;
+import org.nunatak.protocol.EmbeddedSnapshotRanges;
 import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.protocol.LeaderMethods.SnapshotRange;
 
@@ -29,16 +31,16 @@ final class ArchiveTimesBuilder {
     lastMillis = startMillis;
     jumps = new LinkedHashSet<>(previous.jumps());
     previous.corrections().forEach(this::addCorrection);
-    previous.untimedRanges().forEach(this::addUntimedRange);
+    previous.listUntimedRanges().forEach(this::addUntimedRange);
   }
 
   void addPage(LeaderMethods.HistoryPage page) {
     page.corrections().forEach(this::addCorrection);
     jumps.addAll(page.jumps());
     page.earlierUntimedRanges().forEach(this::addUntimedRange);
-    for (long position : page.untimedSnapshots()) {
-      untimedSnapshots.add(position);
-    }
+    long[] untimedValues = Longs.toArray(page.untimedSnapshots());
+    EmbeddedSnapshotRanges.extractRanges(untimedValues).forEach(this::addUntimedRange);
+    EmbeddedSnapshotRanges.extractPositions(untimedValues).forEach(untimedSnapshots::add);
     for (LeaderMethods.HistoryEntry entry : page.entries()) {
       long millis = entry.attribution().epochMillis();
       if (millis < lastMillis && correctionsByPosition.ceilingKey(entry.position()) == null) {
@@ -59,7 +61,10 @@ final class ArchiveTimesBuilder {
         startMillis,
         positions.toLongArray(),
         epochMillis.toLongArray(),
-        untimedSnapshots.toLongArray(),
+        EmbeddedSnapshotRanges.embedRanges(
+                untimedSnapshots.longStream(),
+                includesVersion5Fields ? List.of() : untimedRangesByStart.values())
+            .toArray(),
         List.copyOf(correctionsByPosition.values()),
         includesVersion5Fields ? List.copyOf(jumps) : List.of(),
         includesVersion5Fields ? List.copyOf(untimedRangesByStart.values()) : List.of());

@@ -11,6 +11,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.admin.job.JobRequest;
 import org.nunatak.admin.storage.DirectoryStore;
 import org.nunatak.admin.storage.ObjectStore;
@@ -28,6 +30,7 @@ final class ArchiveReaderTest {
   private static final long NOW_MILLIS = 20_000;
 
   private ObjectStore store;
+  private boolean includesVersion5Fields = true;
   private ArchiveRecord.Times lastTimes;
   private Timeline timeline = new Timeline(List.of());
   private List<SnapshotName> names = List.of();
@@ -167,6 +170,20 @@ final class ArchiveReaderTest {
             List.of(),
             List.of(),
             List.of(new SnapshotRange(21, 31))));
+    appendRecord(List.of(), List.of(), createEntry(45, 5000));
+
+    assertRefused(1500, "clocks disagreed");
+    assertRefused(2999, "clocks disagreed");
+    assertThat(LongStream.of(1499, 4000).map(this::findPosition)).containsExactly(14L, 44L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesATimeThatTheSourceAbandonedUnderVersion4(boolean isFinalizedLater) {
+    includesVersion5Fields = false;
+    appendRecord(List.of(), List.of(), createEntry(22, 2000), createEntry(25, 3000));
+    appendRecord(List.of(31L, ~21L, ~31L), List.of(), createEntry(32, 4000));
+    includesVersion5Fields = isFinalizedLater;
     appendRecord(List.of(), List.of(), createEntry(45, 5000));
 
     assertRefused(1500, "clocks disagreed");
@@ -358,7 +375,7 @@ final class ArchiveReaderTest {
   private void writePage(ArchiveRecord.Id id, long afterPosition, HistoryPage page) {
     ArchiveTimesBuilder builder = new ArchiveTimesBuilder(lastTimes);
     builder.addPage(page);
-    lastTimes = builder.buildTimes(true);
+    lastTimes = builder.buildTimes(includesVersion5Fields);
     ArchiveRecord.FORMAT.createValue(
         store,
         id.getObjectName(),
