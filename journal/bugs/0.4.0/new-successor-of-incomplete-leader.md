@@ -18,6 +18,8 @@ waits for the reports of all nodes, or for 2 s. The node with the commits never 
 | Wait after an election with the cause `incomplete_log` | Misses a crash of the incomplete leader |
 | Every new leader waits for all nodes | Adds 2 s to each failover |
 
+A leader that has [missed the notice](new-successor-missed-notice.md) fetches it from the other voters.
+
 **Cost.** After that node is stopped, service resumes 2 s later than before. A node that is silent for those 2 s counts as stopped. A voter of release 0.4.0 neither sends nor uses the notice.
 
 **Test.** `DivergedNodeTest.theSuccessorOfAnIncompleteLeaderWaitsForADelayedHistoryCheck` delays the check by 700 ms. It failed without the fix, after a handover and after a crash.

@@ -35,6 +35,8 @@ import org.nunatak.sequencer.coordination.StatusCollector;
 import org.nunatak.sequencer.coordination.TimeCoordinator;
 import org.nunatak.sequencer.leader.AcknowledgementTracker;
 import org.nunatak.sequencer.leader.Handover;
+import org.nunatak.sequencer.leader.IncompleteLogNotices;
+import org.nunatak.sequencer.leader.IncompleteLogPoll;
 import org.nunatak.sequencer.leader.LeaderContext;
 import org.nunatak.sequencer.leader.ServiceState;
 import org.slf4j.Logger;
@@ -68,7 +70,6 @@ final class Leadership {
    * Starts the poll.
    *
    * @param isLogRestored whether the log was unverified, and no leader has served since
-   * @param followsIncompleteLeader whether no leader has served since one refused service
    * @param mayFollowFullStop whether this process has not heard from a serving leader
    */
   Leadership(
@@ -80,7 +81,7 @@ final class Leadership {
       PeerHealth peerHealth,
       Executor planningExecutor,
       boolean isLogRestored,
-      boolean followsIncompleteLeader,
+      IncompleteLogNotices incompleteLogNotices,
       boolean mayFollowFullStop) {
     handover = new Handover(context);
     slowNodes = new SlowNodeDetector(peerHealth);
@@ -90,7 +91,7 @@ final class Leadership {
             transport,
             context,
             isLogRestored,
-            followsIncompleteLeader,
+            new IncompleteLogPoll(transport, context, incompleteLogNotices, this::tryActivate),
             mayFollowFullStop ? lineage.forkTimeline(isLogRestored) : 0);
     heartbeats = new HeartbeatSender(self, transport, context, slowNodes, lineage);
     this.context = context;
@@ -225,11 +226,15 @@ final class Leadership {
 
   void addProgress(ProgressReport report) {
     context.nodes().addProgress(report);
+    tryActivate();
+    scheduleAcknowledgements();
+  }
+
+  private void tryActivate() {
     if (service.tryActivate()) {
       LOGGER.info("leading from position {}", acknowledgements.getSnapshot());
       sendHeartbeats();
     }
-    scheduleAcknowledgements();
   }
 
   /** Acknowledges in a later task, so that all reports that have already arrived share one pass. */

@@ -529,7 +529,7 @@ public final class Sequencer implements AutoCloseable {
               peerHealth,
               planningExecutor,
               log.hasBeenUnverified(),
-              incompleteLogNotices.hasUnresolvedNotice(),
+              incompleteLogNotices,
               !hasSeenServingLeader);
       leadership.tick();
     }

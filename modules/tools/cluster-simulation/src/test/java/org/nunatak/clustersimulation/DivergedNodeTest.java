@@ -40,6 +40,7 @@ import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.DivergenceException;
 import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.simulatedruntime.SimulatedNetwork;
 import org.nunatak.simulatedruntime.Simulation;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
@@ -349,16 +350,47 @@ final class DivergedNodeTest {
   @ValueSource(booleans = {false, true})
   void theSuccessorOfAnIncompleteLeaderWaitsForADelayedHistoryCheck(boolean killsLeader) {
     Member leader = startClusterWithIncompleteLeader();
+    delayHistoryChecks();
+    if (killsLeader) {
+      leader.getMachine().kill();
+    }
+
+    assertCommitsAreRefused(leader == others.getFirst() ? others.getLast() : others.getFirst());
+  }
+
+  /** The link to one voter fails before the notice. That voter wins the election in most cases. */
+  @ParameterizedTest
+  @CsvSource({"0, 100", "1, 100", "0, 200", "1, 200"})
+  void aSuccessorThatMissedTheNoticeWaitsForADelayedHistoryCheck(
+      int followerIndex, long crashDelayMillis) {
+    Member leader = startRolledBackCluster();
+    Member follower =
+        getGateway(leader).getClusterState().getLogVoters().stream()
+            .map(cluster::findMember)
+            .filter(voter -> voter != leader)
+            .toList()
+            .get(followerIndex);
+    SimulatedNetwork network = simulation.getNetwork();
+    network.setRequestListener(
+        LeaderMethods.CHECK_HISTORY.name(),
+        (_, _) -> network.blockLink(leader.getMachine(), follower.getMachine()));
+    startDivergedNode();
+    delayHistoryChecks();
+    simulation.runFor(Duration.ofMillis(crashDelayMillis));
+    leader.getMachine().kill();
+
+    assertCommitsAreRefused(follower);
+  }
+
+  private void delayHistoryChecks() {
     diverged
         .getSession()
         .getTransport()
         .setCallDelay(
             LeaderMethods.CHECK_HISTORY.name(), () -> context.delay(Duration.ofMillis(700)));
-    if (killsLeader) {
-      leader.getMachine().kill();
-    }
-    Member writer = leader == others.getFirst() ? others.getLast() : others.getFirst();
+  }
 
+  private void assertCommitsAreRefused(Member writer) {
     List<CompletableFuture<Long>> commits = new ArrayList<>();
     for (int count = 0; count < 250; count++) {
       commits.add(commitQuad(writer));
@@ -383,15 +415,24 @@ final class DivergedNodeTest {
 
   /** Returns the leader. The cluster has a majority without it and the diverged node. */
   private Member startClusterWithIncompleteLeader() {
+    Member leader = startRolledBackCluster();
+    startDivergedNode();
+    simulation.runFor(Duration.ofMillis(500));
+    return leader;
+  }
+
+  /** Returns the leader. The diverged node is stopped. */
+  private Member startRolledBackCluster() {
     startCluster(7);
     List<Runnable> rollbacks = takeDeviceSnapshots();
     commitQuads(diverged, LOST_COMMIT_COUNT);
     rollBackOthers(rollbacks, 0, false);
-    Member leader = cluster.findMember(getTracker(others.getFirst()).getLeader().nodeId());
+    return cluster.findMember(getTracker(others.getFirst()).getLeader().nodeId());
+  }
+
+  private void startDivergedNode() {
     cluster.startMember(diverged);
     simulation.runUntil(() -> countLossReports() > 0, TIMEOUT);
-    simulation.runFor(Duration.ofMillis(500));
-    return leader;
   }
 
   @ParameterizedTest

@@ -16,18 +16,34 @@ public final class IncompleteLogNotices {
   static final RpcMethod<Long, Empty> METHOD =
       RpcMethod.ofControl("log.noticeIncomplete", Long.class, Empty.class);
 
-  private long lastIncompleteTerm = -1;
+  /** The response is the term of the unresolved notice, or {@link #NO_TERM}. */
+  static final RpcMethod<Empty, Long> GET_TERM =
+      RpcMethod.ofControl("log.getIncompleteTerm", Empty.class, Long.class);
+
+  private static final long NO_TERM = -1;
+
+  private long lastIncompleteTerm = NO_TERM;
   private long lastServingTerm;
 
-  /** Registers the handler. All methods must be called on {@code loop}. */
+  /** Registers the handlers. All methods must be called on {@code loop}. */
   public IncompleteLogNotices(EventLoop loop, Transport transport) {
     transport.register(
         METHOD,
         loop,
         term -> {
-          lastIncompleteTerm = Math.max(lastIncompleteTerm, term);
+          recordNotice(term);
           return CompletableFuture.completedFuture(Empty.INSTANCE);
         });
+    transport.register(
+        GET_TERM,
+        loop,
+        _ ->
+            CompletableFuture.completedFuture(
+                hasUnresolvedNotice() ? lastIncompleteTerm : NO_TERM));
+  }
+
+  void recordNotice(long term) {
+    lastIncompleteTerm = Math.max(lastIncompleteTerm, term);
   }
 
   public void recordHeartbeat(Heartbeat heartbeat) {
@@ -37,7 +53,7 @@ public final class IncompleteLogNotices {
   }
 
   /** Returns whether a leader was incomplete, and no leader of a later term has served. */
-  public boolean hasUnresolvedNotice() {
+  boolean hasUnresolvedNotice() {
     return lastIncompleteTerm >= lastServingTerm;
   }
 }

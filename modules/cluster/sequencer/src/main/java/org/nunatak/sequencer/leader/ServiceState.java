@@ -18,8 +18,8 @@ import org.slf4j.LoggerFactory;
  * them has applied an entry that this log lacks.
  *
  * <p>Writes always wait for the reports of more than half of all nodes. Queries wait for them only
- * up to {@link #POLL_TIMEOUT}, unless this log comes from restored files. After an incomplete
- * leader, both first wait up to that timeout for all nodes.
+ * up to {@link #POLL_TIMEOUT}, unless this log comes from restored files. Unless the voters rule
+ * out an incomplete predecessor, both first wait up to that timeout for all nodes.
  */
 public final class ServiceState {
   private static final Logger LOGGER = LoggerFactory.getLogger(ServiceState.class);
@@ -45,18 +45,18 @@ public final class ServiceState {
 
   private final LeaderContext context;
   private final Transport transport;
+  private final IncompleteLogPoll incompleteLogPoll;
   private final long term;
   private final long timelinePosition;
   private volatile Phase phase;
   private long phaseStartNanos;
   private int confirmingVoterCount;
-  private boolean awaitsAllNodes;
+  private boolean hasPollTimedOut;
 
   /**
    * Starts the poll.
    *
    * @param isLogRestored whether the log was unverified, and no leader has served since
-   * @param followsIncompleteLeader see {@link IncompleteLogNotices#hasUnresolvedNotice}
    * @param timelinePosition the record of a new timeline, before whose commit the poll does not
    *     end, or 0
    */
@@ -64,9 +64,9 @@ public final class ServiceState {
       Transport transport,
       LeaderContext context,
       boolean isLogRestored,
-      boolean followsIncompleteLeader,
+      IncompleteLogPoll incompleteLogPoll,
       long timelinePosition) {
-    awaitsAllNodes = followsIncompleteLeader;
+    this.incompleteLogPoll = incompleteLogPoll;
     this.transport = transport;
     term = context.log().getTerm();
     this.timelinePosition = timelinePosition;
@@ -173,9 +173,13 @@ public final class ServiceState {
     if (isIncomplete()) {
       // A voter may have missed the earlier notices, or restarted.
       notifyVoters();
-    } else if (awaitsAllNodes && elapsedNanos > POLL_TIMEOUT.toNanos()) {
-      awaitsAllNodes = false;
-      tryActivate();
+    } else if (isPolling() && !hasPollTimedOut) {
+      hasPollTimedOut = elapsedNanos > POLL_TIMEOUT.toNanos();
+      if (hasPollTimedOut) {
+        tryActivate();
+      } else {
+        incompleteLogPoll.requestNotices();
+      }
     }
     if (phase == Phase.POLLING && isTimelineCommitted() && elapsedNanos > POLL_TIMEOUT.toNanos()) {
       LOGGER.warn("serving only queries: {}", describePoll());
@@ -206,7 +210,8 @@ public final class ServiceState {
 
   private boolean hasEnoughReports() {
     return context.nodes().isMajority(this::hasReported)
-        && (!awaitsAllNodes
+        && (hasPollTimedOut
+            || incompleteLogPoll.excludesNotice()
             || context.getState().getNodes().stream()
                 .allMatch(node -> hasReported(node.getNodeId())));
   }
