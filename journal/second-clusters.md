@@ -45,6 +45,7 @@ N is the node that decides, and S a node from whose directory the recovery was m
 | N calls anyone | Unrelated | N runs; the callee applies rule 3 |
 | N is called as a member | Unrelated, with a leader | N exits (bug 22). That includes a lost cluster, or a copy of it, whose addresses its restored successor uses |
 | N is called as a member | Unrelated, without a leader | N exits only if it is alone |
+| N is called | A copy that [`recover --copy`](bugs/0.4.0/new-drill-suspends-cluster.md) has declared | N runs, whatever the other rows say |
 | N is called as a seed | Unrelated | N runs |
 | Any | A copy without a recovery | It has the same cluster ID: see `Discovery.checkVacated` and [bug 23](bugs/0.4.0/023-copy-of-only-member.md) |
 | Any, while the state of either node lacks that node | Any | No description, so no decision until the next call |
@@ -62,7 +63,7 @@ Each has a counterpart with the same disks and messages, in which stopping for g
 | S is recovered and moved; the removed nodes return | A copy of S is recovered at that address, and S is down during a restart of the others |
 | S is recovered; the removed nodes return and remove it | S fails, the cluster restarts and removes it, and its directory is recovered to read it |
 
-Only the operator's intent differs. Safety decides, and the counterpart has an outage that ends without loss.
+Only the operator's intent differs. Unless `recover --copy` states it, safety decides, and the counterpart has an outage that ends without loss.
 
 ## Options that were rejected
 
@@ -78,7 +79,6 @@ Only the first was built.
 | Stop for good unless S answers a probe in the own cluster | It covers the moved survivor. But one pause of S then stops a cluster for good |
 | Compare the times of the recovery and of S's removal | Clocks can be wrong, and a drill can precede the removal too |
 | Treat the recovery of a copied directory as a drill | A real recovery may run on copies, and a drill on a failed node's original |
-| An option of `recover` that states the intent | It would decide all cases. It needs a new stored field, and whichever default it has is wrong for the operator who omits it |
 
 **Cost.** A copy that meets its original cluster causes an outage while no copied node answers there: until that node returns, or, for a former member, until an operator acts on each suspended node.
 A suspension is not for good, as the stop at a seed's address was at first, but it keeps the process running. Each message reads one more volatile field. A second cluster of bug 22 is no longer stopped by callers of release 0.4.0.

@@ -51,6 +51,12 @@ final class RecoverCommand implements Callable<Integer> {
       description = "Reports of the survivors on other machines. Give the same ones everywhere.")
   private List<Path> reportFiles = new ArrayList<>();
 
+  @Option(
+      names = "--copy",
+      description =
+          "Declares a copy for a drill or for reading, whose calls do not suspend the original cluster. Never use it for the cluster's successor.")
+  private boolean isCopy;
+
   @Option(names = "--apply", description = "Carries out the plan. This cannot be undone.")
   private boolean appliesPlan;
 
@@ -73,7 +79,7 @@ final class RecoverCommand implements Callable<Integer> {
         checkExists(file);
         reports.add(requireNonNull(SurvivorReport.readFile(openParent(file), getName(file))));
       }
-      ForcedRecovery recovery = new ForcedRecovery(survivors, reports);
+      ForcedRecovery recovery = new ForcedRecovery(survivors, reports, isCopy);
       if (recovery.isResumed()) {
         System.out.println("Continuing with the plan of an earlier run.");
       }
@@ -122,6 +128,10 @@ final class RecoverCommand implements Callable<Integer> {
         formatNodes(plan.listMembers()),
         formatNodes(plan.listRemovedNodes()),
         timeline.toTimestamp(plan.commitPosition()));
+    if (plan.isCopy()) {
+      System.out.println(
+          "Copy: this cluster's calls do not stop the removed nodes, so it must not replace the original cluster.");
+    }
     if (plan.lastPosition() > plan.commitPosition()) {
       System.out.printf(
           "Unconfirmed: the surviving log's entries %d to %d are kept too, under new timestamps, since other commits may have been acknowledged with those.%n",

@@ -46,7 +46,12 @@ record OperationRoutes(
       throw new HttpException(503, "the node's disk is full");
     }
     if (!node.isReady()) {
-      throw new HttpException(503, "the node has no leader or is catching up");
+      throw new HttpException(
+          503,
+          node.getGateway()
+              .getLeaderClient()
+              .findOutageCause()
+              .orElse("the node has no leader or is catching up"));
     }
     if (exchange.getParameters().getFlag("settled")
         && !exchange.callWithTimeout(statusService::isSettled)) {

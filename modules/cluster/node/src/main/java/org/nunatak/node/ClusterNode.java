@@ -180,6 +180,7 @@ final class ClusterNode implements Node {
                     reader,
                     settings.cluster(),
                     copyCacheBytes));
+    gateway.getLeaderClient().setOutageCause(suspension::describeCause);
     discovery.setSuppliers(
         () ->
             new Discovery.Announcement(

@@ -186,8 +186,13 @@ final class Discovery {
   }
 
   private CompletableFuture<Answer> answer(Request request) {
-    addSender(request.announcement());
-    requestListener.accept(request);
+    Announcement caller = request.announcement();
+    // A declared copy calls the addresses of its original cluster, on which it has no claim.
+    if (!NodeIdentity.isCopyCluster(caller.clusterId())
+        || caller.clusterId() == announcementSupplier.get().clusterId()) {
+      addSender(caller);
+      requestListener.accept(request);
+    }
     ClusterState state = stateSupplier.get();
     List<Peer> peers =
         transport.getDiscoveredPeers().stream()

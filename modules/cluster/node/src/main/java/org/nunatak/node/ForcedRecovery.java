@@ -22,9 +22,11 @@ public final class ForcedRecovery {
    * Finds the stored plan of {@code directories}, or else creates one. Changes nothing. Blocking.
    *
    * @param otherReports those of the survivors on other machines; they may include the local ones
+   * @param isCopy see {@link RecoveryPlan#isCopy}
    * @throws IllegalArgumentException if there is no plan, or the survivors do not belong together
    */
-  public ForcedRecovery(List<SurvivorDirectory> directories, List<SurvivorReport> otherReports) {
+  public ForcedRecovery(
+      List<SurvivorDirectory> directories, List<SurvivorReport> otherReports, boolean isCopy) {
     RecoveryPlan storedPlan =
         directories.stream()
             .map(SurvivorDirectory::getStoredPlan)
@@ -35,7 +37,7 @@ public final class ForcedRecovery {
     if (storedPlan == null) {
       List<SurvivorReport> reports = new ArrayList<>(otherReports);
       directories.forEach(directory -> reports.add(directory.createReport()));
-      plan = RecoveryPlanner.createPlan(reports);
+      plan = RecoveryPlanner.createPlan(reports, isCopy);
       List<AccessRules> knownRules =
           reports.stream().flatMap(SurvivorReport::listAccessRules).toList();
       long lastRevision = knownRules.stream().mapToLong(AccessRules::revision).max().orElse(0);
@@ -46,6 +48,10 @@ public final class ForcedRecovery {
           .forEach(role -> removedRoleNames.add(role.name()));
     } else {
       plan = storedPlan;
+      checkArgument(
+          plan.isCopy() == isCopy,
+          "an earlier run has begun the recovery %s --copy; repeat it with the same options",
+          plan.isCopy() ? "with" : "without");
       directories.forEach(this::checkCoveredByPlan);
     }
     members = directories.stream().filter(member -> plan.isMember(member.getNodeId())).toList();

@@ -53,6 +53,12 @@ record NodeIdentity(
   /** IDs stay below 2^53, so that JSON clients read them exactly. */
   static final long ID_LIMIT = 1L << 53;
 
+  /**
+   * Set in the cluster ID of a recovery that the operator has declared a copy, and in no other ID.
+   * So all its members, including later ones, announce that in each call.
+   */
+  static final long COPY_CLUSTER_BIT = ID_LIMIT;
+
   /** Creates the identity of a member of a cluster that needs no {@link InitialReplication}. */
   NodeIdentity(long clusterId, long nodeId, boolean isFounding, List<Peer> knownPeers) {
     this(clusterId, nodeId, isFounding, knownPeers, 1, null);
@@ -60,6 +66,10 @@ record NodeIdentity(
 
   static long createId(RandomGenerator random) {
     return random.nextLong(1, ID_LIMIT);
+  }
+
+  static boolean isCopyCluster(long clusterId) {
+    return (clusterId & COPY_CLUSTER_BIT) != 0;
   }
 
   static boolean isPresent(Disk disk) {

@@ -240,9 +240,11 @@ final class OtherClusterGuard {
     environment.halt(
         new IllegalStateException(
             ("this node is %s member of cluster %x, but %s has its address on record as a member of"
-                    + " cluster %x, which lacks this node's commits. Its files are kept. To serve"
-                    + " them, start the node on another port; to join that cluster, start it with a"
-                    + " new data directory")
+                    + " cluster %x, which lacks this node's commits. Its files are kept. If that"
+                    + " cluster is a recovered copy or was replaced by this one, stop it, and start"
+                    + " this node again with the same data directory. Otherwise, to serve the files,"
+                    + " start the node on another port; to join that cluster, start it with a new"
+                    + " data directory")
                 .formatted(
                     isAlone(own) ? "the only" : "a",
                     own.clusterId(),
@@ -254,12 +256,12 @@ final class OtherClusterGuard {
     if (loop.getNanoTime() - nextReportNanos >= 0) {
       nextReportNanos = loop.getNanoTime() + WaitReporter.WARNING_INTERVAL.toNanos();
       LOGGER.error(
-          "this node is suspended: cluster {} at {}:{} was recovered from its cluster, and none of the nodes {} answers in this one. If that recovery has replaced this cluster, stop this node and keep its data directory. If it is a recovered copy, do not run 'nunatak recover' here: start the node that was copied, or else stop the copy and delete the file '{}' in the data directory of each node",
+          "this node is suspended: cluster {} at {}:{} was recovered from its cluster, and none of the nodes {} answers in this one. {}",
           Long.toHexString(recovery.clusterId()),
           recovery.address().host(),
           recovery.address().port(),
           recovery.memberIds(),
-          Suspension.FILE_NAME);
+          Suspension.REMEDY);
     }
   }
 

@@ -73,6 +73,13 @@ public record RecoveryPlan(
     return retainedKeys.stream().anyMatch(LogRecord.RetainKeys::coversAllKeys);
   }
 
+  /**
+   * Returns whether the operator has declared that the new cluster does not replace the old one.
+   */
+  public boolean isCopy() {
+    return NodeIdentity.isCopyCluster(clusterId);
+  }
+
   boolean isMember(long nodeId) {
     return survivors.stream()
         .anyMatch(survivor -> survivor.nodeId() == nodeId && survivor.isMember());

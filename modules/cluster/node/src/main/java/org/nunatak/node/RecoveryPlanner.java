@@ -61,9 +61,10 @@ final class RecoveryPlanner {
    * Returns the plan that keeps the most entries. It depends only on the set of reports, so every
    * machine computes the same one.
    *
+   * @param isCopy see {@link NodeIdentity#COPY_CLUSTER_BIT}
    * @throws IllegalArgumentException if there is none, or the reports do not belong together
    */
-  static RecoveryPlan createPlan(List<SurvivorReport> unsortedReports) {
+  static RecoveryPlan createPlan(List<SurvivorReport> unsortedReports, boolean isCopy) {
     Map<Long, SurvivorReport> reportsByFingerprint = new TreeMap<>();
     unsortedReports.forEach(
         report -> reportsByFingerprint.put(report.computeFingerprint(), report));
@@ -79,7 +80,9 @@ final class RecoveryPlanner {
         "a node is given twice, or its directory has changed since its report was written");
     Hasher hasher = Hashing.sha256().newHasher();
     reportsByFingerprint.keySet().forEach(hasher::putLong);
-    long clusterId = Math.max(1, hasher.hash().asLong() & (NodeIdentity.ID_LIMIT - 1));
+    long clusterId =
+        Math.max(1, hasher.hash().asLong() & (NodeIdentity.ID_LIMIT - 1))
+            | (isCopy ? NodeIdentity.COPY_CLUSTER_BIT : 0);
 
     List<RecoveryPlanner> planners =
         listHistories(reports).stream().map(RecoveryPlanner::new).toList();

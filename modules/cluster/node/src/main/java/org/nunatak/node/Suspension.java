@@ -2,6 +2,7 @@ package org.nunatak.node;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.nunatak.rpc.Peer;
 import org.nunatak.runtime.Codec;
@@ -22,6 +23,13 @@ final class Suspension {
   private record FileContents(long clusterId, List<Recovery> recoveries) {}
 
   static final String FILE_NAME = "suspended";
+
+  /** What an operator does about a suspension. */
+  static final String REMEDY =
+      "If that recovery has replaced this cluster, stop this node and keep its data directory. If it is a recovered copy, do not run 'nunatak recover' here: start the node that was copied, or else stop the copy and delete the file '"
+          + FILE_NAME
+          + "' in the data directory of each node";
+
   private static final FileFormat FORMAT = new FileFormat("suspension", 1);
   private static final Codec<FileContents> CODEC = Codecs.of(FileContents.class);
 
@@ -46,6 +54,15 @@ final class Suspension {
 
   boolean isActive() {
     return !recoveriesByClusterId.isEmpty();
+  }
+
+  /** Returns the message for clients while this is active. It has no address: /health is public. */
+  Optional<String> describeCause() {
+    return isActive()
+        ? Optional.of(
+            "this node is suspended, because it has met a cluster that 'nunatak recover' made from its own; its log has the address. "
+                + REMEDY)
+        : Optional.empty();
   }
 
   List<Recovery> listRecoveries() {

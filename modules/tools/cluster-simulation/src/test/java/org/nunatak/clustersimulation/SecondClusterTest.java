@@ -5,18 +5,30 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Throwables;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.nunatak.gateway.commit.Transaction;
 import org.nunatak.node.SoleMemberFile;
+import org.nunatak.protocol.Keyspace;
+import org.nunatak.protocol.Span;
+import org.nunatak.runtime.Empty;
 import org.nunatak.simulatedruntime.SimulatedDisk;
 import org.nunatak.simulatedruntime.Simulation;
+import org.nunatak.storage.key.IndexOrder;
+import org.nunatak.storage.key.Key;
+import org.nunatak.term.TermBatch;
+import org.nunatak.term.TermIds;
 
 /** Two clusters that share addresses must not both serve once they reach each other. */
 final class SecondClusterTest {
@@ -24,6 +36,7 @@ final class SecondClusterTest {
   private Simulation simulation;
   private SimulatedCluster cluster;
   private List<Member> members;
+  private long quadCount;
 
   @Test
   void removedNodesStopForGoodWhenTheyReachTheRecoveredCluster() {
@@ -136,12 +149,139 @@ final class SecondClusterTest {
     cluster.startMember(members.getFirst());
     simulation.runFor(Duration.ofSeconds(5));
     assertServing(cluster.listMembers());
-    assertThat(otherMembers).noneMatch(member -> member.getMachine().getDisk().exists("suspended"));
 
     members.getFirst().getMachine().kill();
     simulation.runFor(Duration.ofSeconds(10));
     assertServing(otherMembers);
     assertServing(List.of(copy));
+  }
+
+  /** The suspension begins between commits that are in flight. */
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void acknowledgedCommitsSurviveASuspension(boolean isDismissed, boolean losesPower) {
+    startCluster(3, 3);
+    cluster.setSeedCount(3);
+    Member original = members.getFirst();
+    List<Member> otherMembers = members.subList(1, 3);
+    original.getMachine().kill();
+    Member copy = addCopyOf(original);
+    recoverDirectories(List.of(copy), false);
+    simulation.runFor(Duration.ofSeconds(5));
+    List<CompletableFuture<Key>> commits = new ArrayList<>();
+    for (int count = 0; count < 1000; count++) {
+      if (count == 100) {
+        cluster.startMember(copy);
+      }
+      commits.add(startCommit(otherMembers.get(count % 2)));
+      simulation.runFor(Duration.ofMillis(2));
+    }
+    simulation.runFor(Duration.ofSeconds(20));
+    assertSuspended(otherMembers);
+    if (losesPower) {
+      otherMembers.forEach(member -> member.getMachine().crash());
+      otherMembers.forEach(cluster::startMember);
+      simulation.runFor(Duration.ofSeconds(5));
+      assertSuspended(otherMembers);
+    }
+
+    if (isDismissed) {
+      copy.getMachine().kill();
+      deleteSuspensionFiles(otherMembers);
+    } else {
+      cluster.startMember(original);
+      simulation.runFor(Duration.ofSeconds(10));
+    }
+
+    List<Key> acknowledgedQuads =
+        commits.stream()
+            .filter(commit -> commit.state() == Future.State.SUCCESS)
+            .map(CompletableFuture::resultNow)
+            .toList();
+    assertThat(acknowledgedQuads).hasSizeBetween(50, commits.size() - 1);
+    otherMembers.forEach(member -> assertThat(readQuads(member)).containsAll(acknowledgedQuads));
+    assertServing(otherMembers);
+  }
+
+  /** The nodes that join the copy become its voters, and call the former members too. */
+  @Test
+  void aDeclaredCopyOfAStoppedMemberDoesNotSuspendTheCluster() {
+    startCluster(3, 3);
+    members.getFirst().getMachine().kill();
+    Member copy = addCopyOf(members.getFirst());
+    recoverDirectories(List.of(copy), true);
+    cluster.startMember(copy);
+    simulation.runFor(Duration.ofSeconds(10));
+    assertServing(List.of(copy, members.get(1), members.get(2)));
+
+    cluster.addMember();
+    cluster.addMember();
+    simulation.getNetwork().partition(members.stream().map(Member::getMachine).toList());
+    simulation.runFor(Duration.ofSeconds(30));
+    simulation.getNetwork().heal();
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(copy.getSession().getNode().getGateway().getClusterState().getLogVoters())
+        .hasSize(3);
+    assertServing(listMembersExcept(members.getFirst()));
+  }
+
+  @Test
+  void aDeclaredCopyAtItsOriginalsAddressStopsTheRemovedNodes() {
+    startCluster(3, 3);
+    members.forEach(member -> member.getMachine().kill());
+    recoverDirectories(members.subList(0, 1), true);
+    cluster.startMember(members.getFirst());
+    simulation.runFor(Duration.ofSeconds(5));
+
+    List<Member> removedMembers = members.subList(1, 3);
+    removedMembers.forEach(cluster::startMember);
+    simulation.runFor(Duration.ofMillis(500));
+
+    assertThat(messagesByHaltedMember).containsOnlyKeys(removedMembers);
+  }
+
+  @Test
+  void aRecoveryOfADeclaredCopySuspendsTheRemovedNodes() {
+    startCluster(3, 3);
+    members.getFirst().getMachine().kill();
+    Member copy = addCopyOf(members.getFirst());
+    recoverDirectories(List.of(copy), true);
+    assertThatThrownBy(() -> Survivors.openRecovery(List.of(copy)))
+        .hasMessageContaining("begun the recovery with --copy");
+    cluster.startMember(copy);
+    simulation.runFor(Duration.ofSeconds(5));
+    copy.getMachine().kill();
+
+    startRecoveredMember(copy);
+
+    assertSuspended(members.subList(1, 3));
+  }
+
+  /** The copies do not find each other, so their leader calls the other's former address. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlyUndeclaredCopiesHaltANewClusterAtTheirFormerAddresses(boolean isDeclared) {
+    startCluster(3, 3);
+    members.forEach(member -> member.getMachine().kill());
+    List<Member> copies = members.subList(0, 2).stream().map(this::addCopyOf).toList();
+    recoverDirectories(copies, isDeclared);
+    cluster.setSeedCount(3);
+    members.forEach(cluster::startWipedMember);
+    simulation.await(cluster.getStartingNode(members.getFirst()).initializeClusterWithRetries());
+    simulation.runFor(Duration.ofSeconds(10));
+
+    cluster.setSeedCount(0);
+    copies.forEach(cluster::startMember);
+    simulation.runFor(Duration.ofSeconds(15));
+
+    if (isDeclared) {
+      assertServing(members);
+    } else {
+      assertThat(messagesByHaltedMember.values())
+          .isNotEmpty()
+          .allMatch(text -> text.contains("again with the same data directory"));
+    }
   }
 
   @Test
@@ -150,7 +290,7 @@ final class SecondClusterTest {
     Member suspended = members.getLast();
     cluster.startMember(suspended);
     simulation.runFor(Duration.ofSeconds(5));
-    assertThat(suspended.getMachine().getDisk().exists("suspended")).isTrue();
+    assertSuspended(List.of(suspended));
 
     suspended.getMachine().kill();
     startRecoveredMember(suspended);
@@ -378,10 +518,13 @@ final class SecondClusterTest {
     assertThat(messagesByHaltedMember).isEmpty();
     for (Member member : suspendedMembers) {
       assertThat(member.getSession().getNode().isReady()).as("%s is ready", member).isFalse();
-      assertThatThrownBy(() -> openSnapshot(member))
-          .hasMessageContaining("cannot reach a majority");
-      assertThatThrownBy(() -> changeAccessRules(member))
-          .hasMessageContaining("cannot reach a majority");
+      assertThat(hasSuspensionFile(member)).as("%s has the file", member).isTrue();
+      for (ThrowingCallable request :
+          List.<ThrowingCallable>of(
+              () -> readQuads(member), () -> commitQuad(member), () -> changeAccessRules(member))) {
+        assertThatThrownBy(request)
+            .hasMessageContainingAll("this node is suspended", "delete the file 'suspended'");
+      }
     }
   }
 
@@ -389,14 +532,55 @@ final class SecondClusterTest {
     assertThat(messagesByHaltedMember).isEmpty();
     for (Member member : servingMembers) {
       assertThat(member.getSession().getNode().isReady()).as("%s is ready", member).isTrue();
-      openSnapshot(member);
+      assertThat(hasSuspensionFile(member)).as("%s has the file", member).isFalse();
+      Key quad = commitQuad(member);
+      assertThat(readQuads(member)).contains(quad);
     }
   }
 
-  private void openSnapshot(Member member) {
-    simulation
-        .await(member.getSession().getNode().getGateway().openSnapshot(AccessRulesTest.TIMEOUT))
-        .close();
+  private static boolean hasSuspensionFile(Member member) {
+    return member.getMachine().getDisk().exists("suspended");
+  }
+
+  private Key commitQuad(Member member) {
+    return simulation.await(startCommit(member));
+  }
+
+  /** Commits a new quad, and returns it once that is acknowledged. */
+  private CompletableFuture<Key> startCommit(Member member) {
+    long id = TermIds.createId(TermIds.TAG_INTEGER, ++quadCount);
+    Key quad = new Key(id, id, id, IndexOrder.DEFAULT_GRAPH);
+    Transaction transaction =
+        new Transaction(
+            null,
+            "writer",
+            Transaction.CURRENT_SNAPSHOT,
+            Quads.flatten(List.of(quad)),
+            new long[0],
+            TermBatch.EMPTY);
+    return member
+        .getSession()
+        .call("commit", gateway -> gateway.commit(transaction, AccessRulesTest.TIMEOUT))
+        .thenApply(_ -> quad);
+  }
+
+  private List<Key> readQuads(Member member) {
+    Session session = member.getSession();
+    try (var snapshot =
+        simulation.await(session.getNode().getGateway().openSnapshot(AccessRulesTest.TIMEOUT))) {
+      return simulation
+          .await(
+              session
+                  .getScan()
+                  .read(
+                      snapshot.getTimestamp(),
+                      List.of(Span.ofAll(Keyspace.SPO)),
+                      _ -> Empty.INSTANCE,
+                      AccessRulesTest.TIMEOUT))
+          .stream()
+          .flatMap(part -> Quads.toKeys(part.response()).stream())
+          .toList();
+    }
   }
 
   private void changeAccessRules(Member member) {
@@ -449,9 +633,23 @@ final class SecondClusterTest {
     assertThat(restartedMembers).allMatch(member -> member.getSession().getNode().isReady());
   }
 
+  /**
+   * Returns a stopped member at a new address, whose disk is a copy of that of {@code original}.
+   */
+  private Member addCopyOf(Member original) {
+    Member copy = cluster.addMember();
+    copy.getMachine().kill();
+    copy.getMachine().getDisk().restoreFrom(copyDisk(original));
+    return copy;
+  }
+
+  private void recoverDirectories(List<Member> survivors, boolean isCopy) {
+    survivors.forEach(survivor -> survivor.getMachine().restart());
+    Survivors.openRecovery(survivors, isCopy).applyPlan(new SplittableRandom(0), _ -> {});
+  }
+
   private void startRecoveredMember(Member survivor) {
-    survivor.getMachine().restart();
-    Survivors.openRecovery(List.of(survivor)).applyPlan(new SplittableRandom(0), _ -> {});
+    recoverDirectories(List.of(survivor), false);
     cluster.startMember(survivor);
     simulation.runFor(Duration.ofSeconds(5));
   }

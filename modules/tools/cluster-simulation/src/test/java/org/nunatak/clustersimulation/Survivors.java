@@ -13,6 +13,11 @@ final class Survivors {
   }
 
   static ForcedRecovery openRecovery(List<Member> members) {
-    return new ForcedRecovery(members.stream().map(Survivors::openDirectory).toList(), List.of());
+    return openRecovery(members, false);
+  }
+
+  static ForcedRecovery openRecovery(List<Member> members, boolean isCopy) {
+    return new ForcedRecovery(
+        members.stream().map(Survivors::openDirectory).toList(), List.of(), isCopy);
   }
 }

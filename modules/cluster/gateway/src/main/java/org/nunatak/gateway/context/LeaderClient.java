@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNull;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.Backoff;
@@ -67,6 +69,7 @@ public final class LeaderClient {
   private final LeaderTracker leaderTracker;
   private final LeaderMonitor leaderMonitor;
   private final Retrier retrier;
+  private volatile Supplier<Optional<String>> outageCauseSupplier = Optional::empty;
 
   // Guarded by this, like the fields of each call.
   private final Set<Call<?, ?>> calls = new LinkedHashSet<>();
@@ -200,9 +203,20 @@ public final class LeaderClient {
             : 0);
   }
 
-  public static StoreException createPartitionedException() {
+  /** Sets the thread-safe source of a known reason why this node has no leader. */
+  public void setOutageCause(Supplier<Optional<String>> supplier) {
+    outageCauseSupplier = supplier;
+  }
+
+  /** Returns the reason from {@link #setOutageCause}, if there is one now. */
+  public Optional<String> findOutageCause() {
+    return outageCauseSupplier.get();
+  }
+
+  public StoreException createPartitionedException() {
     return new StoreException(
-        StoreException.Code.UNAVAILABLE, "this node cannot reach a majority of the cluster");
+        StoreException.Code.UNAVAILABLE,
+        findOutageCause().orElse("this node cannot reach a majority of the cluster"));
   }
 
   private <R> CompletableFuture<R> start(Call<?, R> call) {

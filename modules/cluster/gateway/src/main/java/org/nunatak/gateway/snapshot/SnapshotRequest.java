@@ -10,7 +10,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.context.GatewayContext;
-import org.nunatak.gateway.context.LeaderClient;
 import org.nunatak.protocol.TermProbe;
 import org.nunatak.rpc.Peer;
 import org.nunatak.runtime.Cancellable;
@@ -57,7 +56,7 @@ final class SnapshotRequest {
     Peer leader = context.leaderTracker().getLeader();
     if (context.leaderTracker().isPartitioned()
         || context.loop().getNanoTime() - startNanos > TIMEOUT.toNanos()) {
-      future.completeExceptionally(LeaderClient.createPartitionedException());
+      future.completeExceptionally(context.leader().createPartitionedException());
       return;
     }
     List<Peer> targets = new ArrayList<>();

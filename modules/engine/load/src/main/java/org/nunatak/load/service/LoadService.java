@@ -312,7 +312,11 @@ public final class LoadService implements AutoCloseable {
   private void checkNotPartitioned() {
     if (isPartitioned()) {
       throw new StoreException(
-          StoreException.Code.UNAVAILABLE, "the node has no contact to the cluster");
+          StoreException.Code.UNAVAILABLE,
+          gateway
+              .getLeaderClient()
+              .findOutageCause()
+              .orElse("the node has no contact to the cluster"));
     }
   }
 
