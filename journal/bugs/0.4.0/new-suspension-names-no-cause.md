@@ -1,6 +1,6 @@
 # A suspended node reported a lost majority
 
-**Found by** an independent tester of the guard (a model).
+**Found by** a model, as a follow-up to [the drill that suspends a cluster](new-drill-suspends-cluster.md).
 
 **How it showed.** Requests got 503 with `cannot reach a majority`, and `/health` with `has no leader or is catching up`. Both suggest `recover`, which is the wrong remedy after a drill. Only the log named the suspension.
 
