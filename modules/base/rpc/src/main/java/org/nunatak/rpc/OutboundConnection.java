@@ -44,6 +44,7 @@ final class OutboundConnection extends Connection {
   private long lastFullChunkCount;
   private volatile String failureReason = "the connection failed";
   private volatile long closeTimeNanos;
+  private volatile boolean mayAcceptCopies;
 
   /**
    * {@code stateListener} receives true when the connection is established, and false when it ends.
@@ -61,6 +62,11 @@ final class OutboundConnection extends Connection {
     this.stateListener = stateListener;
     this.pendingCalls = pendingCalls;
     combinesCalls = trafficClass == TrafficClass.INTERACTIVE;
+  }
+
+  /** Sets whether a copy of a deduplicated call may reach the peer's handler. */
+  void setMayAcceptCopies(boolean mayAcceptCopies) {
+    this.mayAcceptCopies = mayAcceptCopies;
   }
 
   boolean isReplaceable() {
@@ -139,7 +145,7 @@ final class OutboundConnection extends Connection {
       responseCount++;
       String refusal = dispatcher.acceptVersion(frame.header());
       if (refusal == null) {
-        pendingCalls.completeCall(frame);
+        pendingCalls.completeCall(frame, mayAcceptCopies);
       } else {
         pendingCalls.abortCall(frame.callId(), refusal);
       }

@@ -42,10 +42,12 @@ final class PendingCalls {
       isTransmitted = connection == null;
     }
 
-    void complete(MessageFrame frame) {
+    void complete(MessageFrame frame, boolean mayAcceptCopies) {
       try {
         if (frame.kind() == MessageFrame.Kind.RESPONSE) {
           result.complete(method.responseCodec().decode(frame.payload().toByteArray()));
+        } else if (mayAcceptCopies && method.isDeduplicated()) {
+          result.completeExceptionally(UncertainRefusals.convertRefusal(frame.decodeFailure()));
         } else {
           result.completeExceptionally(frame.decodeFailure());
         }
@@ -101,10 +103,11 @@ final class PendingCalls {
     return calls.containsKey(callId);
   }
 
-  void completeCall(MessageFrame frame) {
+  /** {@code mayAcceptCopies} is whether a copy of a deduplicated call may reach its handler. */
+  void completeCall(MessageFrame frame, boolean mayAcceptCopies) {
     Call<?> call = calls.remove(frame.callId());
     if (call != null) {
-      call.complete(frame);
+      call.complete(frame, mayAcceptCopies);
     }
   }
 

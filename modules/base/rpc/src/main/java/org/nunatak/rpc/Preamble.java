@@ -27,8 +27,11 @@ final class Preamble {
     this.version = version;
   }
 
-  /** Exchanges preambles as the opening end. Throws {@link ProtocolException} on a mismatch. */
-  void send(Socket socket, TrafficClass trafficClass) throws IOException {
+  /**
+   * Exchanges preambles as the opening end, and returns the peer's newest cluster version. Throws
+   * {@link ProtocolException} on a mismatch.
+   */
+  int send(Socket socket, TrafficClass trafficClass) throws IOException {
     writePreamble(socket, trafficClass.ordinal());
     int preamble;
     try {
@@ -38,6 +41,7 @@ final class Preamble {
           "it closed the connection at once, as a stopping node, a proxy for an absent node, or a node with protocol version 1 does");
     }
     checkVersions(socket, preamble);
+    return extractNewestVersion(preamble);
   }
 
   /** Exchanges preambles as the accepting end. Throws {@link ProtocolException} on a mismatch. */
@@ -72,7 +76,7 @@ final class Preamble {
 
   /** Reads the last byte of {@code preamble} from {@code socket}, and compares the ranges. */
   private void checkVersions(Socket socket, int preamble) throws IOException {
-    int peerNewestVersion = preamble >>> 8 & 0xFF;
+    int peerNewestVersion = extractNewestVersion(preamble);
     if (peerNewestVersion < ProgramVersion.FIRST_CLUSTER_VERSION) {
       throw new ProtocolException(
           "it has protocol version %d and this node has version %d; %s"
@@ -89,6 +93,10 @@ final class Preamble {
           "it supports at most cluster version %d, and this node uses %d; upgrade that node"
               .formatted(peerNewestVersion, version.getActiveVersion()));
     }
+  }
+
+  private static int extractNewestVersion(int preamble) {
+    return preamble >>> 8 & 0xFF;
   }
 
   private int getNewestVersion() {

@@ -100,7 +100,7 @@ final class Sockets implements AutoCloseable {
   }
 
   /** Establishes {@code connection} in the background, or closes it. */
-  void connect(String host, int port, TrafficClass trafficClass, Connection connection) {
+  void connect(String host, int port, TrafficClass trafficClass, OutboundConnection connection) {
     try {
       setupExecutor.execute(() -> openSocket(host, port, trafficClass, connection));
     } catch (RejectedExecutionException rejection) {
@@ -117,7 +117,8 @@ final class Sockets implements AutoCloseable {
     Uninterruptibles.joinUninterruptibly(acceptor);
   }
 
-  private void openSocket(String host, int port, TrafficClass trafficClass, Connection connection) {
+  private void openSocket(
+      String host, int port, TrafficClass trafficClass, OutboundConnection connection) {
     SocketChannel socket = null;
     try {
       socket = SocketChannel.open();
@@ -128,7 +129,9 @@ final class Sockets implements AutoCloseable {
         socket.bind(new InetSocketAddress(address.getAddress(), 0));
       }
       socket.socket().connect(target, CONNECT_TIMEOUT_MILLIS);
-      preamble.send(socket.socket(), trafficClass);
+      int peerNewestVersion = preamble.send(socket.socket(), trafficClass);
+      // Release 0.4.0 has no DuplicateCallFilter. TLS delivers no record twice.
+      connection.setMayAcceptCopies(peerNewestVersion < 5 && tls == null);
       DirectSocketChannel channel = createChannel(socket);
       connection.initializeChannel(
           channel,

@@ -25,9 +25,13 @@ import org.nunatak.protocol.Submission;
 import org.nunatak.protocol.Timeline;
 import org.nunatak.protocol.TransactionId;
 import org.nunatak.rpc.Peer;
+import org.nunatak.rpc.RpcMethod;
 import org.nunatak.rpc.Transport;
+import org.nunatak.rpc.UncertainRefusals;
 import org.nunatak.runtime.Deadline;
+import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.EventLoop;
+import org.nunatak.runtime.StoreException;
 import org.nunatak.simulatedruntime.SimulatedNode;
 import org.nunatak.simulatedruntime.Simulation;
 
@@ -62,13 +66,7 @@ final class ResubmissionTest {
     transport.setIdentity(1, 1);
     Peer peer = node.createPeer(1);
     EventLoop loop = node.getEnvironment().createEventLoop("control");
-    LeaderClient leaderClient =
-        new LeaderClient(
-            loop,
-            simulation.getRandom(),
-            transport,
-            new LeaderTracker(loop, transport),
-            new Retrier(loop, simulation.getRandom()));
+    LeaderClient leaderClient = createClient(loop, transport);
     AtomicInteger attemptCount = new AtomicInteger();
     for (var method : List.of(LeaderMethods.SUBMIT, RelayMethods.FORWARD_SUBMISSION)) {
       transport.register(
@@ -83,41 +81,93 @@ final class ResubmissionTest {
         runNumber -> {
           long term = isRelayed ? 1 : runNumber;
           long relayBootId = isRelayed ? runNumber : Heartbeat.NOT_RELAYED;
-          transport.send(
-              peer,
-              LeaderTracker.HEARTBEAT,
-              new Heartbeat(
-                  peer,
-                  term,
-                  Lineage.EMPTY,
-                  1,
-                  1,
-                  new Timeline(List.of()),
-                  0,
-                  List.of(),
-                  List.of(),
-                  List.of(),
-                  List.of(),
-                  1,
-                  true,
-                  true,
-                  peer,
-                  relayBootId,
-                  0));
-          simulation.runFor(LeaderTracker.HEARTBEAT_INTERVAL);
+          sendHeartbeat(transport, peer, term, relayBootId);
         };
     sendHeartbeat.accept(1);
-    LogRecord.Commit commit =
-        new LogRecord.Commit(new TransactionId(1, 1, false), new long[0], new long[0]);
-    leaderClient.submit(
-        new Submission(commit, null, "user", 0, 0, null),
-        new SubmissionAttempts(new Deadline(Readers.TIMEOUT, loop::getNanoTime), null));
+    submitCommit(leaderClient, loop, Readers.TIMEOUT);
 
     for (int runNumber : List.of(1, 1, 2, 2)) {
       sendHeartbeat.accept(runNumber);
 
       assertThat(attemptCount).hasValue(runNumber);
     }
+  }
+
+  @Test
+  void aLastingUncertainRefusalEndsTheRequestBeforeItsDeadline() {
+    simulation = new Simulation(1);
+    SimulatedNode node = simulation.addNode("node");
+    Transport transport = node.getTransport();
+    transport.setIdentity(1, 1);
+    Peer peer = node.createPeer(1);
+    EventLoop loop = node.getEnvironment().createEventLoop("control");
+    LeaderClient leaderClient = createClient(loop, transport);
+    transport.register(
+        LeaderMethods.SUBMIT,
+        loop,
+        _ -> {
+          throw UncertainRefusals.convertRefusal(
+              new StoreException(StoreException.Code.UNAVAILABLE, "the disk is full"));
+        });
+    transport.register(
+        RpcMethod.ofControl("node.pingControl", Empty.class, Empty.class),
+        loop,
+        _ -> CompletableFuture.completedFuture(Empty.INSTANCE));
+    sendHeartbeat(transport, peer, 1, Heartbeat.NOT_RELAYED);
+
+    CompletableFuture<Submission.Result> result =
+        submitCommit(leaderClient, loop, Duration.ofMinutes(10));
+    while (!result.isDone() && simulation.getNanoTime() < Duration.ofSeconds(30).toNanos()) {
+      sendHeartbeat(transport, peer, 1, Heartbeat.NOT_RELAYED);
+    }
+
+    assertThat(result).isCompletedExceptionally();
+    StoreException failure = StoreException.from(result.exceptionNow());
+    assertThat(failure).hasMessageContaining("the disk is full");
+    assertThat(failure.getCode()).isEqualTo(StoreException.Code.TIMEOUT);
+  }
+
+  private LeaderClient createClient(EventLoop loop, Transport transport) {
+    return new LeaderClient(
+        loop,
+        simulation.getRandom(),
+        transport,
+        new LeaderTracker(loop, transport),
+        new Retrier(loop, simulation.getRandom()));
+  }
+
+  private static CompletableFuture<Submission.Result> submitCommit(
+      LeaderClient leaderClient, EventLoop loop, Duration timeout) {
+    LogRecord.Commit commit =
+        new LogRecord.Commit(new TransactionId(1, 1, false), new long[0], new long[0]);
+    return leaderClient.submit(
+        new Submission(commit, null, "user", 0, 0, null),
+        new SubmissionAttempts(new Deadline(timeout, loop::getNanoTime), null));
+  }
+
+  private void sendHeartbeat(Transport transport, Peer peer, long term, long relayBootId) {
+    transport.send(
+        peer,
+        LeaderTracker.HEARTBEAT,
+        new Heartbeat(
+            peer,
+            term,
+            Lineage.EMPTY,
+            1,
+            1,
+            new Timeline(List.of()),
+            0,
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            1,
+            true,
+            true,
+            peer,
+            relayBootId,
+            0));
+    simulation.runFor(LeaderTracker.HEARTBEAT_INTERVAL);
   }
 
   private void startCluster(Duration retention) {

@@ -28,6 +28,7 @@ import org.nunatak.protocol.TransactionId;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.rpc.Transport;
+import org.nunatak.rpc.UncertainRefusals;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.EventLoop;
 import org.nunatak.runtime.StoreException;
@@ -391,7 +392,9 @@ public final class LeaderClient {
         }
         isFinal =
             switch (failure.getCode()) {
-              case TIMEOUT -> false;
+              case TIMEOUT ->
+                  UncertainRefusals.isConvertedUnavailability(failure)
+                      && hasElapsed(UNCERTAIN_TIMEOUT);
               case WRONG_NODE -> {
                 attempts.recordRefusal();
                 yield false;

@@ -1,4 +1,4 @@
-"""A copy of a refused submission of a 0.4.0 node commits.
+"""A copy of a refused submission of a 0.4.0 node does not commit.
 
 A proxy gives the submissions of one node the call IDs of 0.4.0, whose high half is zero.
 """
