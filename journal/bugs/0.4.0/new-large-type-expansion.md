@@ -1,6 +1,6 @@
 # A few axioms about `rdf:type` make a plan exceed its memory
 
-**Found by** an independent tester of answers (a model). It is what remained of [the recursive axioms](new-recursive-type-axioms.md). **Partly open.**
+**Found by** an independent tester of answers (a model). It is what remained of [the recursive axioms](new-recursive-type-axioms.md).
 
 **How it showed.** On a node of 800 MiB, `ASK { ?s ?p ?o }` got 413 with `rdf:type rdfs:subPropertyOf owl:equivalentClass . rdfs:subClassOf rdfs:domain :C`. With three axioms, so did `?s rdfs:subClassOf ?o`. 0.4.0 answers both, but omits inferred statements for such schemas.
 
@@ -14,9 +14,13 @@
 
 Of 96 queries on 24 small schemas, 28 got 413 before the closed form of the recursion, and none does now.
 
-**What remains.** A variable predicate has a copy of the types for `rdf:type`, for its inverse and for each distinct closure above them. With an inverse below `rdfs:subClassOf`, each copy has the links three times.
-With a transitive superproperty that has a range, one pattern is then near the limit of such a node, and two exceed it. At 256 MiB, 4 of 2,160 queries on 180 random schemas were refused, and the three that were read have a variable predicate.
-Seed 200003 of `InferenceDifferentialTest` is also still refused, on three nodes, for `GRAPH ?g { ?a ?p ?b . ?b ?p ?c }`, so that test skips it.
-Removing the copies needs an operator that shares one subplan between several bindings, which the engine lacks.
+**What remained.** A variable predicate has a copy of the types for `rdf:type`, for its inverse and for each distinct closure above them. With an inverse below `rdfs:subClassOf`, each copy has the links three times.
+With a transitive superproperty that has a range, one pattern was then near the limit of such a node, and two exceeded it. At 256 MiB, 4 of 2,160 queries on 180 random schemas were refused, and the three that were read have a variable predicate.
+Seed 200003 of `InferenceDifferentialTest` was also refused, for `GRAPH ?g { ?a ?p ?b . ?b ?p ?c }`.
 
-**Test.** `InferenceTest.answersIfTypesAreSubclassLinksInBothDirections`, which failed without the fix. The expected failure is `test_large_type_expansion`.
+**Fix.** The memory of a plan is its steps times the slots of the query, and each copy had hidden slots of its own. The copies are branches of a union, so they now share those slots.
+That needs no operator that shares a subplan, which was first thought necessary. The steps are the same. Schemas without a property above `rdf:type` that is transitive or inverse keep their patterns.
+
+**Cost.** The replanner identifies a path search by its slot, so it treats the searches of the copies as one. Memory still grows with the square of the patterns of a query, and a long enough one gets 413, as `docs/inference.md` says.
+
+**Test.** `InferenceTest.answersIfTypesAreSubclassLinksInBothDirections` and `joinsVariablePredicatesIfSeveralAxiomsLeadBackToType`, seed 200003 and `fixed/test_large_type_expansion.py`. Each failed without its fix.

@@ -81,9 +81,8 @@ class InferenceDifferentialTest {
     "1, NEVER, 0, false, false",
     "3, ALWAYS, 100000, false, false",
     "1, NEVER, 200000, true, false",
-    // Skips seed 200003, whose query with two variable predicates exceeds the memory limit.
-    // That is the known issue large_type_expansion.
-    "3, ALWAYS, 200004, true, false",
+    "3, ALWAYS, 200003, true, false",
+    "3, ALWAYS, 200006, true, false",
     "1, NEVER, 300000, true, true"
   })
   void agreesWithTheRulesOnRandomSchemas(

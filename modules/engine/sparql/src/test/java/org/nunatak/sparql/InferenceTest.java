@@ -315,6 +315,27 @@ class InferenceTest {
   }
 
   @Test
+  void joinsVariablePredicatesIfSeveralAxiomsLeadBackToType() {
+    long timestamp =
+        changeSchema(
+            "INSERT",
+            """
+            rdf:type owl:inverseOf :hasInstance ; rdfs:subPropertyOf :in .
+            :in a owl:TransitiveProperty ; rdfs:range :C .
+            :hasInstance rdfs:subPropertyOf rdfs:subClassOf
+            """);
+    try (RequestAccount memory = new NodeMemory(200 << 20).openRequest("tester")) {
+      RequestOptions limited =
+          TestCluster.createOptions()
+              .withInference()
+              .withSnapshot(timestamp, Deadline.startRequest(Duration.ofMinutes(1), memory));
+
+      assertThat(cluster.selectLines("SELECT * { ?s ?first ?class . ?class ?second ?o }", limited))
+          .contains(":x :in :C :hasInstance :x");
+    }
+  }
+
+  @Test
   void aLiteralInheritsNoSuperclassThroughASymmetricType() {
     changeSchema("INSERT", "rdf:type a owl:SymmetricProperty . :A rdfs:subClassOf :B");
     cluster.runUpdate("INSERT DATA { :A a 'text' }");

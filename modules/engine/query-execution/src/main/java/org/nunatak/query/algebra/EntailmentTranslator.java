@@ -6,10 +6,13 @@ import static org.nunatak.query.algebra.StatedPatterns.uniteBranches;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Multimap;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.apache.jena.graph.Node;
 import org.apache.jena.vocabulary.OWL2;
 import org.apache.jena.vocabulary.RDF;
@@ -84,9 +87,10 @@ final class EntailmentTranslator {
   private Pattern matchProperty(int subject, Node property, int object) {
     Expansion expansion = expandProperty(property);
     List<Pattern> branches = stated.createSteps(subject, expansion.steps, object);
-    for (Derivation derivation : expansion.derivations) {
-      branches.add(matchDerivation(subject, derivation, object, context));
-    }
+    branches.addAll(
+        createBranches(
+            expansion.derivations,
+            derivation -> matchDerivation(subject, derivation, object, context)));
     return uniteBranches(branches);
   }
 
@@ -106,14 +110,29 @@ final class EntailmentTranslator {
     List<Pattern> branches = new ArrayList<>();
     branches.add(stated.createStep(subject, predicateSlot, object, false));
     branches.addAll(stated.createMappedSteps(subject, propertiesByStep, object, predicateSlot));
-    propertiesByDerivation
-        .asMap()
-        .forEach((derivation, predicates) ->
-            branches.add(
+    branches.addAll(
+        createBranches(
+            propertiesByDerivation.keySet(),
+            derivation ->
                 JoinFlattening.joinItems(
                     matchDerivation(subject, derivation, object, context),
-                    stated.createValues(predicateSlot, predicates))));
+                    stated.createValues(predicateSlot, propertiesByDerivation.get(derivation)))));
     return uniteBranches(branches);
+  }
+
+  /**
+   * Creates a branch of one union for each of {@code derivations}. Only copies of the types are
+   * large enough to share slots, which makes the replanner treat their searches as one.
+   */
+  private List<Pattern> createBranches(
+      Collection<Derivation> derivations, Function<Derivation, Pattern> factory) {
+    List<Supplier<Pattern>> factories =
+        derivations.stream()
+            .<Supplier<Pattern>>map(derivation -> () -> factory.apply(derivation))
+            .toList();
+    return derivations.stream().anyMatch(Derivation::readsTypes)
+        ? symbols.createUnionBranches(factories)
+        : factories.stream().map(Supplier::get).toList();
   }
 
   /** Omits the derivations that lead from rdf:type back to it, whose results are types as well. */
@@ -198,12 +217,14 @@ final class EntailmentTranslator {
     return new StatedPatterns.Edges(
         properties,
         (from, to, branches) -> {
+          List<Supplier<Pattern>> factories = new ArrayList<>();
           if (isForward) {
-            branches.add(matchTypeLinks(from, to, isBackward));
+            factories.add(() -> matchTypeLinks(from, to, isBackward));
           }
           if (isBackward) {
-            branches.add(matchTypeLinks(to, from, isForward));
+            factories.add(() -> matchTypeLinks(to, from, isForward));
           }
+          branches.addAll(symbols.createUnionBranches(factories));
         },
         node -> createTypeEntailment(false).listNodes(node));
   }

@@ -8,6 +8,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.apache.jena.graph.Node;
 import org.apache.jena.sparql.algebra.op.OpService;
 import org.apache.jena.sparql.core.Var;
@@ -27,6 +28,7 @@ public final class Symbols {
 
   private final List<Node> constants = new ArrayList<>();
   private final IntArrayList spareSlots = new IntArrayList();
+  private final IntArrayList hiddenSlots = new IntArrayList();
   private final Map<Node, Integer> constantIndexes = new HashMap<>();
   private final List<String> slotNames = new ArrayList<>();
   private final IntArrayList useCounts = new IntArrayList();
@@ -35,6 +37,7 @@ public final class Symbols {
   private final int parameterCount;
   private final @Nullable SchemaSource schema;
   private final Determinism determinism;
+  private int usedHiddenSlotCount;
   private int triplePatternCount;
   private int textRestrictionCount;
   private boolean hasService;
@@ -200,7 +203,27 @@ public final class Symbols {
   }
 
   int createHiddenSlot() {
-    return createSlot("?_" + slotNames.size());
+    if (usedHiddenSlotCount == hiddenSlots.size()) {
+      hiddenSlots.add(createSlot("?_" + slotNames.size()));
+    }
+    return hiddenSlots.getInt(usedHiddenSlotCount++);
+  }
+
+  /**
+   * Creates branches of one union, which share the hidden slots that they allocate: no row passes
+   * through two of them. The memory of each step of a plan grows with the slot count.
+   */
+  List<Pattern> createUnionBranches(List<Supplier<Pattern>> factories) {
+    List<Pattern> branches = new ArrayList<>();
+    int initialCount = usedHiddenSlotCount;
+    int maxCount = initialCount;
+    for (Supplier<Pattern> factory : factories) {
+      usedHiddenSlotCount = initialCount;
+      branches.add(factory.get());
+      maxCount = Math.max(maxCount, usedHiddenSlotCount);
+    }
+    usedHiddenSlotCount = maxCount;
+    return branches;
   }
 
   /** Returns the slots that no pattern uses, for the planner's rewrites. */

@@ -123,11 +123,14 @@ final class TypeEntailment {
               (from, to, branches) -> branches.add(matchInstancePairs(from, to)),
               this::listInstances);
       int other = symbols.createHiddenSlot();
-      Pattern inherited =
-          JoinFlattening.joinItems(
-              stated.createClosure(instance, edges, other, false),
-              searchFromDirectTypes(other, type));
-      return uniteBranches(List.of(matchHierarchyLinks(instance, type), inherited));
+      return uniteBranches(
+          symbols.createUnionBranches(
+              List.of(
+                  () -> matchHierarchyLinks(instance, type),
+                  () ->
+                      JoinFlattening.joinItems(
+                          stated.createClosure(instance, edges, other, false),
+                          searchFromDirectTypes(other, type)))));
     }
     if (isSymmetric) {
       return matchSymmetricTypes(instance, type, this::listDomainBranches);
@@ -164,10 +167,13 @@ final class TypeEntailment {
     if (isSymmetric) {
       return matchSymmetricTypes(instance, type, this::listUndirectedDomainLinks);
     }
-    Pattern links = matchHierarchyLinks(instance, type);
     return areInstancesSuperclasses && !isUndirected
-        ? uniteBranches(List.of(links, matchInstancePairs(instance, type)))
-        : links;
+        ? uniteBranches(
+            symbols.createUnionBranches(
+                List.of(
+                    () -> matchHierarchyLinks(instance, type),
+                    () -> matchInstancePairs(instance, type))))
+        : matchHierarchyLinks(instance, type);
   }
 
   /**
