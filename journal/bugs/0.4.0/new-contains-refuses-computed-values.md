@@ -20,6 +20,9 @@ computed and searched it. 0.4.0 answered these, and rightly if each computed str
 depends on a random function, a `LIMIT` or the order of rows. Inside `EXISTS`, a subquery does not see the outer solution. If both sides compute and search and one also reads the value,
 each side's copy would let the two searches match a string that no solution computes for them. `docs/search.md` lists these, with the function form that answers them.
 
+**Later fix.** A `BIND` also got 400 after a random function or an aggregate that it did not read, and after a subquery with `LIMIT`. [Its copy now omits those](new-contains-copies-double.md), and so reads that subquery without its limit.
+The other refusals are open: `tests/known-issues/test_unrepeatable_search_value.py`. `MINUS` as an `OPTIONAL` with a test of the shared variables would need no copy for simple groups. It was not built, because `EXISTS` changes which variables they share.
+
 **Cost.** In the forms that were refused, the searching pattern is planned twice, and the computing pattern runs once more for each search.
 
 **Test.** `ContainsDifferentialTest.searchesThatMustBindTheirVariableMatchRegexFilters` and `searchOfComputedValueFindsExpectedStrings`; `RankedSearchTest.refusesMalformedSearch` has each refusal.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.function.BiFunction;
@@ -23,10 +24,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Compares random queries that have {@code bif:contains} in nested scopes with equivalent queries
- * that have {@code REGEX}. Unrelated scopes reuse the names of the variables.
+ * that have {@code REGEX}. Unrelated scopes reuse the names of the variables. {@code -DqueryCount}
+ * sets the number of queries.
  */
 class ContainsDifferentialTest {
-  private static final int QUERY_COUNT = 150;
+  private static final int QUERY_COUNT = Integer.getInteger("queryCount", 150);
   private static final String PREFIXES =
       "PREFIX bif: <bif:> PREFIX xsd: <http://www.w3.org/2001/XMLSchema#> ";
   private static final List<String> WORDS = List.of("red", "kinase", "gene", "absent");
@@ -91,6 +93,10 @@ class ContainsDifferentialTest {
           VALUES ?t { 'new gene' 'red gene' } { SELECT ?t { ?t bif:contains 'gene' } LIMIT 9 } | red gene
           VALUES ?t { 'new gene' 'named gene' 'red gene' } GRAPH ?g { ?t bif:contains 'gene' } | named gene
           { SELECT ?t { VALUES ?t { 'a gene' 'b' 'c' } } ORDER BY ?t LIMIT 2 } MINUS { ?t bif:contains 'gene' } | b
+          { SELECT ?u { ?s :label ?u } ORDER BY ?u LIMIT 2 } BIND(UCASE(?u) AS ?t) MINUS { ?t bif:contains 'gene' } | BLUE KINASE
+          { SELECT ?u (SAMPLE(?s) AS ?any) { ?s :label ?u } GROUP BY ?u } BIND(UCASE(?u) AS ?t) MINUS { ?t bif:contains 'kinase' } | RED GENE
+          ?s :label ?u BIND(RAND() AS ?random) BIND(UCASE(?u) AS ?t) MINUS { ?t bif:contains 'kinase' } | RED GENE
+          VALUES ?t { 'b' 'c' 'zzz' } MINUS { ?t bif:contains 'zzz' } { :a a :T OPTIONAL { ?t bif:contains 'zzz' } } | b, c
           GRAPH ?g { ?s :label ?u BIND(UCASE(?u) AS ?t) FILTER(RAND() < 2) } MINUS { ?t bif:contains 'gene' } | RED KINASE
           VALUES ?t { 'new gene' 'old gene' } { ?t bif:contains 'gene' FILTER EXISTS { ?t bif:contains 'new' } } | new gene
           VALUES ?t { 'new gene' 'old gene' } FILTER EXISTS { ?t bif:contains 'gene' MINUS { ?t bif:contains 'old' } } | new gene
@@ -119,31 +125,54 @@ class ContainsDifferentialTest {
         "?s ?t ?hit0 ?hit1 ?hit2", ContainsDifferentialTest::generateConsecutiveSearches);
   }
 
+  @Test
+  void searchesOfConsecutiveAssignmentsMatchRegexFilters() {
+    compareQueries(
+        "?s ?t0 ?t1 ?t2 ?hit0 ?hit1 ?hit2",
+        ContainsDifferentialTest::generateConsecutiveAssignments);
+  }
+
   @ParameterizedTest
   @Timeout(60)
   @ValueSource(
       strings = {
         "MINUS { ?t bif:contains 'word#' }",
         "OPTIONAL { ?t bif:contains 'word#' BIND(STRLEN(?t) AS ?length#) } FILTER(!BOUND(?length#))",
-        "BIND(LCASE(?t) AS ?t#) MINUS { ?t# bif:contains 'word#' }"
+        "BIND(LCASE(?t) AS ?t#) MINUS { ?t# bif:contains 'word#' }",
+        "BIND(LCASE(?t) AS ?t#) OPTIONAL { ?t# bif:contains 'word#' BIND(STRLEN(?t#) AS ?length#) } FILTER(!BOUND(?length#))",
+        "BIND(CONCAT(?t, ' x') AS ?t#) { SELECT ?t# { ?t# bif:contains 'x NOT word#' } }"
       })
   void answersManyConsecutiveSearches(String clause) {
-    assertThat(cluster.selectLines(repeatClause(clause))).containsExactly("\"new gene\"");
+    assertThat(cluster.selectLines(repeatClause(clause, 24))).containsExactly("\"new gene\"");
+  }
+
+  @Test
+  void copiesDoNotCountTowardTheSearchLimit() {
+    String clause = "BIND(LCASE(?t) AS ?t#) MINUS { ?t# bif:contains 'word#' }";
+
+    assertThat(cluster.selectLines(repeatClause(clause, 64))).containsExactly("\"new gene\"");
+    assertThatThrownBy(() -> cluster.selectLines(repeatClause(clause, 65)))
+        .hasMessageContaining("limit of 64 text searches");
   }
 
   @Test
   @Timeout(60)
   void refusesNestedCopiesBeforeBuildingThem() {
-    String clause = "BIND(LCASE(?t) AS ?t#) OPTIONAL { SELECT ?t# { ?t# bif:contains 'word#' } }";
+    String clause =
+        "BIND(CONCAT(?t, STR(?length@)) AS ?t#) OPTIONAL { ?t# bif:contains 'word#' BIND(STRLEN(?t#) AS ?length#) }";
 
-    assertThatThrownBy(() -> cluster.selectLines(repeatClause(clause)))
-        .hasMessageContaining("limit of 64 text searches");
+    assertThatThrownBy(() -> cluster.selectLines(repeatClause(clause, 24)))
+        .hasMessageContaining("limit of 256 text searches, including the copies");
   }
 
-  /** Returns a query with 24 copies of {@code clause}, in which the index replaces {@code #}. */
-  private static String repeatClause(String clause) {
-    return IntStream.range(0, 24)
-        .mapToObj(index -> clause.replace("#", String.valueOf(index)))
+  /**
+   * Repeats {@code clause} in a query. Its index replaces {@code #}, and the previous one
+   * {@code @}.
+   */
+  private static String repeatClause(String clause, int clauseCount) {
+    return IntStream.range(0, clauseCount)
+        .mapToObj(index ->
+            clause.replace("#", String.valueOf(index)).replace("@", String.valueOf(index - 1)))
         .collect(
             Collectors.joining(
                 " ", PREFIXES + "SELECT ?t { VALUES ?t { 'new gene' 'word1' 'word23' } ", " }"));
@@ -247,6 +276,54 @@ class ContainsDifferentialTest {
               .formatted(generateGroup(random, 0), index));
     }
     return compareWithKnownStrings(pattern.toString());
+  }
+
+  /** Generates three searches, each of its own BIND, which can read the earlier results. */
+  private static Variants generateConsecutiveAssignments(Random random) {
+    String source =
+        chooseElement(
+                random,
+                List.of(
+                    "%s",
+                    "%s BIND(RAND() AS ?random) FILTER(?random < 2)",
+                    "SELECT ?s ?t { %s } ORDER BY ?s ?t LIMIT 3",
+                    "SELECT DISTINCT ?t { %s } ORDER BY ?t OFFSET 1",
+                    "SELECT ?t (SUM(1) AS ?sum) { %s } GROUP BY ?t",
+                    "{ SELECT (SUM(1) AS ?sum) { ?s a :T } } { %s }",
+                    "{ %s } { SELECT ?s { ?s a :T } ORDER BY ?s LIMIT 3 }",
+                    "{ %s } UNION { GRAPH ?g { SELECT ?t { ?s :label ?t } ORDER BY ?t LIMIT 1 } }"))
+            .formatted(chooseElement(random, SOURCES));
+    StringBuilder actual = new StringBuilder("{ %s }".formatted(source));
+    StringBuilder expected = new StringBuilder(actual);
+    List<String> variables = new ArrayList<>(List.of("?t", "?s"));
+    for (int index = 0; index < 3; index++) {
+      String word = chooseElement(random, WORDS);
+      String assignment =
+          " BIND(CONCAT(COALESCE(UCASE(STR(%s)), 'none'), ' %s') AS ?t#) "
+              .formatted(chooseElement(random, variables), chooseElement(random, WORDS));
+      String search = "?t# bif:contains '%s'".formatted(word);
+      String isMatch = "REGEX(?t#, '%s', 'i')".formatted(word);
+      List<Variants> clauses =
+          List.of(
+              new Variants("MINUS { %s }", "FILTER(!%s)"),
+              new Variants("{ SELECT ?t# { %s } }", "FILTER(%s)"),
+              new Variants(
+                  "{ %s BIND(STRLEN(?t#) AS ?hit#) }", "BIND(STRLEN(?t#) AS ?hit#) FILTER(%s)"),
+              new Variants(
+                  "OPTIONAL { %s BIND(STRLEN(?t#) AS ?hit#) }",
+                  "BIND(IF(%s, STRLEN(?t#), ?unbound) AS ?hit#)"),
+              new Variants(
+                  "OPTIONAL { %s BIND(1 AS ?hit#) }", "BIND(IF(%s, 1, ?unbound) AS ?hit#)"),
+              new Variants(
+                  "OPTIONAL { SELECT ?t# ?hit# { %s . ?hit# :value 1 } }",
+                  "OPTIONAL { ?hit# :value 1 FILTER(%s) }"));
+      Variants clause = clauses.get(random.nextInt(clauses.size()));
+      String suffix = String.valueOf(index);
+      actual.append((assignment + clause.actual().formatted(search)).replace("#", suffix));
+      expected.append((assignment + clause.expected().formatted(isMatch)).replace("#", suffix));
+      variables.addAll(List.of("?t" + suffix, "?hit" + suffix));
+    }
+    return new Variants(actual.toString(), expected.toString());
   }
 
   private static String generateBoundSource(Random random) {

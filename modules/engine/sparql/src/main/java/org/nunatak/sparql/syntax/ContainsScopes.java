@@ -179,7 +179,7 @@ final class ContainsScopes {
     Op searches = leftNeedsValue ? left : right;
     if (pattern instanceof OpMinus || !canSplit(searches, variable)) {
       Op extended =
-          new SearchCandidates(source, variable, outerVariables, branchFlags)
+          new SearchCandidates(source, searches, variable, outerVariables, branchFlags)
               .extendSearches(searches);
       Op result = selectByBinding(binary, source, variable, extended, searches);
       // Nested copies grow exponentially, so the limit must apply before the next one is made.

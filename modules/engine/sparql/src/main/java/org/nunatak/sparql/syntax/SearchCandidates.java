@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.jena.graph.Triple;
 import org.apache.jena.sparql.algebra.Op;
+import org.apache.jena.sparql.algebra.OpVars;
 import org.apache.jena.sparql.algebra.op.OpBGP;
 import org.apache.jena.sparql.algebra.op.OpDistinct;
 import org.apache.jena.sparql.algebra.op.OpExtend;
@@ -47,16 +48,25 @@ final class SearchCandidates {
   /**
    * Refuses a {@code source} whose values of {@code variable} no subquery can reproduce.
    *
+   * @param searches the pattern for {@link #extendSearches}
    * @param outerVariables those that an enclosing EXISTS substitutes, except in subqueries
    * @param branchFlags the flags of the searches that have been extended before
    */
   SearchCandidates(
-      Op source, Var variable, Set<Var> outerVariables, Map<Var, BranchFlag> branchFlags) {
+      Op source,
+      Op searches,
+      Var variable,
+      Set<Var> outerVariables,
+      Map<Var, BranchFlag> branchFlags) {
     this.variable = variable;
     this.outerVariables = outerVariables;
     this.branchFlags = branchFlags;
     candidates =
-        selectCandidates(removeExclusions(source)).reduce(OpUnion::new).orElseGet(OpTable::empty);
+        hasOptionalSearch(searches)
+            ? checkReproducible(source)
+            : selectCandidates(removeExclusions(source))
+                .reduce(OpUnion::new)
+                .orElseGet(OpTable::empty);
   }
 
   Op extendSearches(Op pattern) {
@@ -82,27 +92,15 @@ final class SearchCandidates {
    * computes. They omit the copies of earlier searches where possible: each would double the query.
    */
   private Stream<Op> selectCandidates(Op source) {
-    Set<Var> mentionedVariables = new HashSet<>();
-    MentionedVariables.collectVariables(source, mentionedVariables);
-    // The subquery of the candidates projects the variable, so EXISTS does substitute it.
-    mentionedVariables.remove(variable);
-    boolean isReproducible =
-        source instanceof OpTable
-            || (Repeatability.isRepeatable(source)
-                && Collections.disjoint(mentionedVariables, outerVariables));
-    boolean isAssignment = FreeSearches.assignsVariable(source, variable);
+    if (FreeSearches.assignsVariable(source, variable)) {
+      return Stream.of(
+          checkReproducible(PatternPruner.prunePattern(source, variable, this::canCopyWhole)));
+    }
     List<Op> inputs = Operators.listSources(source, variable);
     // A SERVICE may need its endpoint from the other operand.
-    boolean isIndivisible = isAssignment || inputs.stream().anyMatch(OpService.class::isInstance);
-    if (isReproducible
-        && (isIndivisible || Collections.disjoint(mentionedVariables, branchFlags.keySet()))) {
+    boolean isIndivisible = inputs.stream().anyMatch(OpService.class::isInstance);
+    if (isIndivisible ? isReproducible(source) : canCopyWhole(source)) {
       return Stream.of(source);
-    }
-    if (isAssignment) {
-      throw ContainsScopes.createError(
-          variable,
-          "its value depends on a random function, LIMIT, the order of rows or the outer solution"
-              + " of an EXISTS");
     }
     // A branch for bound solutions has only the values of the operand that it is joined with.
     return (isBoundBranchUnion(source) ? inputs.subList(1, 2) : inputs)
@@ -110,6 +108,58 @@ final class SearchCandidates {
             .filter(input -> FreeSearches.isComputed(input, variable))
             .flatMap(this::selectCandidates)
             .map(input -> source instanceof OpGraph graph ? graph.copy(input) : input);
+  }
+
+  /** Returns whether {@code source} is reproducible and has no copy for an earlier search. */
+  private boolean canCopyWhole(Op source) {
+    return Collections.disjoint(findOtherVariables(source), branchFlags.keySet())
+        && isReproducible(source);
+  }
+
+  private boolean isReproducible(Op source) {
+    return source instanceof OpTable
+        || (Repeatability.isRepeatable(source)
+            && Collections.disjoint(findOtherVariables(source), outerVariables));
+  }
+
+  private Op checkReproducible(Op source) {
+    if (!isReproducible(source)) {
+      throw ContainsScopes.createError(
+          variable,
+          "its value depends on a random function, LIMIT, the order of rows or the outer solution"
+              + " of an EXISTS");
+    }
+    return source;
+  }
+
+  private Set<Var> findOtherVariables(Op source) {
+    Set<Var> variables = new HashSet<>();
+    MentionedVariables.collectVariables(source, variables);
+    // The subquery of the candidates projects the variable, so EXISTS does substitute it.
+    variables.remove(variable);
+    return variables;
+  }
+
+  /**
+   * Returns whether a search in {@code pattern} is the first to bind the variable, in an OPTIONAL.
+   * Any additional candidate can then remove the solution that leaves the variable unbound.
+   */
+  private boolean hasOptionalSearch(Op pattern) {
+    return FreeSearches.hasFreeSearch(pattern, variable)
+        && ((pattern instanceof OpLeftJoin join
+                && FreeSearches.hasFreeSearch(join.getRight(), variable)
+                && !isBoundByTriples(join.getLeft()))
+            || Operators.listSources(pattern, variable).stream().anyMatch(this::hasOptionalSearch));
+  }
+
+  private boolean isBoundByTriples(Op pattern) {
+    return switch (pattern) {
+      case OpBGP bgp -> OpVars.visibleVars(bgp).contains(variable);
+      case OpFilter _, OpExtend _, OpLeftJoin _, OpMinus _ ->
+          isBoundByTriples(Operators.listInputs(pattern).getFirst());
+      case OpJoin join -> isBoundByTriples(join.getLeft()) || isBoundByTriples(join.getRight());
+      default -> false;
+    };
   }
 
   private boolean isBoundBranchUnion(Op pattern) {

@@ -65,6 +65,11 @@ import org.nunatak.runtime.StoreException;
 final class TextSearchRewriter extends TransformCopy {
   private static final int MAX_SEARCH_COUNT = 64;
 
+  /** The limit after {@link ContainsScopes}, which has two searches for one of a computed value. */
+  private static final int MAX_EXPANDED_SEARCH_COUNT = 4 * MAX_SEARCH_COUNT;
+
+  private final boolean isExpanded;
+
   /**
    * The graph variables of the branches by which a search of all strings reads the named graphs.
    */
@@ -77,17 +82,20 @@ final class TextSearchRewriter extends TransformCopy {
   private int rankedSearchCount;
   private int variableCount;
 
-  private TextSearchRewriter() {}
+  /** {@code isExpanded} is true for a pattern that {@link ContainsScopes} has rewritten. */
+  private TextSearchRewriter(boolean isExpanded) {
+    this.isExpanded = isExpanded;
+  }
 
   static Op rewriteSearches(Op pattern) {
-    TextSearchRewriter rewriter = new TextSearchRewriter();
+    TextSearchRewriter rewriter = new TextSearchRewriter(/* isExpanded= */ false);
     CallChecker checker = new CallChecker();
     Op rewritten = LocalTransformer.transformPattern(rewriter, checker, pattern);
     if (!rewriter.searchedVariables.isEmpty()) {
       // Only a search of all strings depends on the patterns around it.
       rewritten =
           LocalTransformer.transformPattern(
-              new TextSearchRewriter(),
+              new TextSearchRewriter(/* isExpanded= */ true),
               ContainsScopes.resolveSearches(pattern, rewriter.searchedVariables));
     }
     if (checker.hasContainsCall) {
@@ -96,9 +104,9 @@ final class TextSearchRewriter extends TransformCopy {
     return rewriter.searchCount == 0 ? pattern : rewritten;
   }
 
-  /** Throws if {@code pattern} has more than {@link #MAX_SEARCH_COUNT} searches. */
+  /** Throws if {@code pattern} has more than {@link #MAX_EXPANDED_SEARCH_COUNT} searches. */
   static void checkSearchCount(Op pattern) {
-    LocalTransformer.transformPattern(new TextSearchRewriter(), pattern);
+    LocalTransformer.transformPattern(new TextSearchRewriter(/* isExpanded= */ true), pattern);
   }
 
   @Override
@@ -108,10 +116,12 @@ final class TextSearchRewriter extends TransformCopy {
       return bgp;
     }
     searchCount += searches.size();
-    if (searchCount > MAX_SEARCH_COUNT) {
+    int limit = isExpanded ? MAX_EXPANDED_SEARCH_COUNT : MAX_SEARCH_COUNT;
+    if (searchCount > limit) {
       throw new StoreException(
           StoreException.Code.LIMIT_EXCEEDED,
-          "the query exceeds the limit of %d text searches".formatted(MAX_SEARCH_COUNT));
+          "the query exceeds the limit of %d text searches%s"
+              .formatted(limit, isExpanded ? ", including the copies for computed values" : ""));
     }
 
     return rewriteTriples(bgp, searches);
