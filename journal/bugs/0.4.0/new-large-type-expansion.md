@@ -24,3 +24,5 @@ That needs no operator that shares a subplan, which was first thought necessary.
 **Cost.** The replanner identifies a path search by its slot, so it treats the searches of the copies as one. Memory still grows with the square of the patterns of a query, and a long enough one gets 413, as `docs/inference.md` says.
 
 **Test.** `InferenceTest.answersIfTypesAreSubclassLinksInBothDirections` and `joinsVariablePredicatesIfSeveralAxiomsLeadBackToType`, seed 200003 and `fixed/test_large_type_expansion.py`. Each failed without its fix.
+
+**Check.** 5,100 queries on 170 further schemas had no wrong answer and no 413. Three were not compared: they exhausted the test's heap. In the one that was traced, the test's buffer for the result did, and the two that were rerun fail alike without the fix.
