@@ -22,6 +22,11 @@ Byte order marks are dropped, and a NUL refuses any file that is not named as a 
 The new tests also showed that a line such as `(1) assert copyright` refused a replacement, since Jena emits a list before its statement; that no longer counts.
 The time is linear, but a line that starts like Turtle still costs two failed parses: 300,000 lines of `(12) done` took 40 s on an overloaded machine, and those of `(main) done` 0.5 s.
 
-**Cost.** Any unlisted file, such as `notes.txt` or `a.nt.bak`, refuses a replacement from its directory, as does a `README.md` with an example of Turtle, or a large log. Hidden files are still ignored.
+That still skipped Turtle whose prefixes are all undeclared, such as a later part of a split file. So `StatementFinder` no longer parses: one regular expression looks for the tokens of a subject, a predicate and an object.
+Keys of YAML and tags of HTML count only if punctuation ends the statement. Its first drafts took `):` before a docstring of Python, and most random bytes, for a statement about a list.
+Of 1,590 RDF files, mostly of the W3C suites, it finds 1,509 and the parser 1,365. It misses only nine of the parser's, all negative syntax tests with a literal as subject or a stray list, and no valid one after the directives are removed.
+4 MiB of `(12) done` take about 1 s.
 
-**Test.** `InputFilesTest`; `aReplacementRefusesStatementsAfterAHeader` has the late statements.
+**Cost.** Of 4,050 documents, scripts and images of a Linux system, the expression refuses 58 and the parser 16. Any unlisted file, such as `notes.txt` or `a.nt.bak`, refuses a replacement from its directory, as does a `README.md` with an example of Turtle, or a large log. Hidden files are still ignored.
+
+**Test.** `InputFilesTest`; `aReplacementRefusesStatementsAfterAHeader` has the late statements. Nine cases without declared prefixes failed with the parser.

@@ -55,7 +55,7 @@ final class SkippedFiles {
     }
   }
 
-  private static boolean mayHoldStatements(String text) throws IOException {
+  private static boolean mayHoldStatements(String text) {
     return XML_OR_JSON_START.matcher(text).lookingAt() || StatementFinder.mayContainStatement(text);
   }
 }

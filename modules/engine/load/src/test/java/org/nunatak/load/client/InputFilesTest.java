@@ -62,6 +62,13 @@ class InputFilesTest {
           b.graph|<urn:s> <urn:p> <urn:o> <urn:g> .
           b.log|<urn:g> { <urn:s> a <urn:C> }
           b.log.gz|x
+          authors.txt|u:s u:p u:o .
+          authors.txt|:s a :C
+          README|<s> u:p "text"@en, 1 .
+          README|[ u:p [ u:q 1 ] ] .
+          README|GRAPH u:g { u:s u:p true }
+          README|<< u:s u:p 1 >> u:q 2 .
+          README|u: a owl:Ontology ;
           """)
   void onlyAReplacementRefusesASkippedFileOfStatements(String name, String text)
       throws IOException {
@@ -111,6 +118,8 @@ class InputFilesTest {
           README|A title|200000|<urn:s> <urn:p> <urn:o> <urn:g> .
           README|A title|1|[] <urn:p> 1 .
           README|A title|1|(1) <urn:p> 1 .
+          README|A title|1|u:s u:p u:o .
+          README|u:s # A comment|1|u:p 1 .
           README.md|A title|1|<urn:s> <urn:p> <urn:o> .
           b.log|[main] INFO|5000|PREFIX u: <urn:> u:s u:p u:o .
           b.log|An entry|1000000|<urn:s> <urn:p> <urn:o> .
@@ -160,7 +169,7 @@ class InputFilesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"(main) done", "{main} done"})
+  @ValueSource(strings = {"(main) done", "{main} done", "(12) done"})
   void aReplacementSkipsALongLogWhoseLinesStartWithBrackets(String line) throws IOException {
     Files.writeString(directory.resolve("load.log"), (line + "\n").repeat(300_000));
 
@@ -168,7 +177,7 @@ class InputFilesTest {
   }
 
   @Test
-  void aReplacementRefusesAFileWhoseInspectionIsQuadratic() throws IOException {
+  void aReplacementRefusesAFileOfPrefixDirectives() throws IOException {
     Files.writeString(directory.resolve("load.log"), "@prefix u: <urn:> .\n".repeat(3_000));
 
     assertThatThrownBy(() -> listDocuments(directory.toString(), true))
