@@ -72,6 +72,7 @@ public final class TestCluster implements AutoCloseable {
   private volatile ResponseListener responseListener = (_, _, _) -> {};
 
   private volatile BiFunction<String, byte[], byte[]> requestFilter = (_, body) -> body;
+  private volatile GraphAccess loaderAccess = GraphAccess.UNRESTRICTED;
 
   public TestCluster(Path directory, int nodeCount) {
     this(directory, nodeCount, Duration.ofSeconds(30));
@@ -129,6 +130,10 @@ public final class TestCluster implements AutoCloseable {
 
   public void setResponseListener(ResponseListener listener) {
     responseListener = listener;
+  }
+
+  public void setLoaderAccess(GraphAccess access) {
+    loaderAccess = access;
   }
 
   /** Requires that all nodes are running. */
@@ -329,7 +334,7 @@ public final class TestCluster implements AutoCloseable {
                     methodName,
                     input,
                     Deadline.createUnlimited(),
-                    new LoadUser("loader", GraphAccess.UNRESTRICTED));
+                    new LoadUser("loader", loaderAccess));
           });
       Thread.startVirtualThread(task);
       try {

@@ -52,7 +52,8 @@ final class InputSpool implements AutoCloseable {
     }
     if (file == null) {
       throw new IOException(
-          "a node failed and the input cannot be sent again, because " + reasonForNoCopy);
+          "a node failed or the cluster restarted, and the input cannot be sent again, because "
+              + reasonForNoCopy);
     }
     // The decoder detects every other truncation, but takes an empty file for an empty input.
     if (file.length() == 0) {

@@ -305,9 +305,16 @@ final class LoadSession implements AutoCloseable {
     return gateway
         .openSnapshotAt(timestamp, SNAPSHOT_TIMEOUT)
         .exceptionallyCompose(error ->
-            StoreException.from(error).getCode() == StoreException.Code.SNAPSHOT_COLLECTED
-                ? gateway.openSnapshot(SNAPSHOT_TIMEOUT)
-                : CompletableFuture.failedFuture(error));
+            switch (StoreException.from(error).getCode()) {
+              case SNAPSHOT_COLLECTED -> gateway.openSnapshot(SNAPSHOT_TIMEOUT);
+              // The log has not reached that position.
+              case INVALID_INPUT ->
+                  CompletableFuture.failedFuture(
+                      new StoreException(
+                          StoreException.Code.INVALID_INPUT,
+                          "a loader has reported a snapshot that a start from older data directories has abandoned; run the load again"));
+              default -> CompletableFuture.failedFuture(error);
+            });
   }
 
   private synchronized void keepSnapshot(Snapshot snapshot) {
