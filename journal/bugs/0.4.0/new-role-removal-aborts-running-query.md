@@ -11,7 +11,6 @@ A withdrawn key or an outage of the identity provider had the same effect.
 
 **Fix.** The node that serves a request confirms it to the same `Authorization` header, without a new check. Every node confirms a request to its authenticated user, without grants.
 
-**Cost.** A digest of the header for each request with an ID. A token that can no longer be verified works only at the request's own node, because nobody may make a node call all others without credentials.
-So behind a load balancer, such a command [can still fail](new-unverifiable-token-behind-proxy.md). Nodes of 0.4.0 behave as before.
+**Cost.** A digest of the header for each request with an ID. A token that could no longer be verified worked only at the request's own node, until [a later fix](new-unverifiable-token-behind-proxy.md). Nodes of 0.4.0 behave as before.
 
 **Test.** `HttpDispatcherTest.confirmsARunningRequestToItsCredentialsAfterTheyFail` and `OidcTest.aUserWithoutGrantsCanAskOnlyAboutItsOwnRequests` failed without the fix.

@@ -1,4 +1,4 @@
-# Behind a load balancer, a command aborts if its token cannot be verified (open)
+# Behind a load balancer, a command aborts if its token cannot be verified
 
 **Found by** a model, as the remainder of [its own fix](new-role-removal-aborts-running-query.md).
 
@@ -7,7 +7,7 @@ The command fails after `--stall-timeout`, although the query runs. With an avai
 
 **Cause.** Only the request's own node confirms it to credentials that fail. Any other node authenticates the probe before it asks the cluster.
 
-**Options.** The first fix is the only attempt. These were rejected without a trial:
+**Options.** These were rejected without a trial:
 
 | Option | Verdict |
 |---|---|
@@ -17,4 +17,11 @@ The command fails after `--stall-timeout`, although the query runs. With an avai
 | A node asks all others about the digest of unverified credentials | Anybody could make a node call all others. With a rate limit, anybody could use up the probes of others |
 | The request ID is a secret, and a header names the serving node, which alone is asked | Could work, but the command must learn the node before the response begins. That changes the HTTP interface and a message between nodes |
 
-**Test.** `tests/known-issues/test_unverifiable_token_behind_proxy.py` is an expected failure, and its control passes.
+**Fix.** If the credentials of a probe fail, or their verification takes over a second, the node searches the digests of the IDs and credentials of all running requests.
+It fetches that list from all nodes at most once a second, and all probes share it. So nobody can raise the rate of calls, or use up the probes of others.
+If a renewed token fails, the command asks again with the token of the request.
+
+**Cost.** A client without valid credentials can make a node call each other node once a second. Such a confirmation can outlast its request by about a second.
+The RPC method `server.listRequestDigests` is new; a node of 0.4.0 refuses it, so its requests are not found.
+
+**Test.** `tests/known-issues/fixed/test_unverifiable_token_behind_proxy.py` and `NodeClientTest.probesWithTheTokenOfTheRequestIfTheRenewedOneFails` failed without the fix.

@@ -113,8 +113,11 @@ final class NodeClient {
     return stallTimeout;
   }
 
-  /** An overloaded node refuses the question, which shows that it is alive. */
-  private boolean isRunning(String requestId) {
+  /**
+   * An overloaded node refuses the question, which shows that it is alive. If a renewed token
+   * fails, it asks again with {@code requestToken}, which needs no verification.
+   */
+  private boolean isRunning(String requestId, @Nullable String requestToken) {
     Request probe = createRequest("GET", "/running").addParameter("id", requestId);
     try {
       HttpURLConnection connection =
@@ -123,8 +126,17 @@ final class NodeClient {
               .openConnection();
       try {
         int status = connection.getResponseCode();
-        return status == 204
-            || (status == 503 && connection.getHeaderField(HttpExchange.OVERLOADED_HEADER) != null);
+        if (status == 204
+            || (status == 503
+                && connection.getHeaderField(HttpExchange.OVERLOADED_HEADER) != null)) {
+          return true;
+        }
+        return (status == 401 || status == 503)
+            && requestToken != null
+            && !requestToken.equals(probe.sentToken)
+            && new NodeClient(
+                    endpoint, AccessToken.createConstant(requestToken), socketFactory, stallTimeout)
+                .isRunning(requestId, requestToken);
       } finally {
         connection.disconnect();
       }
@@ -146,6 +158,7 @@ final class NodeClient {
     private @Nullable BodyWriter bodyWriter;
     private int bodyLength;
     private Duration readTimeout = Duration.ZERO;
+    private volatile @Nullable String sentToken;
 
     private Request(String method, String path) {
       this.method = method;
@@ -201,7 +214,8 @@ final class NodeClient {
       headers.put(HttpExchange.REQUEST_ID_HEADER, requestId);
       headers.put(HttpExchange.END_MARKER_HEADER, requestId);
       StallDetector detector =
-          new StallDetector(endpoint.toString(), stallTimeout, () -> isRunning(requestId));
+          new StallDetector(
+              endpoint.toString(), stallTimeout, () -> isRunning(requestId, sentToken));
       return detector.runCall(() -> exchangeMessages(detector));
     }
 
@@ -277,7 +291,8 @@ final class NodeClient {
       connection.setConnectTimeout(CONNECT_TIMEOUT_MILLIS);
       connection.setReadTimeout(Math.toIntExact(readTimeout.toMillis()));
       if (token != null) {
-        connection.setRequestProperty("Authorization", "Bearer " + token.readValue());
+        sentToken = token.readValue();
+        connection.setRequestProperty("Authorization", "Bearer " + sentToken);
       }
       headers.forEach(connection::setRequestProperty);
       if (bodyWriter != null) {

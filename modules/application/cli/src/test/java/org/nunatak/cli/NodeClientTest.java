@@ -229,6 +229,38 @@ class NodeClientTest {
         .isEqualTo("ab");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {401, 503})
+  void probesWithTheTokenOfTheRequestIfTheRenewedOneFails(int status, @TempDir Path directory)
+      throws IOException {
+    Path tokenFile = Files.writeString(directory.resolve("token"), "first");
+    server.createContext(
+        "/renewing",
+        exchange -> {
+          Files.writeString(tokenFile, "second");
+          sendInTwoParts(exchange, 0);
+        });
+    AtomicInteger confirmationCount = new AtomicInteger();
+    server.createContext(
+        "/running",
+        exchange -> {
+          boolean isKnown =
+              "Bearer first".equals(exchange.getRequestHeaders().getFirst("Authorization"));
+          respondWith(isKnown ? 204 : status).handle(exchange);
+          if (isKnown && confirmationCount.incrementAndGet() > StallDetector.PROBES_PER_TIMEOUT) {
+            resumption.complete(true);
+          }
+        });
+
+    assertThat(
+            NodeClient.create(
+                    client.getEndpoint().toString(), AccessToken.readFile(tokenFile), null)
+                .withStallTimeout(Duration.ofSeconds(1))
+                .createRequest("GET", "/renewing")
+                .sendForText())
+        .isEqualTo("ab");
+  }
+
   private ClusterInitCommand createInitAfterClosedConnection(int retryStatus) {
     AtomicInteger requestCount = new AtomicInteger();
     server.createContext(

@@ -5,6 +5,7 @@ import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
+import java.time.Duration;
 import org.nunatak.admin.AdminService;
 import org.nunatak.admin.GraphExporter;
 import org.nunatak.admin.OutputOrder;
@@ -14,6 +15,7 @@ import org.nunatak.load.service.LoadService;
 import org.nunatak.load.write.BulkWriters;
 import org.nunatak.load.write.GraphScanner;
 import org.nunatak.node.Node;
+import org.nunatak.protocol.Futures;
 import org.nunatak.query.QueryEngine;
 import org.nunatak.query.distributed.StageCoordinator;
 import org.nunatak.query.text.TextSearch;
@@ -36,6 +38,8 @@ import org.nunatak.sparql.SparqlSettings;
 final class DataServices implements AutoCloseable {
   /** A body that is read whole must fit in the heap several times, beside everything else. */
   private static final int HEAP_BYTES_PER_BODY_BYTE = 16;
+
+  private static final Duration KEY_LOOKUP_TIMEOUT = Duration.ofSeconds(10);
 
   /** The sorters and parser threads that all loads share. */
   private static final int LOAD_HEAP_PERCENT = 14;
@@ -125,6 +129,8 @@ final class DataServices implements AutoCloseable {
     routes.setKeyWatcher(
         () -> gateway.getLeaderTracker().getExpiredKeyPosition().orElse(Routes.NO_POSITION),
         gateway::watchKey);
+    routes.setUsedKeyLookup(
+        keyValue -> Futures.await(gateway.hasOutcome(keyValue, KEY_LOOKUP_TIMEOUT)));
     new SparqlRoutes(
             sparqlService,
             timeResolver,

@@ -291,8 +291,10 @@ public final class Server implements AutoCloseable {
             getUrl(),
             runningRequests,
             dispatcher::hasRequest,
+            dispatcher::listRequestDigests,
             requestMetrics,
             services.getLoadService());
+    routes.setRequestDigestLookup(statusService::hasRequestDigest);
     closer.register(new NodeMetrics(registry, startedNode, statusService, dispatcher)::close);
     new OperationRoutes(startedNode, statusService, services.getStatementCounter(), registry)
         .addTo(routes);

@@ -63,15 +63,7 @@ class RevocationTest {
   void createUser() throws Exception {
     admin = CLUSTER.createClient(0, "admin");
     CLUSTER.addUser("ada", Role.RESTRICTED);
-    assertThat(
-            admin
-                .sendText(
-                    "PUT",
-                    "/roles?name=team",
-                    "application/json",
-                    "{\"users\": [\"ada\"], \"admin\": true}")
-                .statusCode())
-        .isEqualTo(204);
+    setRole("{\"users\": [\"ada\"], \"admin\": true}");
     admin.sendUpdate("DROP ALL; INSERT DATA { GRAPH <urn:g> { <urn:s> <urn:p> 1 } }");
   }
 
@@ -154,6 +146,60 @@ class RevocationTest {
     admin.sendRequest("DELETE", "/shapes?shapes=urn:shapes");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "otherGraph", "readRole"})
+  void aRetryAfterARevocationGets403OnlyIfItsKeyIsUnused(String remainingRights) throws Exception {
+    Map<String, Input> writes =
+        Map.of(
+            "POST /sparql",
+                new Input("", "application/sparql-update", "INSERT DATA { %s }".formatted(TRIPLE)),
+            "POST /update",
+                new Input("", "application/sparql-update", "INSERT { <urn:s> <urn:p> 3 } WHERE {}"),
+            "POST /patch", new Input("", "application/rdf-patch", "A <urn:s> <urn:p> <urn:o> ."),
+            "PUT /data", INPUTS.get("PUT /data"),
+            "POST /data", INPUTS.get("POST /data"));
+    for (Map.Entry<String, Input> write : writes.entrySet()) {
+      assertThat(sendKeyedWrite("ada", remainingRights, write).statusCode()).isBetween(200, 204);
+    }
+
+    switch (remainingRights) {
+      case "none" -> removeRole();
+      case "otherGraph" -> setRole("{\"users\": [\"ada\"], \"write\": [\"urn:other\"]}");
+      default -> CLUSTER.addUser("ada", Role.READ);
+    }
+    CLUSTER.addUser("eve", Role.RESTRICTED);
+    admin.sendUpdate("DROP ALL; INSERT DATA { GRAPH <urn:g> { <urn:s> <urn:p> 1 } }");
+
+    for (Map.Entry<String, Input> write : writes.entrySet()) {
+      HttpResponse<String> retry = sendKeyedWrite("ada", remainingRights, write);
+      // A user who may write some graph gets the first outcome of a patch, which is not parsed
+      // again.
+      boolean getsOutcome =
+          remainingRights.equals("otherGraph") && write.getKey().equals("POST /patch");
+      assertThat(retry.statusCode())
+          .as("%s: %s", write.getKey(), retry.body())
+          .isEqualTo(getsOutcome ? 204 : 504);
+      assertThat(retry.headers().firstValue("Nunatak-Snapshot").isPresent()).isEqualTo(getsOutcome);
+      assertThat(sendKeyedWrite("ada", "unused", write).statusCode()).isEqualTo(403);
+      assertThat(sendKeyedWrite("eve", remainingRights, write).statusCode()).isEqualTo(403);
+    }
+    assertUnchanged();
+  }
+
+  private static HttpResponse<String> sendKeyedWrite(
+      String userName, String keyPrefix, Map.Entry<String, Input> write) throws Exception {
+    List<String> methodAndPath = Splitter.on(' ').splitToList(write.getKey());
+    Input input = write.getValue();
+    return CLUSTER
+        .createClient(0, userName)
+        .withHeaders("Idempotency-Key", keyPrefix + write.getKey())
+        .sendText(
+            methodAndPath.get(0),
+            methodAndPath.get(1) + input.queryString,
+            input.mediaType,
+            input.body);
+  }
+
   @Test
   void listsTheOwnRequestBehindManyOlderOnesOfAnotherUser() throws Exception {
     List<HeldRequest> requests = new ArrayList<>();
@@ -194,6 +240,12 @@ class RevocationTest {
 
   private StatusReport fetchStatus() throws Exception {
     return Json.MAPPER.readValue(admin.sendRequest("GET", "/status").body(), StatusReport.class);
+  }
+
+  private void setRole(String definition) throws Exception {
+    assertThat(
+            admin.sendText("PUT", "/roles?name=team", "application/json", definition).statusCode())
+        .isEqualTo(204);
   }
 
   private void removeRole() throws Exception {

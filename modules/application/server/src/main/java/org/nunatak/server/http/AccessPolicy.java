@@ -77,7 +77,8 @@ public record AccessPolicy(
 
   /**
    * Returns the sender of {@code request} if it has the role of {@code route}, or is restricted and
-   * so left to the {@link GrantAuthorizer}.
+   * so left to the {@link GrantAuthorizer}. The role of a user who sends an idempotency key is left
+   * to the {@link HttpDispatcher}, because the refusal depends on that key.
    */
   CompletableFuture<Principal> authorize(HttpServerRequest request, Routes.Route route) {
     Role requiredRole = route.role();
@@ -89,8 +90,9 @@ public record AccessPolicy(
     if (authenticator != null
         && authorization != null
         && !authorization.equals(ANONYMOUS_AUTHORIZATION)) {
+      boolean hasKey = request.headers().contains(HttpExchange.IDEMPOTENCY_KEY_HEADER);
       return authenticate(authenticator, authorization, route.path().equals(RUNNING_PATH))
-          .thenApply(principal -> checkPrincipal(principal, requiredRole));
+          .thenApply(principal -> checkPrincipal(principal, hasKey ? Role.NONE : requiredRole));
     }
     Principal principal = checkPrincipal(Principal.createAnonymous(anonymousRole), requiredRole);
     checkHost(request);

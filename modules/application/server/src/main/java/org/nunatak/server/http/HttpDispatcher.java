@@ -4,9 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Strings;
 import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
-import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Longs;
 import com.sun.management.OperatingSystemMXBean;
 import io.vertx.core.Context;
 import io.vertx.core.Vertx;
@@ -16,6 +17,7 @@ import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
 import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -60,7 +62,7 @@ public final class HttpDispatcher {
           "Authorization",
           "Content-Type",
           "Content-Encoding",
-          "Idempotency-Key",
+          HttpExchange.IDEMPOTENCY_KEY_HEADER,
           HttpExchange.END_MARKER_HEADER,
           HttpExchange.REQUEST_ID_HEADER);
 
@@ -69,6 +71,9 @@ public final class HttpDispatcher {
 
   /** Parsing so much takes many milliseconds, for which a virtual thread would keep its carrier. */
   private static final long LARGE_BODY_BYTES = 128 << 10;
+
+  /** An unreachable identity provider can delay a verification beyond the timeout of a probe. */
+  private static final Duration PROBE_VERIFICATION_TIMEOUT = Duration.ofSeconds(1);
 
   private final LargeRequestThreads largeRequestThreads =
       new LargeRequestThreads(Runtime.getRuntime().availableProcessors());
@@ -82,10 +87,8 @@ public final class HttpDispatcher {
   /** Has each ID also in the form of {@link #qualifyRequestId}. */
   private final Multiset<String> activeRequestIds = ConcurrentHashMultiset.create();
 
-  /** A request's ID, and the digest of the {@code Authorization} header that admitted it. */
-  private record RequestKey(String requestId, HashCode credentialsDigest) {}
-
-  private final Multiset<RequestKey> activeRequestKeys = ConcurrentHashMultiset.create();
+  /** See {@link #computeRequestDigest}. */
+  private final Multiset<Long> activeRequestDigests = ConcurrentHashMultiset.create();
 
   private final HandlerQueue handlers =
       new HandlerQueue(task -> threadFactory.newThread(task).start());
@@ -137,6 +140,12 @@ public final class HttpDispatcher {
   /** Returns whether a request with this {@link HttpExchange#REQUEST_ID_HEADER} is in progress. */
   public boolean hasRequest(String requestId) {
     return activeRequestIds.contains(requestId);
+  }
+
+  /** Returns a digest of the ID and the credentials of each request that has an ID. */
+  public long[] listRequestDigests() {
+    // Only an iterator tolerates a change of the size.
+    return Longs.toArray(Lists.newArrayList(activeRequestDigests.elementSet().iterator()));
   }
 
   /**
@@ -195,7 +204,7 @@ public final class HttpDispatcher {
       checkFraming(request);
       accessPolicy.checkOrigin(request);
       Routes.Route route = findRoute(request);
-      if (route != null && !confirmOwnRequest(request, route)) {
+      if (route != null) {
         authorizeRequest(request, route);
       }
     } catch (HttpException e) {
@@ -203,28 +212,40 @@ public final class HttpDispatcher {
     }
   }
 
-  /**
-   * Answers the question whether a request is running, if this node serves it for the same
-   * credentials. Those may be invalid by now, or their identity provider may be unreachable.
-   */
-  private boolean confirmOwnRequest(HttpServerRequest request, Routes.Route route) {
+  /** Returns the digest of the request that a probe asks about, or null for other requests. */
+  private static @Nullable Long findProbedDigest(HttpServerRequest request, Routes.Route route) {
     String query = request.query();
     if (!route.path().equals(AccessPolicy.RUNNING_PATH) || query == null) {
-      return false;
+      return null;
     }
     Parameters parameters = new Parameters();
     parameters.addEncoded(query.getBytes(StandardCharsets.ISO_8859_1));
     String requestId = parameters.get("id");
-    if (requestId == null || !activeRequestKeys.contains(createRequestKey(requestId, request))) {
-      return false;
-    }
-    request.response().setStatusCode(204).putHeader(HttpHeaders.CACHE_CONTROL, "no-store").end();
-    return true;
+    return requestId == null ? null : computeRequestDigest(requestId, request);
   }
 
-  private static RequestKey createRequestKey(String requestId, HttpServerRequest request) {
+  /** Hashes {@code requestId} with the {@code Authorization} header, which has no line break. */
+  private static long computeRequestDigest(String requestId, HttpServerRequest request) {
     String credentials = Strings.nullToEmpty(request.getHeader(HttpHeaders.AUTHORIZATION));
-    return new RequestKey(requestId, Hashing.sha256().hashUnencodedChars(credentials));
+    return Hashing.sha256().hashUnencodedChars(credentials + "\n" + requestId).asLong();
+  }
+
+  /**
+   * Completes with whether another node serves the request with {@code digest}, if {@code
+   * principal} fails or is late; otherwise with false.
+   */
+  private CompletableFuture<Boolean> findRemoteRequest(
+      long digest, CompletableFuture<Principal> principal) {
+    return principal
+        .thenApply(_ -> false)
+        .orTimeout(PROBE_VERIFICATION_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
+        .exceptionallyAsync(
+            _ -> requireNonNull(routes).hasRequestDigest(digest), Thread::startVirtualThread)
+        .exceptionally(_ -> false);
+  }
+
+  private static void sendConfirmation(HttpServerRequest request) {
+    request.response().setStatusCode(204).putHeader(HttpHeaders.CACHE_CONTROL, "no-store").end();
   }
 
   /** After a refusal, the start of the connection's next request is unknown. */
@@ -268,26 +289,45 @@ public final class HttpDispatcher {
     return null;
   }
 
-  /** The first use of an identity provider's token is verified on another thread. */
+  /**
+   * The first use of an identity provider's token is verified on another thread. A running request
+   * is confirmed to the credentials that admitted it, which may be invalid or unverifiable by now.
+   */
   private void authorizeRequest(HttpServerRequest request, Routes.Route route) {
+    Long probedDigest = findProbedDigest(request, route);
+    if (probedDigest != null && activeRequestDigests.contains(probedDigest)) {
+      sendConfirmation(request);
+      return;
+    }
     long arrivalPosition =
         ArrivalPosition.getInstance(HttpListener.getChannel(request)).getPosition();
     CompletableFuture<Principal> principal = accessPolicy.authorize(request, route);
+    CompletableFuture<Boolean> isConfirmed =
+        probedDigest == null ? null : findRemoteRequest(probedDigest, principal);
+    CompletableFuture<?> decision =
+        isConfirmed == null
+            ? principal
+            : isConfirmed.thenCompose(
+                isFound -> isFound ? isConfirmed : principal.thenApply(_ -> false));
     Runnable receiver =
         () -> {
+          if (isConfirmed != null && isConfirmed.resultNow()) {
+            sendConfirmation(request);
+            return;
+          }
           try {
             receiveRequest(request, route, getPrincipal(principal), arrivalPosition);
           } catch (HttpException e) {
             sendError(request.response(), e);
           }
         };
-    if (principal.isDone()) {
+    if (decision.isDone()) {
       receiver.run();
       return;
     }
     request.pause();
     Context context = requireNonNull(Vertx.currentContext());
-    principal.whenComplete((_, _) ->
+    decision.whenComplete((_, _) ->
         context.runOnContext(_ -> {
           if (!request.response().closed()) {
             receiver.run();
@@ -366,7 +406,7 @@ public final class HttpDispatcher {
     if (requestId != null) {
       activeRequestIds.add(requestId);
       activeRequestIds.add(qualifyRequestId(requestId, exchange));
-      activeRequestKeys.add(createRequestKey(requestId, request));
+      activeRequestDigests.add(computeRequestDigest(requestId, request));
     }
     Context context = requireNonNull(Vertx.currentContext());
     ActiveRequest active = new ActiveRequest(request, context, new AtomicBoolean());
@@ -435,8 +475,9 @@ public final class HttpDispatcher {
     try {
       // The handler may start long after the headers: at the end of a short body, or after a queue.
       exchange.getRequestAuthorization().checkToken();
-      if (exchange.getPrincipal().role() == Role.RESTRICTED
-          && !asksAboutOwnRequest(exchange, route)) {
+      if (exchange.getPrincipal().role() != Role.RESTRICTED) {
+        exchange.requireRole(route.role());
+      } else if (!asksAboutOwnRequest(exchange, route)) {
         requireNonNull(routes).authorizeRestrictedUser(exchange, route);
       }
       if (!route.parameterNames().contains(Routes.ANY_PARAMETER)) {
@@ -447,23 +488,20 @@ public final class HttpDispatcher {
       }
       route.handler().handle(exchange);
     } catch (Throwable failure) {
-      finishRequest(request, exchange, () -> sendFailure(request, route, exchange, failure));
+      finishWithFailure(request, route, exchange, failure);
       return;
     }
     HttpExchange.Continuation continuation = exchange.getContinuation();
     if (continuation == null) {
-      finishRequest(request, exchange, () -> sendResponse(request, route, exchange, _ -> {}));
+      finishWithResponse(request, route, exchange, _ -> {});
       return;
     }
-    IntSupplier responder = () -> sendResponse(request, route, exchange, continuation.handler());
+    Runnable responder = () -> finishWithResponse(request, route, exchange, continuation.handler());
     if (continuation.prerequisite().isDone()) {
-      finishRequest(request, exchange, responder);
+      responder.run();
       return;
     }
-    continuation
-        .prerequisite()
-        .whenComplete(
-            (_, _) -> context.runOnContext(_ -> finishRequest(request, exchange, responder)));
+    continuation.prerequisite().whenComplete((_, _) -> context.runOnContext(_ -> responder.run()));
   }
 
   /** A request outlives the grants of its user, who may then still ask any node about it. */
@@ -492,14 +530,14 @@ public final class HttpDispatcher {
       admission.finishRequest(exchange.getMemory());
       String requestId = request.getHeader(REQUEST_ID);
       if (requestId != null) {
-        activeRequestKeys.remove(createRequestKey(requestId, request));
+        activeRequestDigests.remove(computeRequestDigest(requestId, request));
         activeRequestIds.remove(qualifyRequestId(requestId, exchange));
         activeRequestIds.remove(requestId);
       }
     }
   }
 
-  private static int sendResponse(
+  private void finishWithResponse(
       HttpServerRequest request,
       Routes.Route route,
       HttpExchange exchange,
@@ -507,10 +545,48 @@ public final class HttpDispatcher {
     try {
       lastStep.handle(exchange);
       exchange.getResponseBody().finish();
-      return request.response().getStatusCode();
     } catch (Throwable failure) {
-      return sendFailure(request, route, exchange, failure);
+      finishWithFailure(request, route, exchange, failure);
+      return;
     }
+    finishRequest(request, exchange, request.response()::getStatusCode);
+  }
+
+  private void finishWithFailure(
+      HttpServerRequest request, Routes.Route route, HttpExchange exchange, Throwable failure) {
+    String keyValue = exchange.getIdempotencyKey();
+    if (keyValue == null || toHttpException(failure, exchange).getStatus() != 403) {
+      finishRequest(request, exchange, () -> sendFailure(request, route, exchange, failure));
+      return;
+    }
+    // The caller may be the event loop, and the lookup blocks.
+    Thread.startVirtualThread(() ->
+        finishRequest(
+            request,
+            exchange,
+            () ->
+                sendFailure(
+                    request,
+                    route,
+                    exchange,
+                    selectKeyedFailure(keyValue, toHttpException(failure, exchange)))));
+  }
+
+  /**
+   * Returns {@code refusal} only if {@code keyValue} is unused, since a client takes a 403 to mean
+   * that its write has no effect. The 504 reveals no outcome to a user who has lost access. Blocks.
+   */
+  private HttpException selectKeyedFailure(String keyValue, HttpException refusal) {
+    String reason = "an earlier request with this Idempotency-Key may have committed";
+    try {
+      if (!requireNonNull(routes).isKeyUsed(keyValue)) {
+        return refusal;
+      }
+    } catch (StoreException failure) {
+      reason = "the use of this Idempotency-Key is unknown (%s)".formatted(failure.getMessage());
+    }
+    return new HttpException(
+        504, "%s, and this one applied nothing: %s".formatted(reason, refusal.getMessage()));
   }
 
   private static int sendFailure(

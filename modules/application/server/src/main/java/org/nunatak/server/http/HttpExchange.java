@@ -38,6 +38,8 @@ public final class HttpExchange {
   /** The request header by which a client names its request, to ask later whether it still runs. */
   public static final String REQUEST_ID_HEADER = "Nunatak-Request-Id";
 
+  static final String IDEMPOTENCY_KEY_HEADER = "Idempotency-Key";
+
   /**
    * The request header with a token that the client expects at the end of a complete body, which no
    * proxy can feign. The response repeats the header if its body will end so.
@@ -145,7 +147,7 @@ public final class HttpExchange {
 
   /** Returns the {@code Idempotency-Key}, qualified so that the keys of two users never collide. */
   public @Nullable String getIdempotencyKey() {
-    String key = request.getHeader("Idempotency-Key");
+    String key = request.getHeader(IDEMPOTENCY_KEY_HEADER);
     if (key == null) {
       return null;
     }

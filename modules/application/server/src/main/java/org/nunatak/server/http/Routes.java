@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,8 @@ public final class Routes {
   private LongSupplier ticketSource = () -> SnapshotService.NO_TICKET;
   private LongSupplier expiredKeySource = () -> NO_POSITION;
   private BiFunction<String, Long, Cancellable> keyWatcher = (_, _) -> () -> {};
+  private Predicate<String> usedKeyLookup = _ -> false;
+  private LongPredicate requestDigestLookup = _ -> false;
 
   /**
    * Adds a route.
@@ -86,6 +89,15 @@ public final class Routes {
     return requestLookup.test(requestId);
   }
 
+  /** Sets the function that searches {@link HttpDispatcher#listRequestDigests} of all nodes. */
+  public void setRequestDigestLookup(LongPredicate lookup) {
+    requestDigestLookup = lookup;
+  }
+
+  boolean hasRequestDigest(long digest) {
+    return requestDigestLookup.test(digest);
+  }
+
   /** Sets the source of {@link HttpExchange#getSnapshotTicket}, which must not block. */
   public void setTicketSource(LongSupplier newTicketSource) {
     ticketSource = newTicketSource;
@@ -113,6 +125,15 @@ public final class Routes {
 
   Cancellable watchKey(String keyValue, long expiredKeyPosition) {
     return keyWatcher.apply(keyValue, expiredKeyPosition);
+  }
+
+  /** Sets the function that finds whether an idempotency key has an outcome. It may block. */
+  public void setUsedKeyLookup(Predicate<String> lookup) {
+    usedKeyLookup = lookup;
+  }
+
+  boolean isKeyUsed(String keyValue) {
+    return usedKeyLookup.test(keyValue);
   }
 
   /** Replaces the 404 for a path without a route. */

@@ -2,6 +2,7 @@ package org.nunatak.server.monitoring;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
+import com.google.common.primitives.Longs;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
@@ -40,6 +41,7 @@ public final class StatusService {
   private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration NODE_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration SETTLED_CACHE_DURATION = Duration.ofMillis(50);
+  private static final Duration DIGEST_CACHE_DURATION = Duration.ofSeconds(1);
   private static final long NO_LEADER = 0;
 
   /** What one node is doing. */
@@ -60,6 +62,10 @@ public final class StatusService {
   private static final RpcMethod<String, Boolean> HAS_REQUEST =
       RpcMethod.of("server.hasRequest", String.class, Boolean.class);
 
+  /** A node of 0.4.0 refuses it, and so counts as having no requests. */
+  private static final RpcMethod<Empty, long[]> LIST_REQUEST_DIGESTS =
+      RpcMethod.of("server.listRequestDigests", Empty.class, long[].class);
+
   private final Node node;
   private final Predicate<String> requestIdLookup;
 
@@ -67,11 +73,16 @@ public final class StatusService {
   private final Supplier<Boolean> settledSupplier =
       Suppliers.memoizeWithExpiration(() -> confirmSettled(), SETTLED_CACHE_DURATION);
 
+  /** Searching these needs no valid credentials, so all probes share calls at a bounded rate. */
+  private final Supplier<Collection<long[]>> requestDigestsSupplier =
+      Suppliers.memoizeWithExpiration(() -> fetchRequestDigests(), DIGEST_CACHE_DURATION);
+
   public StatusService(
       Node node,
       String url,
       RunningRequests requests,
       Predicate<String> requestIdLookup,
+      Supplier<long[]> localDigestsSupplier,
       RequestMetrics metrics,
       LoadService loads) {
     this.node = node;
@@ -94,6 +105,10 @@ public final class StatusService {
         HAS_REQUEST,
         Thread::startVirtualThread,
         requestId -> CompletableFuture.completedFuture(requestIdLookup.test(requestId)));
+    transport.register(
+        LIST_REQUEST_DIGESTS,
+        Thread::startVirtualThread,
+        _ -> CompletableFuture.completedFuture(localDigestsSupplier.get()));
     transport.register(
         CANCEL_REQUEST,
         Thread::startVirtualThread,
@@ -228,6 +243,16 @@ public final class StatusService {
   public boolean hasRequest(String requestId) {
     return requestIdLookup.test(requestId)
         || callNodes(getLocalMetadata().nodes(), HAS_REQUEST, requestId).containsValue(true);
+  }
+
+  /** Returns whether any node has recently listed {@code digest}. Blocks. */
+  public boolean hasRequestDigest(long digest) {
+    return requestDigestsSupplier.get().stream()
+        .anyMatch(digests -> Longs.contains(digests, digest));
+  }
+
+  private Collection<long[]> fetchRequestDigests() {
+    return callNodes(getLocalMetadata().nodes(), LIST_REQUEST_DIGESTS, Empty.INSTANCE).values();
   }
 
   private ClusterMetadata getLocalMetadata() {
