@@ -11,6 +11,6 @@
 **Fix.** `FileDisk` takes a size of 0 for an unknown one, and reports ample space. Writes that find none still wait.
 
 An independent tester of the operator's tools (a model) then found the same mistake, as old as 0.4.0, in three callers that asked the JDK directly: a query that spills got 413, `LOAD` 503, and a loader
-did not spool. All four now use `FileDisk.readUsableBytes`.
+did not spool. All four now use `FileDisk.readUsableBytes`. The first commit for that left out the loader, as a tester of backups (a model) showed.
 
-**Test.** `fixed/test_unsized_file_system` and `fixed/test_unsized_spill_directory`, which fail without their fixes.
+**Test.** `fixed/test_unsized_file_system`, `fixed/test_unsized_spill_directory` and `fixed/test_unsized_spool_directory`, which fail without their fixes.

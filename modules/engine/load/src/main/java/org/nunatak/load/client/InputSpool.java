@@ -13,6 +13,7 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.FileDisk;
 
 /**
  * Lets a pipe be read again, from a compressed copy in an unlinked temporary file. The load needs
@@ -102,7 +103,7 @@ final class InputSpool implements AutoCloseable {
       uncheckedByteCount += length;
       if (uncheckedByteCount > SPACE_CHECK_INTERVAL_BYTES) {
         uncheckedByteCount = 0;
-        if (directory.toFile().getUsableSpace() < RESERVED_DISK_BYTES) {
+        if (FileDisk.readUsableBytes(directory) < RESERVED_DISK_BYTES) {
           throw new IOException("less than %d bytes were free".formatted(RESERVED_DISK_BYTES));
         }
       }
