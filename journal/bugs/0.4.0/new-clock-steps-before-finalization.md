@@ -26,4 +26,4 @@ It passed because version 4 saw a step only at the next tick, after that commit.
 
 The same verdict had left an archive without its [untimed ranges](new-restore-within-reverted-clock-step.md) under version 4, so a restore accepted a time that its source refused.
 A page of the history and an archive record both have a list of untimed positions, which release 0.4.0 only copies and searches. Under version 4 that list now has the ranges too, as negative numbers.
-`test_restore_within_step_before_finalization` and `ArchiveReaderTest.refusesATimeThatTheSourceAbandonedUnderVersion4` failed without that.
+`test_restore_within_step_before_finalization` failed without that. `ArchiveReaderTest.refusesATimeThatTheSourceAbandonedUnderVersion4` covers it too, but was run only with the fix.

@@ -13,4 +13,4 @@
 **Test.** `BallastFileTest.aFailedCreationDoesNotEndTheStart` and `fixed/test_sigterm_on_full_disk`.
 
 That test first restarted the node at its old address and required the start to wait. It failed in 6 of 16 runs, because some starts write nothing. A second version accepted both
-states, and a reviewer (a model) rejected it as weaker. It now restarts at a new address, which the node must write to its identity, and requires the wait again.
+states, and a reviewer (a model) rejected it as weaker. It now restarts at a new address, which the node must write to its identity, and requires the wait again. Another reviewer (a model) approved that, and saw it fail 3 of 3 times without the fix.
