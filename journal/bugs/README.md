@@ -142,14 +142,18 @@ Found while those were fixed:
 - [Two different reports of one load made its replicas diverge](0.4.0/new-altered-report-diverges-replicas.md)
 - [A restricted user chose what the audit log said about a load](0.4.0/new-altered-report-falsifies-audit.md)
 - [An archive of 0.4.0 needed its plan after the upgrade](0.4.0/new-archive-of-040-needs-its-plan.md)
+- [An archive's first backup failed a backup job that it overtook](0.4.0/new-archive-overtakes-backup.md)
 - [A backup ended an archive that was writing its first backup](0.4.0/new-backup-ends-starting-archive.md)
+- [A backup extended a chain whose older backups were damaged](0.4.0/new-backup-extends-damaged-older-backup.md)
 - [A backup succeeded although an object that it reuses was deleted while it ran](0.4.0/new-backup-reuses-deleted-object.md)
 - [Unrelated clock corrections abandoned all times between them](0.4.0/new-boot-corrections-abandon-right-times.md)
 - [Cancelling the backup that an archive had started ended the archive](0.4.0/new-cancelled-name-backup-ends-archive.md)
 - [A restore could be cancelled while it set the roles](0.4.0/new-cancelled-restore-sets-roles.md)
 - [A clock step back into an outage added later commits to its times](0.4.0/new-clock-step-into-outage.md)
+- [Until an upgrade was finalized, a restart lost the steps of the clock](0.4.0/new-clock-steps-before-finalization.md)
 - [A compaction wrote more than it had reserved](0.4.0/new-compaction-exceeds-reservation.md)
 - [Each `MINUS` that searched a computed value doubled the query](0.4.0/new-contains-copies-double.md)
+- [A string that the query had excluded changed a search in an `OPTIONAL`](0.4.0/new-contains-extra-candidates.md)
 - [Inside `EXISTS`, `bif:contains` gave wrong answers in `MINUS`, `SERVICE` and under `LIMIT`](0.4.0/new-contains-in-exists.md)
 - [Several forms of `bif:contains` matched nothing](0.4.0/new-contains-misses-matches.md)
 - [`bif:contains` refused computed values that 0.4.0 searched](0.4.0/new-contains-refuses-computed-values.md)
@@ -163,7 +167,8 @@ Found while those were fixed:
 - [`load DIRECTORY` loaded `old.nt_`](0.4.0/new-directory-loads-disabled-file.md)
 - [Paged aggregates ignored the order of a DISTINCT subquery](0.4.0/new-distinct-subquery-order.md)
 - [A recovered copy stopped a healthy cluster](0.4.0/new-drill-stops-cluster.md)
-- [A recovery drill suspends the original cluster (open)](0.4.0/new-drill-suspends-cluster.md)
+- [A recovery drill suspends the original cluster (open without `--copy`)](0.4.0/new-drill-suspends-cluster.md)
+- [Voters without a free byte elect no leader (open)](0.4.0/new-election-on-full-disks.md)
 - [`load --join ""` was accepted](0.4.0/new-empty-join-name.md)
 - [A valid replacement failed with a SHACL violation after a valid edit](0.4.0/new-false-violation-of-replacement.md)
 - [A file that grew after it was read did not fail the load](0.4.0/new-file-changed-after-read.md)
@@ -185,14 +190,17 @@ Found while those were fixed:
 - [Ctrl-C on a pipe into `update --file /dev/stdin` committed a prefix](0.4.0/new-interrupted-pipe-by-path.md)
 - [Paged aggregates ignored a sorted subquery in a join, an OPTIONAL or a GRAPH](0.4.0/new-joined-subquery-order.md)
 - [A keyed write got a final 413 although its key committed](0.4.0/new-keyed-413-before-key-lookup.md)
+- [A retry got 403 although its first attempt had committed](0.4.0/new-keyed-retry-refused-after-commit.md)
 - [A few axioms about `rdf:type` make a plan exceed its memory](0.4.0/new-large-type-expansion.md)
 - [A large update changed a trial after a query had read it as locked](0.4.0/new-large-update-reordered.md)
 - [A change from before the finalization could be executed after it](0.4.0/new-late-change-after-finalization.md)
 - [Nodes that joined after the survivor failed stopped the recovered cluster](0.4.0/new-later-members-stop-recovery.md)
 - [A replacement stored the term IDs of an abandoned history](0.4.0/new-load-across-timeline-fork.md)
 - [LOAD refused a Content-Type with a trailing semicolon](0.4.0/new-load-empty-parameter.md)
+- [Two refusals of a load after a fork named the wrong cause](0.4.0/new-load-refusals-after-fork-name-no-cause.md)
 - [LOAD ignored the compression and the charset of a response](0.4.0/new-load-response-encoding.md)
 - [After the loss of a log, a retraction that collided with a replacement committed](0.4.0/new-lost-log-forgets-replacements.md)
+- [An update of many operations takes quadratic time (open)](0.4.0/new-many-update-operations.md)
 - [Removed nodes kept serving if the survivor had moved](0.4.0/new-moved-survivor.md)
 - [New bugs: Deletions and loads took the space that their merges needed](0.4.0/new-no-space-for-compactions-and-merges.md)
 - [Pages lost rows if `ORDER BY` was in a subquery and `LIMIT` outside it](0.4.0/new-outer-limit-pages-lose-rows.md)
@@ -224,14 +232,17 @@ Found while those were fixed:
 - [A pause and a failover backdated commits under one wrong clock](0.4.0/new-stale-announcement-backdates-commits.md)
 - [Stalled reads hung queries on a node that looked healthy](0.4.0/new-stalled-reads.md)
 - [A start exited without inodes, and SIGTERM waited for disk space](0.4.0/new-start-and-stop-on-full-disk.md)
+- [A leader that missed the notice of lost commits accepted writes](0.4.0/new-successor-missed-notice.md)
 - [The successor of an incomplete leader could accept writes](0.4.0/new-successor-of-incomplete-leader.md)
 - [A recovered survivor advised emptying its data directory](0.4.0/new-survivor-advised-to-empty-directory.md)
+- [A suspended node reported a lost majority](0.4.0/new-suspension-names-no-cause.md)
 - [After a rollback of the devices, a time names another snapshot (open)](0.4.0/new-time-after-device-rollback.md)
 - [The error for a blocked handler could have a success status](0.4.0/new-timeout-with-success-status.md)
 - [A command aborted its request when its token expired](0.4.0/new-token-expiry-aborts-command.md)
+- [A translated error message made a full disk end the node](0.4.0/new-translated-disk-errors.md)
 - [A typographic quote ended a phrase that an ASCII quote began](0.4.0/new-typographic-quotes.md)
 - [A file system without a size counted as full](0.4.0/new-unsized-file-system-counts-as-full.md)
-- [Behind a load balancer, a command aborts if its token cannot be verified (open)](0.4.0/new-unverifiable-token-behind-proxy.md)
+- [Behind a load balancer, a command aborts if its token cannot be verified](0.4.0/new-unverifiable-token-behind-proxy.md)
 - [A validation with a high limit got 413 for little data](0.4.0/new-validation-reserves-for-its-limit.md)
 - [The verification of a running archive reported a gap](0.4.0/new-verify-of-live-archive-reports-gap.md)
 - [Writers outside the disk limit still halted all nodes](0.4.0/new-writers-bypass-disk-limit.md)
