@@ -26,3 +26,5 @@ That needs no operator that shares a subplan, which was first thought necessary.
 **Test.** `InferenceTest.answersIfTypesAreSubclassLinksInBothDirections` and `joinsVariablePredicatesIfSeveralAxiomsLeadBackToType`, seed 200003 and `fixed/test_large_type_expansion.py`. Each failed without its fix.
 
 **Check.** 5,100 queries on 170 further schemas had no wrong answer and no 413. Three were not compared: they exhausted the test's heap. In the one that was traced, the test's buffer for the result did, and the two that were rerun fail alike without the fix.
+
+**Still open.** Another independent tester (a model) had no wrong answer in 6,571 queries, but got 413 at `1000m` for two joined variable predicates on a schema of 16 statements. That is the expected failure `test_joined_type_expansion`.
