@@ -24,7 +24,7 @@ These records do not count toward the limit; otherwise a small limit would make 
 The outcome itself is not repeated, since the leader would have to read the whole released part of the log for the request digests.
 
 When the index could displace a key that has not expired, the leader refuses new keyed writes with 503. A restarted leader expires no key for one retention period,
-so the brief's 2,000 commits/s need room for 2.5 million. The hash tables were half empty; filled to their load factor, the same 64 MiB hold 3.1 million, of which 2.9 million may be unexpired.
+so the target's 2,000 commits/s need room for 2.5 million. The hash tables were half empty; filled to their load factor, the same 64 MiB hold 3.1 million, of which 2.9 million may be unexpired.
 
 Cost: keyed commits are limited to about 4,800/s over the default retention period. Unkeyed ones are not, and a shorter `retention` raises the rate.
 

@@ -23,13 +23,13 @@ One file per bug. Those that are still open, wholly or in part, are in the [know
 | 15 | [Roles and names were acknowledged before they were replicated](0.4.0/015-change-without-write-guard.md) |
 | 16 | [A delayed request ran a finished restore again](0.4.0/016-delayed-job-start.md) |
 | 17 | [A restore to a time before a drop lacked the name](0.4.0/017-restore-loses-dropped-name.md) |
-| 18 | [An archive that had lost its last records passed `verify`](0.4.0/018-archive-lost-last-records.md) |
+| 18 | [An archive that had lost its last records passed `verify` (open in part)](0.4.0/018-archive-lost-last-records.md) |
 | 19 | [A local backup after a rollback made the archive impossible to restore](0.4.0/019-local-backup-blocks-archive.md) |
 | 20 | [A job confirmed a manifest that was never synced](0.4.0/020-unsynced-manifest-adopted.md) |
-| 21 | [Nodes that `recover` removed served as a second cluster](0.4.0/021-removed-nodes-second-cluster.md) |
-| 22 | [A second cluster on emptied seeds kept serving after the partition](0.4.0/022-init-on-emptied-seeds.md) |
+| 21 | [Nodes that `recover` removed served as a second cluster (open in part)](0.4.0/021-removed-nodes-second-cluster.md) |
+| 22 | [A second cluster on emptied seeds kept serving after the partition (open in part)](0.4.0/022-init-on-emptied-seeds.md) |
 | 23 | [A copy from the time of a single member served alone](0.4.0/023-copy-of-only-member.md) |
-| 24 | [A voter that was rolled back with its memory lost commits](0.4.0/024-rollback-with-memory.md) |
+| 24 | [A voter that was rolled back with its memory lost commits (open in part)](0.4.0/024-rollback-with-memory.md) |
 | 25 | [A word search of `STR(?o)` lost IRIs and typed literals](0.4.0/025-word-search-of-str.md) |
 | 26 | [Templates beyond the limit cancelled other candidates](0.4.0/026-templates-beyond-limit.md) |
 | 27 | [Floating-point sums depended on the thread schedule](0.4.0/027-order-dependent-sums.md) |
@@ -38,7 +38,7 @@ One file per bug. Those that are still open, wholly or in part, are in the [know
 | 30 | [A hyphen between spaces excluded the next word](0.4.0/030-spaced-hyphen.md) |
 | 31 | [`A OR NOT B` was evaluated as `A AND NOT B`](0.4.0/031-or-not.md) |
 | 32 | [A restored name had other data than in the source](0.4.0/032-names-of-earlier-snapshots.md) |
-| 33 | [A cancelled export wrote into the next one](0.4.0/033-cancelled-export-writes-into-next.md) |
+| 33 | [A cancelled export wrote into the next one (open in part)](0.4.0/033-cancelled-export-writes-into-next.md) |
 | 34 | [A backup that ran across a recovery held half of a commit](0.4.0/034-backup-across-recovery.md) |
 | 35 | [Administrative changes got 503 and took effect](0.4.0/035-503-applied.md) |
 | 36 | [A start of a job got 409, and the job ran](0.4.0/036-job-start-409.md) |
@@ -51,7 +51,7 @@ One file per bug. Those that are still open, wholly or in part, are in the [know
 | 43 | [Two concurrent restores left the union of their backups](0.4.0/043-concurrent-restores-merge.md) |
 | 44 | [A restore of a graph was reported as failed, and then committed](0.4.0/044-failed-restore-commits.md) |
 | 45 | [During a change of voters, the leader's clock alone set the commit times](0.4.0/045-voter-change-trusts-leader-clock.md) |
-| 46 | [While the clock was behind, a read by time included later commits](0.4.0/046-clock-behind-includes-later-commits.md) |
+| 46 | [While the clock was behind, a read by time included later commits (open in part)](0.4.0/046-clock-behind-includes-later-commits.md) |
 | 47 | [A restore to a time lacked the commits since a jump of the clock](0.4.0/047-restore-after-clock-jump.md) |
 | 48 | [After a start from copies, a time named another snapshot](0.4.0/048-time-after-start-from-copies.md) |
 | 49 | [One read under a wrong clock froze all later commit times](0.4.0/049-frozen-commit-times.md) |
@@ -94,7 +94,7 @@ One file per bug. Those that are still open, wholly or in part, are in the [know
 | 86 | [A deep property hierarchy exhausted the heap](0.4.0/086-property-hierarchy-exhausts-heap.md) |
 | 87 | [Three added nodes behind a firewall stopped all writes](0.4.0/087-unreachable-joiners.md) |
 | 88 | [Small commits filled all disks, and no node could start again](0.4.0/088-small-commits-fill-disks.md) |
-| 89 | [The leader's windows took a small node's request memory for good](0.4.0/089-leader-windows-take-request-memory.md) |
+| 89 | [The leader's windows took a small node's request memory for good (open in part)](0.4.0/089-leader-windows-take-request-memory.md) |
 | 90 | [A slow validation never committed, and stalled other commits](0.4.0/090-slow-validation-stalls-commits.md) |
 | 91 | [Held commits made unrelated writes wait and fail](0.4.0/091-held-commits-block-unrelated-writes.md) |
 | 92 | [A repeated path took quadratic time](0.4.0/092-shacl-repeated-path-quadratic.md) |
@@ -111,12 +111,12 @@ One file per bug. Those that are still open, wholly or in part, are in the [know
 | 103 | [One damaged log entry kept a single node from starting](0.4.0/103-damaged-log-entry.md) |
 | 104 | [A damaged lexicon block kept a single node from starting](0.4.0/104-damaged-lexicon-block.md) |
 | 105 | [A damaged flush halted a node that could repair it](0.4.0/105-damaged-flush-halts-node.md) |
-| 106 | [Without birth times, a `chmod` and one dead node stopped the cluster](0.4.0/106-chmod-without-birth-times.md) |
+| 106 | [Without birth times, a `chmod` and one dead node stopped the cluster (open in part)](0.4.0/106-chmod-without-birth-times.md) |
 | 107 | [Planning stages failed on a range that the query did not read](0.4.0/107-planning-needs-unread-ranges.md) |
 | 108 | [A healthy restore failed if one step was long](0.4.0/108-long-restore-step-times-out.md) |
-| 109 | [A large replacement failed every time beside steady edits](0.4.0/109-replacement-always-conflicts.md) |
+| 109 | [A large replacement failed every time beside steady edits (open in part)](0.4.0/109-replacement-always-conflicts.md) |
 | 110 | [Each replacement left one term per blank node in the lexicon](0.4.0/110-replacement-leaks-labels.md) |
-| 111 | [A voter that copies a missed load collected no old versions](0.4.0/111-voter-gap-stops-collection.md) |
+| 111 | [A voter that copies a missed load collected no old versions (open in part)](0.4.0/111-voter-gap-stops-collection.md) |
 | 112 | [A restore to a released time committed the backup, and then failed](0.4.0/112-released-time-fails-late.md) |
 | 113 | [A source with 1,000 names could not be restored to a point](0.4.0/113-names-exceed-limit-in-restore.md) |
 | 114 | [A slow local backup lost its snapshot](0.4.0/114-slow-backup-loses-snapshot.md) |
@@ -146,17 +146,17 @@ Found while those were fixed:
 - [A backup ended an archive that was writing its first backup](0.4.0/new-backup-ends-starting-archive.md)
 - [A backup extended a chain whose older backups were damaged](0.4.0/new-backup-extends-damaged-older-backup.md)
 - [A backup succeeded although an object that it reuses was deleted while it ran](0.4.0/new-backup-reuses-deleted-object.md)
-- [Unrelated clock corrections abandoned all times between them](0.4.0/new-boot-corrections-abandon-right-times.md)
+- [Unrelated clock corrections abandoned all times between them (open in part)](0.4.0/new-boot-corrections-abandon-right-times.md)
 - [Cancelling the backup that an archive had started ended the archive](0.4.0/new-cancelled-name-backup-ends-archive.md)
 - [A restore could be cancelled while it set the roles](0.4.0/new-cancelled-restore-sets-roles.md)
-- [A clock step back into an outage added later commits to its times](0.4.0/new-clock-step-into-outage.md)
+- [A clock step back into an outage added later commits to its times (open in part)](0.4.0/new-clock-step-into-outage.md)
 - [Until an upgrade was finalized, a restart lost the steps of the clock](0.4.0/new-clock-steps-before-finalization.md)
 - [A compaction wrote more than it had reserved](0.4.0/new-compaction-exceeds-reservation.md)
-- [Each `MINUS` that searched a computed value doubled the query](0.4.0/new-contains-copies-double.md)
+- [Each `MINUS` that searched a computed value doubled the query (open in part)](0.4.0/new-contains-copies-double.md)
 - [A string that the query had excluded changed a search in an `OPTIONAL`](0.4.0/new-contains-extra-candidates.md)
 - [Inside `EXISTS`, `bif:contains` gave wrong answers in `MINUS`, `SERVICE` and under `LIMIT`](0.4.0/new-contains-in-exists.md)
 - [Several forms of `bif:contains` matched nothing](0.4.0/new-contains-misses-matches.md)
-- [`bif:contains` refused computed values that 0.4.0 searched](0.4.0/new-contains-refuses-computed-values.md)
+- [`bif:contains` refused computed values that 0.4.0 searched (open in part)](0.4.0/new-contains-refuses-computed-values.md)
 - [The rewrites of `bif:contains` confused variables of different scopes](0.4.0/new-contains-rewrite-ignores-scopes.md)
 - [An export succeeded without a file whose copy had an empty response](0.4.0/new-cut-copy-response-loses-export-file.md)
 - [Damage to a block that a flush cuts halted the node](0.4.0/new-damaged-flush-output-at-cut.md)
@@ -191,7 +191,7 @@ Found while those were fixed:
 - [Paged aggregates ignored a sorted subquery in a join, an OPTIONAL or a GRAPH](0.4.0/new-joined-subquery-order.md)
 - [A keyed write got a final 413 although its key committed](0.4.0/new-keyed-413-before-key-lookup.md)
 - [A retry got 403 although its first attempt had committed](0.4.0/new-keyed-retry-refused-after-commit.md)
-- [A few axioms about `rdf:type` make a plan exceed its memory](0.4.0/new-large-type-expansion.md)
+- [A few axioms about `rdf:type` make a plan exceed its memory (open in part)](0.4.0/new-large-type-expansion.md)
 - [A large update changed a trial after a query had read it as locked](0.4.0/new-large-update-reordered.md)
 - [A change from before the finalization could be executed after it](0.4.0/new-late-change-after-finalization.md)
 - [Nodes that joined after the survivor failed stopped the recovered cluster](0.4.0/new-later-members-stop-recovery.md)
@@ -217,8 +217,8 @@ Found while those were fixed:
 - [A replay could take the terms of another history](0.4.0/new-replay-on-foreign-terms.md)
 - [A replayed load wrote its audit line twice](0.4.0/new-replayed-load-logged-twice.md)
 - [A restore that 0.4.0 finished lacked the backup's roles](0.4.0/new-restore-finished-by-040-lacks-roles.md)
-- [In cluster version 4, a restore job set the roles twice](0.4.0/new-restore-sets-roles-twice.md)
-- [A restore to a time within a reverted clock step had the wrong commits](0.4.0/new-restore-within-reverted-clock-step.md)
+- [In cluster version 4, a restore job set the roles twice (open in part)](0.4.0/new-restore-sets-roles-twice.md)
+- [A restore to a time within a reverted clock step had the wrong commits (open in part)](0.4.0/new-restore-within-reverted-clock-step.md)
 - [A leader that resumed from a pause advised a recovery](0.4.0/new-resumed-leader-advises-recover.md)
 - [A rewound survivor ignored a recovered member](0.4.0/new-rewound-survivor-members.md)
 - [A file that was rewritten during a load committed as a mixture](0.4.0/new-rewritten-input-file.md)

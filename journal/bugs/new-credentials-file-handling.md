@@ -1,6 +1,6 @@
 # New bug: `credentials` cannot remove a user beside invalid UTF-8, and keeps temporary files
 
-**Found by** a tester of this release's fixes from the code, and reproduced by a fixer (both models).
+**Found by** a tester of this release's fixes from the code, and reproduced by a developer (both models).
 
 **Symptom.** With a Latin-1 comment in `users`, `remove-user` and `add-user` exited 1 with "is not valid UTF-8", while running nodes accept the file's tokens.
 Three killed runs of `renew` left three files `.nunatak*.tmp` in `node/`, which can hold a private key, and a later run kept them.

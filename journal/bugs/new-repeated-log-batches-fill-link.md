@@ -3,7 +3,7 @@
 **Found by** an independent tester of outages (a model). The elections were [fixed later](../elections.md).
 
 **How it showed.** Three nodes had links of 40 Mbit/s, and 16 clients inserted 20,000 integers per update. The leader changed without a fault, and one follower acknowledged no update for up to 62 s.
-The fixer then found a simpler case: a voter that missed 100 such updates, and returned on 20 Mbit/s to an idle cluster, received 174 MB for a store of 70 MiB and had not caught up after 80 s.
+The author of the fix then found a simpler case: a voter that missed 100 such updates, and returned on 20 Mbit/s to an idle cluster, received 174 MB for a store of 70 MiB and had not caught up after 80 s.
 
 **Causes.**
 

@@ -1,6 +1,6 @@
 # New bug: Wrong values from Saxon at the bounds of numbers and durations
 
-**Found by** an independent tester of clients, and the fixers of its reports (models).
+**Found by** an independent tester of clients, and the authors of the fixes (models).
 
 | Symptom | Cause | Fix |
 |---|---|---|

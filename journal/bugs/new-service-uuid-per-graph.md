@@ -1,6 +1,6 @@
 # New bug: A `SERVICE` inside `GRAPH ?g` gives all graphs the same random values
 
-**Found by** a fixer's random comparison of `SERVICE` queries (a model). Release 0.2.0 has the bug too.
+**Found by** a developer's random comparison of `SERVICE` queries (a model). Release 0.2.0 has the bug too.
 
 **Symptom.** With two named graphs, `GRAPH ?g { SERVICE <...> { BIND(STRUUID() AS ?u) } }` returns one UUID twice. SPARQL evaluates the
 pattern once per graph, and without `SERVICE` the UUIDs differ. `UUID`, `RAND` and `BNODE` repeat in the same way.

@@ -1,6 +1,6 @@
 # New bug: A leader with a stalled disk resigns although no successor can be elected
 
-**Found by** an independent tester of this round's core fixes (a model). It came from the fix of [bug 65](65-leader-disk-stall.md),
+**Found by** an independent tester of the core fixes of 0.3.0 (a model). It came from the fix of [bug 65](65-leader-disk-stall.md),
 and was in no release.
 
 **How it showed.** While the fsyncs of the leader and of another voter of three blocked, every query got 503 from about 11 s on.

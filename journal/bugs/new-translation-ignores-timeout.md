@@ -1,6 +1,6 @@
 # Long queries ignored their timeout while they were translated
 
-**Found by** a fixer (a model), from a lead that [the fix of the parser](new-parser-ignores-timeout.md) left. Release 0.2.0 has the bug too.
+**Found by** a developer (a model), from a lead that [the fix of the parser](new-parser-ignores-timeout.md) left. Release 0.2.0 has the bug too.
 
 **How it showed.** Sixty kinds of generated request ran with `timeout=2` on a node with `--memory 800m`, once each on a busy machine.
 

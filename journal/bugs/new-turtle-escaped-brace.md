@@ -1,6 +1,6 @@
 # New bug: Turtle output with a brace in an IRI cannot be loaded
 
-**Found by** the fixer of bug 38 (a model), by reading.
+**Found by** the author of the fix of bug 38 (a model), by reading.
 
 **Symptom.** A `PUT` of a Turtle result got 400 if an IRI had a brace, which the writer escapes as `\u007B`.
 

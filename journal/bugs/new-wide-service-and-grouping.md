@@ -1,6 +1,6 @@
 # New bug: A `SERVICE` or `GROUP BY` with 9,000 variables ends a node
 
-**Found by** an independent tester of clients (a model). Its fixer found the case of `GROUP BY`; two wide sorts passed.
+**Found by** an independent tester of clients (a model). The author of the fix found the case of `GROUP BY`; two wide sorts passed.
 
 **Symptom.** Three such queries on 4,900 rows ended a node with `--memory 800m`.
 

@@ -1,4 +1,4 @@
-# An archive that had lost its last records passed `verify`
+# An archive that had lost its last records passed `verify` (open in part)
 
 **Found by.** An independent tester (a model), who reproduced a limit that the project's own records admitted.
 

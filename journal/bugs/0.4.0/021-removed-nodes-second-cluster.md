@@ -1,4 +1,4 @@
-# Bug 21: Nodes that `recover` removed served as a second cluster
+# Bug 21: Nodes that `recover` removed served as a second cluster (open in part)
 
 **Found by** an independent tester of membership, recovery and clocks (a model). The project's records had admitted it.
 
@@ -21,7 +21,7 @@ That question also stopped healthy clusters, and [a stricter rule](../../second-
 
 **Cost.** One more call per member at the start of a voter. If an operator recovers a node while the majority still runs, that majority stops on contact, and needs its own `recover`.
 
-**What remains.** While a partition separates them, or if neither cluster has an address of the other, the removed nodes serve. Compare a run in which the survivor was recovered with one in which it stayed down.
+**What remains.** While a partition separates them, or if neither cluster has an address of the other, the removed nodes serve (`removed_nodes_in_partition`). Compare a run in which the survivor was recovered with one in which it stayed down.
 `recover` writes only to the survivor's disk, so the other two nodes have the same disks and messages in both. In the second run they must serve.
 They stop after the partition, [also if they have decommissioned the survivor](new-decommissioned-survivor.md).
 

@@ -1,4 +1,4 @@
-# Bug 22: A second cluster on emptied seeds kept serving after the partition
+# Bug 22: A second cluster on emptied seeds kept serving after the partition (open in part)
 
 **Found by** an independent tester of membership, recovery and clocks (a model).
 
@@ -12,7 +12,7 @@ The second condition missed later members, and [a comparison of both clusters](.
 
 **Cost.** A machine must be decommissioned before another cluster uses its address and port.
 
-**What remains.** During the partition, the emptied seeds cannot be told from new machines: their disks are empty, their settings name only each other, and no other message arrives. A first installation has exactly these inputs, and `cluster init` must succeed there. If it outlasts five repair delays and the first cluster has replaced and removed them, it no longer calls them as members.
+**What remains** (`init_on_emptied_seeds`). During the partition, the emptied seeds cannot be told from new machines: their disks are empty, their settings name only each other, and no other message arrives. A first installation has exactly these inputs, and `cluster init` must succeed there. If it outlasts five repair delays and the first cluster has replaced and removed them, it no longer calls them as members.
 Halting on its calls to the first seed would cover that, but would stop for good any node of another cluster at an address that an old `join` list still names.
 
 **Test.** `SecondClusterTest.aClusterOnEmptiedSeedsStopsAfterThePartition` failed without the fix. The scenario `members-j11-init-on-emptied-seeds` failed on 0.4.0, and passes with its control.

@@ -1,4 +1,4 @@
-# Bug 24: A voter that was rolled back with its memory lost commits
+# Bug 24: A voter that was rolled back with its memory lost commits (open in part)
 
 **Found by** the project's own records. [The witness poll](../../witness-poll.md) ran only after a restart.
 

@@ -1,4 +1,4 @@
-# A cancelled export wrote into the next one
+# A cancelled export wrote into the next one (open in part)
 
 **Found by.** An independent tester of the protocol between nodes (a model).
 

@@ -1,4 +1,4 @@
-# Bug 46: While the clock was behind, a read by time included later commits
+# Bug 46: While the clock was behind, a read by time included later commits (open in part)
 
 **Found by** an independent tester of membership, recovery and clocks (a model). It was a known issue, whose earlier fix was dropped because it broke six tests.
 

@@ -1,4 +1,4 @@
-# Bug 89: The leader's windows took a small node's request memory for good
+# Bug 89: The leader's windows took a small node's request memory for good (open in part)
 
 **Found by** an independent tester of stress (a model).
 

@@ -1,4 +1,4 @@
-# Bug 106: Without birth times, a `chmod` and one dead node stopped the cluster
+# Bug 106: Without birth times, a `chmod` and one dead node stopped the cluster (open in part)
 
 **Found by** an independent tester of membership, recovery and clocks (a model). The project's records had admitted it.
 

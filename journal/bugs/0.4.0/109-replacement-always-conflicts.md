@@ -1,4 +1,4 @@
-# A large replacement failed every time beside steady edits
+# A large replacement failed every time beside steady edits (open in part)
 
 **Found by.** The project's own records, and reproduced by an independent tester of loads (a model).
 

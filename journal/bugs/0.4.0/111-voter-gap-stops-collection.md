@@ -1,4 +1,4 @@
-# Bug 111: A voter that copies a missed load collected no old versions
+# Bug 111: A voter that copies a missed load collected no old versions (open in part)
 
 **Found by** the project's own records of [an earlier bug](../86-gap-stops-collection.md), and given a scenario by an independent tester of staging and storage (a model).
 

@@ -1,4 +1,4 @@
-# Unrelated clock corrections abandoned all times between them
+# Unrelated clock corrections abandoned all times between them (open in part)
 
 **Found by** an independent tester of clocks and exports (a model), before any release had the settings of [bug 46](046-clock-behind-includes-later-commits.md).
 

@@ -1,4 +1,4 @@
-# A clock step back into an outage added later commits to its times
+# A clock step back into an outage added later commits to its times (open in part)
 
 **Found by** an independent tester of the cluster (a model). The fix of [bug 49](049-frozen-commit-times.md) had widened it: in 0.4.0, any read by time since the outage prevented it.
 

@@ -1,4 +1,4 @@
-# Each `MINUS` that searched a computed value doubled the query
+# Each `MINUS` that searched a computed value doubled the query (open in part)
 
 **Found by** an independent tester of answers (a model), before the release. It was a regression of [an earlier fix](new-contains-refuses-computed-values.md).
 

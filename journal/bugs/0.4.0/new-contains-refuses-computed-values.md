@@ -1,4 +1,4 @@
-# `bif:contains` refused computed values that 0.4.0 searched
+# `bif:contains` refused computed values that 0.4.0 searched (open in part)
 
 **Found by** the author of [the previous fix](new-contains-rewrite-ignores-scopes.md) (a model), before the release.
 

@@ -1,4 +1,4 @@
-# A few axioms about `rdf:type` make a plan exceed its memory
+# A few axioms about `rdf:type` make a plan exceed its memory (open in part)
 
 **Found by** an independent tester of answers (a model). It is what remained of [the recursive axioms](new-recursive-type-axioms.md).
 

@@ -27,7 +27,7 @@ Smaller start patterns for the closures of superproperties did not remove the on
 A fixpoint at run time was not built: it would compute all types of a graph for every query, also for a selective one.
 
 **What remains.** Each transitive superproperty of `rdf:type` has its own copy of the types, a variable predicate has all of them, and the planner's memory grows with the square of the pattern.
-The four refusals are of two schemas, and each query has a variable predicate or a negated property set. That memory is in the request's account.
+The four refusals are of two schemas, and each query has a variable predicate or a negated property set. That memory is in the request's account. [A later fix](new-large-type-expansion.md) reduced it.
 
 **Cost.** Other schemas keep their patterns: of 4,924 expansions for 30 random ones, 4,912 were identical in two runs of each build. The other 12 have the same size, and the one that was read lists the same predicates in another order, which also varies between runs. With the schema above, 50,000 classes and 50,000 instances, three queries about types took 3 to 7 s in single cold runs on a busy machine; two of them count 100,005 rows.
 

@@ -1,4 +1,4 @@
-# A restore to a time within a reverted clock step had the wrong commits
+# A restore to a time within a reverted clock step had the wrong commits (open in part)
 
 **Found by** an independent tester of the cluster (a model).
 

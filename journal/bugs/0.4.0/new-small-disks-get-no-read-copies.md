@@ -1,6 +1,6 @@
 # New bug: A small disk got no read copies, or never compacted them
 
-**Found by** a fixer (a model), when the scenario of a load that overfills read copies could no longer inject its trigger. No release has this bug.
+**Found by** a developer (a model), when the scenario of a load that overfills read copies could no longer inject its trigger. No release has this bug.
 
 **How it showed.** A node without replicas and with a disk of 24 MiB made no read copies; 0.4.0 makes them.
 
