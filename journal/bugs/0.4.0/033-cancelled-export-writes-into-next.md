@@ -46,10 +46,20 @@ Only complete files appear, which a node of 0.4.0 can adopt, and each task probe
 
 **Tests.** `delayed_s3_export_copy` failed without the fix. `S3StoreTest.usesNoCopyIfTheServerIgnoresOrRefusesItsSource` covers the probe.
 
+## Two requests in flight
+
+The SDK repeated a placeholder or a source that had timed out. If the first request and the one for the contents both arrived after the emptying, the first restored the object on which the second depended: 7,136 statements again.
+
+**Fix.** Each request has its own placeholder, with a UUID in the comment, or its own source name. The contents then depend on a request that the storage has already executed. `S3Store` turns off the SDK's retries for those requests, and makes the three attempts itself. `_SUCCESS` has the same protection.
+A body that changes with each of the SDK's attempts was rejected without a trial: the SDK may also read it for the signature.
+
+**Cost.** Those attempts have no backoff; that of the job follows them. Each failed attempt may leave another source in `_job/`.
+
+**Tests.** `two_late_s3_export_writes` failed without the fix. `S3StoreTest` checks the retries of both kinds.
+
 ## What remains
 
 A storage that cannot copy objects gets plain writes. It executes a `PUT` of an absent key whatever has happened since it was sent, and the next export cannot know the key: `late_s3_export_write`.
 Refusing such a storage would end exports that the manual of 0.4.0 permits. A node that still runs 0.4.0 writes plainly too.
 
-On any storage, two delayed requests for one file still suffice: a repetition of the placeholder or the source, and then the contents or the copy. Such a copy has `If-None-Match`, so it replaces a file of the next export only on a server that ignores or refuses that header in a copy.
-`two_late_s3_export_writes` shows it for the placeholder, as an expected failure. A fix needs another placeholder or source for each attempt, also for those inside the SDK, and each such source would keep 32 MiB of text. It was not tried.
+A proxy that itself sends one request twice, and delays both the duplicate and the next request until the location is emptied, has the same effect. No condition of S3 tells that duplicate from its original.

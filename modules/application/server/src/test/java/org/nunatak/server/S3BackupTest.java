@@ -12,8 +12,10 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -120,16 +122,26 @@ class S3BackupTest {
     try (StorageRoots roots = new StorageRoots(List.of("s3://bucket"), settings)) {
       ObjectStore store = roots.openStore("s3://bucket/placeholders");
       byte[] placeholder = {1};
+      Predicate<byte[]> isOwnPlaceholder = file -> Arrays.equals(file, placeholder);
       store.createObject("interrupted", placeholder);
       store.createObject("foreign", new byte[] {1, 2});
 
       assertThat(store.probeDependentWrites("probe-")).isTrue();
       for (String name : List.of("new", "interrupted")) {
-        assertThat(store.createOverPlaceholder(name, placeholder, new byte[] {3})).isTrue();
-        assertThat(store.createOverPlaceholder(name, placeholder, new byte[] {4})).isFalse();
+        assertThat(
+                store.createOverPlaceholder(
+                    name, () -> placeholder, isOwnPlaceholder, new byte[] {3}))
+            .isTrue();
+        assertThat(
+                store.createOverPlaceholder(
+                    name, () -> placeholder, isOwnPlaceholder, new byte[] {4}))
+            .isFalse();
         assertThat(store.readObject(name)).containsExactly(3);
       }
-      assertThat(store.createOverPlaceholder("foreign", placeholder, new byte[] {3})).isFalse();
+      assertThat(
+              store.createOverPlaceholder(
+                  "foreign", () -> placeholder, isOwnPlaceholder, new byte[] {3}))
+          .isFalse();
       assertThat(store.readObject("foreign")).containsExactly(1, 2);
     }
   }

@@ -6,7 +6,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.Locale;
+import java.util.UUID;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
@@ -26,6 +28,9 @@ final class ExportFiles extends OutputStream {
 
   /** The same on all nodes, because two attempts at a task must cut equal files. */
   private static final int FILE_TEXT_BYTES = 32 << 20;
+
+  /** The offset of the comment in a gzip file without other optional fields. */
+  private static final int GZIP_HEADER_BYTES = 10;
 
   /** A variant of {@link ObjectStore#createObject}. */
   interface ObjectCreator {
@@ -119,10 +124,10 @@ final class ExportFiles extends OutputStream {
     return storedFile.length;
   }
 
-  /** Returns a gzip file that has only {@code comment}. */
-  static byte[] createPlaceholder(String comment) {
+  /** Returns a unique gzip file without text, whose comment starts with {@code markerName}. */
+  static byte[] createPlaceholder(String markerName) {
     GzipParameters parameters = new GzipParameters();
-    parameters.setComment(comment);
+    parameters.setComment(markerName + " " + UUID.randomUUID());
     ByteArrayOutputStream file = new ByteArrayOutputStream();
     try {
       new GzipCompressorOutputStream(file, parameters).close();
@@ -130,6 +135,16 @@ final class ExportFiles extends OutputStream {
       throw new UncheckedIOException(failure);
     }
     return file.toByteArray();
+  }
+
+  /**
+   * Returns whether {@code file} is a result of {@link #createPlaceholder} for {@code markerName}.
+   */
+  static boolean isPlaceholder(String markerName, byte[] file) {
+    byte[] placeholder = createPlaceholder(markerName);
+    int prefixLength = GZIP_HEADER_BYTES + markerName.length();
+    return file.length == placeholder.length
+        && Arrays.equals(file, 0, prefixLength, placeholder, 0, prefixLength);
   }
 
   /** Two nodes may compress one text differently. */

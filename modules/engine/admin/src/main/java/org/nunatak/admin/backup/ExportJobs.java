@@ -217,8 +217,12 @@ final class ExportJobs {
   private static ExportFiles.ObjectCreator selectCreator(ObjectStore store, Task task) {
     String markerName = task.location().markerName();
     if (task.usesDependentWrites()) {
-      byte[] placeholder = ExportFiles.createPlaceholder(markerName);
-      return (name, file) -> store.createOverPlaceholder(name, placeholder, file);
+      return (name, file) ->
+          store.createOverPlaceholder(
+              name,
+              () -> ExportFiles.createPlaceholder(markerName),
+              storedFile -> ExportFiles.isPlaceholder(markerName, storedFile),
+              file);
     }
     // A copy doubles the stored bytes, but needs neither If-Match nor cluster version 5.
     return store.probeCopies(PROBE_PREFIX)

@@ -1,6 +1,8 @@
 package org.nunatak.admin.storage;
 
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.StoreException;
 
@@ -28,10 +30,16 @@ public interface ObjectStore {
   }
 
   /**
-   * Like {@link #createObject}, but a delayed request can store only {@code placeholder}, which
-   * must be unique to the job.
+   * Like {@link #createObject}, but a delayed request can store only a placeholder.
+   *
+   * @param placeholderFactory returns other bytes at each call, always of the same length
+   * @param isOwnPlaceholder accepts only the results of {@code placeholderFactory} in this job
    */
-  default boolean createOverPlaceholder(String name, byte[] placeholder, byte[] contents) {
+  default boolean createOverPlaceholder(
+      String name,
+      Supplier<byte[]> placeholderFactory,
+      Predicate<byte[]> isOwnPlaceholder,
+      byte[] contents) {
     return createObject(name, contents);
   }
 
@@ -41,9 +49,10 @@ public interface ObjectStore {
   }
 
   /**
-   * Like {@link #createObject}, but a delayed request can store only {@code sourceName}, which must
-   * be unique to the job and stays in the location. Also returns false if that existed, in which
-   * case the object gets its contents.
+   * Like {@link #createObject}, but a delayed request can store only the source of the copy, which
+   * stays in the location.
+   *
+   * @param sourceName its last component gets a unique prefix in each request
    */
   default boolean createThroughCopy(String name, String sourceName, byte[] contents) {
     return createObject(name, contents);

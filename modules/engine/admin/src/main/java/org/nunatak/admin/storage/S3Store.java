@@ -10,11 +10,14 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.StoreException;
+import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.ResponseBytes;
+import software.amazon.awssdk.core.SdkPlugin;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -47,6 +50,14 @@ record S3Store(S3Client client, String bucket, String prefix, @Nullable String m
   private static final Set<Integer> REFUSAL_STATUSES = Set.of(400, 403, 405, 501);
 
   private static final String OTHER_ENTITY_TAG = '"' + "0".repeat(32) + '"';
+
+  /** That of the standard retry strategy of the SDK. */
+  private static final int MAXIMUM_ATTEMPT_COUNT = 3;
+
+  private static final SdkPlugin NO_RETRY_PLUGIN =
+      client ->
+          client.overrideConfiguration(
+              configuration -> configuration.retryStrategy(AwsRetryStrategy.doNotRetry()));
 
   @Override
   public boolean createObject(String name, byte[] contents) {
@@ -97,14 +108,18 @@ record S3Store(S3Client client, String bucket, String prefix, @Nullable String m
   }
 
   @Override
-  public boolean createOverPlaceholder(String name, byte[] placeholder, byte[] contents) {
+  public boolean createOverPlaceholder(
+      String name,
+      Supplier<byte[]> placeholderFactory,
+      Predicate<byte[]> isOwnPlaceholder,
+      byte[] contents) {
     Optional<String> entityTag =
-        putIfAbsent(name, placeholder)
+        retryUniqueWrite(() -> putOnceIfAbsent(name, placeholderFactory.get()))
             .map(PutObjectResponse::eTag)
             .or(() ->
-                sendRead(() -> getRange(name, 0, placeholder.length + 1))
+                sendRead(() -> getRange(name, 0, placeholderFactory.get().length + 1))
                     .flatMap(response -> response)
-                    .filter(response -> Arrays.equals(response.asByteArrayUnsafe(), placeholder))
+                    .filter(response -> isOwnPlaceholder.test(response.asByteArrayUnsafe()))
                     .map(response -> response.response().eTag()));
     // If the location is emptied after this check, the placeholder is deleted with it.
     checkMarker();
@@ -116,10 +131,19 @@ record S3Store(S3Client client, String bucket, String prefix, @Nullable String m
     if (hasObject(name)) {
       return false;
     }
-    boolean isCreated = createObject(sourceName, contents);
+    String uniqueSourceName =
+        retryUniqueWrite(() -> {
+          String uniqueName =
+              new StringBuilder(sourceName)
+                  .insert(sourceName.lastIndexOf('/') + 1, UUID.randomUUID() + "-")
+                  .toString();
+          // The name is new, so an existing object has these contents.
+          var _ = putOnceIfAbsent(uniqueName, contents);
+          return uniqueName;
+        });
     // If the location is emptied after this check, the source is deleted with it.
     checkMarker();
-    return sendRequest(() -> copyIfAbsent(sourceName, name)) && isCreated;
+    return sendRequest(() -> copyIfAbsent(uniqueSourceName, name));
   }
 
   @Override
@@ -165,6 +189,35 @@ record S3Store(S3Client client, String bucket, String prefix, @Nullable String m
   private Optional<PutObjectResponse> putIfAbsent(String name, byte[] contents) {
     checkMarker();
     return sendRequest(() -> putObject(name, contents, request -> request.ifNoneMatch("*")));
+  }
+
+  /** Like {@link #putIfAbsent}, but sends one request, without the retries of the SDK. */
+  private Optional<PutObjectResponse> putOnceIfAbsent(String name, byte[] contents) {
+    return putObject(
+        name,
+        contents,
+        request ->
+            request
+                .ifNoneMatch("*")
+                .overrideConfiguration(configuration -> configuration.addPlugin(NO_RETRY_PLUGIN)));
+  }
+
+  /**
+   * Retries the write of an object on which a later request depends. Each call of {@code write}
+   * must send another name or other contents: a delayed duplicate would restore the object after
+   * the location was emptied, and the dependent request would then succeed.
+   */
+  private <T> T retryUniqueWrite(Supplier<T> write) {
+    for (int attemptCount = 1; ; attemptCount++) {
+      checkMarker();
+      try {
+        return sendRequest(write);
+      } catch (StoreException failure) {
+        if (attemptCount == MAXIMUM_ATTEMPT_COUNT) {
+          throw failure;
+        }
+      }
+    }
   }
 
   /** Returns false if the object is absent, or has another entity tag. */

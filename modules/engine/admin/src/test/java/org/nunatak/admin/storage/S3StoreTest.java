@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import javax.net.ssl.KeyManagerFactory;
@@ -163,7 +164,8 @@ class S3StoreTest {
 
     ObjectStore placeholderStore =
         startServer(request -> request.contains("If-Match") ? page : SUCCESS);
-    assertUnavailable(() -> placeholderStore.createOverPlaceholder("a", new byte[0], new byte[1]));
+    assertUnavailable(() ->
+        placeholderStore.createOverPlaceholder("a", () -> new byte[0], _ -> false, new byte[1]));
 
     assertThat(startServer(_ -> formatResponse(200, "")).createObject("a", new byte[0])).isTrue();
   }
@@ -180,6 +182,45 @@ class S3StoreTest {
           return request.startsWith("PUT") || hasObject.get() ? SUCCESS : NO_SUCH_KEY;
         });
     assertThat(store.createThroughCopy("a", "source", new byte[0])).isFalse();
+  }
+
+  @Test
+  void retriesAPlaceholderWithOtherContents() throws IOException {
+    AtomicInteger requestCount = new AtomicInteger();
+    AtomicInteger placeholderCount = new AtomicInteger();
+    ObjectStore store =
+        startServer(_ -> requestCount.incrementAndGet() < 3 ? formatResponse(503, "") : SUCCESS);
+
+    assertThat(
+            store.createOverPlaceholder(
+                "a",
+                () -> new byte[] {(byte) placeholderCount.incrementAndGet()},
+                _ -> false,
+                new byte[1]))
+        .isTrue();
+    assertThat(placeholderCount).hasValue(3);
+  }
+
+  @Test
+  void retriesTheSourceOfACopyWithAnotherName() throws IOException {
+    List<String> sourceRequestLines = new CopyOnWriteArrayList<>();
+    ObjectStore store =
+        startServer(request -> {
+          if (!request.startsWith("PUT")) {
+            return NO_SUCH_KEY;
+          }
+          if (request.contains("x-amz-copy-source")) {
+            return COPY_SUCCESS;
+          }
+          sourceRequestLines.add(request.lines().findFirst().orElseThrow());
+          return sourceRequestLines.size() < 3 ? formatResponse(503, "") : SUCCESS;
+        });
+
+    assertThat(store.createThroughCopy("a", "_job/source", new byte[0])).isTrue();
+    assertThat(sourceRequestLines)
+        .hasSize(3)
+        .doesNotHaveDuplicates()
+        .allMatch(line -> line.startsWith("PUT /bucket/main/_job/"));
   }
 
   @Test

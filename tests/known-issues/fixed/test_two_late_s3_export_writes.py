@@ -1,4 +1,4 @@
-"""Two delayed writes of a cancelled export add a file to the next export, despite If-Match."""
+"""Two delayed writes of a cancelled export add no file to the next export."""
 
 from delayed_exports import check_delayed_file
 from harness import Harness
