@@ -7,6 +7,7 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.admin.backup.BackupDirectory;
 import org.nunatak.admin.backup.RestoreReport;
+import org.nunatak.admin.backup.RoleDigests;
 import org.nunatak.server.settings.Units;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -71,8 +72,12 @@ final class RestoreCommand implements Callable<Integer> {
     BackupDirectory directory = BackupCommand.openExistingDirectory(Main.parsePath(location));
     int number = backupNumber == null ? directory.getBackupCount() : backupNumber;
     long backupTimestamp = directory.readSnapshot(number);
+    String roleDigests = directory.readRoleDigests(number);
     // A refusal during the upload would surface only as a broken connection.
-    graphs.addParameters(client.createRequest("GET", "/restore")).sendForText();
+    graphs
+        .addParameters(client.createRequest("GET", "/restore"))
+        .setHeader(RoleDigests.HEADER, roleDigests)
+        .sendForText();
     if (!ignoresRollback) {
       directory.checkTerms(number, assumesNoRollback);
     }
@@ -87,6 +92,7 @@ final class RestoreCommand implements Callable<Integer> {
           graphs
               .addParameters(client.createRequest("POST", "/restore"))
               .addParameter("backup-timestamp", Long.toString(backupTimestamp))
+              .setHeader(RoleDigests.HEADER, roleDigests)
               .setBody(
                   "application/octet-stream",
                   output ->

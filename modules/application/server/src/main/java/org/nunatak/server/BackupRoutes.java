@@ -1,5 +1,6 @@
 package org.nunatak.server;
 
+import com.google.common.base.Strings;
 import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.io.InputStream;
@@ -13,6 +14,7 @@ import org.nunatak.admin.AdminService;
 import org.nunatak.admin.GraphSelection;
 import org.nunatak.admin.backup.BackupService;
 import org.nunatak.admin.backup.RestoreReport;
+import org.nunatak.admin.backup.RoleDigests;
 import org.nunatak.admin.job.JobReport;
 import org.nunatak.admin.job.JobRequest;
 import org.nunatak.gateway.snapshot.Snapshot;
@@ -210,7 +212,7 @@ record BackupRoutes(AdminRoutes admin, BackupService service) {
           service.planRestoreToTime(location, SnapshotTimeResolver.parseTime("until", target));
     }
     if (request instanceof JobRequest.Restore restore) {
-      checkRoles(exchange, restore);
+      service.checkRoles(exchange.getPrincipal().name(), exchange.getPrincipal().groups(), restore);
     }
     return startJob(exchange, request, ClusterJob.NO_HOLD);
   }
@@ -252,12 +254,11 @@ record BackupRoutes(AdminRoutes admin, BackupService service) {
   private void checkRestorable(HttpExchange exchange, @Nullable GraphSelection graphs) {
     if (graphs == null) {
       service.checkRestorable();
-      checkRoles(exchange, null);
+      service.checkStreamRoles(
+          exchange.getPrincipal().name(),
+          exchange.getPrincipal().groups(),
+          Strings.nullToEmpty(exchange.getRequestHeader(RoleDigests.HEADER)));
     }
-  }
-
-  private void checkRoles(HttpExchange exchange, JobRequest.@Nullable Restore request) {
-    service.checkRoles(exchange.getPrincipal().name(), exchange.getPrincipal().groups(), request);
   }
 
   private void restoreBackup(HttpExchange exchange, Deadline deadline) throws IOException {

@@ -57,6 +57,12 @@ public final class BackupDirectory {
     return manifest == null ? legacyChain.readManifest(number).snapshot() : manifest.snapshot();
   }
 
+  /** Returns the value of {@link RoleDigests#HEADER} for a restore of backup {@code number}. */
+  public String readRoleDigests(int number) {
+    Manifest manifest = chain.findManifest(number);
+    return RoleDigests.formatHeader(manifest == null ? List.of() : manifest.accessRules().roles());
+  }
+
   public BackupSummary readSummary(int number) throws IOException {
     return chain.findManifest(number) == null
         ? legacyChain.readSummary(number)

@@ -1,6 +1,5 @@
 package org.nunatak.admin.backup;
 
-import com.google.common.base.Suppliers;
 import com.google.common.primitives.Ints;
 import java.io.IOException;
 import java.io.InputStream;
@@ -200,17 +199,15 @@ public final class BackupService implements AutoCloseable {
     new RestoreAdmission(admin).checkRequest();
   }
 
-  /**
-   * Fails if the roles of the cluster exclude a whole restore by {@code user}.
-   *
-   * @param request null for a stream, whose roles are not known in advance
-   */
-  public void checkRoles(String user, List<String> groups, JobRequest.@Nullable Restore request) {
+  /** Fails if the roles of the cluster exclude a whole restore by a job of {@code user}. */
+  public void checkRoles(String user, List<String> groups, JobRequest.Restore request) {
+    new RestoreAdmission(admin).checkRoles(user, groups, _ -> readRestoredRoles(request));
+  }
+
+  /** Like {@link #checkRoles}, for a stream with the value of {@link RoleDigests#HEADER}. */
+  public void checkStreamRoles(String user, List<String> groups, String roleDigests) {
     new RestoreAdmission(admin)
-        .checkRoles(
-            user,
-            groups,
-            request == null ? List::of : Suppliers.memoize(() -> readRestoredRoles(request)));
+        .checkRoles(user, groups, roles -> RoleDigests.selectEqualRoles(roles, roleDigests));
   }
 
   private List<AccessRules.GraphRole> readRestoredRoles(JobRequest.Restore request) {

@@ -1,8 +1,10 @@
 package org.nunatak.admin.backup;
 
+import com.google.common.base.Suppliers;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.nunatak.admin.AdminReads;
 import org.nunatak.admin.AdminService;
 import org.nunatak.admin.job.JobRequest;
@@ -32,20 +34,27 @@ record RestoreAdmission(AdminService admin) {
 
   /**
    * Roles of the cluster would grant more than the source did, so it may have only those that make
-   * {@code user} an administrator, and those that equal one of {@code restoredRoles}.
+   * {@code user} an administrator, and those that the restore sets too.
+   *
+   * @param restoredRoleFinder maps the roles of the cluster to roles that the restore sets
    */
   void checkRoles(
-      String user, List<String> groups, Supplier<List<AccessRules.GraphRole>> restoredRoles) {
+      String user,
+      List<String> groups,
+      UnaryOperator<List<AccessRules.GraphRole>> restoredRoleFinder) {
+    List<AccessRules.GraphRole> clusterRoles =
+        new ClusterCatalog(getGateway(), Deadline.createUnlimited()).readAccessRules().roles();
+    Supplier<List<AccessRules.GraphRole>> restoredRoles =
+        Suppliers.memoize(() -> restoredRoleFinder.apply(clusterRoles));
     List<String> roleNames =
-        new ClusterCatalog(getGateway(), Deadline.createUnlimited())
-            .readAccessRules().roles().stream()
-                .filter(role ->
-                    !new AccessRules(0, List.of(role))
-                        .resolvePermissions(user, groups)
-                        .isAdministrator())
-                .filter(role -> !restoredRoles.get().contains(role))
-                .map(AccessRules.GraphRole::name)
-                .toList();
+        clusterRoles.stream()
+            .filter(role ->
+                !new AccessRules(0, List.of(role))
+                    .resolvePermissions(user, groups)
+                    .isAdministrator())
+            .filter(role -> !restoredRoles.get().contains(role))
+            .map(AccessRules.GraphRole::name)
+            .toList();
     if (!roleNames.isEmpty()) {
       throw createRefusal(
           "the cluster has %d roles, such as '%s'; remove them, and set them again after the restore"

@@ -1,4 +1,4 @@
-"""A restore from a directory refuses the roles that a failed job of cluster version 4 leaves."""
+"""A restore from a directory accepts the roles that a failed job of cluster version 4 leaves."""
 
 import os
 
