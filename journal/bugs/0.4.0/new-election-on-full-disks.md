@@ -1,4 +1,4 @@
-# Voters without a free byte elect no leader (open)
+# Voters without a free byte elect no leader (partly fixed)
 
 **Found by** the author of [the fix of the full leader](new-full-leader-resigns.md) (a model), as its remainder.
 
@@ -6,9 +6,20 @@
 
 **Cause.** A vote replaces the log's `state` file through a new one, and that write waits for space.
 
-**Options.** Neither was tried. A second reserve is lost to the other program as soon as it is released, like the ballast.
-A vote in preallocated blocks changes the format and the crash recovery of the file on which the safety of the log rests, and fails on a file system that copies on write.
+**Fix.** A start creates `scratch/vote-reserve`, of 1 MiB. The log's writer deletes it if one of its writes lacks space while a term or vote is queued, and repeats that write at once. Unlike the ballast, it is therefore still there when the election begins.
+The files of the log, and the order of their writes and fsyncs, are unchanged. Release 0.4.0 ignores the file.
+
+**Cost.** 1 MiB for each node.
+
+**What remains.** The reserve serves once for each start, and a program that keeps writing can take its space. Two ways to vote without any free space were rejected without a trial:
+
+| Option | Why not |
+|---|---|
+| Overwrite two preallocated files in turn | Release 0.4.0 would miss such a vote after a rollback, so it needs cluster version 5 |
+| Exchange `state` with a preallocated file through a hard link | It adds crash states to the file on which the safety of the log rests |
+
+Both fail on a file system that copies on write. Neither suffices, because the new leader must also append a record, which can need a block.
 
 An fsync that fails for lack of space still stops the node. That is the only safe reaction, and the manual now calls it a design limit.
 
-**Test.** `election_on_full_disks` is an expected failure.
+**Test.** `election_on_full_disks` failed without the fix. `SpaceAwaitingDiskTest` checks which writes release the reserve. `election_without_vote_reserve` is an expected failure.

@@ -59,6 +59,8 @@ final class ServerCommand implements Callable<Integer> {
       try (DataDirectory directory = new DataDirectory(settings.getDataDirectory())) {
         BallastFile.updateFile(
             BallastFile.getPath(directory), directory.getDisk().getUsableBytes());
+        BallastFile.createVoteReserve(
+            BallastFile.getVoteReservePath(directory), directory.getDisk().getUsableBytes());
         warmUpProcess(settings.shared, directory);
       }
       server.start(ServerCommand::haltProcess).join();

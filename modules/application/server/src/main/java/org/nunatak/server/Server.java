@@ -156,6 +156,9 @@ public final class Server implements AutoCloseable {
     environment
         .getDiskSpaceMonitor()
         .setReserveReleaser(BallastFile.getPath(dataDirectory).toFile()::delete);
+    environment
+        .getDiskSpaceMonitor()
+        .setVoteReserveReleaser(BallastFile.getVoteReservePath(dataDirectory).toFile()::delete);
     if (copyDirectory != null) {
       environment.setCopyDisk(copyDirectory.getDisk());
     }

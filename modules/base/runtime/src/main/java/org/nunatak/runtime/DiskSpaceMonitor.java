@@ -3,13 +3,14 @@ package org.nunatak.runtime;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a node from filling its disk with the data that the cluster commits without it. The leader
  * guards only the space of a majority; see {@link DiskAccount}. Thread-safe, and free of I/O apart
- * from the release of the reserve.
+ * from the release of the reserves.
  */
 public final class DiskSpaceMonitor {
   /** The space for a start. It is below each {@link DiskAccount.Floor}, which a majority keeps. */
@@ -24,12 +25,39 @@ public final class DiskSpaceMonitor {
   private final AtomicLong refusedBytes = new AtomicLong();
 
   private final AtomicInteger blockedWriteCount = new AtomicInteger();
+  private final AtomicInteger pendingVoteCount = new AtomicInteger();
   private volatile BooleanSupplier reserveReleaser = () -> false;
+  private volatile BooleanSupplier voteReserveReleaser = () -> false;
+  private volatile @Nullable Thread logWriterThread;
   private volatile boolean isRefusalConfirmed;
 
   /** Sets the action that frees a reserve of disk space, and returns whether there was one. */
   public void setReserveReleaser(BooleanSupplier releaser) {
     reserveReleaser = releaser;
+  }
+
+  /** Like {@link #setReserveReleaser}, for a reserve that only a pending vote releases. */
+  public void setVoteReserveReleaser(BooleanSupplier releaser) {
+    voteReserveReleaser = releaser;
+  }
+
+  /** Records that the log has queued the write of a term or vote, until {@link #endVoteWrite}. */
+  public void beginVoteWrite() {
+    pendingVoteCount.incrementAndGet();
+  }
+
+  public void endVoteWrite() {
+    pendingVoteCount.decrementAndGet();
+  }
+
+  /** Runs {@code writes}, which may release the vote reserve. Has one caller at a time. */
+  public void runLogWrites(Runnable writes) {
+    logWriterThread = Thread.currentThread();
+    try {
+      writes.run();
+    } finally {
+      logWriterThread = null;
+    }
   }
 
   /** Records the free space that the node's pending writes leave. Blocking; has one caller. */
@@ -93,6 +121,21 @@ public final class DiskSpaceMonitor {
       LOGGER.warn(
           "this node counts as failed until its disk has free space: {}", failure.getMessage());
     }
+  }
+
+  /**
+   * Returns whether the calling thread's blocked write delays a vote, and has released the vote
+   * reserve. Other threads do not release it, because their writes would use it up first.
+   */
+  boolean tryReleaseVoteReserve() {
+    boolean isReleased =
+        Thread.currentThread().equals(logWriterThread)
+            && pendingVoteCount.get() > 0
+            && voteReserveReleaser.getAsBoolean();
+    if (isReleased) {
+      LOGGER.warn("deleted the vote reserve, because the disk has no space for a vote");
+    }
+    return isReleased;
   }
 
   void endBlockedWrite() {

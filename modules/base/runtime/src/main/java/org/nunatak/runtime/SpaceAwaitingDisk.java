@@ -76,7 +76,9 @@ final class SpaceAwaitingDisk extends ForwardingDisk {
             isBlocked = true;
             monitor.beginBlockedWrite(failure);
           }
-          Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
+          if (!monitor.tryReleaseVoteReserve()) {
+            Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
+          }
         }
       }
     } finally {

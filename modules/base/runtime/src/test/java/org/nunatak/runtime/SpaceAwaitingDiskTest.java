@@ -102,6 +102,27 @@ final class SpaceAwaitingDiskTest {
   }
 
   @Test
+  void onlyALogWriteWithAPendingVoteReleasesTheVoteReserve(@TempDir Path directory) {
+    List<String> releases = new ArrayList<>();
+    monitor.setVoteReserveReleaser(() -> releases.add("vote reserve"));
+    try (DiskFile file = wrapFile(directory, new FullFile(), () -> false)) {
+      Runnable blockedWrite = () -> file.write(0, ByteBuffer.allocate(2));
+
+      monitor.runLogWrites(blockedWrite);
+      monitor.beginVoteWrite();
+      blockedWrite.run();
+      assertThat(releases).isEmpty();
+
+      monitor.runLogWrites(blockedWrite);
+      assertThat(releases).hasSize(1);
+
+      monitor.endVoteWrite();
+      monitor.runLogWrites(blockedWrite);
+      assertThat(releases).hasSize(1);
+    }
+  }
+
+  @Test
   void anFsyncWithoutSpaceIsNotRepeated(@TempDir Path directory) {
     FullFile fullFile = new FullFile();
 

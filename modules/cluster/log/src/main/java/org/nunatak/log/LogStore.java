@@ -141,7 +141,8 @@ final class LogStore {
   }
 
   void setVote(long term, long votedNodeId) {
-    saveState(state.withVote(term, votedNodeId));
+    state = state.withVote(term, votedNodeId);
+    writer.writeVote(state);
   }
 
   void raiseVoteFloor(EntryId floor) {

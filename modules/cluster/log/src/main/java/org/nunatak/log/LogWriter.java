@@ -6,6 +6,7 @@ import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.CommitTimer;
+import org.nunatak.runtime.DiskSpaceMonitor;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.EventLoop;
 
@@ -21,6 +22,7 @@ final class LogWriter {
   private final LongSupplier commitPositionSupplier;
   private final Runnable syncListener;
   private final CommitTimer timer;
+  private final DiskSpaceMonitor diskSpace;
 
   private List<Runnable> queuedWrites = new ArrayList<>();
   private List<Runnable> queuedCallbacks = new ArrayList<>();
@@ -48,6 +50,7 @@ final class LogWriter {
     syncExecutor = environment.createSyncExecutor("log-sync");
     markExecutor = environment.getIoExecutor();
     timer = environment.getCommitTimer();
+    diskSpace = environment.getDiskSpaceMonitor();
     this.commitPositionSupplier = commitPositionSupplier;
     this.syncListener = syncListener;
     queuedPosition = lastPosition;
@@ -70,6 +73,13 @@ final class LogWriter {
 
   void writeState(DurableState state) {
     queueWrite(() -> files.writeState(state, false));
+  }
+
+  /** Like {@link #writeState}, for a new term or vote, which may use the vote reserve. */
+  void writeVote(DurableState state) {
+    diskSpace.beginVoteWrite();
+    writeState(state);
+    runAfterSync(diskSpace::endVoteWrite);
   }
 
   /** Queues {@code state} together with the removal of all entries. */
@@ -144,8 +154,10 @@ final class LogWriter {
     long commitPosition = Math.min(commitPositionSupplier.getAsLong(), writingPosition);
     long startNanos = loop.getNanoTime();
     syncExecutor.execute(() -> {
-      writes.forEach(Runnable::run);
-      files.writeMark(commitPosition);
+      diskSpace.runLogWrites(() -> {
+        writes.forEach(Runnable::run);
+        files.writeMark(commitPosition);
+      });
       timer.recordPhase(CommitTimer.Phase.LOG_SYNC, loop.getNanoTime() - startNanos);
       loop.execute(() -> finishWrites(callbacks));
     });

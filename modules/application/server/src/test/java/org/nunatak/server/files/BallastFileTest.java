@@ -25,6 +25,17 @@ class BallastFileTest {
   }
 
   @Test
+  void aStartOnAFullDiskNeitherCreatesNorDeletesTheVoteReserve(@TempDir Path directory) {
+    Path path = directory.resolve("scratch/vote-reserve");
+
+    BallastFile.createVoteReserve(path, 4 << 20);
+    assertThat(path).doesNotExist();
+    BallastFile.createVoteReserve(path, 100 << 20);
+    BallastFile.createVoteReserve(path, 0);
+    assertThat(path).hasSize(BallastFile.VOTE_RESERVE_BYTES);
+  }
+
+  @Test
   void aFailedCreationDoesNotEndTheStart(@TempDir Path directory) throws IOException {
     Path path = Files.createFile(directory.resolve("scratch")).resolve("ballast");
 

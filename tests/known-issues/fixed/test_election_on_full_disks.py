@@ -1,4 +1,4 @@
-"""Voters without a free byte or a ballast cannot store a vote, so queries stop with the leader."""
+"""Voters without a free byte or a ballast elect a leader, so queries outlast the previous one."""
 
 from harness import Harness, split_by_leadership, start_nodes
 from preconditions import require_condition, run_command, wait_until
@@ -8,6 +8,10 @@ QUERY = "SELECT ?o { ?s ?p ?o }"
 
 
 def run_test(harness: Harness) -> None:
+    check_election(harness, has_vote_reserve=True)
+
+
+def check_election(harness: Harness, has_vote_reserve: bool) -> None:
     nodes = harness.create_nodes(3, ["--memory", "500m"])
     for node in nodes:
         node.data_directory.mkdir(parents=True, exist_ok=True)
@@ -17,6 +21,10 @@ def run_test(harness: Harness) -> None:
     nodes[0].commit_update("INSERT DATA { <urn:s> <urn:p> 1 }")
     leader, followers = split_by_leadership(nodes)
     filler_paths = [node.data_directory / "filler" for node in followers]
+    if not has_vote_reserve:
+        # Stands for an earlier election on a full disk.
+        for node in followers:
+            (node.data_directory / "scratch" / "vote-reserve").unlink()
 
     for filler_path in filler_paths:
         fill_disk(filler_path, 1 << 20 if harness.is_control else 0)
