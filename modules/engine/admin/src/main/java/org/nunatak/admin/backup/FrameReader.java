@@ -1,5 +1,6 @@
 package org.nunatak.admin.backup;
 
+import com.google.common.primitives.Ints;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Consumer;
@@ -95,15 +96,22 @@ record FrameReader(ObjectStore store) {
   }
 
   /**
-   * Reads the frames that an index has in its own directory, and returns their size. It checks only
-   * the sizes of the others, which an index of an earlier backup lists too.
+   * Reads the frames that an index has in its own directory, and returns their size. The others are
+   * read with the indexes that wrote them. A backup reuses only frames that the previous one lists,
+   * so the sizes of those in the previous directory show whether it continues that very backup.
    */
   long verifyIndex(String indexName) {
     List<FrameReference> frames = FrameIndex.FORMAT.readValue(store, indexName).frames();
-    checkSizes(frames);
     String directory = indexName.substring(0, indexName.indexOf('/') + 1);
-    return verifyFrames(
-        frames.stream().filter(frame -> frame.objectName().startsWith(directory)).toList());
+    Integer backupNumber = Ints.tryParse(directory.replace("/", ""));
+    if (backupNumber != null) {
+      checkSizes(selectFrames(frames, (backupNumber - 1) + "/"));
+    }
+    return verifyFrames(selectFrames(frames, directory));
+  }
+
+  private static List<FrameReference> selectFrames(List<FrameReference> frames, String directory) {
+    return frames.stream().filter(frame -> frame.objectName().startsWith(directory)).toList();
   }
 
   private long verifyFrames(List<FrameReference> frames) {
