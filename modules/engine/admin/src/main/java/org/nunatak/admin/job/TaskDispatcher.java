@@ -206,6 +206,10 @@ public final class TaskDispatcher implements AutoCloseable {
     private final List<Call<R>> calls = new ArrayList<>();
     private final Multiset<Long> runningCounts = HashMultiset.create();
     private final Set<Long> failedNodeIds = new HashSet<>();
+
+    /** Those of {@link #failedNodeIds} that answered {@code WRONG_NODE}. */
+    private final Set<Long> refusingNodeIds = new HashSet<>();
+
     private final Map<Integer, Completion<R>> completionsByIndex = new TreeMap<>();
     private final Thread thread = Thread.currentThread();
     private final Map<Long, Long> workCountsByNode = new ConcurrentHashMap<>();
@@ -276,9 +280,20 @@ public final class TaskDispatcher implements AutoCloseable {
       }
     }
 
+    /**
+     * Returns the workers, or the job's owner once all of them have refused a task: a dedicated
+     * owner may be the only node whose release has the method.
+     */
+    private List<Long> listCandidateNodeIds() {
+      List<Long> workerIds = workers.listAvailableNodeIds();
+      return !workerIds.isEmpty() && refusingNodeIds.containsAll(workerIds)
+          ? List.of(gateway.getNodeId())
+          : workerIds;
+    }
+
     private void startCalls() {
       List<Long> availableIds =
-          workers.listAvailableNodeIds().stream()
+          listCandidateNodeIds().stream()
               .filter(nodeId -> !failedNodeIds.contains(nodeId))
               .toList();
       if (availableIds.isEmpty() && !failedNodeIds.isEmpty()) {
@@ -348,6 +363,9 @@ public final class TaskDispatcher implements AutoCloseable {
         throw new StoreException(failure.getCode(), lastProblem);
       }
       failedNodeIds.add(call.nodeId());
+      if (failure.getCode() == StoreException.Code.WRONG_NODE) {
+        refusingNodeIds.add(call.nodeId());
+      }
       pendingIndexes.add(call.taskIndex());
     }
   }
