@@ -92,3 +92,27 @@ def check_steps_between_restarts(
     restart_node(0)
 
     assert_count_or_refusal(node, read_time, 1, permits_refusal=not is_control)
+
+
+def commit_around_time(node: Node) -> str:
+    """Inserts two statements, and returns a time between their commits."""
+    node.commit_update("INSERT DATA { <urn:s> <urn:p> 1 }")
+    time.sleep(2)
+    read_time = format_current_time()
+    time.sleep(2)
+    node.commit_update("INSERT DATA { <urn:s> <urn:p> 2 }")
+    return read_time
+
+
+def correct_clock_after_reboot(
+    node: Node, clock: FakeClock, directory: Path, offset_seconds: int
+) -> None:
+    """Reboots with a hardware clock that is `offset_seconds` ahead, and then corrects the clock."""
+    node.stop_process(signal.SIGTERM)
+    simulate_reboot(directory)
+    clock.set_offset(offset_seconds)
+    node.start_process()
+    require_settled([node])
+    time.sleep(2)
+    clock.set_offset(0)
+    time.sleep(offset_seconds + 3)

@@ -34,6 +34,7 @@ This was a known issue (`duplicate_call_in_upgrade`). A leader or relay of 0.4.0
 | Forgetting the calls that succeeded | If that response is lost, the refusal of a copy could take its place |
 
 **Cost.** Under a leader of 0.4.0, a refused write through an upgraded node gets 504 after 10 s in place of 503 after 0.3 s. Once an upgraded leader has had 32,768 writes from nodes of 0.4.0, those repeat a refused write until its deadline, and then answer 504. The hashes take up to 2 MiB.
+An independent tester of clocks (a model) reached that limit in 16 s, and noted that the deadline is 10 minutes by default, and that TLS would need no hashes. The manual now gives the duration; the receiver still does not exempt TLS.
 A copy between two nodes of 0.4.0 remains the bug of that release, as does its leader's second evaluation of an administrative change.
 
 **Tests.** `test_duplicate_call_in_upgrade`, the former expected failure, passes unchanged. It imitates an old sender by changing its call IDs; variants with the real release on either side were run once.
