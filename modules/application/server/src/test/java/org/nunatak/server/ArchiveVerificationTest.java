@@ -96,6 +96,42 @@ class ArchiveVerificationTest {
     }
   }
 
+  @Test
+  void noBackupReusesTheNumberOfTheLostManifestOfAnArchive() throws Exception {
+    try (JobCluster source = startCluster()) {
+      source.sendRequest("DELETE", "/jobs?id=" + archiveCommits(source));
+      Path savedManifest = Files.move(root.resolve("1.manifest"), root.resolve("saved"));
+
+      assertThat(source.awaitEnd(source.startJob("backup?location=" + root)).problem())
+          .contains("loss of a manifest", "use another directory");
+
+      Files.move(savedManifest, root.resolve("1.manifest"));
+      assertThat(source.runJob("backup?location=" + root).backupNumber()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void anArchiveResumesDespiteADamagedLaterManifest() throws Exception {
+    try (JobCluster source = startCluster()) {
+      long jobId = archiveCommits(source);
+      source.runJob("backup?location=" + root);
+      source.nodes.stopNode(0);
+      Files.write(root.resolve("2.manifest"), new byte[40]);
+      source.nodes.startNodes(0);
+
+      String timestamp = source.putGraph("urn:g", 0, 3);
+      source.awaitArchived(jobId, timestamp);
+      assertThat(source.awaitEnd(source.startJob("verify?location=" + root)).problem())
+          .contains("2.manifest");
+      assertThat(source.awaitEnd(source.startJob("backup?location=" + root)).problem())
+          .contains("2.manifest", "use another directory");
+      try (JobCluster target = startCluster()) {
+        target.runJob("restore?location=" + root + "&until=" + timestamp);
+        assertThat(target.exportLines("")).isEqualTo(source.exportLines(""));
+      }
+    }
+  }
+
   private static String getArchiveId(Path record) {
     String name = record.getFileName().toString();
     return name.substring(0, name.indexOf('-'));

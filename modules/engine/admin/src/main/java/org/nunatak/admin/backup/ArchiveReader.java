@@ -66,13 +66,20 @@ final class ArchiveReader {
     return ids.isEmpty() ? Optional.empty() : Optional.of(readRecord(ids.size() - 1));
   }
 
-  /** Fails if an archive lacks a record. */
+  /** Fails if an archive lacks a record, or the backup that its first record continues. */
   void checkComplete() {
     checkEnd(0);
     for (int index = 0; index < ids.size(); index++) {
       ArchiveRecord.Id previous = ids.get(index).getPrevious();
       if (previous.sequence() >= 0 && (index == 0 || !ids.get(index - 1).equals(previous))) {
         throw createGapError(index);
+      }
+      long archiveId = previous.archiveId();
+      if (previous.sequence() < 0
+          && chain.findLastBackup(manifest -> manifest.snapshot() == archiveId).isEmpty()) {
+        throw createInputError(
+            "%s has no backup of timestamp %d, at which an archive starts; its manifest is lost"
+                .formatted(store, archiveId));
       }
     }
   }
@@ -132,7 +139,10 @@ final class ArchiveReader {
         return planReplay(location, index, position, position, 0);
       }
     }
-    int backupNumber = findBackup(manifest -> manifest.snapshot() <= timestamp, timestamp);
+    int backupNumber =
+        chain
+            .findLastBackup(manifest -> manifest.snapshot() == timestamp)
+            .orElseGet(() -> findBackup(manifest -> manifest.snapshot() <= timestamp, timestamp));
     Manifest backup = chain.readManifest(backupNumber);
     if (backup.snapshot() != timestamp) {
       throw index < 0 ? createEndError(readLastRecord()) : createGapError(index);

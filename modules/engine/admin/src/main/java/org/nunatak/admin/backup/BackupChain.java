@@ -12,12 +12,16 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.admin.storage.ObjectStore;
 import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.StoreException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The backups in one location. Backup N, from 1, is {@code N.manifest} and the objects in {@code
  * N/}. It may need those of all earlier backups. The first ones may be a {@link LegacyChain}.
  */
 record BackupChain(ObjectStore store) {
+  private static final Logger LOGGER = LoggerFactory.getLogger(BackupChain.class);
+
   static String getManifestName(int number) {
     return number + ".manifest";
   }
@@ -42,6 +46,15 @@ record BackupChain(ObjectStore store) {
       throw new CorruptDataException("backup %d is missing from %s".formatted(number, store));
     }
     return LegacyChain.isManifest(contents) ? null : Manifest.FORMAT.decodeValue(contents, name);
+  }
+
+  /** Like {@link #findManifest}, for the backup that a new one extends. */
+  @Nullable Manifest findBaseManifest(int number) {
+    try {
+      return findManifest(number);
+    } catch (CorruptDataException failure) {
+      throw createExtensionError(failure);
+    }
   }
 
   Manifest readManifest(int number) {
@@ -92,12 +105,27 @@ record BackupChain(ObjectStore store) {
         .toList();
   }
 
+  /**
+   * Returns the last backup with an intact manifest that meets {@code condition}. If there is none,
+   * a missing or damaged manifest fails the search, because it may have met {@code condition}.
+   */
   OptionalInt findLastBackup(Predicate<Manifest> condition) {
+    CorruptDataException manifestFailure = null;
     for (int number = getBackupCount(); number > 0; number--) {
-      Manifest manifest = findManifest(number);
+      Manifest manifest;
+      try {
+        manifest = findManifest(number);
+      } catch (CorruptDataException failure) {
+        LOGGER.warn("skipping backup {} of {}: {}", number, store, failure.getMessage());
+        manifestFailure = failure;
+        continue;
+      }
       if (manifest != null && condition.test(manifest)) {
         return OptionalInt.of(number);
       }
+    }
+    if (manifestFailure != null) {
+      throw manifestFailure;
     }
     return OptionalInt.empty();
   }

@@ -229,12 +229,7 @@ public final class BackupDirectory {
   private byte[] encodeBase(int number) throws IOException {
     ByteArrayOutputStream request = new ByteArrayOutputStream();
     request.write(StreamedStore.FORMAT.createHeader());
-    Manifest base;
-    try {
-      base = chain.findManifest(number);
-    } catch (CorruptDataException failure) {
-      throw BackupChain.createExtensionError(failure);
-    }
+    Manifest base = chain.findBaseManifest(number);
     if (base != null) {
       base.groupIndexesBySpan().forEach(frameReader::verifyBase);
       chain.listSupersededIndexNames(number, base).forEach(frameReader::verifySupersededIndex);

@@ -181,7 +181,7 @@ final class BackupJobs {
   /** Reads backups 1 to {@code baseNumber}, unless the next one is full. */
   private void verifyChain(
       RunningJob job, SharedLocation shared, BackupChain chain, int baseNumber) {
-    Manifest base = chain.findManifest(baseNumber);
+    Manifest base = chain.findBaseManifest(baseNumber);
     if (base == null) {
       return;
     }

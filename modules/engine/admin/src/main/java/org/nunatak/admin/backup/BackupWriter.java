@@ -63,10 +63,20 @@ record BackupWriter(AdminReads reads, TermReader termReader, Deadline deadline) 
   Plan planBackup(
       ObjectStore store, long jobId, PositionSelector selector, Attribution attribution) {
     // A restore orders the backups and records by timestamp, so they must be of one history.
-    new ArchiveReader(store).findLastRecord().ifPresent(this::checkHistory);
+    ArchiveReader archive = new ArchiveReader(store);
+    archive.findLastRecord().ifPresent(this::checkHistory);
     BackupChain chain = new BackupChain(store);
     int baseNumber = chain.getBackupCount();
-    Manifest base = chain.findManifest(baseNumber);
+    Manifest base = chain.findBaseManifest(baseNumber);
+    if (!archive.listIds().isEmpty()) {
+      // The new backup would take the number of the lost manifest, which the archive needs.
+      long archiveId = archive.listIds().getLast().archiveId();
+      if (base == null || base.snapshot() < archiveId) {
+        throw createRefusal(
+            "no backup reaches timestamp %d, at which the archive starts, as after the loss of a manifest"
+                .formatted(archiveId));
+      }
+    }
     if (base != null) {
       checkHistory(base.clusterId(), base.getTermDigests());
     }

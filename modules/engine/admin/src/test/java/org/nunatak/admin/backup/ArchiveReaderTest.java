@@ -239,6 +239,30 @@ final class ArchiveReaderTest {
   }
 
   @Test
+  void reportsAnArchiveWhoseFirstBackupIsLost() {
+    writeBackup(2, 30);
+    writeRecord(new ArchiveRecord.Id(40, 0), 40, 50, 4000, 45);
+    writeBackup(3, 45);
+
+    assertThatThrownBy(new ArchiveReader(store)::checkComplete)
+        .hasMessageContaining("no backup of timestamp 40");
+  }
+
+  @Test
+  void aReplayStartsBeforeADamagedManifest() {
+    appendRecord(List.of(), List.of(), createEntry(25, 2500));
+    JobRequest.Restore expectedPlan = new ArchiveReader(store).planTimestamp("", 25);
+    store.createObject(BackupChain.getManifestName(2), new byte[40]);
+    ArchiveReader reader = new ArchiveReader(store);
+
+    assertThat(reader.planTimestamp("", 25)).isEqualTo(expectedPlan);
+    assertThat(findPosition(2000)).isEqualTo(24);
+    // The damaged backup may be later than the archive's end.
+    assertThatThrownBy(() -> reader.planLatest("")).hasMessageContaining("2.manifest");
+    assertThatThrownBy(() -> reader.planTimestamp("", 35)).hasMessageContaining("2.manifest");
+  }
+
+  @Test
   void skipsABackupOfAnotherHistory() {
     writeBackup(2, 500);
     timeline = new Timeline(List.of(new Timeline.Fork(22, 1000)));
