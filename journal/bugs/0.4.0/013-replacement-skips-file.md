@@ -25,7 +25,7 @@ The time is linear, but a line that starts like Turtle still costs two failed pa
 That still skipped Turtle whose prefixes are all undeclared, such as a later part of a split file. So `StatementFinder` no longer parses: one regular expression looks for the tokens of a subject, a predicate and an object.
 Keys of YAML and tags of HTML count only if punctuation ends the statement. Its first drafts took `):` before a docstring of Python, and most random bytes, for a statement about a list.
 Of 1,590 RDF files, mostly of the W3C suites, it finds 1,509 and the parser 1,365. It misses only nine of the parser's, all negative syntax tests with a literal as subject or a stray list, and no valid one after the directives are removed.
-4 MiB of `(12) done` take about 1 s.
+4 MiB of `(12) done` take about 1 s. That change had [two regressions](new-skipped-file-tokens.md), whose fix runs the parser as well.
 
 **Cost.** Of 4,050 documents, scripts and images of a Linux system, the expression refuses 58 and the parser 16. Any unlisted file, such as `notes.txt` or `a.nt.bak`, refuses a replacement from its directory, as does a `README.md` with an example of Turtle, or a large log. Hidden files are still ignored.
 

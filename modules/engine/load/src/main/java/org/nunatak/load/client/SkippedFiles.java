@@ -55,7 +55,10 @@ final class SkippedFiles {
     }
   }
 
-  private static boolean mayHoldStatements(String text) {
-    return XML_OR_JSON_START.matcher(text).lookingAt() || StatementFinder.mayContainStatement(text);
+  /** The parser needs declared prefixes, and the finder knows only the common token sequences. */
+  private static boolean mayHoldStatements(String text) throws IOException {
+    return XML_OR_JSON_START.matcher(text).lookingAt()
+        || StatementFinder.mayContainStatement(text)
+        || StatementParser.mayContainStatement(text);
   }
 }

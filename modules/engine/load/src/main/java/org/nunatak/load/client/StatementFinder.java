@@ -7,6 +7,9 @@ import java.util.regex.Pattern;
  * declared prefix and no valid text before the statement.
  */
 final class StatementFinder {
+  /** Bounds the time for a text in which the matches from many offsets read far. */
+  private static final long MAX_READ_CHAR_COUNT = 128 << 20;
+
   /** Whitespace and comments. */
   private static final String GAP = "(?:\\s|#[^\\r\\n]*+)*+";
 
@@ -53,12 +56,54 @@ final class StatementFinder {
               LINE_START + "(?:%1$s|\\[(?:%2$s\\])?+)%2$s%3$s".formatted(NAME, GAP, PROPERTY),
               // Such names need no punctuation.
               LINE_START + "%1$s%2$s(?:%1$s|a\\b)%2$s%3$s".formatted(QUALIFIED_NAME, GAP, TERM),
-              // The subject is a list.
-              "\\)(?:\\s++|(?=%s))%s".formatted(ABSOLUTE_IRI, PROPERTY)));
+              // The subject is a list. An adjacent bare colon or tag is likelier Python or HTML.
+              "\\)(?:(?![:<])|(?=%s))%s%s".formatted(QUALIFIED_NAME, GAP, PROPERTY)));
 
   private StatementFinder() {}
 
+  /** Returns whether {@code text} has such tokens, or the search has exceeded its limit. */
   static boolean mayContainStatement(String text) {
-    return STATEMENT.matcher(text).find();
+    try {
+      return STATEMENT.matcher(new ReadLimitedText(text)).find();
+    } catch (ReadLimitException _) {
+      return true;
+    }
+  }
+
+  private static final class ReadLimitException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
+  /** Throws {@link ReadLimitException} after {@link #MAX_READ_CHAR_COUNT} reads. */
+  private static final class ReadLimitedText implements CharSequence {
+    private final String text;
+    private long readCharCount;
+
+    ReadLimitedText(String text) {
+      this.text = text;
+    }
+
+    @Override
+    public char charAt(int index) {
+      if (++readCharCount > MAX_READ_CHAR_COUNT) {
+        throw new ReadLimitException();
+      }
+      return text.charAt(index);
+    }
+
+    @Override
+    public int length() {
+      return text.length();
+    }
+
+    @Override
+    public CharSequence subSequence(int start, int end) {
+      return text.subSequence(start, end);
+    }
+
+    @Override
+    public String toString() {
+      return text;
+    }
   }
 }

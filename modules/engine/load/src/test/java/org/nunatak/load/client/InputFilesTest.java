@@ -94,6 +94,7 @@ class InputFilesTest {
           README|<https://example.org/> has the data.
           logo.svg|<?xml version="1.0"?><svg xmlns:rdf="http://www.w3.org/1999/02/22-rdf-syntax-ns#">
           load.log|[main] INFO loaded <urn:s> <urn:p> <urn:o> .
+          README.md|See [a](a.nt)<br>[b](b.nt)
           LICENSE.txt|x
           CITATION.cff|citation: title: "A"
           COPYING|(1) assert copyright on the software
@@ -120,6 +121,13 @@ class InputFilesTest {
           README|A title|1|(1) <urn:p> 1 .
           README|A title|1|u:s u:p u:o .
           README|u:s # A comment|1|u:p 1 .
+          b.graph|(1 2) # A comment|1|<urn:p> <urn:o> .
+          b.graph|(1 2) # A comment|1|u:p u:o .
+          b.graph|A title|1|(1 2)a <urn:C> .
+          b.graph|A title|1|(1 2)u:p u:o .
+          b.graph|A title|1|(1 2):p :o .
+          b.graph|PREFIX : <urn:>|1|(1 2): :o .
+          b.graph|BASE|1|<http://example.org/> <s> <p> 1 .
           README.md|A title|1|<urn:s> <urn:p> <urn:o> .
           b.log|[main] INFO|5000|PREFIX u: <urn:> u:s u:p u:o .
           b.log|An entry|1000000|<urn:s> <urn:p> <urn:o> .
@@ -180,6 +188,18 @@ class InputFilesTest {
   void aReplacementRefusesAFileOfPrefixDirectives() throws IOException {
     Files.writeString(directory.resolve("load.log"), "@prefix u: <urn:> .\n".repeat(3_000));
 
+    assertThatThrownBy(() -> listDocuments(directory.toString(), true))
+        .hasMessageContaining("load.log may hold statements");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"PREFIX u: <urn:>, 3000", "'# step (1) status:', 10000"})
+  void aReplacementRefusesAFileWhoseInspectionIsQuadratic(String line, int lineCount)
+      throws IOException {
+    Path file = Files.writeString(directory.resolve("load.log"), (line + "\n").repeat(100));
+    assertThat(listDocuments(directory.toString(), true)).hasSize(1);
+
+    Files.writeString(file, (line + "\n").repeat(lineCount));
     assertThatThrownBy(() -> listDocuments(directory.toString(), true))
         .hasMessageContaining("load.log may hold statements");
   }
