@@ -5,6 +5,7 @@ import json
 import subprocess
 import threading
 import time
+from collections.abc import Sequence
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
@@ -37,9 +38,11 @@ class IdentityProvider(ThreadingHTTPServer):
         }
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
-    def create_token(self, subject: str) -> str:
+    def create_token(self, subject: str, groups: Sequence[str] = ()) -> str:
         header = {"alg": "RS256", "kid": "first"}
         claims = {"iss": self.issuer, "aud": AUDIENCE, "sub": subject, "exp": time.time() + 3600}
+        if groups:
+            claims["groups"] = list(groups)
         content = ".".join(encode_base64url(json.dumps(part).encode()) for part in (header, claims))
         signature = subprocess.check_output(
             ["openssl", "dgst", "-sha256", "-sign", self._key_path], input=content.encode()

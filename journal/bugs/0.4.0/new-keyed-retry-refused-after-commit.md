@@ -12,6 +12,6 @@ Answering 504 to every refused keyed write would hide the refusal of a first att
 **Fix.** `HttpDispatcher` looks up the key of every request that would get 403, and answers 504 if it is used or the lookup fails. Keys belong to one user, so that reveals nothing about others.
 The role of a user who sends a key is now checked there too. A 401 stays: without a user there is no key to look up.
 
-**Cost.** One lookup for each refused keyed request. A 403 does not use up the key, so an attempt that a proxy holds back can still commit if the grant is restored.
+**Cost.** One lookup for each refused keyed request. A 403 does not use up the key, so an attempt that a proxy holds back can still commit if the grant is restored. So can [one whose token has the grant](new-commit-after-keyed-403.md).
 
 **Test.** `RevocationTest.aRetryAfterARevocationGets403OnlyIfItsKeyIsUnused` got 403 without the fix. Its first draft expected 504 for a patch of a user with another grant, which already got the first outcome.
