@@ -97,6 +97,10 @@ class ContainsDifferentialTest {
           { SELECT ?u (SAMPLE(?s) AS ?any) { ?s :label ?u } GROUP BY ?u } BIND(UCASE(?u) AS ?t) MINUS { ?t bif:contains 'kinase' } | RED GENE
           ?s :label ?u BIND(RAND() AS ?random) BIND(UCASE(?u) AS ?t) MINUS { ?t bif:contains 'kinase' } | RED GENE
           VALUES ?t { 'b' 'c' 'zzz' } MINUS { ?t bif:contains 'zzz' } { :a a :T OPTIONAL { ?t bif:contains 'zzz' } } | b, c
+          VALUES ?t { 'b' 'c' 'zzz' } MINUS { ?t bif:contains 'zzz' } { { ?t bif:contains 'absent' } UNION { :a a ?type } MINUS { :a a ?type . ?t bif:contains 'zzz' } } | b, c
+          { SELECT ?u { VALUES ?u { 'b' 'c' 'zzz' } } ORDER BY ?u LIMIT 2 } BIND(STR(?u) AS ?t) { { ?t bif:contains 'absent' } UNION { :a a ?type } MINUS { :a a ?type . ?t bif:contains 'zzz' } } | b, c
+          { SELECT ?t { VALUES ?t { 'b' 'zzz' } } ORDER BY ?t LIMIT 1 } { :a a :T OPTIONAL { ?t bif:contains 'zzz' } } | b
+          VALUES ?t { 'b' 'red gene' 'zzz' } MINUS { ?t bif:contains 'zzz' } { ?t bif:contains 'b OR red' . :a a ?type MINUS { :a a ?type OPTIONAL { ?t bif:contains 'zzz' } } } UNION { ?t bif:contains 'b' } | b
           GRAPH ?g { ?s :label ?u BIND(UCASE(?u) AS ?t) FILTER(RAND() < 2) } MINUS { ?t bif:contains 'gene' } | RED KINASE
           VALUES ?t { 'new gene' 'old gene' } { ?t bif:contains 'gene' FILTER EXISTS { ?t bif:contains 'new' } } | new gene
           VALUES ?t { 'new gene' 'old gene' } FILTER EXISTS { ?t bif:contains 'gene' MINUS { ?t bif:contains 'old' } } | new gene
@@ -144,6 +148,40 @@ class ContainsDifferentialTest {
       })
   void answersManyConsecutiveSearches(String clause) {
     assertThat(cluster.selectLines(repeatClause(clause, 24))).containsExactly("\"new gene\"");
+  }
+
+  @Test
+  @Timeout(60)
+  void answersManyConsecutiveOptionalSubqueries() {
+    String clause = "BIND(LCASE(?t) AS ?t#) OPTIONAL { SELECT ?t# { ?t# bif:contains 'word#' } }";
+
+    assertThat(cluster.selectLines(repeatClause(clause, 24)))
+        .containsExactlyInAnyOrder("\"new gene\"", "\"word1\"", "\"word23\"");
+  }
+
+  /** Without the join, the copy for the second search has 900 million rows. */
+  @Test
+  @Timeout(60)
+  void copyRetainsSelectiveJoinWithEarlierSearch(@TempDir Path directory) {
+    String update =
+        IntStream.range(0, 30_000)
+            .mapToObj(":n%1$d :label 'word%1$d gene' ; :name 'other%1$d' ."::formatted)
+            .collect(Collectors.joining(" ", "INSERT DATA { ", " }"));
+    String query =
+        """
+        SELECT ?pair {
+          ?s :label ?label BIND(LCASE(?label) AS ?lower)
+          { SELECT ?lower { ?lower bif:contains 'word7' } }
+          ?other :name ?name BIND(CONCAT(?label, ' ', ?name) AS ?pair)
+          { SELECT ?pair { ?pair bif:contains 'other9' } }
+        }
+        """;
+    try (TestCluster largeCluster = new TestCluster(directory, 1)) {
+      largeCluster.runUpdate(PREFIXES + update);
+
+      assertThat(largeCluster.selectLines(PREFIXES + query))
+          .containsExactly("\"word7 gene other9\"");
+    }
   }
 
   @Test

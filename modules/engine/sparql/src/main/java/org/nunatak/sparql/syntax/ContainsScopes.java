@@ -70,14 +70,37 @@ final class ContainsScopes {
   /** The flags of {@link #selectByBinding}. */
   private final Map<Var, SearchCandidates.BranchFlag> branchFlags = new HashMap<>();
 
+  private final boolean prunesEarlierCopies;
+
   private int variableCount;
 
-  private ContainsScopes(Set<Var> searchedVariables) {
+  private ContainsScopes(Set<Var> searchedVariables, boolean prunesEarlierCopies) {
+    this.prunesEarlierCopies = prunesEarlierCopies;
     this.searchedVariables = searchedVariables;
   }
 
+  /**
+   * A copy that retains the joins with earlier searches reads no more rows than its original, but
+   * doubles the query. Those joins are pruned only if the query is refused with them.
+   */
   static Op resolveSearches(Op pattern, Set<Var> searchedVariables) {
-    return new ContainsScopes(searchedVariables).resolvePattern(pattern, Set.of());
+    try {
+      return new ContainsScopes(searchedVariables, /* prunesEarlierCopies= */ false)
+          .resolveQuery(pattern);
+    } catch (StoreException _) {
+      return new ContainsScopes(searchedVariables, /* prunesEarlierCopies= */ true)
+          .resolveQuery(pattern);
+    }
+  }
+
+  private Op resolveQuery(Op pattern) {
+    return checkSearchCount(resolvePattern(pattern, Set.of()));
+  }
+
+  /** Only a pruned {@code pattern} may have more searches than a query as written. */
+  private Op checkSearchCount(Op pattern) {
+    TextSearchRewriter.checkSearchCount(pattern, /* isExpanded= */ prunesEarlierCopies);
+    return pattern;
   }
 
   /**
@@ -179,12 +202,11 @@ final class ContainsScopes {
     Op searches = leftNeedsValue ? left : right;
     if (pattern instanceof OpMinus || !canSplit(searches, variable)) {
       Op extended =
-          new SearchCandidates(source, searches, variable, outerVariables, branchFlags)
+          new SearchCandidates(
+                  source, searches, variable, outerVariables, branchFlags, prunesEarlierCopies)
               .extendSearches(searches);
-      Op result = selectByBinding(binary, source, variable, extended, searches);
       // Nested copies grow exponentially, so the limit must apply before the next one is made.
-      TextSearchRewriter.checkSearchCount(result);
-      return result;
+      return checkSearchCount(selectByBinding(binary, source, variable, extended, searches));
     }
     if (pattern instanceof OpLeftJoin join) {
       ExprList joinConditions = new ExprList();

@@ -123,7 +123,7 @@ final class PatternPruner {
     return variables;
   }
 
-  private static List<OpService> listServices(Op pattern) {
+  static List<OpService> listServices(Op pattern) {
     List<OpService> services = new ArrayList<>();
     Walker.walk(
         pattern,

@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.jena.graph.Triple;
 import org.apache.jena.sparql.algebra.Op;
@@ -43,6 +44,7 @@ final class SearchCandidates {
   private final Var variable;
   private final Set<Var> outerVariables;
   private final Map<Var, BranchFlag> branchFlags;
+  private final boolean prunesEarlierCopies;
   private final Op candidates;
 
   /**
@@ -51,18 +53,22 @@ final class SearchCandidates {
    * @param searches the pattern for {@link #extendSearches}
    * @param outerVariables those that an enclosing EXISTS substitutes, except in subqueries
    * @param branchFlags the flags of the searches that have been extended before
+   * @param prunesEarlierCopies whether the copy of an assignment omits the operands with those
+   *     searches that it does not read, however selective they are
    */
   SearchCandidates(
       Op source,
       Op searches,
       Var variable,
       Set<Var> outerVariables,
-      Map<Var, BranchFlag> branchFlags) {
+      Map<Var, BranchFlag> branchFlags,
+      boolean prunesEarlierCopies) {
     this.variable = variable;
     this.outerVariables = outerVariables;
     this.branchFlags = branchFlags;
+    this.prunesEarlierCopies = prunesEarlierCopies;
     candidates =
-        hasOptionalSearch(searches)
+        needsExactCandidates(searches)
             ? checkReproducible(source)
             : selectCandidates(removeExclusions(source))
                 .reduce(OpUnion::new)
@@ -73,10 +79,15 @@ final class SearchCandidates {
     if (pattern instanceof OpBGP bgp) {
       return FreeSearches.replaceSearches(bgp, variable, this::extendSearch);
     }
-    return FreeSearches.acceptsOuterValues(pattern)
-            && !Operators.listSources(pattern, variable).isEmpty()
+    return isExtensible(pattern)
         ? ContainsScopes.resolveExists(Operators.mapInputs(pattern, this::extendSearches), variable)
         : pattern;
+  }
+
+  /** Returns whether the searches in the inputs of {@code pattern} receive the candidates. */
+  private boolean isExtensible(Op pattern) {
+    return FreeSearches.acceptsOuterValues(pattern)
+        && !Operators.listSources(pattern, variable).isEmpty();
   }
 
   private Op extendSearch(Triple search) {
@@ -93,8 +104,8 @@ final class SearchCandidates {
    */
   private Stream<Op> selectCandidates(Op source) {
     if (FreeSearches.assignsVariable(source, variable)) {
-      return Stream.of(
-          checkReproducible(PatternPruner.prunePattern(source, variable, this::canCopyWhole)));
+      Predicate<Op> isRetained = prunesEarlierCopies ? this::canCopyWhole : this::isReproducible;
+      return Stream.of(checkReproducible(PatternPruner.prunePattern(source, variable, isRetained)));
     }
     List<Op> inputs = Operators.listSources(source, variable);
     // A SERVICE may need its endpoint from the other operand.
@@ -118,7 +129,7 @@ final class SearchCandidates {
 
   private boolean isReproducible(Op source) {
     return source instanceof OpTable
-        || (Repeatability.isRepeatable(source)
+        || (Repeatability.isRepeatable(SortedSlices.removeSlices(source))
             && Collections.disjoint(findOtherVariables(source), outerVariables));
   }
 
@@ -141,15 +152,18 @@ final class SearchCandidates {
   }
 
   /**
-   * Returns whether a search in {@code pattern} is the first to bind the variable, in an OPTIONAL.
-   * Any additional candidate can then remove the solution that leaves the variable unbound.
+   * Returns whether {@code pattern} has a search in the right operand of an OPTIONAL or MINUS whose
+   * left operand can leave the variable unbound. Any additional candidate can remove that solution.
    */
-  private boolean hasOptionalSearch(Op pattern) {
-    return FreeSearches.hasFreeSearch(pattern, variable)
-        && ((pattern instanceof OpLeftJoin join
-                && FreeSearches.hasFreeSearch(join.getRight(), variable)
-                && !isBoundByTriples(join.getLeft()))
-            || Operators.listSources(pattern, variable).stream().anyMatch(this::hasOptionalSearch));
+  private boolean needsExactCandidates(Op pattern) {
+    if (!isExtensible(pattern)) {
+      return false;
+    }
+    List<Op> inputs = Operators.listInputs(pattern);
+    return ((pattern instanceof OpLeftJoin || pattern instanceof OpMinus)
+            && FreeSearches.hasFreeSearch(inputs.getLast(), variable)
+            && !isBoundByTriples(inputs.getFirst()))
+        || inputs.stream().anyMatch(this::needsExactCandidates);
   }
 
   private boolean isBoundByTriples(Op pattern) {
@@ -158,6 +172,7 @@ final class SearchCandidates {
       case OpFilter _, OpExtend _, OpLeftJoin _, OpMinus _ ->
           isBoundByTriples(Operators.listInputs(pattern).getFirst());
       case OpJoin join -> isBoundByTriples(join.getLeft()) || isBoundByTriples(join.getRight());
+      case OpUnion union -> isBoundByTriples(union.getLeft()) && isBoundByTriples(union.getRight());
       default -> false;
     };
   }

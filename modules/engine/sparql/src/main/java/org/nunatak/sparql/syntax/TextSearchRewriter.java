@@ -104,9 +104,12 @@ final class TextSearchRewriter extends TransformCopy {
     return rewriter.searchCount == 0 ? pattern : rewritten;
   }
 
-  /** Throws if {@code pattern} has more than {@link #MAX_EXPANDED_SEARCH_COUNT} searches. */
-  static void checkSearchCount(Op pattern) {
-    LocalTransformer.transformPattern(new TextSearchRewriter(/* isExpanded= */ true), pattern);
+  /**
+   * Throws if {@code pattern} has more than {@link #MAX_SEARCH_COUNT} searches, or than {@link
+   * #MAX_EXPANDED_SEARCH_COUNT} if {@code isExpanded}.
+   */
+  static void checkSearchCount(Op pattern, boolean isExpanded) {
+    LocalTransformer.transformPattern(new TextSearchRewriter(isExpanded), pattern);
   }
 
   @Override
