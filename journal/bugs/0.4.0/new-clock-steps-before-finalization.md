@@ -25,5 +25,5 @@ It passed because version 4 saw a step only at the next tick, after that commit.
 ## Archives
 
 The same verdict had left an archive without its [untimed ranges](new-restore-within-reverted-clock-step.md) under version 4, so a restore accepted a time that its source refused.
-A page of the history and an archive record both have a list of untimed positions, which release 0.4.0 only copies and searches. Under version 4 that list now has the ranges too, as negative numbers.
+Under version 4, a page of the history and an archive record now have the ranges in a list that release 0.4.0 knows. That was first the list of untimed positions, which [a rollback lost](new-rollback-drops-reverted-steps.md).
 `test_restore_within_step_before_finalization` failed without that. `ArchiveReaderTest.refusesATimeThatTheSourceAbandonedUnderVersion4` covers it too, but was run only with the fix.

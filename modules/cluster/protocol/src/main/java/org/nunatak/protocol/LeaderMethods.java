@@ -26,9 +26,9 @@ public final class LeaderMethods {
   /**
    * The retained entries of a {@link HistoryQuery} up to {@code lastPosition}, in order.
    *
-   * @param untimedSnapshots the positions just before an entry that no time names; before cluster
-   *     version 5, with {@code earlierUntimedRanges} as {@link EmbeddedSnapshotRanges}
-   * @param corrections those after the start of the query, also beyond {@code lastPosition}
+   * @param untimedSnapshots the positions just before an entry that no time names
+   * @param corrections those after the start of the query, also beyond {@code lastPosition}; before
+   *     cluster version 5, with {@code earlierUntimedRanges} as {@link EmbeddedSnapshotRanges}
    * @param jumps the current {@link ClockState#jumps}
    * @param earlierUntimedRanges the snapshots that no time names, in those ranges that start before
    *     the query. An earlier page may have been read before they were abandoned

@@ -13,7 +13,6 @@ import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.LongStream;
 import org.nunatak.log.LogEntry;
 import org.nunatak.log.ReplicatedLog;
 import org.nunatak.protocol.Attribution;
@@ -184,22 +183,20 @@ public final class HistoryServer {
             .map(range ->
                 new LeaderMethods.SnapshotRange(range.lowerEndpoint(), range.upperEndpoint() - 1))
             .toList();
-    LongStream untimedPositions =
-        page.recordsByPosition().keySet().stream()
-            .mapToLong(position -> position - 1)
-            .filter(untimedSnapshots::contains);
     return new HistoryPage(
         page.recordsByPosition().entrySet().stream()
             .map(entry -> createEntry(entry.getKey(), entry.getValue().attribution(), corrections))
             .toList(),
         page.lastPosition(),
+        page.recordsByPosition().keySet().stream()
+            .map(position -> position - 1)
+            .filter(untimedSnapshots::contains)
+            .toList(),
         EmbeddedSnapshotRanges.embedRanges(
-                untimedPositions, embedsRanges ? earlierRanges : List.of())
-            .boxed()
-            .toList(),
-        corrections.stream()
-            .filter(correction -> correction.position() > query.afterPosition())
-            .toList(),
+            corrections.stream()
+                .filter(correction -> correction.position() > query.afterPosition())
+                .toList(),
+            embedsRanges ? earlierRanges : List.of()),
         jumps,
         earlierRanges);
   }

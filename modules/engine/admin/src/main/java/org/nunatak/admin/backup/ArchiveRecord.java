@@ -55,10 +55,10 @@ record ArchiveRecord(
    * The times of the log entries that have one, unless the log had released them.
    *
    * @param startMillis no earlier commit has a later time, after {@code corrections}
-   * @param untimedSnapshots the positions just before an entry that no time names; before cluster
-   *     version 5, with {@code untimedRanges} as {@link EmbeddedSnapshotRanges}
+   * @param untimedSnapshots the positions just before an entry that no time names
    * @param corrections all since the start of the archive, because they affect earlier records. The
-   *     times decrease only for one of these
+   *     times decrease only for one of these. Before cluster version 5, with {@code untimedRanges}
+   *     as {@link EmbeddedSnapshotRanges}
    * @param jumps all since the start of the archive, because the log records one after its first
    *     time
    * @param untimedRanges the snapshots of earlier records that no time names, because the source
@@ -87,7 +87,7 @@ record ArchiveRecord(
     /** Returns the untimed ranges of a record of any cluster version. */
     List<SnapshotRange> listUntimedRanges() {
       return untimedRanges.isEmpty()
-          ? EmbeddedSnapshotRanges.extractRanges(untimedSnapshots)
+          ? EmbeddedSnapshotRanges.extractRanges(corrections)
           : untimedRanges;
     }
 

@@ -1,6 +1,5 @@
 package org.nunatak.admin.backup;
 
-import com.google.common.primitives.Longs;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -30,17 +29,16 @@ final class ArchiveTimesBuilder {
     startMillis = previous.getEndMillis();
     lastMillis = startMillis;
     jumps = new LinkedHashSet<>(previous.jumps());
-    previous.corrections().forEach(this::addCorrection);
+    EmbeddedSnapshotRanges.extractCorrections(previous.corrections()).forEach(this::addCorrection);
     previous.listUntimedRanges().forEach(this::addUntimedRange);
   }
 
   void addPage(LeaderMethods.HistoryPage page) {
-    page.corrections().forEach(this::addCorrection);
+    EmbeddedSnapshotRanges.extractCorrections(page.corrections()).forEach(this::addCorrection);
     jumps.addAll(page.jumps());
     page.earlierUntimedRanges().forEach(this::addUntimedRange);
-    long[] untimedValues = Longs.toArray(page.untimedSnapshots());
-    EmbeddedSnapshotRanges.extractRanges(untimedValues).forEach(this::addUntimedRange);
-    EmbeddedSnapshotRanges.extractPositions(untimedValues).forEach(untimedSnapshots::add);
+    EmbeddedSnapshotRanges.extractRanges(page.corrections()).forEach(this::addUntimedRange);
+    untimedSnapshots.addAll(page.untimedSnapshots());
     for (LeaderMethods.HistoryEntry entry : page.entries()) {
       long millis = entry.attribution().epochMillis();
       if (millis < lastMillis && correctionsByPosition.ceilingKey(entry.position()) == null) {
@@ -61,11 +59,10 @@ final class ArchiveTimesBuilder {
         startMillis,
         positions.toLongArray(),
         epochMillis.toLongArray(),
+        untimedSnapshots.toLongArray(),
         EmbeddedSnapshotRanges.embedRanges(
-                untimedSnapshots.longStream(),
-                includesVersion5Fields ? List.of() : untimedRangesByStart.values())
-            .toArray(),
-        List.copyOf(correctionsByPosition.values()),
+            correctionsByPosition.values(),
+            includesVersion5Fields ? List.of() : untimedRangesByStart.values()),
         includesVersion5Fields ? List.copyOf(jumps) : List.of(),
         includesVersion5Fields ? List.copyOf(untimedRangesByStart.values()) : List.of());
   }

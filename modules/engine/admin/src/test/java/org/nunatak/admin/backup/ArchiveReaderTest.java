@@ -20,6 +20,7 @@ import org.nunatak.protocol.AccessRules;
 import org.nunatak.protocol.Attribution;
 import org.nunatak.protocol.ClockCorrection;
 import org.nunatak.protocol.ClockState;
+import org.nunatak.protocol.EmbeddedSnapshotRanges;
 import org.nunatak.protocol.LeaderMethods.HistoryEntry;
 import org.nunatak.protocol.LeaderMethods.HistoryPage;
 import org.nunatak.protocol.LeaderMethods.SnapshotRange;
@@ -182,7 +183,10 @@ final class ArchiveReaderTest {
   void refusesATimeThatTheSourceAbandonedUnderVersion4(boolean isFinalizedLater) {
     includesVersion5Fields = false;
     appendRecord(List.of(), List.of(), createEntry(22, 2000), createEntry(25, 3000));
-    appendRecord(List.of(31L, ~21L, ~31L), List.of(), createEntry(32, 4000));
+    appendRecord(
+        List.of(31L),
+        EmbeddedSnapshotRanges.embedRanges(List.of(), List.of(new SnapshotRange(21, 31))),
+        createEntry(32, 4000));
     includesVersion5Fields = isFinalizedLater;
     appendRecord(List.of(), List.of(), createEntry(45, 5000));
 
