@@ -10,6 +10,9 @@
 
 **Fix.** The launcher, which owns the locale, removes `LANGUAGE` and sets `LC_MESSAGES=C`. It keeps the character set.
 
+The first attempt removed only `LC_ALL`, which had hidden the other variables. An independent tester (a model) showed that one of them with a missing locale then put the JVM in the C locale, and
+commands refused non-ASCII arguments. The launcher now removes all of them.
+
 **Cost.** The system's error messages are in English, like all others.
 
-**Test.** `fixed/test_translated_disk_errors`, which fails without the fix. It covers `LANGUAGE`; no test installs a locale with another character set.
+**Test.** `fixed/test_translated_disk_errors`, which fails without the fix. `fixed/test_missing_locale` fails with the first attempt.
