@@ -11,6 +11,9 @@ The files of the log, and the order of their writes and fsyncs, are unchanged. R
 
 **Cost.** 1 MiB for each node.
 
+An independent tester (a model) showed that one vote deleted both the ballast and the reserve, because no retry lay between the two. The write is now retried first.
+`aVoteForWhichTheBallastSufficesKeepsTheVoteReserve` failed without that, and the older test now lets its write fail twice.
+
 **What remains.** The reserve serves once for each start, and a program that keeps writing can take its space. Two ways to vote without any free space were rejected without a trial:
 
 | Option | Why not |

@@ -74,9 +74,9 @@ final class SpaceAwaitingDisk extends ForwardingDisk {
           }
           if (!isBlocked) {
             isBlocked = true;
+            // This may release the ballast, so a retry precedes the release of the vote reserve.
             monitor.beginBlockedWrite(failure);
-          }
-          if (!monitor.tryReleaseVoteReserve()) {
+          } else if (!monitor.tryReleaseVoteReserve()) {
             Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
           }
         }

@@ -106,7 +106,7 @@ final class SpaceAwaitingDiskTest {
     List<String> releases = new ArrayList<>();
     monitor.setVoteReserveReleaser(() -> releases.add("vote reserve"));
     try (DiskFile file = wrapFile(directory, new FullFile(), () -> false)) {
-      Runnable blockedWrite = () -> file.write(0, ByteBuffer.allocate(2));
+      Runnable blockedWrite = () -> file.write(0, ByteBuffer.allocate(3));
 
       monitor.runLogWrites(blockedWrite);
       monitor.beginVoteWrite();
@@ -120,6 +120,20 @@ final class SpaceAwaitingDiskTest {
       monitor.runLogWrites(blockedWrite);
       assertThat(releases).hasSize(1);
     }
+  }
+
+  @Test
+  void aVoteForWhichTheBallastSufficesKeepsTheVoteReserve(@TempDir Path directory) {
+    List<String> releases = new ArrayList<>();
+    monitor.setReserveReleaser(() -> releases.add("ballast"));
+    monitor.setVoteReserveReleaser(() -> releases.add("vote reserve"));
+    monitor.beginVoteWrite();
+
+    try (DiskFile file = wrapFile(directory, new FullFile(), () -> false)) {
+      monitor.runLogWrites(() -> file.write(0, ByteBuffer.allocate(2)));
+    }
+
+    assertThat(releases).containsExactly("ballast");
   }
 
   @Test
