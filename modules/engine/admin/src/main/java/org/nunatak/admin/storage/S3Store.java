@@ -113,14 +113,22 @@ record S3Store(S3Client client, String bucket, String prefix, @Nullable String m
       Supplier<byte[]> placeholderFactory,
       Predicate<byte[]> isOwnPlaceholder,
       byte[] contents) {
-    Optional<String> entityTag =
+    Optional<String> createdTag =
         retryUniqueWrite(() -> putOnceIfAbsent(name, placeholderFactory.get()))
-            .map(PutObjectResponse::eTag)
-            .or(() ->
-                sendRead(() -> getRange(name, 0, placeholderFactory.get().length + 1))
-                    .flatMap(response -> response)
-                    .filter(response -> isOwnPlaceholder.test(response.asByteArrayUnsafe()))
-                    .map(response -> response.response().eTag()));
+            .map(PutObjectResponse::eTag);
+    if (createdTag.isPresent() && replacePlaceholder(name, createdTag, contents)) {
+      return true;
+    }
+    // The placeholder is of an earlier attempt, or its response ended within the ETag header.
+    Optional<String> storedTag =
+        sendRead(() -> getRange(name, 0, placeholderFactory.get().length + 1))
+            .flatMap(response -> response)
+            .filter(response -> isOwnPlaceholder.test(response.asByteArrayUnsafe()))
+            .map(response -> response.response().eTag());
+    return replacePlaceholder(name, storedTag, contents);
+  }
+
+  private boolean replacePlaceholder(String name, Optional<String> entityTag, byte[] contents) {
     // If the location is emptied after this check, the placeholder is deleted with it.
     checkMarker();
     return entityTag.isPresent() && sendRequest(() -> putIfMatch(name, entityTag.get(), contents));

@@ -185,6 +185,23 @@ class S3StoreTest {
   }
 
   @Test
+  void replacesAPlaceholderWhoseResponseEndsWithinTheEntityTag() throws IOException {
+    ObjectStore store =
+        startServer(request -> {
+          if (request.contains("If-None-Match")) {
+            return CUT_HEADERS + "ETag: \"";
+          }
+          boolean isMismatch = request.startsWith("PUT") && !request.contains("If-Match: \"1\"");
+          return isMismatch ? formatResponse(412, "") : SUCCESS;
+        });
+
+    assertThat(store.createOverPlaceholder("a", () -> new byte[0], _ -> true, new byte[1]))
+        .isTrue();
+    assertThat(store.createOverPlaceholder("a", () -> new byte[0], _ -> false, new byte[1]))
+        .isFalse();
+  }
+
+  @Test
   void retriesAPlaceholderWithOtherContents() throws IOException {
     AtomicInteger requestCount = new AtomicInteger();
     AtomicInteger placeholderCount = new AtomicInteger();
