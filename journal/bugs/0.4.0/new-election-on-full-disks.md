@@ -1,4 +1,4 @@
-# Voters without a free byte elect no leader (partly fixed)
+# Voters without a free byte elect no leader (open in part)
 
 **Found by** the author of [the fix of the full leader](new-full-leader-resigns.md) (a model), as its remainder.
 

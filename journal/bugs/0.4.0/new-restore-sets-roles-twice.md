@@ -1,4 +1,4 @@
-# In cluster version 4, a restore job set the roles twice (open in part)
+# In cluster version 4, a restore job set the roles twice
 
 **Found by.** An independent tester of loads and jobs (a model). It was a regression of [another fix](new-restore-finished-by-040-lacks-roles.md).
 
