@@ -6,7 +6,7 @@
 
 **Cause.** A vote replaces the log's `state` file through a new one, and that write waits for space.
 
-**Fix.** A start creates `scratch/vote-reserve`, of 1 MiB. The log's writer deletes it if one of its writes lacks space while a term or vote is queued, and repeats that write at once. Unlike the ballast, it is therefore still there when the election begins.
+**Fix.** A start creates `scratch/vote-reserve`, of 4 MiB. The log's writer deletes it if one of its writes lacks space while a term or vote is queued, and repeats that write at once. Unlike the ballast, it is therefore still there when the election begins.
 The files of the log, and the order of their writes and fsyncs, are unchanged. Release 0.4.0 ignores the file.
 
 **Cost.** 1 MiB for each node.
@@ -14,7 +14,10 @@ The files of the log, and the order of their writes and fsyncs, are unchanged. R
 An independent tester (a model) showed that one vote deleted both the ballast and the reserve, because no retry lay between the two. The write is now retried first.
 `aVoteForWhichTheBallastSufficesKeepsTheVoteReserve` failed without that, and the older test now lets its write fail twice.
 
-**What remains.** The reserve serves once for each start, and a program that keeps writing can take its space. Two ways to vote without any free space were rejected without a trial:
+The reserve first had 1 MiB. The same tester showed that this elects a leader but serves no query if a client was committing: the followers then differ by data entries, which they refuse
+below 2 MiB. `election_on_full_disks_under_load` failed with that size.
+
+**What remains.** A start, or a leader's first record after a vote that found space, does not release the reserve; that tester saw restarted voters wait so in 3 of 6 runs. The reserve serves once for each start, and a program that keeps writing can take its space. Two ways to vote without any free space were rejected without a trial:
 
 | Option | Why not |
 |---|---|

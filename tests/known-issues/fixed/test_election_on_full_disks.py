@@ -1,17 +1,27 @@
 """Voters without a free byte or a ballast elect a leader, so queries outlast the previous one."""
 
+import threading
+import time
+
 from harness import Harness, split_by_leadership, start_nodes
+from node import Node
 from preconditions import require_condition, run_command, wait_until
 from test_full_minority_disk import fill_disk
 
-QUERY = "SELECT ?o { ?s ?p ?o }"
+QUERY = "SELECT ?o { ?s <urn:p> ?o }"
 
 
 def run_test(harness: Harness) -> None:
     check_election(harness, has_vote_reserve=True)
 
 
-def check_election(harness: Harness, has_vote_reserve: bool) -> None:
+def send_updates(node: Node) -> None:
+    while node.get_exit_status() is None:
+        node.send_update(f'INSERT DATA {{ <urn:s> <urn:q> "{time.time_ns()}" }}', timeout_seconds=3)
+        time.sleep(0.02)
+
+
+def check_election(harness: Harness, has_vote_reserve: bool, has_writer: bool = False) -> None:
     nodes = harness.create_nodes(3, ["--memory", "500m"])
     for node in nodes:
         node.data_directory.mkdir(parents=True, exist_ok=True)
@@ -26,8 +36,13 @@ def check_election(harness: Harness, has_vote_reserve: bool) -> None:
         for node in followers:
             (node.data_directory / "scratch" / "vote-reserve").unlink()
 
+    if has_writer:
+        threading.Thread(target=send_updates, args=[leader], daemon=True).start()
+        time.sleep(1)
     for filler_path in filler_paths:
         fill_disk(filler_path, 1 << 20 if harness.is_control else 0)
+    if has_writer:
+        time.sleep(3)
     leader.stop_process()
 
     def is_serving() -> bool:

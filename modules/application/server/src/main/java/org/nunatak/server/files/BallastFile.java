@@ -11,7 +11,10 @@ import org.slf4j.LoggerFactory;
 /** Holds disk space that a node releases when it runs or starts on a full disk. */
 public final class BallastFile {
   static final int BYTE_COUNT = 32 << 20;
-  static final int VOTE_RESERVE_BYTES = 1 << 20;
+
+  /** Exceeds the 2 MiB below which a follower refuses the entries that a new leader must commit. */
+  static final int VOTE_RESERVE_BYTES = 4 << 20;
+
   private static final int BLOCK_BYTES = 1 << 20;
 
   private BallastFile() {}
