@@ -145,14 +145,18 @@ Found while those were fixed:
 - [An archive's first backup failed a backup job that it overtook](0.4.0/new-archive-overtakes-backup.md)
 - [A backup ended an archive that was writing its first backup](0.4.0/new-backup-ends-starting-archive.md)
 - [A backup extended a chain whose older backups were damaged](0.4.0/new-backup-extends-damaged-older-backup.md)
+- [A backup stalled on an upgraded dedicated voter](0.4.0/new-backup-on-upgraded-dedicated-voter.md)
 - [A backup succeeded although an object that it reuses was deleted while it ran](0.4.0/new-backup-reuses-deleted-object.md)
 - [Unrelated clock corrections abandoned all times between them (open in part)](0.4.0/new-boot-corrections-abandon-right-times.md)
 - [Cancelling the backup that an archive had started ended the archive](0.4.0/new-cancelled-name-backup-ends-archive.md)
 - [A restore could be cancelled while it set the roles](0.4.0/new-cancelled-restore-sets-roles.md)
 - [A clock step back into an outage added later commits to its times (open in part)](0.4.0/new-clock-step-into-outage.md)
 - [Until an upgrade was finalized, a restart lost the steps of the clock](0.4.0/new-clock-steps-before-finalization.md)
+- [A keyed write commits after its retry got 403 (open)](0.4.0/new-commit-after-keyed-403.md)
 - [A compaction wrote more than it had reserved](0.4.0/new-compaction-exceeds-reservation.md)
 - [Each `MINUS` that searched a computed value doubled the query (open in part)](0.4.0/new-contains-copies-double.md)
+- [The copy for a second search omitted the join with the first, and timed out](0.4.0/new-contains-copy-drops-selective-join.md)
+- [A string that the query had excluded removed solutions through a nested `MINUS`](0.4.0/new-contains-extra-candidates-in-minus.md)
 - [A string that the query had excluded changed a search in an `OPTIONAL`](0.4.0/new-contains-extra-candidates.md)
 - [Inside `EXISTS`, `bif:contains` gave wrong answers in `MINUS`, `SERVICE` and under `LIMIT`](0.4.0/new-contains-in-exists.md)
 - [Several forms of `bif:contains` matched nothing](0.4.0/new-contains-misses-matches.md)
@@ -161,6 +165,7 @@ Found while those were fixed:
 - [An export succeeded without a file whose copy had an empty response](0.4.0/new-cut-copy-response-loses-export-file.md)
 - [Damage to a block that a flush cuts halted the node](0.4.0/new-damaged-flush-output-at-cut.md)
 - [One damaged history block halted a node that caught up](0.4.0/new-damaged-history-halts-flush.md)
+- [A damaged manifest blocked restores to earlier points and ended the archive](0.4.0/new-damaged-later-manifest.md)
 - [The refusal of a repairable log advised `recover`, which lost commits](0.4.0/new-damaged-log-advises-recover.md)
 - [`data-dir = ../data` ignored a symbolic link](0.4.0/new-data-dir-symbolic-link.md)
 - [The wrong cluster stopped if removed nodes had decommissioned the survivor](0.4.0/new-decommissioned-survivor.md)
@@ -168,8 +173,9 @@ Found while those were fixed:
 - [Paged aggregates ignored the order of a DISTINCT subquery](0.4.0/new-distinct-subquery-order.md)
 - [A recovered copy stopped a healthy cluster](0.4.0/new-drill-stops-cluster.md)
 - [A recovery drill suspends the original cluster (open without `--copy`)](0.4.0/new-drill-suspends-cluster.md)
-- [Voters without a free byte elect no leader (open)](0.4.0/new-election-on-full-disks.md)
+- [Voters without a free byte elect no leader (open in part)](0.4.0/new-election-on-full-disks.md)
 - [`load --join ""` was accepted](0.4.0/new-empty-join-name.md)
+- [A response that ended within its ETag failed an export](0.4.0/new-export-cut-placeholder-response.md)
 - [A valid replacement failed with a SHACL violation after a valid edit](0.4.0/new-false-violation-of-replacement.md)
 - [A file that grew after it was read did not fail the load](0.4.0/new-file-changed-after-read.md)
 - [Pages over a sorted subquery lose rows if another operator follows it](0.4.0/new-filtered-subquery-pages-lose-rows.md)
@@ -199,6 +205,8 @@ Found while those were fixed:
 - [LOAD refused a Content-Type with a trailing semicolon](0.4.0/new-load-empty-parameter.md)
 - [Two refusals of a load after a fork named the wrong cause](0.4.0/new-load-refusals-after-fork-name-no-cause.md)
 - [LOAD ignored the compression and the charset of a response](0.4.0/new-load-response-encoding.md)
+- [The requests of a backup grew with the square of its chain](0.4.0/new-long-chain-quadratic-requests.md)
+- [A backup hid the loss of an archive's first manifest](0.4.0/new-lost-first-manifest-of-archive.md)
 - [After the loss of a log, a retraction that collided with a replacement committed](0.4.0/new-lost-log-forgets-replacements.md)
 - [An update of many operations takes quadratic time (open)](0.4.0/new-many-update-operations.md)
 - [Removed nodes kept serving if the survivor had moved](0.4.0/new-moved-survivor.md)
@@ -217,17 +225,19 @@ Found while those were fixed:
 - [A replay could take the terms of another history](0.4.0/new-replay-on-foreign-terms.md)
 - [A replayed load wrote its audit line twice](0.4.0/new-replayed-load-logged-twice.md)
 - [A restore that 0.4.0 finished lacked the backup's roles](0.4.0/new-restore-finished-by-040-lacks-roles.md)
-- [In cluster version 4, a restore job set the roles twice (open in part)](0.4.0/new-restore-sets-roles-twice.md)
+- [In cluster version 4, a restore job set the roles twice](0.4.0/new-restore-sets-roles-twice.md)
 - [A restore to a time within a reverted clock step had the wrong commits (open in part)](0.4.0/new-restore-within-reverted-clock-step.md)
 - [A leader that resumed from a pause advised a recovery](0.4.0/new-resumed-leader-advises-recover.md)
 - [A rewound survivor ignored a recovered member](0.4.0/new-rewound-survivor-members.md)
 - [A file that was rewritten during a load committed as a mixture](0.4.0/new-rewritten-input-file.md)
 - [A command aborted its query when its user lost a role](0.4.0/new-role-removal-aborts-running-query.md)
 - [After the loss of a log, a rollback to 0.4.0 committed a keyed retry twice](0.4.0/new-rollback-after-lost-log.md)
+- [An archive record of 0.4.0 dropped the reverted steps of earlier records](0.4.0/new-rollback-drops-reverted-steps.md)
 - [The S3 client, compared with S3's documentation](0.4.0/new-s3-documentation-review.md)
 - [The bindings of a `SERVICE` changed its search](0.4.0/new-service-bindings-change-search.md)
 - [Shared shapes had exponentially many dependencies](0.4.0/new-shared-shapes-multiply-dependencies.md)
 - [A routine SIGTERM logged internal errors](0.4.0/new-sigterm-logs-internal-errors.md)
+- [The token search in skipped files missed lists and was quadratic](0.4.0/new-skipped-file-tokens.md)
 - [A small disk got no read copies, or never compacted them](0.4.0/new-small-disks-get-no-read-copies.md)
 - [A pause and a failover backdated commits under one wrong clock](0.4.0/new-stale-announcement-backdates-commits.md)
 - [Stalled reads hung queries on a node that looked healthy](0.4.0/new-stalled-reads.md)
