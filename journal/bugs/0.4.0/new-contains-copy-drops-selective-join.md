@@ -13,3 +13,4 @@ A limit for each copy was rejected: the retained operands would count toward the
 A copy also omits a `LIMIT` unless its subquery sorts on all its variables, so a `CONCAT` of two such subqueries can time out. Before the pruning, that query got 400.
 
 **Test.** `ContainsDifferentialTest.copyRetainsSelectiveJoinWithEarlierSearch`. Its first version crossed five `VALUES` blocks, which timed out before the pruning too.
+The two remaining timeouts are the expected failures `search_copy_without_join` and `search_copy_without_limit`.

@@ -1,0 +1,11 @@
+# A `LICENSE` with the GPL 3 refuses a replacement
+
+**Found by** an independent tester of searches and loads (a model), before the release. It is a regression of [the change from a parser to a regular expression](013-replacement-skips-file.md).
+
+**How it showed.** `load --replace` refused a directory with `a.nt` and that `LICENSE`. Nothing was loaded or retracted.
+
+**Cause.** `StatementFinder` takes any `)` for the end of a list, also within a line of prose. The license has `(1) a "consumer product",`, which is a list, `rdf:type`, a literal and a comma.
+
+**Fix.** None was attempted before the release. A narrower expression could miss a statement, which a replacement would then retract.
+
+**Test.** The expected failure `license_refuses_replacement`.

@@ -1,0 +1,36 @@
+"""With seven searches, the copy for the last one omits a selective join and times out."""
+
+from harness import Harness
+
+SUBJECT_COUNT = 30_000
+EXTRA_SEARCH_COUNT = 5
+TIMEOUT_SECONDS = 10
+
+
+def run_test(harness: Harness) -> None:
+    (node,) = harness.start_cluster(1)
+    node.commit_upload(
+        "".join(
+            f'<urn:s{index}> <urn:label> "word{index} gene" ; <urn:name> "other{index}" .\n'
+            for index in range(SUBJECT_COUNT)
+        )
+    )
+    extra_searches = " ".join(
+        f"BIND(LCASE(?label) AS ?t{index})"
+        f' {{ SELECT ?t{index} {{ ?t{index} <bif:contains> "word7" }} }}'
+        for index in range(0 if harness.is_control else EXTRA_SEARCH_COUNT)
+    )
+    query = f"""SELECT ?pair {{
+        ?s <urn:label> ?label BIND(LCASE(?label) AS ?lower)
+        {{ SELECT ?lower {{ ?lower <bif:contains> "word7" }} }}
+        {extra_searches}
+        ?other <urn:name> ?name BIND(CONCAT(?label, " ", ?name) AS ?pair)
+        {{ SELECT ?pair {{ ?pair <bif:contains> "other9" }} }}
+    }}"""
+
+    response = node.send_query(query, timeout_seconds=60, query_string=f"timeout={TIMEOUT_SECONDS}")
+
+    assert response.body.splitlines() == [
+        "pair",
+        "word7 gene other9",
+    ], f"expected 1 row: {response}"
