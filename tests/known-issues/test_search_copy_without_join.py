@@ -1,4 +1,4 @@
-"""With seven searches, the copy for the last one omits a selective join and times out."""
+"""In a query with seven searches, the copy for the second omits a selective join and times out."""
 
 from harness import Harness
 
@@ -16,16 +16,16 @@ def run_test(harness: Harness) -> None:
         )
     )
     extra_searches = " ".join(
-        f"BIND(LCASE(?label) AS ?t{index})"
-        f' {{ SELECT ?t{index} {{ ?t{index} <bif:contains> "word7" }} }}'
+        f'BIND("red gene" AS ?t{index})'
+        f' {{ SELECT ?t{index} {{ ?t{index} <bif:contains> "red" }} }}'
         for index in range(0 if harness.is_control else EXTRA_SEARCH_COUNT)
     )
     query = f"""SELECT ?pair {{
         ?s <urn:label> ?label BIND(LCASE(?label) AS ?lower)
         {{ SELECT ?lower {{ ?lower <bif:contains> "word7" }} }}
-        {extra_searches}
         ?other <urn:name> ?name BIND(CONCAT(?label, " ", ?name) AS ?pair)
         {{ SELECT ?pair {{ ?pair <bif:contains> "other9" }} }}
+        {extra_searches}
     }}"""
 
     response = node.send_query(query, timeout_seconds=60, query_string=f"timeout={TIMEOUT_SECONDS}")
