@@ -5,6 +5,7 @@
 **How it showed.** `load --replace` refused a directory with `a.nt` and that `LICENSE`. Nothing was loaded or retracted.
 
 **Cause.** `StatementFinder` takes any `)` for the end of a list, also within a line of prose. The license has `(1) a "consumer product",`, which is a list, `rdf:type`, a literal and a comma.
+The progress line `[#1 12MiB/100MiB(12%) CN:1 DL:3MiB]` of aria2 matches in the same way.
 
 **Fix.** None was attempted before the release. A narrower expression could miss a statement, which a replacement would then retract.
 
