@@ -1,6 +1,7 @@
 """A FUSE server with one file, whose reads get no response while STALL_FILE exists.
 
 Usage: fuse_image_server.py IMAGE MOUNT_POINT STALL_FILE. MOUNT_POINT is a regular file.
+If STALL_FILE lists byte offsets, only the reads that include one of them stall.
 Writes and fsyncs always complete. A stalled read creates STALL_FILE.pending.
 The opcodes and layouts are those of linux/fuse.h, version 7.31.
 """
@@ -35,12 +36,20 @@ class ImageServer:
         while True:
             if select.select([self._device], [], [], 0.1)[0]:
                 self._handle_request(os.read(self._device, 2 * MAX_TRANSFER_BYTES))
-            if self._pending_reads and self._stall_path.exists():
-                self._stall_path.with_suffix(".pending").touch()
-                continue
-            while self._pending_reads:
-                request_id, offset, size = self._pending_reads.pop()
-                self._send_response(request_id, os.pread(self._image, size, offset))
+            reads, self._pending_reads = self._pending_reads, []
+            for request_id, offset, size in reads:
+                if self._is_stalled(offset, size):
+                    self._stall_path.with_suffix(".pending").touch()
+                    self._pending_reads.append((request_id, offset, size))
+                else:
+                    self._send_response(request_id, os.pread(self._image, size, offset))
+
+    def _is_stalled(self, offset: int, size: int) -> bool:
+        try:
+            offsets = self._stall_path.read_text().split()
+        except FileNotFoundError:
+            return False
+        return not offsets or any(offset <= int(stalled) < offset + size for stalled in offsets)
 
     def _handle_request(self, request: bytes) -> None:
         opcode, request_id = struct.unpack_from("=IQ", request, 4)

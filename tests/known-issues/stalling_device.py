@@ -1,9 +1,12 @@
 """A file system whose reads a test can stall. Needs /dev/fuse and a loop device."""
 
 import ctypes
+import fcntl
 import os
+import struct
 import subprocess
 import sys
+from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
 
@@ -11,12 +14,13 @@ from preconditions import require_condition, run_command, wait_until
 
 SYS_PROCESS_MADVISE = 440
 MADV_PAGEOUT = 21
+FIBMAP = 1
 
 
 class StallingDevice:
     """An ext4 image behind a FUSE server, mounted at mount_point."""
 
-    def __init__(self, mount_point: Path) -> None:
+    def __init__(self, mount_point: Path, mount_options: str = "defaults") -> None:
         self._mount_point = mount_point
         self._stall_path = Path(f"{mount_point}.stall")
         image_path, fuse_path = Path(f"{mount_point}.img"), Path(f"{mount_point}.fuse")
@@ -30,7 +34,7 @@ class StallingDevice:
         require_condition(wait_until(lambda: fuse_path.stat().st_size > 0, 10), "FUSE is missing")
         device = run_command("losetup", "--find", "--show", "--direct-io=on", fuse_path).strip()
         try:
-            run_command("mount", device, mount_point)
+            run_command("mount", "--options", mount_options, device, mount_point)
         finally:
             # Takes effect at the unmount.
             run_command("losetup", "--detach", device)
@@ -38,6 +42,20 @@ class StallingDevice:
     def stall_reads(self) -> None:
         self._stall_path.with_suffix(".pending").unlink(missing_ok=True)
         self._stall_path.touch()
+
+    def stall_middle_blocks(self, paths: Iterable[Path]) -> None:
+        """Stalls only the reads of the middle block of each file in paths."""
+        offsets = []
+        for path in paths:
+            with path.open("rb") as file:
+                status = os.fstat(file.fileno())
+                request = struct.pack("i", status.st_size // 2 // status.st_blksize)
+                (block_number,) = struct.unpack("i", fcntl.ioctl(file, FIBMAP, request))
+                offsets.append(block_number * status.st_blksize)
+        require_condition(bool(offsets), "paths is empty")
+        temporary_path = self._stall_path.with_suffix(".tmp")
+        temporary_path.write_text(" ".join(map(str, offsets)))
+        temporary_path.rename(self._stall_path)
 
     def resume_reads(self) -> None:
         self._stall_path.unlink(missing_ok=True)

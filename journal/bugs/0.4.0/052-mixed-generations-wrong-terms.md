@@ -13,6 +13,7 @@ On a mismatch the node refuses to start. At first a replicated node copied its l
 
 **Cost.** Two integer hashes per new term. Each start reads the segments of release 0.2.0 and earlier that no merge has replaced, because they store no digests.
 
-**What remains.** The protection begins with the first checkpoint under cluster version 5. A shard is not compared if its digest needs a damaged block.
+**What remains.** The protection begins with the first checkpoint under cluster version 5. A shard is not compared if its digest needs a damaged block, which it can if the checkpoint ends inside a segment.
+If no other shard differs, the node starts and returns wrong terms from that shard's intact blocks: `test_mixed_lexicon_with_damage` is the expected failure. Without the damage, that start is refused. So is one whose replay of the write-ahead log reads the damaged block.
 
 **Tests.** `LexiconRecoveryTest.refusesAnotherGenerationThatEndsInTheSameTerm` failed with the first fix, and `RemovedTermsTest.refusesTheTermsOfAnotherGenerationWithoutItsFile` without any. `test_mixed_lexicon_generations` has real processes.

@@ -23,7 +23,10 @@ That relies on a conforming base, so a load whose bindings are newer starts agai
 
 **Cost.** A `Publish` record can hold 50,000 statements, and every node receives all of it. It needs cluster version 5. The reported number of retractions includes statements that an edit had also retracted.
 
-**Still open.** Above 50,000 statements, and if joined loaders have read different snapshots, the second attempt remains, with its limit of 10 s: `large_replacement_conflict`.
+**Still open.** Above 50,000 statements, the second attempt remains, with its limit of 10 s: `large_replacement_conflict`.
 A larger correction would have to be a second staged load in the same record, which replicas, read copies and recoveries would all have to treat as one.
+
+Joined loaders that have read different snapshots get neither a correction nor a second attempt, so one conflicting edit fails the load: `joined_replacement_conflict`.
+Nothing holds their common snapshot until a replacing loader opens it. If it is collected by then, each reads the current one. The test pauses two loaders for longer than `retention`.
 
 **Test.** `ReplacementRebaseTest`. `BulkLoadTest.aReplacementStartsAgainIfTheEditsExceedItsCorrection` covers the second attempt.
