@@ -25,10 +25,12 @@ def check_delayed_file(
     supports_if_match: bool,
     supports_copy: bool = True,
     delays_first_request: bool = False,
+    duplicates_first_request: bool = False,
 ) -> None:
     """Delays a cancelled export's request for its second file, until the next export has ended.
 
     With delays_first_request, request 0 is delayed too, and executed before the other one.
+    With duplicates_first_request, a duplicate of request 0 is executed before the other one.
     """
     received_event, first_release_event, release_event = Event(), Event(), Event()
     request_indexes = itertools.count()
@@ -44,6 +46,9 @@ def check_delayed_file(
             first_release_event.wait()
 
     def release_requests() -> None:
+        if duplicates_first_request and not release_event.is_set():
+            keys = filter(SECOND_FILE_PATTERN.search, list(storage.first_puts_by_key))
+            storage.repeat_first_put(next(keys))
         if delays_first_request:
             first_release_event.set()
             time.sleep(1)

@@ -3,6 +3,7 @@
 import hashlib
 import io
 from collections.abc import Callable
+from http.client import HTTPConnection
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from threading import Thread
@@ -25,6 +26,7 @@ class S3Mock(ThreadingHTTPServer):
         self.supports_copy = supports_copy
         self.objects: dict[str, bytes] = {}
         self.put_listener = put_listener
+        self.first_puts_by_key: dict[str, tuple[str, bytes, dict[str, str]]] = {}
         Thread(target=self.serve_forever, daemon=True).start()
 
     def create_node_options(self, directory: Path) -> list[str]:
@@ -33,6 +35,14 @@ class S3Mock(ThreadingHTTPServer):
         options = ["--backup-roots", ROOT_LOCATION, "--s3-region", "us-east-1"]
         options += ["--s3-endpoint", f"http://127.0.0.1:{self.server_port}"]
         return [*options, "--s3-credentials", str(credentials_path)]
+
+    def repeat_first_put(self, key: str) -> None:
+        """Sends the first PUT of key again, as a proxy may. put_listener is not called for it."""
+        path, body, headers = self.first_puts_by_key[key]
+        connection = HTTPConnection("127.0.0.1", self.server_port)
+        connection.request("PUT", path, body, headers | {"Via": "1.1 proxy"})
+        connection.getresponse().read()
+        connection.close()
 
 
 def decode_chunks(body: bytes) -> bytes:
@@ -58,10 +68,12 @@ class S3Handler(BaseHTTPRequestHandler):
 
     def do_PUT(self) -> None:
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        key = self._parse_key()
+        self.server.first_puts_by_key.setdefault(key, (self.path, body, dict(self.headers)))
         if self.headers.get("x-amz-content-sha256", "").startswith("STREAMING"):
             body = decode_chunks(body)
-        key = self._parse_key()
-        self.server.put_listener(key)
+        if "Via" not in self.headers:
+            self.server.put_listener(key)
         objects = self.server.objects
         expected_tag = self.headers.get("If-Match")
         source_key = unquote(self.headers.get("x-amz-copy-source", "")).partition("/")[2]

@@ -1,47 +1,8 @@
 """An archive that ends before the clock returns restores a time with a later commit."""
 
-import json
-import shutil
-import time
-from urllib.parse import urlencode
-
-from clock import CLOCK_STEP_SECONDS, FakeClock, format_current_time
-from harness import Harness, start_nodes
-from jobs import cancel_job, start_archive, wait_for_archive, wait_for_job
-from preconditions import require_condition
+from archived_clock_steps import check_restore_within_step
+from harness import Harness
 
 
 def run_test(harness: Harness) -> None:
-    root_directory = harness.directory / "shared"
-    root_directory.mkdir()
-    location = str(root_directory / "main")
-    (node,) = harness.create_nodes(1, ["--backup-roots", str(root_directory)])
-    clock = FakeClock(node, harness.directory)
-    start_nodes([node])
-    job_id = start_archive(node, location)
-    node.commit_update("INSERT DATA { <urn:s> <urn:p> 1 }")
-    if not harness.is_control:
-        clock.set_offset(-CLOCK_STEP_SECONDS)
-    time.sleep(2 * CLOCK_STEP_SECONDS)
-    restore_time = format_current_time()
-    time.sleep(2)
-    node.commit_update("INSERT DATA { <urn:s> <urn:p> 2 }")
-    time.sleep(CLOCK_STEP_SECONDS)
-    snapshot = node.commit_update("INSERT DATA { <urn:s> <urn:p> 3 }").snapshot
-    require_condition(wait_for_archive(node, job_id, snapshot), "the archive lags")
-    cancel_job(node, job_id)
-    clock.set_offset(0)
-    time.sleep(2)
-    node.stop_process()
-    shutil.rmtree(node.data_directory.parent)
-    start_nodes([node])
-
-    path = f"/jobs/restore?{urlencode({'location': location, 'until': restore_time})}"
-    response = node.send_request("POST", path, timeout_seconds=60)
-    if response.status == 400 and not harness.is_control:
-        return
-    require_condition(response.status == 202, f"the restore did not start: {response}")
-    job = wait_for_job(node, int(json.loads(response.body)["id"]))
-    if job["status"] == "succeeded" or harness.is_control:
-        rows = node.require_rows("SELECT (COUNT(*) AS ?count) { ?s ?p ?o }")
-        assert rows == [["1"]], f"a restore to 2 s before the second commit has {rows} statements"
+    check_restore_within_step(harness, sets_clock_back=not harness.is_control)

@@ -63,3 +63,4 @@ A storage that cannot copy objects gets plain writes. It executes a `PUT` of an 
 Refusing such a storage would end exports that the manual of 0.4.0 permits. A node that still runs 0.4.0 writes plainly too.
 
 A proxy that itself sends one request twice, and delays both the duplicate and the next request until the location is emptied, has the same effect. No condition of S3 tells that duplicate from its original.
+The expected failure `duplicated_s3_export_write` shows it with placeholders: 7,136 statements in an export of one. A run without `If-Match`, in which the source was duplicated, had the same result.

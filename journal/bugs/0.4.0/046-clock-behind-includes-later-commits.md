@@ -61,6 +61,8 @@ In each row, the two runs have equal files and equal readings of both clocks. Th
 | `archive_ends_under_wrong_clock` | The archive ends after the first step, and the clock returns | That step was a correction, and the source was destroyed |
 
 An archive that starts after the log has released the return knows nothing of it either. The source could keep such ranges longer, but not all of them in a bounded log.
+The expected failure `archive_after_released_return` shows it with a `retention` of 2 s; with the default, the restore is refused.
+That control first failed too, because nothing committed after the second archive's start. An archive's first record has no ranges, so it learns of a retained return only with its next record, which needs a commit or a checkpoint. No fix has been tried.
 A step during a reboot of only the first voters that answer a new leader is missed as well: waiting for the others would stop writes while a minority is down.
 
 Until an upgrade was finalized, the log had no settings. That had [another cause](new-clock-steps-before-finalization.md).
