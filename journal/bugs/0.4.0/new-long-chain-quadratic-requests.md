@@ -16,6 +16,9 @@
 
 **Fix.** An index checks only the sizes of its objects in the previous backup's directory. A backup reuses only frames that the previous one lists, so the frames of a replaced backup reach later ones only through its successor, which fails that check or lists a missing index.
 
+That argument missed two replaced backups in a row, the second without changes. Another independent tester (a model) showed that `--verify` then passed a chain that could not be restored.
+An index now checks the latest other directory that it lists. `fixed/test_replaced_backups_pass_verification` failed without that.
+
 **Cost.** A backup still sends about 390 requests for each earlier one, against 64 in 0.4.0. The bytes of the indexes that it reads still grow with the square, because each term index lists all earlier term frames.
 
 **Test.** `FrameReaderTest.requestCountOfAnIndexIsIndependentOfChainLength` failed without the fix, with 14 requests instead of 4. Its other test keeps the check of the previous backup.

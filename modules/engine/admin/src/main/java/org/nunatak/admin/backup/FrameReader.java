@@ -3,6 +3,7 @@ package org.nunatak.admin.backup;
 import com.google.common.primitives.Ints;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.nunatak.admin.storage.ObjectStore;
@@ -98,16 +99,23 @@ record FrameReader(ObjectStore store) {
   /**
    * Reads the frames that an index has in its own directory, and returns their size. The others are
    * read with the indexes that wrote them. A backup reuses only frames that the previous one lists,
-   * so the sizes of those in the previous directory show whether it continues that very backup.
+   * so the sizes of those in the latest other directory show whether it continues that very backup.
    */
   long verifyIndex(String indexName) {
     List<FrameReference> frames = FrameIndex.FORMAT.readValue(store, indexName).frames();
-    String directory = indexName.substring(0, indexName.indexOf('/') + 1);
-    Integer backupNumber = Ints.tryParse(directory.replace("/", ""));
-    if (backupNumber != null) {
-      checkSizes(selectFrames(frames, (backupNumber - 1) + "/"));
-    }
+    String directory = getDirectory(indexName);
+    frames.stream()
+        .map(frame -> getDirectory(frame.objectName()))
+        .filter(otherDirectory -> !otherDirectory.equals(directory))
+        .map(otherDirectory -> Ints.tryParse(otherDirectory.replace("/", "")))
+        .filter(Objects::nonNull)
+        .max(Integer::compare)
+        .ifPresent(backupNumber -> checkSizes(selectFrames(frames, backupNumber + "/")));
     return verifyFrames(selectFrames(frames, directory));
+  }
+
+  private static String getDirectory(String objectName) {
+    return objectName.substring(0, objectName.indexOf('/') + 1);
   }
 
   private static List<FrameReference> selectFrames(List<FrameReference> frames, String directory) {
