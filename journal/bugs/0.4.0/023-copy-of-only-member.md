@@ -21,8 +21,10 @@
 
 **Cost.** Moving a single node that has a `join` setting, or upgrading it from 0.1.0 or 0.2.0, needs one `touch`.
 
-**What remains.** Without birth times, a copy can get the inode number of the deleted original, and then serves and commits alone.
-The expected failure `copy_with_reused_inode` shows it on ext4 with inodes of 128 bytes, where it creates files until one has that number. Its control does the same with birth times.
-That file system has inode generations, but the file's name lacks them; adding them has not been tried. A rollback of the device keeps the inode; see [the witness poll](../../witness-poll.md).
+Without birth times, a copy could get the inode number of the deleted original, and then served and committed alone.
+`fixed/test_copy_with_reused_inode` showed it on ext4 with inodes of 128 bytes, where it creates files until one has that number. Its control does the same with birth times.
+The file's name now has the inode's generation too, and the test passes.
+
+**What remains.** A file system with neither gives no evidence. A rollback of the device keeps the inode; see [the witness poll](../../witness-poll.md).
 
 **Test.** Two cases of `SecondClusterTest` failed without the fix. The scenario `members-h13-copy-of-only-member` failed on 0.4.0, and passes with its control.

@@ -54,6 +54,7 @@ public final class SoleMemberFile {
   }
 
   private static String formatName(FileStamp stamp) {
-    return "%s-%x-%x".formatted(NAME_PREFIX, stamp.inodeNumber(), stamp.birthNanos());
+    return "%s-%x-%x-%x"
+        .formatted(NAME_PREFIX, stamp.inodeNumber(), stamp.birthNanos(), stamp.generation());
   }
 }

@@ -1,4 +1,4 @@
-"""Without birth times, a copy of the only member that gets the original's inode serves alone."""
+"""Without birth times, a copy of the only member with the original inode must not serve alone."""
 
 import shutil
 import signal
