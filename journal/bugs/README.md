@@ -162,6 +162,7 @@ Found while those were fixed:
 - [Several forms of `bif:contains` matched nothing](0.4.0/new-contains-misses-matches.md)
 - [`bif:contains` refused computed values that 0.4.0 searched (open in part)](0.4.0/new-contains-refuses-computed-values.md)
 - [The rewrites of `bif:contains` confused variables of different scopes](0.4.0/new-contains-rewrite-ignores-scopes.md)
+- [A sorted `SELECT *` with `LIMIT` refuses a later search](0.4.0/new-contains-sorted-select-all.md)
 - [An export succeeded without a file whose copy had an empty response](0.4.0/new-cut-copy-response-loses-export-file.md)
 - [Damage to a block that a flush cuts halted the node](0.4.0/new-damaged-flush-output-at-cut.md)
 - [One damaged history block halted a node that caught up](0.4.0/new-damaged-history-halts-flush.md)
@@ -201,6 +202,7 @@ Found while those were fixed:
 - [A large update changed a trial after a query had read it as locked](0.4.0/new-large-update-reordered.md)
 - [A change from before the finalization could be executed after it](0.4.0/new-late-change-after-finalization.md)
 - [Nodes that joined after the survivor failed stopped the recovered cluster](0.4.0/new-later-members-stop-recovery.md)
+- [A `LICENSE` with the GPL 3 refuses a replacement](0.4.0/new-license-refuses-replacement.md)
 - [A replacement stored the term IDs of an abandoned history](0.4.0/new-load-across-timeline-fork.md)
 - [LOAD refused a Content-Type with a trailing semicolon](0.4.0/new-load-empty-parameter.md)
 - [Two refusals of a load after a fork named the wrong cause](0.4.0/new-load-refusals-after-fork-name-no-cause.md)
@@ -208,6 +210,7 @@ Found while those were fixed:
 - [The requests of a backup grew with the square of its chain](0.4.0/new-long-chain-quadratic-requests.md)
 - [A backup hid the loss of an archive's first manifest](0.4.0/new-lost-first-manifest-of-archive.md)
 - [After the loss of a log, a retraction that collided with a replacement committed](0.4.0/new-lost-log-forgets-replacements.md)
+- [Verification misses a lost manifest that only a dropped name needed (open)](0.4.0/new-lost-manifest-of-named-snapshot.md)
 - [An update of many operations takes quadratic time (open)](0.4.0/new-many-update-operations.md)
 - [Removed nodes kept serving if the survivor had moved](0.4.0/new-moved-survivor.md)
 - [New bugs: Deletions and loads took the space that their merges needed](0.4.0/new-no-space-for-compactions-and-merges.md)
