@@ -140,7 +140,23 @@ Full disks, clock steps and suspended nodes then added a wrapper to each file wr
 | p50 of one committing client, ms | 2.04 (1.89-2.61) | 2.21 (1.87-2.59) |
 
 The bold medians lie outside the range of 0.4.0. The host withheld over 9 s of CPU time in two of the new runs and one of the old; the last pair, without that, still has 7 and 9% fewer queries.
-All three series have lower query rates, so a cost of 5 to 10% is likely real. Its cause was not isolated.
+
+The release, measured at 58cc3c01, after which only backup verification, a file name and the check of skipped files changed:
+
+| | 0.4.0 | 0.5.0 |
+|---|---|---|
+| Load, s | 8.3 (8.0-9.3) | 8.6 (8.3-8.7) |
+| Queries/s, 32 clients | 30,438 (30,080-30,733) | **29,972 (28,317-31,265)** |
+| Queries/s, 400 clients | 68,572 (63,859-69,958) | 66,392 (65,511-66,802) |
+| Analytic geometric mean, ms | 7.4 (7.1-7.6) | **7.9 (7.4-8.0)** |
+| Peak commits/s | 14,409 (14,142-14,948) | **13,758 (13,647-14,404)** |
+| p50 at 2,000 commits/s, ms | 3.18 (3.12-3.20) | **3.26 (3.12-3.28)** |
+| p99 at 2,000 commits/s, ms | 8.5 (7.7-8.9) | **9.9 (8.8-10.3)** |
+| p50 of one committing client, ms | 1.94 (1.87-2.01) | **1.83 (1.71-1.94)** |
+| Disk just after the load, MB | 670 (664-708) | **781 (778-782)** |
+
+The host withheld at most 4 s in these runs. Queries lose 2 to 3%, analytic ones take 7% longer, and peak commits lose 5%. Nothing was tuned since the previous series, so its larger gap
+was probably in part noise. All four series have lower query rates, so a small cost is likely real. Its cause was not isolated.
 
 The SHACL evaluator is new. These are three alternating runs of `benchmarks/shacl.sh DIRECTORY 2000 3 2000000`, each with three measurements:
 

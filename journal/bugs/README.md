@@ -28,7 +28,7 @@ One file per bug. Those that are still open, wholly or in part, are in the [know
 | 20 | [A job confirmed a manifest that was never synced](0.4.0/020-unsynced-manifest-adopted.md) |
 | 21 | [Nodes that `recover` removed served as a second cluster (open in part)](0.4.0/021-removed-nodes-second-cluster.md) |
 | 22 | [A second cluster on emptied seeds kept serving after the partition (open in part)](0.4.0/022-init-on-emptied-seeds.md) |
-| 23 | [A copy from the time of a single member served alone](0.4.0/023-copy-of-only-member.md) |
+| 23 | [A copy from the time of a single member served alone (open in part)](0.4.0/023-copy-of-only-member.md) |
 | 24 | [A voter that was rolled back with its memory lost commits (open in part)](0.4.0/024-rollback-with-memory.md) |
 | 25 | [A word search of `STR(?o)` lost IRIs and typed literals](0.4.0/025-word-search-of-str.md) |
 | 26 | [Templates beyond the limit cancelled other candidates](0.4.0/026-templates-beyond-limit.md) |
@@ -57,7 +57,7 @@ One file per bug. Those that are still open, wholly or in part, are in the [know
 | 49 | [One read under a wrong clock froze all later commit times](0.4.0/049-frozen-commit-times.md) |
 | 50 | [A recovery that rewound kept later bindings and jobs](0.4.0/050-recover-keeps-later-metadata.md) |
 | 51 | [After a recovery without a voter, a keyed retry committed twice](0.4.0/051-key-commits-twice-after-recover.md) |
-| 52 | [Mixed directories without `removed-terms` gave wrong terms](0.4.0/052-mixed-generations-wrong-terms.md) |
+| 52 | [Mixed directories without `removed-terms` gave wrong terms (open in part)](0.4.0/052-mixed-generations-wrong-terms.md) |
 | 53 | [A page of another index file passed its checksums](0.4.0/053-page-of-another-file.md) |
 | 54 | [Inference connected classes and properties through a literal](0.4.0/054-literal-joins-classes.md) |
 | 55 | [Rules were not applied to some inferred statements](0.4.0/055-rules-skip-inferred-statements.md) |

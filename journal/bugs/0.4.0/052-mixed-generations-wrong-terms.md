@@ -1,4 +1,4 @@
-# Bug 52: Mixed directories without `removed-terms` gave wrong terms
+# Bug 52: Mixed directories without `removed-terms` gave wrong terms (open in part)
 
 **Found by** an independent tester (a model) of [an earlier fix](../new-lexicon-ahead-of-log.md#a-missing-undo-log), and given a scenario by one of staging and storage (a model).
 
