@@ -202,7 +202,7 @@ Found while those were fixed:
 - [A large update changed a trial after a query had read it as locked](0.4.0/new-large-update-reordered.md)
 - [A change from before the finalization could be executed after it](0.4.0/new-late-change-after-finalization.md)
 - [Nodes that joined after the survivor failed stopped the recovered cluster](0.4.0/new-later-members-stop-recovery.md)
-- [A `LICENSE` with the GPL 3 refuses a replacement](0.4.0/new-license-refuses-replacement.md)
+- [A `LICENSE` with the GPL 3 refused a replacement (open in part)](0.4.0/new-license-refuses-replacement.md)
 - [A replacement stored the term IDs of an abandoned history](0.4.0/new-load-across-timeline-fork.md)
 - [LOAD refused a Content-Type with a trailing semicolon](0.4.0/new-load-empty-parameter.md)
 - [Two refusals of a load after a fork named the wrong cause](0.4.0/new-load-refusals-after-fork-name-no-cause.md)

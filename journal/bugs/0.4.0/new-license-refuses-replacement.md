@@ -1,4 +1,4 @@
-# A `LICENSE` with the GPL 3 refuses a replacement
+# A `LICENSE` with the GPL 3 refused a replacement (open in part)
 
 **Found by** an independent tester of searches and loads (a model), before the release. It is a regression of [the change from a parser to a regular expression](013-replacement-skips-file.md).
 
@@ -7,6 +7,8 @@
 **Cause.** `StatementFinder` takes any `)` for the end of a list, also within a line of prose. The license has `(1) a "consumer product",`, which is a list, `rdf:type`, a literal and a comma.
 The progress line `[#1 12MiB/100MiB(12%) CN:1 DL:3MiB]` of aria2 matches in the same way.
 
-**Fix.** None was attempted before the release. A narrower expression could miss a statement, which a replacement would then retract.
+**Fix.** The expression no longer matches a string as the class of a list. The parser still finds a whole statement of that form.
 
-**Test.** The expected failure `license_refuses_replacement`.
+**What remains.** The progress line has the tokens of Turtle with undeclared prefixes. An expression that skips it could miss a statement, which a replacement would then retract.
+
+**Test.** `fixed/test_license_refuses_replacement` failed without the fix. `progress_log_refuses_replacement` is an expected failure.

@@ -57,7 +57,9 @@ final class StatementFinder {
               // Such names need no punctuation.
               LINE_START + "%1$s%2$s(?:%1$s|a\\b)%2$s%3$s".formatted(QUALIFIED_NAME, GAP, TERM),
               // The subject is a list. An adjacent bare colon or tag is likelier Python or HTML.
-              "\\)(?:(?![:<])|(?=%s))%s%s".formatted(QUALIFIED_NAME, GAP, PROPERTY)));
+              // A string is no class, so `(1) a "text"` is prose.
+              "\\)(?!\\h*+a\\h*+\")(?:(?![:<])|(?=%s))%s%s"
+                  .formatted(QUALIFIED_NAME, GAP, PROPERTY)));
 
   private StatementFinder() {}
 

@@ -124,6 +124,7 @@ class InputFilesTest {
           b.graph|(1 2) # A comment|1|<urn:p> <urn:o> .
           b.graph|(1 2) # A comment|1|u:p u:o .
           b.graph|A title|1|(1 2)a <urn:C> .
+          b.graph|A title|1|(1 2) a "text" .
           b.graph|A title|1|(1 2)u:p u:o .
           b.graph|A title|1|(1 2):p :o .
           b.graph|PREFIX : <urn:>|1|(1 2): :o .
