@@ -145,6 +145,7 @@ An entry describes the code as it was at the time; [docs/](../README.md#document
 - [Measurements during the work on 0.2.0](version-comparisons.md)
 - [Where the time goes](where-time-goes.md)
 - [What the fixes cost](cost-of-fixes.md)
+- [Checks of release 0.5.0](release-checks.md)
 - [Checked joins, commits and loads on 48 nodes](checked-48-nodes.md)
 
 ## Bugs
