@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>org.nunatak</groupId>
   <artifactId>nunatak</artifactId>
-  <version>0.5.0</version>
+  <version>0.6.0</version>
   <packaging>pom</packaging>
   <name>Nunatak</name>
   <description>A scale-out RDF triple store</description>

@@ -12,7 +12,7 @@ public record ProgramVersion(String release, int oldestClusterVersion, int newes
 
   // See docs/file-formats.md for when to raise these.
   private static final int OLDEST_CLUSTER_VERSION = 4;
-  private static final int NEWEST_CLUSTER_VERSION = 5;
+  private static final int NEWEST_CLUSTER_VERSION = 6;
 
   public static final ProgramVersion CURRENT =
       new ProgramVersion(
