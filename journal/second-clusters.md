@@ -22,7 +22,7 @@ On contact, a node fetches the other's `ClusterDescription`: its node IDs, its m
 
 A suspended node refuses all messages except those of the discovery and the guard, so it is in a partition of its own, from which it resumes without loss. It asks the log voters to check the same address, since the recovery may call only one node.
 The file outlasts a restart and an outage of the recovery. That a cluster is a copy is only kept in memory, because an operator may later continue with it.
-So that the end of a partition leads to a contact, each voter calls one address per second among the seeds and decommissioned nodes that no member has.
+So that the end of a partition leads to a contact, each voter calls, once per second, the addresses of seeds and decommissioned nodes that no member has.
 
 ## Cases
 

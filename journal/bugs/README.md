@@ -2,6 +2,8 @@
 
 One file per bug. Those that are still open, wholly or in part, are in the [known issues](../../README.md#known-issues).
 
+The bugs found in 0.5.0 have [one row each](0.5.0.md).
+
 ## Found in 0.4.0
 
 | # | Bug |

@@ -24,6 +24,13 @@ public final class DivergenceException extends RuntimeException {
         "may hold", "(%s), because 'nunatak recover' has removed this node".formatted(evidence));
   }
 
+  /** For a node that has led alone a cluster that has grown, as {@code evidence} shows. */
+  public static DivergenceException createRolledBack(String evidence) {
+    return new DivergenceException(
+        "may hold",
+        "(%s), because its files are from the time when it was the only member".formatted(evidence));
+  }
+
   /** For a node whose last entry, at {@code position}, the cluster can no longer compare. */
   public static DivergenceException createUnverifiable(long position) {
     return new DivergenceException(

@@ -23,9 +23,11 @@ import org.nunatak.runtime.EventLoop;
 final class ClusterAnnouncer {
   private static final Duration TICK_INTERVAL = Duration.ofMillis(200);
   private static final int VACANT_ADDRESS_PERIOD_TICKS = 5;
+  private static final int VACANT_ADDRESS_CALL_LIMIT = 32;
 
   private final EventLoop loop;
   private final Discovery discovery;
+  private final AddressClaimer claimer;
   private final LeaderTracker leaderTracker;
   private final Supplier<ClusterState> stateSupplier;
   private final long nodeId;
@@ -33,18 +35,21 @@ final class ClusterAnnouncer {
   private final Map<Peer, Long> nodeIdsBySeed = new HashMap<>();
   private final Set<Peer> pendingPeers = new HashSet<>();
   private int nextSeedIndex;
+  private int nextVacantIndex;
   private long tickCount;
   private boolean hasCalledAllPeers;
 
   ClusterAnnouncer(
       EventLoop loop,
       Discovery discovery,
+      AddressClaimer claimer,
       LeaderTracker leaderTracker,
       Supplier<ClusterState> stateSupplier,
       long nodeId,
       List<Peer> seeds) {
     this.loop = loop;
     this.discovery = discovery;
+    this.claimer = claimer;
     this.leaderTracker = leaderTracker;
     this.stateSupplier = stateSupplier;
     this.nodeId = nodeId;
@@ -77,9 +82,6 @@ final class ClusterAnnouncer {
       hasCalledAllPeers = true;
       activePeers.forEach(peer -> callPeer(peer, false));
     }
-    if (++tickCount % VACANT_ADDRESS_PERIOD_TICKS == 0) {
-      callVacantAddress(state, tickCount / VACANT_ADDRESS_PERIOD_TICKS);
-    }
     // An entry of the join list stands for two seeds if it is unknown which kind of port it names.
     List<Peer> firstSeeds = seeds.stream().limit(2).filter(this::isFirstEntry).toList();
     if (firstSeeds.stream()
@@ -87,6 +89,9 @@ final class ClusterAnnouncer {
         .noneMatch(
             id -> id != null && (state.findNode(id) != null || state.isDecommissioned(id)))) {
       firstSeeds.forEach(seed -> callPeer(seed, true));
+    }
+    if (++tickCount % VACANT_ADDRESS_PERIOD_TICKS == 0) {
+      callVacantAddresses(state);
     }
     // A sole voter, as after a recovery, elects itself without a search. If all nodes have new
     // addresses, only a call to a seed connects them, and any seed may be one of the lost nodes.
@@ -97,10 +102,11 @@ final class ClusterAnnouncer {
   }
 
   /**
-   * Calls in turn the addresses of seeds and decommissioned nodes that no member has, since a
-   * recovery may continue the cluster at one of them.
+   * Calls the addresses of seeds and decommissioned nodes that no member has. A recovery may
+   * continue the cluster at one of them, or a former member may wait there in a {@link
+   * LaterMemberSearch}.
    */
-  private void callVacantAddress(ClusterState state, long callNumber) {
+  private void callVacantAddresses(ClusterState state) {
     List<Peer> memberAddresses =
         Stream.concat(
                 state.getNodes().stream().map(NodeInfo::peer),
@@ -118,8 +124,10 @@ final class ClusterAnnouncer {
             .filter(address ->
                 memberAddresses.stream().noneMatch(member -> JoinList.isSameNode(member, address)))
             .toList();
-    if (!vacantAddresses.isEmpty()) {
-      callPeer(vacantAddresses.get(Math.floorMod(callNumber, vacantAddresses.size())), false);
+    int callCount = Math.min(vacantAddresses.size(), VACANT_ADDRESS_CALL_LIMIT);
+    for (int count = 0; count < callCount; count++) {
+      nextVacantIndex = (nextVacantIndex + 1) % vacantAddresses.size();
+      callPeer(vacantAddresses.get(nextVacantIndex), false);
     }
   }
 
@@ -127,21 +135,26 @@ final class ClusterAnnouncer {
     return JoinList.isSameNode(seeds.getFirst(), seed);
   }
 
-  private void callPeer(Peer peer, boolean isInvitation) {
+  private void callPeer(Peer peer, boolean claimsAddress) {
     if (pendingPeers.add(peer)) {
       discovery
-          .askPeers(List.of(peer), isInvitation)
-          .thenAcceptAsync(answers -> handleAnswers(peer, answers), loop);
+          .askPeer(peer)
+          .thenAcceptAsync(
+              answer -> {
+                pendingPeers.remove(peer);
+                answer.ifPresent(announcement -> handleAnswer(peer, announcement, claimsAddress));
+              },
+              loop);
     }
   }
 
-  private void handleAnswers(Peer peer, List<Discovery.Announcement> answers) {
-    pendingPeers.remove(peer);
-    for (Discovery.Announcement answer : answers) {
-      Peer sender = answer.self();
-      if (sender != null && seeds.contains(peer)) {
-        nodeIdsBySeed.put(peer, sender.nodeId());
-      }
+  private void handleAnswer(Peer peer, Discovery.Announcement answer, boolean claimsAddress) {
+    Peer sender = answer.self();
+    if (sender != null && seeds.contains(peer)) {
+      nodeIdsBySeed.put(peer, sender.nodeId());
+    }
+    if (claimsAddress) {
+      claimer.claimIfCurrent(peer, answer);
     }
   }
 }

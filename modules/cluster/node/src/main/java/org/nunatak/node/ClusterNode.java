@@ -1,5 +1,6 @@
 package org.nunatak.node;
 
+import java.util.List;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -71,6 +72,7 @@ final class ClusterNode implements Node {
       Transport discoveryTransport,
       NodeSettings settings,
       NodeIdentity identity,
+      List<Peer> laterMembers,
       Discovery discovery,
       Supplier<Placement> placementFactory) {
     this.environment = environment;
@@ -132,7 +134,7 @@ final class ClusterNode implements Node {
                       new ReplicaLog(
                           storage::getAppliedHistory,
                           storage::getClusterState,
-                          mayHaveUnknownMembers),
+laterMembers, mayHaveUnknownMembers),
                       identity.isFounding()));
     } catch (RuntimeException failure) {
       storage.close();
@@ -203,6 +205,7 @@ final class ClusterNode implements Node {
             identityUpdater::isCurrent);
     discovery.setRequestListener(guard::checkSender);
     discovery.setAnswerListener(guard::checkAnnouncement);
+    tracker.addListener(guard::checkOwnLeadership);
     guard.startTicks();
     membership =
         new MembershipClient(
@@ -213,6 +216,7 @@ final class ClusterNode implements Node {
             discovery,
             self,
             settings.seeds(),
+laterMembers,
             identityUpdater,
             new WaitReporter(loop, gateway, tracker, initialReplication));
     replica.addScrubbedFiles(sequencer.getLogFiles());

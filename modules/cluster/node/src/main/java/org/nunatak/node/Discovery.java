@@ -1,7 +1,7 @@
 package org.nunatak.node;
 
+import org.nunatak.runtime.Since;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -46,12 +46,18 @@ final class Discovery {
   record Answer(Announcement announcement, List<Peer> discoveredPeers) {}
 
   /**
-   * An announcement to an address.
+   * An announcement to an address. See {@link AddressClaimer} for its claims.
    *
    * @param isToMember whether the sender has the address on record as that of a member
    * @param isInvitation whether an empty node at the address must join the sender's cluster
+   * @param releasedAddresses the addresses of decommissioned nodes, to which no invitation applies.
+   *     The receiver compares them, because a join list need not spell an address as its node does
    */
-  record Request(Announcement announcement, boolean isToMember, boolean isInvitation) {}
+  record Request(
+      Announcement announcement,
+      boolean isToMember,
+      boolean isInvitation,
+      @Since(value = 6, ignorable = true) List<Peer> releasedAddresses) {}
 
   private static final RpcMethod<Request, Answer> DISCOVER =
       RpcMethod.of("node.discover", Request.class, Answer.class);
@@ -85,40 +91,42 @@ final class Discovery {
     answerListener = listener;
   }
 
-  /**
-   * Asks whichever nodes listen at the addresses of {@code peers}, and returns what they announce.
-   * A peer with a node ID is a member of this node's cluster, and one without is a seed.
-   */
+  /** Returns the announcements of whichever nodes listen at the addresses of {@code peers}. */
   CompletableFuture<List<Announcement>> askPeers(List<Peer> peers) {
-    return askPeers(peers, true);
+    return Futures.collect(peers.stream().map(this::askPeer).toList())
+        .thenApply(results -> results.stream().flatMap(Optional::stream).toList());
   }
 
-  /** Like the other form; see {@link Request#isInvitation}. */
-  CompletableFuture<List<Announcement>> askPeers(List<Peer> peers, boolean isInvitation) {
-    List<CompletableFuture<Optional<Announcement>>> answers = new ArrayList<>();
-    for (Peer peer : peers) {
-      Request request =
-          new Request(announcementSupplier.get(), peer.nodeId() != Peer.ANY_NODE, isInvitation);
-      answers.add(
-          transport
-              .call(peer.withoutNodeId(), DISCOVER, request, CALL_TIMEOUT)
-              .thenApply(this::learnFrom)
-              .handle((announcement, failure) -> {
-                if (failure == null) {
-                  answerListener.accept(peer.withoutNodeId(), announcement);
-                }
-                if (peer.nodeId() == Peer.ANY_NODE) {
-                  resultsBySeed.put(
-                      peer,
-                      failure == null
-                          ? describeAnswer(peer, announcement)
-                          : String.valueOf(StoreException.from(failure).getMessage()));
-                }
-                return Optional.ofNullable(announcement);
-              }));
-    }
-    return Futures.collect(answers)
-        .thenApply(results -> results.stream().flatMap(Optional::stream).toList());
+  /**
+   * Returns the announcement of whichever node listens at the address of {@code peer}, if it
+   * answers. A peer with a node ID is a member of this node's cluster, and one without is a seed.
+   */
+  CompletableFuture<Optional<Announcement>> askPeer(Peer peer) {
+    return transport
+        .call(peer.withoutNodeId(), DISCOVER, createRequest(false), CALL_TIMEOUT)
+        .thenApply(this::learnFrom)
+        .handle((announcement, failure) -> {
+          if (failure == null) {
+            answerListener.accept(peer.withoutNodeId(), announcement);
+          }
+          if (peer.nodeId() == Peer.ANY_NODE) {
+            resultsBySeed.put(
+                peer,
+                failure == null
+                    ? describeAnswer(peer, announcement)
+                    : String.valueOf(StoreException.from(failure).getMessage()));
+          }
+          return Optional.ofNullable(announcement);
+        });
+  }
+
+  /** Sends an invitation to {@code address}; see {@link Request} for the other parameters. */
+  void sendClaim(Peer address, boolean isToMember, List<Peer> releasedAddresses) {
+    transport.call(
+        address.withoutNodeId(),
+        DISCOVER,
+        new Request(announcementSupplier.get(), isToMember, true, releasedAddresses),
+        CALL_TIMEOUT);
   }
 
   /**
@@ -128,9 +136,8 @@ final class Discovery {
    * @param hasPeers whether the caller knows of other members of that node's cluster
    */
   CompletableFuture<Void> checkVacated(long clusterId, Peer formerAddress, boolean hasPeers) {
-    Request request = new Request(announcementSupplier.get(), false, true);
     return transport
-        .call(formerAddress.withoutNodeId(), DISCOVER, request, CALL_TIMEOUT)
+        .call(formerAddress.withoutNodeId(), DISCOVER, createRequest(true), CALL_TIMEOUT)
         .handle((answer, failure) -> {
           if (failure == null
               && answer.announcement().clusterId() == clusterId
@@ -148,9 +155,8 @@ final class Discovery {
 
   /** Fails with {@code FORBIDDEN} unless the node {@code joining} answers at its address. */
   CompletableFuture<Void> checkReachable(Peer joining) {
-    Request request = new Request(announcementSupplier.get(), false, false);
     return transport
-        .call(joining.withoutNodeId(), DISCOVER, request, CALL_TIMEOUT)
+        .call(joining.withoutNodeId(), DISCOVER, createRequest(false), CALL_TIMEOUT)
         .handle((answer, failure) -> {
           if (failure == null && joining.equals(answer.announcement().self())) {
             return null;
@@ -177,6 +183,10 @@ final class Discovery {
 
   void forgetAddresses() {
     transport.clearDiscoveredPeers();
+  }
+
+  private Request createRequest(boolean isInvitation) {
+    return new Request(announcementSupplier.get(), false, isInvitation, List.of());
   }
 
   private static String describeAnswer(Peer seed, Announcement announcement) {

@@ -1,5 +1,7 @@
 package org.nunatak.node;
 
+import org.nunatak.protocol.Futures;
+import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -17,28 +19,43 @@ final class LeaderSearch {
   private static final int SEARCH_CALL_LIMIT = 2 * NodeIdentity.KNOWN_PEER_LIMIT;
 
   private final Discovery discovery;
+  private final AddressClaimer claimer;
   private final List<Peer> seeds;
   private final AtomicBoolean hasReportedOtherCluster = new AtomicBoolean();
   private int nextSeedIndex;
 
-  LeaderSearch(Discovery discovery, List<Peer> seeds) {
+  /** {@code laterMembers} are the result of the {@link LaterMemberSearch}. */
+  LeaderSearch(
+      Discovery discovery, AddressClaimer claimer, List<Peer> seeds, List<Peer> laterMembers) {
     this.discovery = discovery;
-    this.seeds = seeds;
+    this.claimer = claimer;
+    this.seeds =
+        Stream.concat(seeds.stream(), laterMembers.stream().map(Peer::withoutNodeId))
+            .distinct()
+            .toList();
   }
 
   /** Returns the leader of the cluster of {@code identity}, if one of the asked nodes knows it. */
   CompletableFuture<Optional<Peer>> findLeader(NodeIdentity identity) {
-    return discovery
-        .askPeers(selectTargets(identity))
+    List<Peer> targets = selectTargets(identity);
+    return Futures.collect(targets.stream().map(discovery::askPeer).toList())
         .thenApply(answers -> {
-          for (Discovery.Announcement answer : answers) {
-            Peer leader = answer.leader();
-            if (leader != null && answer.clusterId() == identity.clusterId()) {
-              return Optional.of(leader);
-            }
+          Optional<Peer> leader =
+              answers.stream()
+                  .flatMap(Optional::stream)
+                  .filter(answer -> answer.clusterId() == identity.clusterId())
+                  .flatMap(answer -> Stream.ofNullable(answer.leader()))
+                  .findFirst();
+          for (int index = 0; leader.isEmpty() && index < targets.size(); index++) {
+            Peer target = targets.get(index);
+            answers
+                .get(index)
+                .ifPresent(answer -> {
+                  reportOtherCluster(answer, identity);
+                  claimer.claimAfterFailedSearch(target, answer);
+                });
           }
-          answers.forEach(answer -> reportOtherCluster(answer, identity));
-          return Optional.empty();
+          return leader;
         });
   }
 

@@ -51,6 +51,7 @@ final class MembershipClient {
       Discovery discovery,
       NodeInfo self,
       List<Peer> seeds,
+      List<Peer> laterMembers,
       IdentityUpdater identityUpdater,
       WaitReporter waitReporter) {
     this.environment = environment;
@@ -61,11 +62,13 @@ final class MembershipClient {
     this.self = self;
     this.identityUpdater = identityUpdater;
     this.waitReporter = waitReporter;
-    leaderSearch = new LeaderSearch(discovery, seeds);
+    AddressClaimer claimer =
+        new AddressClaimer(discovery, gateway.getClusterId(), leaderTracker, gateway::getClusterState, identityUpdater::isCurrent);
+    leaderSearch = new LeaderSearch(discovery, claimer, seeds, laterMembers);
     joinRequest = new JoinRequest(self, identityUpdater.getDirectoryNodeIds());
     loop.execute(
         new ClusterAnnouncer(
-                loop, discovery, leaderTracker, gateway::getClusterState, self.getNodeId(), seeds)
+                loop, discovery, claimer, leaderTracker, gateway::getClusterState, self.getNodeId(), seeds)
             ::tick);
   }
 

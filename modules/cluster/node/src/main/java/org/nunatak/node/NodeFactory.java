@@ -86,7 +86,7 @@ public final class NodeFactory implements StartingNode {
             this::findClusterEvidence);
     lastWarningNanos = loop.getNanoTime();
     discovery.setRequestListener(request -> {
-      if (request.isInvitation() && request.announcement().clusterId() != 0) {
+      if (request.isInvitation() && request.announcement().clusterId() != 0 && !request.releasedAddresses().contains(joinList.self())) {
         receivedInvitation = request.announcement();
       }
     });
@@ -254,7 +254,18 @@ public final class NodeFactory implements StartingNode {
       updated.write(disk);
     }
     // A member repairs damaged files in place, unless it has the only copy of their data.
-    openNode(updated);
+    if (!identity.knownPeers().isEmpty()
+        || identity.isFounding()
+        || settings.isStandalone()
+        || SoleMemberFile.hasConfirmation(disk)) {
+      openNode(updated, List.of());
+      return;
+    }
+    Futures.onCompletion(
+        LaterMemberSearch.findMembers(loop, discovery, identity, joinList.listOtherSeeds()),
+        loop,
+        laterMembers -> runStep(() -> openNode(updated, laterMembers)),
+        environment::halt);
   }
 
   /**
@@ -351,17 +362,17 @@ public final class NodeFactory implements StartingNode {
 
     identity.write(disk);
 
-    openNode(identity);
+    openNode(identity, List.of());
   }
 
-  private void openNode(NodeIdentity identity) {
+  private void openNode(NodeIdentity identity, List<Peer> laterMembers) {
     NodeStateFile.convertMarkers(disk);
     openedClusterId = identity.clusterId();
     waitDescription = STARTING_MESSAGE;
     Supplier<ClusterNode> constructor =
         () ->
             new ClusterNode(
-                environment, loop, transport, settings, identity, discovery, placementFactory);
+                environment, loop, transport, settings, identity, laterMembers, discovery, placementFactory);
     try {
       future.complete(constructor.get());
     } catch (SoleLogRepair.DamageException damage) {

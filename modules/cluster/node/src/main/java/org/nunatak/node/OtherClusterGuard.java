@@ -1,5 +1,6 @@
 package org.nunatak.node;
 
+import org.nunatak.protocol.Heartbeat;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -52,6 +53,9 @@ final class OtherClusterGuard {
 
   /** The recovered clusters that were made from copies, as the answer of an original has shown. */
   private final Set<Long> copyClusterIds = ConcurrentHashMap.newKeySet();
+
+  /** Another node that has led the cluster with this ID. */
+  private volatile @Nullable Peer otherLeader;
 
   private long nextReportNanos;
   private boolean isTicking;
@@ -120,12 +124,32 @@ final class OtherClusterGuard {
     }
     if (announcement.clusterId() != gateway.getClusterId()) {
       checkAddress(address);
-    } else if (suspension.isActive()
+      return;
+    }
+    Peer leader = announcement.leader();
+    if (leader != null && leader.nodeId() != gateway.getNodeId()) {
+      otherLeader = leader;
+    }
+    if (suspension.isActive()
         && !gateway.getClusterState().isDecommissioned(sender.nodeId())) {
       loop.execute(() ->
           suspension.listRecoveries().stream()
               .filter(recovery -> recovery.memberIds().contains(sender.nodeId()))
               .forEach(recovery -> recordCopy(recovery, sender.nodeId())));
+    }
+  }
+
+  /**
+   * Halts this node for good if it leads a history in which it has always been alone, although
+   * another node has led the same cluster. Its disk was then rolled back while it was cut off.
+   */
+  void checkOwnLeadership(Heartbeat heartbeat) {
+    Peer leader = otherLeader;
+    if (leader != null
+        && heartbeat.leader().nodeId() == gateway.getNodeId()
+        && isStateCurrent.getAsBoolean()
+        && gateway.getClusterState().getMetadata().nodes().size() == 1) {
+      environment.halt(DivergenceException.createRolledBack("%s has led it".formatted(leader)));
     }
   }
 
@@ -190,7 +214,7 @@ final class OtherClusterGuard {
 
   /** Their answers go to {@link #checkAnnouncement}. */
   private void callSurvivors(Suspension.Recovery recovery) {
-    discovery.askPeers(listPeers(recovery.memberIds()), false);
+    discovery.askPeers(listPeers(recovery.memberIds()));
   }
 
   /** Returns the recorded addresses of the other members that are among {@code nodeIds}. */

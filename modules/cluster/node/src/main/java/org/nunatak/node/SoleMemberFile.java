@@ -22,9 +22,13 @@ public final class SoleMemberFile {
     FORMAT.writeFile(disk, CONFIRMATION_NAME, new byte[0]);
   }
 
+  static boolean hasConfirmation(Disk disk) {
+    return disk.exists(CONFIRMATION_NAME);
+  }
+
   /** Returns whether {@code disk} is the original, or has a confirmation, which this uses up. */
   static boolean checkSoleMember(Disk disk) {
-    if (disk.exists(CONFIRMATION_NAME)) {
+    if (hasConfirmation(disk)) {
       updateFile(disk, true);
       disk.delete(CONFIRMATION_NAME);
       disk.syncDirectory();

@@ -122,6 +122,9 @@ public final class SurvivorDirectory {
             .map(NodeInfo::peer)
             .filter(peer -> peer.nodeId() != nodeId)
             .toList();
+    if (peers.isEmpty()) {
+      SoleMemberFile.writeConfirmation(disk);
+    }
     new NodeIdentity(plan.clusterId(), nodeId, false, peers).write(disk);
   }
 

@@ -1,5 +1,6 @@
 package org.nunatak.sequencer;
 
+import java.util.stream.Stream;
 import java.util.List;
 import java.util.function.Supplier;
 import org.nunatak.log.AppliedLog;
@@ -9,9 +10,13 @@ import org.nunatak.protocol.Lineage;
 import org.nunatak.protocol.NodeInfo;
 import org.nunatak.rpc.Peer;
 
-/** Shows the log what the replica of this node has applied. */
+/**
+ * Shows the log what the replica of this node has applied.
+ *
+ * @param laterMembers the nodes of this cluster that a sole member has found at its start
+ */
 public record ReplicaLog(
-    Supplier<AppliedHistory> history, Supplier<ClusterState> state, boolean mayHaveUnknownMembers)
+    Supplier<AppliedHistory> history, Supplier<ClusterState> state, List<Peer> laterMembers, boolean mayHaveUnknownMembers)
     implements AppliedLog {
   @Override
   public End getEnd() {
@@ -21,7 +26,10 @@ public record ReplicaLog(
 
   @Override
   public List<Peer> listMembers() {
-    return state.get().getNodes().stream().map(NodeInfo::peer).toList();
+    List<Peer> members = state.get().getNodes().stream().map(NodeInfo::peer).toList();
+    return members.size() > 1
+        ? members
+        : Stream.concat(members.stream(), laterMembers.stream()).toList();
   }
 
   @Override

@@ -456,6 +456,100 @@ final class SecondClusterTest {
     assertThat(messagesByHaltedMember).isEmpty();
   }
 
+  /** With one seed, the first node lists only itself, and depends on the calls of the others. */
+  @ParameterizedTest
+  @CsvSource({"0, 1", "0, 3", "900, 1", "900, 3"})
+  void aRolledBackSoleMemberNeverServesItsOldState(int outageSeconds, int seedCount) {
+    Runnable rollback = growSoleMember();
+    Member first = members.getFirst();
+    Member later = cluster.listMembers().getLast();
+    Key quad = commitQuad(later);
+    first.getMachine().kill();
+    simulation.runFor(Duration.ofSeconds(outageSeconds));
+    assertThat(later.getSession().getNode().getGateway().getClusterState().getNodes())
+        .hasSize(outageSeconds == 0 ? 4 : 3);
+
+    rollback.run();
+    cluster.setSeedCount(seedCount);
+    cluster.startMember(first);
+    simulation.runUntil(
+        () -> first.getSession() != null && first.getSession().getNode().isReady(),
+        Duration.ofSeconds(30));
+
+    assertThat(readQuads(first)).contains(quad);
+    Key laterQuad = commitQuad(first);
+    assertThat(readQuads(later)).contains(laterQuad);
+    simulation.runFor(Duration.ofSeconds(30));
+    assertServing(cluster.listMembers());
+  }
+
+  @Test
+  void aRolledBackSoleMemberThatHasLedStopsAfterThePartition() {
+    Runnable rollback = growSoleMember();
+    Member first = members.getFirst();
+    first.getMachine().kill();
+    simulation.runFor(Duration.ofSeconds(10));
+    decommissionMember(first, cluster.listMembers().getLast());
+    simulation.getNetwork().partition(List.of(first.getMachine()));
+    rollback.run();
+    cluster.startMember(first);
+    simulation.runFor(Duration.ofSeconds(10));
+
+    simulation.getNetwork().heal();
+    simulation.runFor(Duration.ofSeconds(2));
+
+    assertThat(messagesByHaltedMember).containsOnlyKeys(first);
+    assertThat(messagesByHaltedMember.get(first)).contains("when it was the only member");
+  }
+
+  /** The restarts erase all that the members know of the first seed beyond their metadata. */
+  @Test
+  void aNewClusterCanUseTheAddressOfADecommissionedSeed() {
+    startCluster(4, 3);
+    Member former = members.getFirst();
+    List<Member> runningMembers = members.subList(1, 4);
+    former.getMachine().kill();
+    simulation.runFor(Duration.ofSeconds(5));
+    decommissionMember(former, members.getLast());
+    cluster.setSeedCount(1);
+    cluster.startWipedMember(former);
+    assertRestartsWithoutHalt(runningMembers);
+
+    simulation.await(cluster.getStartingNode(former).initializeCluster());
+    simulation.runFor(Duration.ofSeconds(5));
+
+    Key quad = commitQuad(members.getLast());
+    assertThat(readQuads(former)).doesNotContain(quad);
+    assertServing(members);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aVoterWithOldMetadataDoesNotClaimADecommissionedAddress(boolean isInitialized) {
+    startCluster(5, 3);
+    Member former = members.getFirst();
+    Member voter = members.get(1);
+    voter.getMachine().kill();
+    simulation.runFor(Duration.ofSeconds(5));
+    simulation.await(members.getLast().getSession().getNode().decommission(former.getNodeId()));
+    former.getMachine().kill();
+    simulation.runUntil(
+        () -> members.getLast().getSession().getNode().getGateway().getClusterState().isDecommissioned(former.getNodeId()),
+        Duration.ofMinutes(5));
+    cluster.setSeedCount(1);
+    cluster.startWipedMember(former);
+    if (isInitialized) {
+      simulation.await(cluster.getStartingNode(former).initializeCluster());
+    }
+    simulation.runFor(Duration.ofSeconds(5));
+
+    cluster.startMember(voter);
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertServing(isInitialized ? members : members.subList(1, 5));
+    assertThat(cluster.getStartingNode(former).getNodeFuture().isDone()).isEqualTo(isInitialized);
+  }
+
   @Test
   void aConfirmationLetsOneCopyOfTheOnlyMemberServe() {
     startCluster(1, 3);
@@ -469,6 +563,17 @@ final class SecondClusterTest {
 
     restartFromCopy(member, disk.copy());
     assertThat(member.getSession().getNode().isReady()).isFalse();
+  }
+
+  /** Grows a cluster from one node to four, and returns the rollback of that node's device. */
+  private Runnable growSoleMember() {
+    startCluster(1, 3);
+    Runnable rollback = members.getFirst().getMachine().getDisk().takeDeviceSnapshot();
+    for (int count = 0; count < 3; count++) {
+      cluster.addMember();
+    }
+    simulation.runFor(Duration.ofSeconds(60));
+    return rollback;
   }
 
   private void restartFromCopy(Member member, SimulatedDisk copy) {
