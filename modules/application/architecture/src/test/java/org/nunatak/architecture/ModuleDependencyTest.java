@@ -1,7 +1,12 @@
 package org.nunatak.architecture;
 
+import static com.tngtech.archunit.core.domain.JavaCall.Predicates.target;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.assignableTo;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.type;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.name;
+import static com.tngtech.archunit.core.domain.properties.HasOwner.Predicates.With.owner;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noFields;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
@@ -11,12 +16,14 @@ import com.tngtech.archunit.core.importer.ClassFileImporter;
 import java.lang.management.MemoryUsage;
 import java.nio.file.Files;
 import java.util.Arrays;
+import java.util.Locale;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.nunatak.cli.Main;
 import org.nunatak.runtime.memory.AccountedCache;
 import org.nunatak.runtime.memory.MemoryAccount;
 import org.nunatak.runtime.memory.NodeMemory;
@@ -128,6 +135,24 @@ class ModuleDependencyTest {
             "org.nunatak.runtime..", "org.nunatak.cli..", "org.nunatak.load.client..")
         .should()
         .callMethod(NodeMemory.class, "getProcessHeapBytes")
+        .check(CLASSES);
+  }
+
+  /** With the root locale from the first statement on, no format or library depends on LANG. */
+  @Test
+  void onlyTheEntryPointSetsTheLocale() {
+    var setsLocale = target(name("setDefault")).and(target(owner(type(Locale.class))));
+    classes()
+        .that()
+        .areAssignableTo(Main.class)
+        .should()
+        .callMethodWhere(setsLocale)
+        .check(CLASSES);
+    noClasses()
+        .that()
+        .areNotAssignableTo(Main.class)
+        .should()
+        .callMethodWhere(setsLocale)
         .check(CLASSES);
   }
 

@@ -10,7 +10,6 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.zip.GZIPOutputStream;
@@ -80,7 +79,7 @@ final class ExportCommand implements Callable<Integer> {
     if (Files.exists(file) && !Files.isRegularFile(file)) {
       throw new CommandException("--output " + file + " is not a regular file");
     }
-    if (file.toString().matches("(?i).*\\.(bz2|zst|xz)")) {
+    if (file.toString().matches("(?i).*\\.(bz2|bzip2|zst|zstd|xz)")) {
       throw new CommandException(
           "--output "
               + file
@@ -89,7 +88,7 @@ final class ExportCommand implements Callable<Integer> {
     boolean isReplacement = Files.exists(file);
     Path target = resolveLinks(file);
     Path partialFile = Path.of(target + "." + ProcessHandle.current().pid() + ".partial");
-    boolean isCompressed = file.toString().toLowerCase(Locale.ROOT).endsWith(".gz");
+    boolean isCompressed = file.toString().matches("(?is).*\\.(gz|gzip)");
     // A signal runs no finally block.
     partialFile.toFile().deleteOnExit();
     try {

@@ -5,6 +5,7 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -30,6 +31,8 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
+    // Terms, patterns and messages are formatted with %d, whose digits follow the default locale.
+    Locale.setDefault(Locale.ROOT);
     System.exit(CommandOutcome.runCommand(() -> runCommand(arguments)));
   }
 

@@ -28,7 +28,8 @@ public final class DivergenceException extends RuntimeException {
   public static DivergenceException createRolledBack(String evidence) {
     return new DivergenceException(
         "may hold",
-        "(%s), because its files are from the time when it was the only member".formatted(evidence));
+        "(%s), because its files are from the time when it was the only member"
+            .formatted(evidence));
   }
 
   /** For a node whose last entry, at {@code position}, the cluster can no longer compare. */

@@ -1,7 +1,7 @@
 package org.nunatak.node;
 
-import java.util.List;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -134,7 +134,8 @@ final class ClusterNode implements Node {
                       new ReplicaLog(
                           storage::getAppliedHistory,
                           storage::getClusterState,
-laterMembers, mayHaveUnknownMembers),
+                          laterMembers,
+                          mayHaveUnknownMembers),
                       identity.isFounding()));
     } catch (RuntimeException failure) {
       storage.close();
@@ -216,7 +217,7 @@ laterMembers, mayHaveUnknownMembers),
             discovery,
             self,
             settings.seeds(),
-laterMembers,
+            laterMembers,
             identityUpdater,
             new WaitReporter(loop, gateway, tracker, initialReplication));
     replica.addScrubbedFiles(sequencer.getLogFiles());

@@ -1,6 +1,5 @@
 package org.nunatak.node;
 
-import org.nunatak.runtime.Since;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +17,7 @@ import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.NodeInfo;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.RpcMethod;
+import org.nunatak.runtime.Since;
 import org.nunatak.runtime.StoreException;
 
 /**

@@ -1,12 +1,12 @@
 package org.nunatak.node;
 
-import org.nunatak.protocol.Futures;
-import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.nunatak.protocol.Futures;
 import org.nunatak.rpc.Peer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -63,12 +63,23 @@ final class MembershipClient {
     this.identityUpdater = identityUpdater;
     this.waitReporter = waitReporter;
     AddressClaimer claimer =
-        new AddressClaimer(discovery, gateway.getClusterId(), leaderTracker, gateway::getClusterState, identityUpdater::isCurrent);
+        new AddressClaimer(
+            discovery,
+            gateway.getClusterId(),
+            leaderTracker,
+            gateway::getClusterState,
+            identityUpdater::isCurrent);
     leaderSearch = new LeaderSearch(discovery, claimer, seeds, laterMembers);
     joinRequest = new JoinRequest(self, identityUpdater.getDirectoryNodeIds());
     loop.execute(
         new ClusterAnnouncer(
-                loop, discovery, claimer, leaderTracker, gateway::getClusterState, self.getNodeId(), seeds)
+                loop,
+                discovery,
+                claimer,
+                leaderTracker,
+                gateway::getClusterState,
+                self.getNodeId(),
+                seeds)
             ::tick);
   }
 

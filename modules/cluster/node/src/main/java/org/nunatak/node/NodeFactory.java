@@ -86,7 +86,9 @@ public final class NodeFactory implements StartingNode {
             this::findClusterEvidence);
     lastWarningNanos = loop.getNanoTime();
     discovery.setRequestListener(request -> {
-      if (request.isInvitation() && request.announcement().clusterId() != 0 && !request.releasedAddresses().contains(joinList.self())) {
+      if (request.isInvitation()
+          && request.announcement().clusterId() != 0
+          && !request.releasedAddresses().contains(joinList.self())) {
         receivedInvitation = request.announcement();
       }
     });
@@ -372,7 +374,14 @@ public final class NodeFactory implements StartingNode {
     Supplier<ClusterNode> constructor =
         () ->
             new ClusterNode(
-                environment, loop, transport, settings, identity, laterMembers, discovery, placementFactory);
+                environment,
+                loop,
+                transport,
+                settings,
+                identity,
+                laterMembers,
+                discovery,
+                placementFactory);
     try {
       future.complete(constructor.get());
     } catch (SoleLogRepair.DamageException damage) {

@@ -1,6 +1,5 @@
 package org.nunatak.node;
 
-import org.nunatak.protocol.Heartbeat;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -12,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.NodeGateway;
 import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.Futures;
+import org.nunatak.protocol.Heartbeat;
 import org.nunatak.protocol.NodeInfo;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.RpcMethod;
@@ -130,8 +130,7 @@ final class OtherClusterGuard {
     if (leader != null && leader.nodeId() != gateway.getNodeId()) {
       otherLeader = leader;
     }
-    if (suspension.isActive()
-        && !gateway.getClusterState().isDecommissioned(sender.nodeId())) {
+    if (suspension.isActive() && !gateway.getClusterState().isDecommissioned(sender.nodeId())) {
       loop.execute(() ->
           suspension.listRecoveries().stream()
               .filter(recovery -> recovery.memberIds().contains(sender.nodeId()))

@@ -1,8 +1,8 @@
 package org.nunatak.sequencer;
 
-import java.util.stream.Stream;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.nunatak.log.AppliedLog;
 import org.nunatak.protocol.AppliedHistory;
 import org.nunatak.protocol.ClusterState;
@@ -16,7 +16,10 @@ import org.nunatak.rpc.Peer;
  * @param laterMembers the nodes of this cluster that a sole member has found at its start
  */
 public record ReplicaLog(
-    Supplier<AppliedHistory> history, Supplier<ClusterState> state, List<Peer> laterMembers, boolean mayHaveUnknownMembers)
+    Supplier<AppliedHistory> history,
+    Supplier<ClusterState> state,
+    List<Peer> laterMembers,
+    boolean mayHaveUnknownMembers)
     implements AppliedLog {
   @Override
   public End getEnd() {

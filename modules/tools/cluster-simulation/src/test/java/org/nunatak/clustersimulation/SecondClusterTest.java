@@ -534,7 +534,14 @@ final class SecondClusterTest {
     simulation.await(members.getLast().getSession().getNode().decommission(former.getNodeId()));
     former.getMachine().kill();
     simulation.runUntil(
-        () -> members.getLast().getSession().getNode().getGateway().getClusterState().isDecommissioned(former.getNodeId()),
+        () ->
+            members
+                .getLast()
+                .getSession()
+                .getNode()
+                .getGateway()
+                .getClusterState()
+                .isDecommissioned(former.getNodeId()),
         Duration.ofMinutes(5));
     cluster.setSeedCount(1);
     cluster.startWipedMember(former);

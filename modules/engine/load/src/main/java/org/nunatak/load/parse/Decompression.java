@@ -23,7 +23,7 @@ import org.nunatak.runtime.StoreException;
  * damaged stream, or anything else after the last one, is an {@code INVALID_INPUT} error.
  */
 public final class Decompression {
-  static final Pattern EXTENSION = Pattern.compile("(?i)\\.(gz|bz2|zst|xz)$");
+  static final Pattern EXTENSION = Pattern.compile("(?i)\\.(gz|gzip|bz2|bzip2|zst|zstd|xz)$");
 
   /** The length of the longest signature, that of xz. */
   private static final int SIGNATURE_BYTES = 6;

@@ -260,7 +260,21 @@ class BulkLoadTest {
   void loadsADirectoryOfCompressedFiles() throws IOException {
     Path input = Files.createDirectories(directory.resolve("input/nested"));
     Map<String, String> compressions =
-        Map.of("a.NT.GZ", "gz", "b.nq.bz2", "bzip2", "c.ttl.zst", "zstd", "d.trig.xz", "xz");
+        Map.of(
+            "e.nt.gzip",
+            "gz",
+            "f.ttl.bzip2",
+            "bzip2",
+            "g.nq.zstd",
+            "zstd",
+            "a.NT.GZ",
+            "gz",
+            "b.nq.bz2",
+            "bzip2",
+            "c.ttl.zst",
+            "zstd",
+            "d.trig.xz",
+            "xz");
     int count = 0;
     for (Map.Entry<String, String> entry : compressions.entrySet()) {
       // Parallel compressors write several streams to one file.
