@@ -18,6 +18,7 @@ import org.nunatak.bench.graph.LifeScienceGraph;
 import org.nunatak.bench.http.ConnectionSettings;
 import org.nunatak.bench.http.HttpConnection;
 import org.nunatak.bench.workload.EntitySampler;
+import org.nunatak.bench.workload.KeyDistribution;
 import org.nunatak.bench.workload.Query;
 import org.nunatak.bench.workload.Shape;
 
@@ -37,7 +38,7 @@ final class CompareWithJena {
     try (HttpConnection connection = new HttpConnection(List.of(URI.create(url)), 0, settings)) {
       graph = ReleaseTimeline.fetchGraph(connection);
     }
-    EntitySampler sampler = new EntitySampler(graph, 0.5);
+    EntitySampler sampler = new EntitySampler(graph, KeyDistribution.createZipf(0.5));
     SplittableRandom random = new SplittableRandom();
     List<Query> queries =
         Stream.concat(

@@ -29,7 +29,7 @@ run_driver() {
   local name=$1
   shift
   report=$work_directory/reports/$running_store-$name-$(date +%s)
-  run_on_client "$nunatak" bench --query-url "$query_urls" --update-url "$update_urls" \
+  run_on_client "$nunatak" bench --mix "${MIX:-fixed}" --query-url "$query_urls" --update-url "$update_urls" \
     --warmup "$warmup_seconds" --duration "${duration_seconds:-$DURATION_SECONDS}" --json "$report.json" "$@" \
     >"$report.txt" || failure_count=$((failure_count + 1))
   warmup_seconds=$((WARMUP_SECONDS / 4))

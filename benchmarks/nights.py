@@ -136,7 +136,7 @@ def run_nights(triple_count: int, night_count: int, directory: Path, process_id:
         time.sleep(RETENTION_SECONDS)
         start_nanos = read_query_cpu_nanos(process_id)
         run_command(
-            f"{bench} --streams interactive --seed 1 --query-clients 20"
+            f"{bench} --mix fixed --streams interactive --seed 1 --query-clients 20"
             f" --duration {QUERY_SECONDS} --query-rate {QUERIES_PER_SECOND}"
         )
         query_nanos = sum(

@@ -70,6 +70,7 @@ final class DemoCommand implements Callable<Integer> {
     int coreCount = Runtime.getRuntime().availableProcessors();
     runCommand(
         "bench",
+        "--mix=fixed",
         "--query-url=" + joinUrls(urls, "/sparql"),
         "--update-url=" + joinUrls(urls, "/update"),
         "--streams=interactive,commits",

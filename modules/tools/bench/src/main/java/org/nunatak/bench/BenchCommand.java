@@ -4,6 +4,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -22,6 +24,7 @@ import org.nunatak.bench.driver.WorkloadDriver;
 import org.nunatak.bench.driver.WorkloadSettings;
 import org.nunatak.bench.graph.Shard;
 import org.nunatak.bench.http.ConnectionOptions;
+import org.nunatak.bench.workload.KeyDistribution;
 import org.nunatak.bench.workload.Shape;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -43,6 +46,8 @@ import picocli.CommandLine.Spec;
 public final class BenchCommand implements Callable<Integer> {
   private static final ImmutableList<String> STREAM_NAMES =
       ImmutableList.of("interactive", "analytic", "commits", "load");
+
+  private static final ImmutableList<String> MIX_NAMES = ImmutableList.of("varied", "fixed");
 
   private static final double NETWORK_REQUESTS_PER_SECOND = 200;
   private static final int MIN_NETWORK_CLIENT_COUNT = 16;
@@ -142,6 +147,24 @@ public final class BenchCommand implements Callable<Integer> {
   private String shard = "0/1";
 
   @Option(
+      names = "--mix",
+      paramLabel = "MIX",
+      description =
+          "'varied' (default) has random join shapes, and commits that change all predicates. 'fixed' has 25 interactive shapes, and commits that change only annotations.")
+  private String mixName = "varied";
+
+  @Option(
+      names = "--random-shapes",
+      paramLabel = "N",
+      description = "Random join shapes of the varied mix. Default: 4000.")
+  private int randomShapeCount = 4_000;
+
+  @Option(
+      names = "--annotation-commits",
+      description = "Commits change only annotations, also in the varied mix.")
+  private boolean commitsOnlyAnnotations;
+
+  @Option(
       names = "--shapes",
       paramLabel = "REGEX",
       description = "Uses only the query shapes whose whole name matches.")
@@ -152,6 +175,23 @@ public final class BenchCommand implements Callable<Integer> {
       paramLabel = "EXPONENT",
       description = "Skew of the keys, in [0, 1). Default: 0.9.")
   private double zipfExponent = 0.9;
+
+  @Option(
+      names = "--uniform-share",
+      paramLabel = "FRACTION",
+      description = "Keys of random shapes that are uniform instead. Default: 0.5.")
+  private double uniformShare = 0.5;
+
+  @Option(
+      names = "--hub-share",
+      paramLabel = "FRACTION",
+      description = "Keys of random shapes that are drawn by their degree. Default: 0.01.")
+  private double hubShare = 0.01;
+
+  @Option(
+      names = "--random-routing",
+      description = "Sends each request to a random URL. Default: each client keeps to one.")
+  private boolean routesRandomly;
 
   @Option(
       names = "--seed",
@@ -233,6 +273,8 @@ public final class BenchCommand implements Callable<Integer> {
     checkArgument(
         durationSeconds > 0 && timeoutSeconds > 0 && warmupSeconds >= 0,
         "--duration and --timeout must be positive, and --warmup not negative");
+    checkArgument(MIX_NAMES.contains(mixName), "--mix=%s must be among %s", mixName, MIX_NAMES);
+    boolean isVaried = mixName.equals("varied");
     return new WorkloadSettings(
         queryUrls,
         connectionOptions.createSettings(Duration.ofSeconds(timeoutSeconds)),
@@ -240,12 +282,19 @@ public final class BenchCommand implements Callable<Integer> {
         Duration.ofSeconds(durationSeconds),
         Duration.ofSeconds(checkSeconds),
         seed,
-        zipfExponent,
+        new KeyDistribution(zipfExponent, uniformShare, hubShare),
         Shard.parse(shard),
         deltaTripleCount,
         hasExternalLoads,
+        isVaried && !commitsOnlyAnnotations,
+        routesRandomly,
         createQueryStream(
-            "interactive", Shape.createInteractiveShapes(), queryClientCount, queryRate),
+            "interactive",
+            Iterables.concat(
+                Shape.createInteractiveShapes(),
+                Shape.createRandomShapes(isVaried ? randomShapeCount : 0)),
+            queryClientCount,
+            queryRate),
         createQueryStream(
             "analytic",
             Shape.createAnalyticShapes().stream()
@@ -274,9 +323,9 @@ public final class BenchCommand implements Callable<Integer> {
   }
 
   private @Nullable StreamSettings createQueryStream(
-      String name, List<Shape> allShapes, int clientCount, double rate) {
+      String name, Iterable<Shape> allShapes, int clientCount, double rate) {
     List<Shape> shapes =
-        allShapes.stream().filter(shape -> shape.getName().matches(shapePattern)).toList();
+        Streams.stream(allShapes).filter(shape -> shape.getName().matches(shapePattern)).toList();
     if (!isSelected(name, !shapes.isEmpty())) {
       return null;
     }

@@ -79,11 +79,12 @@ class BenchCommandTest {
   void acceptsACorrectStoreInConsecutiveRuns(@TempDir Path directory) throws IOException {
     Path jsonFile = directory.resolve("report.json");
     assertThat(runBench("--brief")).as(output::toString).isZero();
-    assertThat(runBench("--json " + jsonFile)).as(output::toString).isZero();
+    assertThat(runBench("--random-routing --json " + jsonFile)).as(output::toString).isZero();
     assertThat(output.toString())
         .contains(
             "interactive: ", "analytic: ", "commits: ", "load: ", "0 wrong answers, 0 errors");
-    assertThat(Files.readString(jsonFile)).contains("\"worstWindowP99\"");
+    assertThat(Files.readString(jsonFile))
+        .contains("\"worstWindowP99\"", "\"127.0.0.1:" + server.getAddress().getPort());
   }
 
   @Test
@@ -98,6 +99,13 @@ class BenchCommandTest {
     updateHandler = text -> store.executeUpdate(text.replaceAll(".*#evidence>.*\n", ""));
     assertThat(runBench("--streams interactive,commits --shapes protein-annotations")).isOne();
     assertThat(output.toString()).contains("WRONG ANSWER in protein-annotations");
+  }
+
+  @Test
+  void detectsWrongRowsOfRandomShapes() throws IOException {
+    queryRewriter = text -> text.replace("OPTIONAL", "");
+    assertThat(runBench("--streams interactive --shapes join-.")).isOne();
+    assertThat(output.toString()).contains("WRONG ANSWER in join-");
   }
 
   @Test

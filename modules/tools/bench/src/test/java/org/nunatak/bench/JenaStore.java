@@ -4,6 +4,7 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import org.apache.jena.graph.Graph;
+import org.apache.jena.query.ARQ;
 import org.apache.jena.query.ResultSet;
 import org.apache.jena.query.ResultSetFormatter;
 import org.apache.jena.riot.Lang;
@@ -39,7 +40,9 @@ final class JenaStore {
 
   synchronized byte[] executeQuery(String text) {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
-    try (QueryExec execution = QueryExec.graph(graph).query(text).build()) {
+    // Filter placement splits the patterns before they are ordered, which causes cross products.
+    try (QueryExec execution =
+        QueryExec.graph(graph).query(text).set(ARQ.optFilterPlacement, false).build()) {
       ResultSetFormatter.outputAsJSON(output, ResultSet.adapt(execution.select()));
     }
     return output.toByteArray();

@@ -19,6 +19,7 @@ import org.nunatak.bench.graph.Shard;
 import org.nunatak.bench.http.ConnectionSettings;
 import org.nunatak.bench.http.HttpConnection;
 import org.nunatak.bench.http.HttpResponse;
+import org.nunatak.bench.workload.KeyDistribution;
 import org.nunatak.bench.workload.Shape;
 
 /**
@@ -65,9 +66,11 @@ final class BackgroundWorkload {
                 Duration.ofDays(30),
                 ChronoUnit.FOREVER.getDuration(),
                 seed,
-                0.9,
+                KeyDistribution.createZipf(0.9),
                 Shard.WHOLE,
                 0,
+                false,
+                false,
                 false,
                 new StreamSettings(
                     sparqlUrls,

@@ -8,7 +8,6 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
-import org.nunatak.bench.http.HttpConnection;
 import org.nunatak.bench.http.SelectResult;
 import org.nunatak.bench.workload.AnswerRows;
 import org.nunatak.bench.workload.Query;
@@ -29,7 +28,7 @@ final class AnalyticStream extends RequestStream {
   }
 
   @Override
-  void runClient(int clientIndex, HttpConnection connection, RandomGenerator random) {
+  void runClient(int clientIndex, RandomGenerator random) {
     ReleaseTimeline timeline = context.timeline();
     for (long sendNanos = pacer.awaitSendTime();
         sendNanos != Pacer.FINISHED;
@@ -38,7 +37,7 @@ final class AnalyticStream extends RequestStream {
           settings.shapes().get(requestCount.getAndIncrement() % settings.shapes().size());
       int minimumState = timeline.getConfirmedState();
       Query query = shape.createQuery(timeline.getGraph(minimumState), context.sampler(), random);
-      SelectResult result = measureQuery(connection, query, sendNanos);
+      SelectResult result = measureQuery(clientIndex, query, sendNanos);
       if (result != null) {
         observations.add(
             new Observation(query, minimumState, timeline.getLastPossibleState(), result.rows()));

@@ -111,6 +111,7 @@ final class CheckedQuery {
       revisionsChanged |= revision != protein.revision;
       protein.revision = revision;
     }
+
     int maximumState = context.timeline().getLastPossibleState();
     AnswerRows oldestRows = null;
     for (int state = minimumState; state <= maximumState; state++) {
@@ -119,7 +120,7 @@ final class CheckedQuery {
               ? expectedRows
               : query.computeAnswer(
                   context.timeline().getGraph(state),
-                  protein -> requireNonNull(proteins.get(protein)).revision);
+                  protein -> getRevision(protein, observedRevisions));
       if (rows.matches(result.rows(), query.shape().isOrdered())) {
         context.timeline().confirmState(state);
         observedRevisions.forEach(context.revisions()::confirmRevision);
@@ -130,18 +131,32 @@ final class CheckedQuery {
     return requireNonNull(oldestRows).describeDifference(result.rows());
   }
 
+  /** A load that followed the draw of the query can lead it to a protein without known bounds. */
+  private long getRevision(long protein, Map<String, Long> observedRevisions) {
+    CuratedProtein known = proteins.get(protein);
+    return known != null
+        ? known.revision
+        : observedRevisions.getOrDefault(getProteinIri(protein), 0L);
+  }
+
+  private String getProteinIri(long protein) {
+    return context.timeline().getGraph(0).getIri(Kind.PROTEIN, protein);
+  }
+
   private Map<String, Long> extractRevisions(SelectResult result) {
-    int revisionColumn = result.variables().indexOf("revision");
-    if (revisionColumn < 0 || proteins.isEmpty()) {
+    Shape.CurationVariables variables = query.shape().getCurationVariables();
+    int revisionColumn = result.variables().indexOf(variables.revision());
+    if (revisionColumn < 0) {
       return new HashMap<>();
     }
-    int proteinColumn = result.variables().indexOf("protein");
-    String onlyIri = proteins.values().iterator().next().iri;
+    int proteinColumn = result.variables().indexOf(variables.protein());
     Map<String, Long> revisions = new HashMap<>();
     for (List<@Nullable Object> row : result.rows().getRows()) {
       if (row.get(revisionColumn) instanceof Double revision) {
         revisions.put(
-            proteinColumn < 0 ? onlyIri : String.valueOf(row.get(proteinColumn)),
+            proteinColumn < 0
+                ? getProteinIri(query.keys().getFirst())
+                : String.valueOf(row.get(proteinColumn)),
             revision.longValue());
       }
     }

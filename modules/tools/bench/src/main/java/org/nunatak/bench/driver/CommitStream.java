@@ -7,7 +7,6 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.random.RandomGenerator;
 import org.nunatak.bench.graph.Kind;
 import org.nunatak.bench.graph.LifeScienceGraph;
-import org.nunatak.bench.http.HttpConnection;
 import org.nunatak.bench.http.HttpResponse;
 import org.nunatak.bench.workload.Commit;
 
@@ -28,10 +27,10 @@ final class CommitStream extends RequestStream {
 
   private final LifeScienceGraph graph;
 
-  CommitStream(DriverContext context, StreamSettings settings, int driverCount) {
+  CommitStream(DriverContext context, StreamSettings settings) {
     super(context, settings);
     graph = context.timeline().getGraph(0);
-    long proteinCount = graph.getBaseCount(Kind.PROTEIN) / driverCount;
+    long proteinCount = graph.getBaseCount(Kind.PROTEIN) / context.workload().shard().count();
     checkArgument(
         settings.clientCount() <= proteinCount,
         "%s commit clients need as many proteins, but the graph has %s",
@@ -40,7 +39,7 @@ final class CommitStream extends RequestStream {
   }
 
   @Override
-  void runClient(int clientIndex, HttpConnection connection, RandomGenerator random) {
+  void runClient(int clientIndex, RandomGenerator random) {
     PendingCommit pending = null;
     for (long sendNanos = pacer.awaitSendTime();
         sendNanos != Pacer.FINISHED;
@@ -48,9 +47,11 @@ final class CommitStream extends RequestStream {
       PendingCommit current = pending == null ? beginCommit(random) : pending;
       HttpResponse response =
           measureRequest(
+              clientIndex,
               current.commit().shapeName(),
               sendNanos,
-              () -> connection.sendUpdate(current.commit().text(), "", current.idempotencyKey()));
+              connection ->
+                  connection.sendUpdate(current.commit().text(), "", current.idempotencyKey()));
       if (response != null && (response.isSuccessful() || response.status() == CONFLICT_STATUS)) {
         if (response.isSuccessful()) {
           context.revisions().confirmRevision(current.iri(), current.newRevision());
@@ -82,7 +83,11 @@ final class CommitStream extends RequestStream {
         ThreadLocalRandom keySource = ThreadLocalRandom.current();
         String idempotencyKey = new UUID(keySource.nextLong(), keySource.nextLong()).toString();
         return new PendingCommit(
-            iri, entry, revision + 1, Commit.create(graph, protein, revision), idempotencyKey);
+            iri,
+            entry,
+            revision + 1,
+            Commit.create(graph, protein, revision, context.workload().changesDrafts()),
+            idempotencyKey);
       }
     }
   }

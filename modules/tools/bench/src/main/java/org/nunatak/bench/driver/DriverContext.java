@@ -5,9 +5,13 @@ import org.nunatak.bench.workload.EntitySampler;
 
 /** The state that all streams of one run share. */
 record DriverContext(
+    WorkloadSettings workload,
     Schedule schedule,
-    ConnectionSettings connectionSettings,
     ReleaseTimeline timeline,
     RevisionTracker revisions,
     EntitySampler sampler,
-    ProblemLog problems) {}
+    ProblemLog problems) {
+  ConnectionSettings connectionSettings() {
+    return workload.connectionSettings();
+  }
+}

@@ -1,7 +1,6 @@
 package org.nunatak.bench.driver;
 
 import java.util.random.RandomGenerator;
-import org.nunatak.bench.http.HttpConnection;
 import org.nunatak.bench.http.SelectResult;
 import org.nunatak.bench.workload.Shape;
 
@@ -12,7 +11,7 @@ final class InteractiveStream extends RequestStream {
   }
 
   @Override
-  void runClient(int clientIndex, HttpConnection connection, RandomGenerator random) {
+  void runClient(int clientIndex, RandomGenerator random) {
     while (true) {
       Shape shape = settings.shapes().get(random.nextInt(settings.shapes().size()));
       CheckedQuery checkedQuery = CheckedQuery.draw(context, shape, random);
@@ -21,7 +20,7 @@ final class InteractiveStream extends RequestStream {
         return;
       }
       checkedQuery.captureLowerBounds();
-      SelectResult result = measureQuery(connection, checkedQuery.getQuery(), sendNanos);
+      SelectResult result = measureQuery(clientIndex, checkedQuery.getQuery(), sendNanos);
       String fault = result == null ? null : checkedQuery.findFault(result);
       if (fault != null) {
         reportWrongAnswer(checkedQuery.getQuery(), fault);

@@ -1,12 +1,12 @@
 package org.nunatak.bench.driver;
 
+import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.HdrHistogram.Histogram;
-import org.jspecify.annotations.Nullable;
 
 /** Collects the latencies of one stream after the warm-up, in microseconds. Thread-safe. */
 final class LatencyRecorder {
@@ -16,6 +16,7 @@ final class LatencyRecorder {
   private final Schedule schedule;
   private final long timeoutNanos;
   private final Map<String, Histogram> shapes = new TreeMap<>();
+  private final Map<String, Histogram> endpoints = new TreeMap<>();
   private final List<Histogram> seconds = new ArrayList<>();
   private long successCount;
   private long errorCount;
@@ -29,25 +30,40 @@ final class LatencyRecorder {
     this.lastSuccessNanos = schedule.measurementStartNanos();
   }
 
-  synchronized void recordSuccess(String shape, long sendNanos, long responseNanos) {
+  synchronized void recordSuccess(
+      String shape, String endpoint, long sendNanos, long responseNanos) {
     if (responseNanos >= schedule.measurementStartNanos() && responseNanos < schedule.endNanos()) {
       successCount++;
       longestStallNanos = Math.max(longestStallNanos, responseNanos - lastSuccessNanos);
       lastSuccessNanos = Math.max(lastSuccessNanos, responseNanos);
     }
-    recordLatency(shape, sendNanos, responseNanos - sendNanos);
+    recordSent(shape, endpoint, sendNanos, responseNanos - sendNanos);
   }
 
-  synchronized void recordError(String shape, long sendNanos) {
-    errorCount += recordLatency(shape, sendNanos, timeoutNanos) ? 1 : 0;
+  synchronized void recordError(String shape, String endpoint, long sendNanos) {
+    errorCount += recordSent(shape, endpoint, sendNanos, timeoutNanos) ? 1 : 0;
   }
 
   synchronized void recordUnsent(long sendNanos) {
-    unsentCount += recordLatency(null, sendNanos, timeoutNanos) ? 1 : 0;
+    unsentCount += recordLatency(sendNanos, timeoutNanos) ? 1 : 0;
   }
 
   /** Returns false for a request of the warm-up. */
-  private boolean recordLatency(@Nullable String shape, long sendNanos, long latencyNanos) {
+  private boolean recordSent(String shape, String endpoint, long sendNanos, long latencyNanos) {
+    if (!recordLatency(sendNanos, latencyNanos)) {
+      return false;
+    }
+    getHistogram(shapes, shape).recordValue(latencyNanos / 1_000);
+    getHistogram(endpoints, endpoint).recordValue(latencyNanos / 1_000);
+    return true;
+  }
+
+  private static Histogram getHistogram(Map<String, Histogram> histograms, String name) {
+    return histograms.computeIfAbsent(name, _ -> new Histogram(SIGNIFICANT_DIGITS));
+  }
+
+  /** Returns false for a request of the warm-up. */
+  private boolean recordLatency(long sendNanos, long latencyNanos) {
     if (sendNanos < schedule.measurementStartNanos()) {
       return false;
     }
@@ -56,11 +72,6 @@ final class LatencyRecorder {
       seconds.add(new Histogram(SIGNIFICANT_DIGITS));
     }
     seconds.get(second).recordValue(latencyNanos / 1_000);
-    if (shape != null) {
-      shapes
-          .computeIfAbsent(shape, name -> new Histogram(SIGNIFICANT_DIGITS))
-          .recordValue(latencyNanos / 1_000);
-    }
     return true;
   }
 
@@ -71,9 +82,7 @@ final class LatencyRecorder {
           seconds.subList(first, Math.min(seconds.size(), first + WINDOW_SECONDS));
       worstWindowP99 = Math.max(worstWindowP99, summarizeHistograms(window).p99());
     }
-    Map<String, Report.Latency> shapeLatencies = new TreeMap<>();
-    shapes.forEach(
-        (shape, histogram) -> shapeLatencies.put(shape, summarizeHistograms(List.of(histogram))));
+    Map<String, Report.Latency> shapeLatencies = summarizeEach(shapes);
     return new Report.StreamSummary(
         successCount / schedule.getMeasuredSeconds(),
         summarizeHistograms(seconds),
@@ -90,8 +99,14 @@ final class LatencyRecorder {
         unsentCount,
         sendDelayP99,
         shapeLatencies,
+        summarizeEach(endpoints),
         seconds.stream().map(histogram -> histogram.getValueAtPercentile(99) / 1e3).toList(),
         seconds.stream().map(histogram -> histogram.getValueAtPercentile(50) / 1e3).toList());
+  }
+
+  private static Map<String, Report.Latency> summarizeEach(Map<String, Histogram> histograms) {
+    return new TreeMap<>(
+        Maps.transformValues(histograms, histogram -> summarizeHistograms(List.of(histogram))));
   }
 
   private static Report.Latency summarizeHistograms(List<Histogram> histograms) {

@@ -1,7 +1,6 @@
 package org.nunatak.bench.driver;
 
 import java.util.random.RandomGenerator;
-import org.nunatak.bench.http.HttpConnection;
 import org.nunatak.bench.http.HttpResponse;
 
 /**
@@ -14,14 +13,15 @@ final class NetworkStream extends RequestStream {
   }
 
   @Override
-  void runClient(int clientIndex, HttpConnection connection, RandomGenerator random) {
+  void runClient(int clientIndex, RandomGenerator random) {
     for (long sendNanos = pacer.awaitSendTime();
         sendNanos != Pacer.FINISHED;
         sendNanos = pacer.awaitSendTime()) {
       measureRequest(
+          clientIndex,
           "round-trip",
           sendNanos,
-          () -> {
+          connection -> {
             HttpResponse response = connection.sendGet();
             return new HttpResponse(200, response.head(), response.body());
           });

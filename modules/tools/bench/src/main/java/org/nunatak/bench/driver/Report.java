@@ -15,6 +15,7 @@ import org.nunatak.runtime.DurableFiles;
 /** The figures of one run. Latencies are in milliseconds, from the scheduled send time. */
 public record Report(
     long baseTripleCount,
+    double startEpochSeconds,
     double durationSeconds,
     double driverCoreCount,
     Map<String, StreamSummary> streams,
@@ -35,6 +36,7 @@ public record Report(
    * @param longestStall the longest time without a successful response
    * @param unsentCount scheduled requests that no client was free to send; they count as failed
    * @param sendDelayP99 how late the driver sent requests although a client was idle
+   * @param endpoints the latencies by the host and port that received the requests
    * @param p99BySecond the p99 of the requests scheduled in each second
    * @param p50BySecond their median
    */
@@ -48,6 +50,7 @@ public record Report(
       long unsentCount,
       double sendDelayP99,
       Map<String, Latency> shapes,
+      Map<String, Latency> endpoints,
       List<Double> p99BySecond,
       List<Double> p50BySecond) {}
 

@@ -22,23 +22,25 @@ abstract class RequestStream {
   /** Sends one request. */
   @FunctionalInterface
   interface Exchange {
-    HttpResponse send() throws IOException;
+    HttpResponse send(HttpConnection connection) throws IOException;
   }
 
   final DriverContext context;
   final StreamSettings settings;
   final Pacer pacer;
   private final LatencyRecorder recorder;
+  private final ConnectionSource connections;
 
   RequestStream(DriverContext context, StreamSettings settings) {
     this.context = context;
     this.settings = settings;
+    this.connections = new ConnectionSource(context, settings);
     this.pacer = new Pacer(context.schedule(), settings.ratePerSecond());
     this.recorder = new LatencyRecorder(context.schedule(), context.connectionSettings().timeout());
   }
 
   /** Sends requests until the pacer finishes. */
-  abstract void runClient(int clientIndex, HttpConnection connection, RandomGenerator random);
+  abstract void runClient(int clientIndex, RandomGenerator random);
 
   /**
    * Runs the checks that were too expensive to run beside the measurement, and begins no expensive
@@ -53,42 +55,41 @@ abstract class RequestStream {
     for (int index = 0; index < settings.clientCount(); index++) {
       int clientIndex = index;
       SplittableRandom random = seeds.split();
-      HttpConnection connection =
-          new HttpConnection(settings.urls(), clientIndex, context.connectionSettings());
-      clients.add(
-          Executors.callable(
-              () -> {
-                try (connection) {
-                  runClient(clientIndex, connection, random);
-                }
-              },
-              true));
+      clients.add(Executors.callable(() -> runClient(clientIndex, random), true));
     }
     return clients;
   }
 
   /** Sends a request and records its latency. Returns null after an I/O error. */
-  final @Nullable HttpResponse measureRequest(String shape, long sendNanos, Exchange exchange) {
-    try {
-      HttpResponse response = exchange.send();
-      if (response.isSuccessful()) {
-        recorder.recordSuccess(shape, sendNanos, System.nanoTime());
-      } else {
-        recordError(shape, sendNanos, response.describe());
-      }
-      return response;
-    } catch (IOException e) {
-      recordError(shape, sendNanos, String.valueOf(e.getMessage()));
-      return null;
-    }
+  final @Nullable HttpResponse measureRequest(
+      int clientIndex, String shape, long sendNanos, Exchange exchange) {
+    return connections.<@Nullable HttpResponse>useConnection(
+        clientIndex,
+        connection -> {
+          String endpoint = connection.getAuthority();
+          try {
+            HttpResponse response = exchange.send(connection);
+            if (response.isSuccessful()) {
+              recorder.recordSuccess(shape, endpoint, sendNanos, System.nanoTime());
+            } else {
+              recordError(shape, endpoint, sendNanos, response.describe());
+            }
+            return response;
+          } catch (IOException e) {
+            recordError(shape, endpoint, sendNanos, String.valueOf(e.getMessage()));
+            return null;
+          }
+        });
   }
 
   /** Sends a query and records its latency. Returns null if it fails. */
-  final @Nullable SelectResult measureQuery(
-      HttpConnection connection, Query query, long sendNanos) {
+  final @Nullable SelectResult measureQuery(int clientIndex, Query query, long sendNanos) {
     HttpResponse response =
         measureRequest(
-            query.shape().getName(), sendNanos, () -> connection.sendQuery(query.text(), ""));
+            clientIndex,
+            query.getLabel(),
+            sendNanos,
+            connection -> connection.sendQuery(query.text(), ""));
     if (response == null || !response.isSuccessful()) {
       return null;
     }
@@ -104,8 +105,8 @@ abstract class RequestStream {
     context.problems().addWrongAnswer(query.shape().getName(), fault + "\n" + query.text());
   }
 
-  private void recordError(String shape, long sendNanos, String description) {
-    recorder.recordError(shape, sendNanos);
+  private void recordError(String shape, String endpoint, long sendNanos, String description) {
+    recorder.recordError(shape, endpoint, sendNanos);
     context.problems().addError(shape, description);
     if (settings.ratePerSecond() == 0) {
       Schedule.sleepUntil(System.nanoTime() + ERROR_BACKOFF_NANOS);
@@ -114,6 +115,7 @@ abstract class RequestStream {
 
   /** Returns the figures. Call it once, after all clients have finished. */
   final Report.StreamSummary summarize() {
+    connections.close();
     pacer.drainBacklog(recorder::recordUnsent);
     return recorder.summarize(pacer.getSendDelayP99Millis());
   }

@@ -35,4 +35,8 @@ record Schedule(long startNanos, long measurementStartNanos, AtomicLong end) {
   double getMeasuredSeconds() {
     return (endNanos() - measurementStartNanos) / 1e9;
   }
+
+  double getMeasurementStartEpochSeconds() {
+    return System.currentTimeMillis() / 1e3 - (System.nanoTime() - measurementStartNanos) / 1e9;
+  }
 }

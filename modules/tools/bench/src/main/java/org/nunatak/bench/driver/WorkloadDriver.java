@@ -42,8 +42,7 @@ public final class WorkloadDriver {
       streams.put("analytic", new AnalyticStream(context, workload.analytic()));
     }
     if (workload.commits() != null) {
-      streams.put(
-          "commits", new CommitStream(context, workload.commits(), workload.shard().count()));
+      streams.put("commits", new CommitStream(context, workload.commits()));
     }
     if (workload.network() != null) {
       streams.put("network", new NetworkStream(context, workload.network()));
@@ -72,6 +71,7 @@ public final class WorkloadDriver {
     }
     return new Report(
         context.timeline().getGraph(0).getBaseRelease().getTripleCount(),
+        context.schedule().getMeasurementStartEpochSeconds(),
         context.schedule().getMeasuredSeconds(),
         driverCoreCount,
         summaries,
@@ -99,11 +99,11 @@ public final class WorkloadDriver {
             ? graph.getDefaultDeltaTripleCount()
             : workload.deltaTripleCount();
     return new DriverContext(
+        workload,
         Schedule.startNow(workload.warmup(), workload.duration()),
-        workload.connectionSettings(),
         new ReleaseTimeline(graph, deltaTripleCount, workload.hasExternalLoads()),
         revisions,
-        new EntitySampler(graph, workload.zipfExponent()),
+        new EntitySampler(graph, workload.keyDistribution()),
         new ProblemLog());
   }
 

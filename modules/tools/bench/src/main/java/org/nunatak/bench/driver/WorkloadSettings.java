@@ -6,6 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.bench.graph.Shard;
 import org.nunatak.bench.http.ConnectionSettings;
+import org.nunatak.bench.workload.KeyDistribution;
 
 /**
  * The settings of one run. A null stream does not run.
@@ -15,6 +16,8 @@ import org.nunatak.bench.http.ConnectionSettings;
  * @param shard the proteins that this driver commits to, if several drivers run at once
  * @param deltaTripleCount the size of each delta, or 0 for the generator's default
  * @param hasExternalLoads whether another process loads the following deltas during the run
+ * @param changesDrafts whether commits change all predicates, and not only those of annotations
+ * @param routesRandomly whether each request goes to a random URL, and not to that of its client
  * @param metricsUrls the nodes whose traffic is reported
  */
 public record WorkloadSettings(
@@ -24,10 +27,12 @@ public record WorkloadSettings(
     Duration duration,
     Duration checkTimeLimit,
     long seed,
-    double zipfExponent,
+    KeyDistribution keyDistribution,
     Shard shard,
     long deltaTripleCount,
     boolean hasExternalLoads,
+    boolean changesDrafts,
+    boolean routesRandomly,
     @Nullable StreamSettings interactive,
     @Nullable StreamSettings analytic,
     @Nullable StreamSettings commits,

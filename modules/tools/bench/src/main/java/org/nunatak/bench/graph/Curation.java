@@ -12,9 +12,14 @@ import java.util.List;
  */
 public final class Curation implements Property {
   public static final String REVISION = Vocabulary.SCHEMA + "revision";
-  private static final String ANNOTATION = Vocabulary.SCHEMA + "annotation";
+  public static final String ANNOTATION = Vocabulary.SCHEMA + "annotation";
+  public static final String ANNOTATION_CLASS = Vocabulary.SCHEMA + "Annotation";
+  public static final String TERM = Vocabulary.SCHEMA + "term";
+  public static final String SOURCE = Vocabulary.DCT + "source";
+  public static final String EVIDENCE = Vocabulary.SCHEMA + "evidence";
+  public static final String COMMENT = Vocabulary.RDFS + "comment";
   private static final int ANNOTATION_TRIPLE_COUNT = 6;
-  private static final int MEAN_ANNOTATION_COUNT = 3;
+  public static final int MEAN_ANNOTATION_COUNT = 3;
 
   /** One functional annotation of a protein. */
   public record Annotation(long hash, long term, long paper, String evidence) {
@@ -70,11 +75,11 @@ public final class Curation implements Property {
     for (Annotation annotation : annotations) {
       String iri = annotation.getIri();
       output.addLink(subject, ANNOTATION, iri);
-      output.addLink(iri, Vocabulary.TYPE, Vocabulary.SCHEMA + "Annotation");
-      output.addLink(iri, Vocabulary.SCHEMA + "term", graph.getIri(Kind.TERM, annotation.term()));
-      output.addLink(iri, Vocabulary.DCT + "source", graph.getIri(Kind.PAPER, annotation.paper()));
-      output.addText(iri, Vocabulary.SCHEMA + "evidence", annotation.evidence(), "");
-      output.addText(iri, Vocabulary.RDFS + "comment", annotation.getComment(), "");
+      output.addLink(iri, Vocabulary.TYPE, ANNOTATION_CLASS);
+      output.addLink(iri, TERM, graph.getIri(Kind.TERM, annotation.term()));
+      output.addLink(iri, SOURCE, graph.getIri(Kind.PAPER, annotation.paper()));
+      output.addText(iri, EVIDENCE, annotation.evidence(), "");
+      output.addText(iri, COMMENT, annotation.getComment(), "");
     }
   }
 
@@ -102,14 +107,16 @@ public final class Curation implements Property {
       LifeScienceGraph graph, long seed, long first, long end) {
     List<Annotation> annotations = new ArrayList<>();
     for (long index = first; index < end; index++) {
-      long hash = Hashing.mix(seed, index);
-      annotations.add(
-          new Annotation(
-              hash,
-              Hashing.reduceSkewed(hash, (int) graph.getBaseCount(Kind.TERM)),
-              Hashing.reduce(Hashing.mix(hash, 1), graph.getBaseCount(Kind.PAPER)),
-              Texts.selectSkewed(Texts.EVIDENCE_CODES, Hashing.mix(hash, 2))));
+      annotations.add(createAnnotation(graph, Hashing.mix(seed, index)));
     }
     return annotations;
+  }
+
+  public static Annotation createAnnotation(LifeScienceGraph graph, long hash) {
+    return new Annotation(
+        hash,
+        Hashing.reduceSkewed(hash, (int) graph.getBaseCount(Kind.TERM)),
+        Hashing.reduce(Hashing.mix(hash, 1), graph.getBaseCount(Kind.PAPER)),
+        Texts.selectSkewed(Texts.EVIDENCE_CODES, Hashing.mix(hash, 2)));
   }
 }

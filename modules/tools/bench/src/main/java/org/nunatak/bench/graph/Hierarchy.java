@@ -12,6 +12,7 @@ import java.util.stream.LongStream;
  * also has the preceding sibling or cousin of its parent as a second parent.
  */
 public record Hierarchy(Kind kind) implements Property {
+  public static final String PREDICATE = Vocabulary.RDFS + "subClassOf";
   private static final int FAN_OUT = 4;
   private static final int SECOND_PARENT_PERIOD = 5;
 
@@ -72,7 +73,7 @@ public record Hierarchy(Kind kind) implements Property {
   public void writeTriples(
       LifeScienceGraph graph, long entity, String subject, TripleBuffer output) {
     for (long parent : getParents(entity)) {
-      output.addLink(subject, Vocabulary.RDFS + "subClassOf", graph.getIri(kind, parent));
+      output.addLink(subject, PREDICATE, graph.getIri(kind, parent));
     }
   }
 }

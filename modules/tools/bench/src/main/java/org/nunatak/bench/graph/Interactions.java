@@ -6,7 +6,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
  * Directed protein interactions. They stay within a complex, so the graph has many short cycles.
  */
 public final class Interactions implements Property {
-  private static final String PREDICATE = Vocabulary.SCHEMA + "interactsWith";
+  public static final String PREDICATE = Vocabulary.SCHEMA + "interactsWith";
   private static final int COMPLEX_SIZE = 16;
   private static final int EDGE_PERIOD = 4;
 

@@ -82,7 +82,7 @@ public final class LifeScienceGraph {
     return getEdges(link, source).getTargets(source);
   }
 
-  /** Returns the target of a link that has exactly one per source. */
+  /** Returns the target in the first slot of {@code source}, which a link with no edge also has. */
   public long getTarget(Link link, long source) {
     return getEdges(link, source).getTarget(source, 0);
   }

@@ -24,6 +24,10 @@ public record Link(
     return minDegree + Hashing.getSkewedMean(maxDegree - minDegree + 1);
   }
 
+  public double getMeanInDegree() {
+    return getMeanTripleCount() * source.weight / target.weight;
+  }
+
   @Override
   public void writeTriples(
       LifeScienceGraph graph, long entity, String subject, TripleBuffer output) {

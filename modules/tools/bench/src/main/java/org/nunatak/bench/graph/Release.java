@@ -44,7 +44,7 @@ public final class Release {
           kinds.contains(kind) ? Math.max(MIN_ENTITY_COUNT, Math.round(scale * kind.weight)) : 0;
       entities.put(kind, new EntityRange(night * ENTITY_STRIDE, count));
     }
-    for (Link link : Schema.getLinks()) {
+    for (Link link : Schema.getProperties(Link.class)) {
       if (kinds.contains(link.source())) {
         Release targetRelease = base == null || link.isWithinRelease() ? this : base;
         long linkSeed = Hashing.mix(Hashing.mix(seed, night), link.predicate().hashCode());

@@ -16,6 +16,7 @@ import static org.nunatak.bench.graph.Vocabulary.DCT;
 import static org.nunatak.bench.graph.Vocabulary.RDFS;
 import static org.nunatak.bench.graph.Vocabulary.SCHEMA;
 
+import com.google.common.collect.ImmutableSet;
 import java.util.ArrayList;
 import java.util.List;
 import org.nunatak.bench.graph.NumberAttribute.Format;
@@ -146,14 +147,20 @@ public final class Schema {
           SCHEMA + "name",
           (entity, hash) -> "Journal of " + Texts.createSentence(hash, 3));
 
+  /** The text attributes that have few distinct values. */
+  public static final ImmutableSet<TextAttribute> CATEGORIES =
+      ImmutableSet.of(
+          GENE_ORGANISM, ASSAY_TYPE, ACTIVITY_MEASURE, TRIAL_STATUS, INSTITUTION_COUNTRY);
+
   private Schema() {}
 
   static List<Property> getProperties(Kind kind) {
     return PROPERTIES.stream().filter(property -> property.getKind() == kind).toList();
   }
 
-  static List<Link> getLinks() {
-    return PROPERTIES.stream().filter(Link.class::isInstance).map(Link.class::cast).toList();
+  /** Returns the properties of all kinds that are instances of {@code type}. */
+  public static <P> List<P> getProperties(Class<P> type) {
+    return PROPERTIES.stream().filter(type::isInstance).map(type::cast).toList();
   }
 
   static double getMeanTripleCount(Kind kind) {

@@ -87,6 +87,11 @@ public final class HttpConnection implements AutoCloseable {
     return exchange(createRequest("POST", ""), new EntityTemplate(-1, TRIPLES_TYPE, null, writer));
   }
 
+  /** Returns the host and port to which the next request goes. */
+  public String getAuthority() {
+    return urls.get(urlIndex).getAuthority();
+  }
+
   public HttpResponse sendGet() throws IOException {
     return exchange(createRequest("GET", ""), null);
   }

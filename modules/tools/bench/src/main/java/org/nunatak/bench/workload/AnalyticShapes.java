@@ -52,7 +52,7 @@ final class AnalyticShapes {
 
   static List<Shape> createShapes() {
     return List.of(
-        new Shape(
+        new TemplateShape(
             "class-sizes",
             """
             SELECT ?class (COUNT(*) AS ?count) WHERE {
@@ -65,7 +65,7 @@ final class AnalyticShapes {
                 model.addRow(kind.classIri, model.graph.streamEntities(kind).count());
               }
             }),
-        new Shape(
+        new TemplateShape(
                 "busiest-journals",
                 """
                 SELECT ?journal ?name (COUNT(?paper) AS ?count) WHERE {
@@ -86,7 +86,7 @@ final class AnalyticShapes {
                   model.rows.keepHighest(2, 20);
                 })
             .withNumber(1995, 2015),
-        new Shape(
+        new TemplateShape(
                 "most-cited-papers",
                 """
                 SELECT ?cited (COUNT(*) AS ?count) WHERE {
@@ -107,7 +107,7 @@ final class AnalyticShapes {
                         1,
                         20))
             .withNumber(1995, 2015),
-        new Shape(
+        new TemplateShape(
                 "potency-by-organism",
                 """
                 SELECT ?organism (COUNT(*) AS ?count) WHERE {
@@ -130,7 +130,7 @@ final class AnalyticShapes {
                                     model.getTarget(
                                         ASSAY_TARGET, model.getTarget(ACTIVITY_ASSAY, activity))))))
             .withNumber(690, 710),
-        new Shape(
+        new TemplateShape(
                 "papers-by-country",
                 """
                 SELECT ?country (COUNT(DISTINCT ?paper) AS ?count) WHERE {
@@ -153,7 +153,7 @@ final class AnalyticShapes {
                                             model.getTarget(AUTHOR_INSTITUTION, author)))
                                     .distinct())))
             .withNumber(2000, 2020),
-        new Shape(
+        new TemplateShape(
                 "title-word-trend",
                 """
                 SELECT ?year (COUNT(*) AS ?count) WHERE {
@@ -169,7 +169,7 @@ final class AnalyticShapes {
                                 model.getText(PAPER_TITLE, paper).contains(model.getWord()))
                             .mapToObj(paper -> model.getCell(PAPER_YEAR, paper))))
             .withNumber(0, 40),
-        new Shape(
+        new TemplateShape(
                 "enrollment-by-country",
                 """
                 SELECT ?country ?phase (COUNT(*) AS ?count) (SUM(?enrollment) AS ?total)
@@ -182,7 +182,7 @@ final class AnalyticShapes {
                 """,
                 AnalyticShapes::addEnrollmentStatistics)
             .withNumber(11_000, 15_000),
-        new Shape(
+        new TemplateShape(
                 "triangle-count",
                 """
                 SELECT (COUNT(*) AS ?count) WHERE {
@@ -202,7 +202,7 @@ final class AnalyticShapes {
                                         third -> INTERACTIONS.hasEdge(model.graph, third, first)))
                             .count()))
             .withNumber(50_000, 50_020),
-        new Shape(
+        new TemplateShape(
                 "ontology-branch-members",
                 """
                 SELECT ?organism (COUNT(DISTINCT ?member) AS ?count) WHERE {
@@ -225,7 +225,7 @@ final class AnalyticShapes {
                           .mapToObj(protein -> getOrganism(model, protein)));
                 })
             .withNumber(1, 4),
-        new Shape(
+        new TemplateShape(
                 "drugs-without-trials",
                 """
                 SELECT ?ringCount (COUNT(*) AS ?count) WHERE {
@@ -245,7 +245,7 @@ final class AnalyticShapes {
                             .mapToObj(drug -> model.getCell(COMPOUND_RING_COUNT, drug))))
             .withNumber(500, 800),
         // Every snapshot has one revision and at least one complete annotation per protein.
-        new Shape(
+        new TemplateShape(
                 "curation-coverage",
                 """
                 SELECT ?organism (COUNT(?version) AS ?count) WHERE {
@@ -261,7 +261,7 @@ final class AnalyticShapes {
                         streamHeavyProteins(model)
                             .mapToObj(protein -> getOrganism(model, protein))))
             .withNumber(5_000, 20_000),
-        new Shape(
+        new TemplateShape(
                 "promiscuity-histogram",
                 """
                 SELECT ?targetCount (COUNT(*) AS ?count) WHERE {
@@ -291,7 +291,7 @@ final class AnalyticShapes {
                             .filter(targetCount -> targetCount > 0)
                             .boxed()))
             .withNumber(690, 710),
-        new Shape(
+        new TemplateShape(
                 "journal-self-citations",
                 """
                 SELECT ?year (COUNT(*) AS ?count) WHERE {

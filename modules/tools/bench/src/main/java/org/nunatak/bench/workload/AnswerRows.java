@@ -23,6 +23,7 @@ import org.nunatak.bench.graph.Hashing;
  */
 public final class AnswerRows {
   private List<List<@Nullable Object>> rows = new ArrayList<>();
+  private @Nullable RowLimit limit;
 
   /** Returns a row, with numbers converted to {@link Double}. */
   static List<@Nullable Object> createRow(@Nullable Object... cells) {
@@ -54,6 +55,16 @@ public final class AnswerRows {
     return rows;
   }
 
+  /** Makes these rows the candidates among which {@code limit} lets the store choose. */
+  void setLimit(@Nullable RowLimit limit) {
+    this.limit = limit;
+  }
+
+  /** Returns the number of rows of a correct result. */
+  int getReturnedRowCount() {
+    return limit == null ? rows.size() : Math.min(rows.size(), limit.rowCount());
+  }
+
   /** Applies DISTINCT. */
   void removeDuplicates() {
     rows = new ArrayList<>(new LinkedHashSet<>(rows));
@@ -73,18 +84,21 @@ public final class AnswerRows {
     rows.add(row);
   }
 
-  /** Applies {@code ORDER BY DESC(column) firstColumn LIMIT limit}. */
-  void keepHighest(int column, int limit) {
-    setHighest(rows.stream(), column, limit);
+  /** Applies {@code ORDER BY DESC(column) firstColumn LIMIT rowCount}. */
+  void keepHighest(int column, int rowCount) {
+    setHighest(rows.stream(), column, rowCount);
   }
 
   /** Replaces the rows by the highest {@code candidates}, as in {@link #keepHighest}. */
-  void setHighest(Stream<List<@Nullable Object>> candidates, int column, int limit) {
-    rows = candidates.collect(Comparators.least(limit, createRanking(column)));
+  void setHighest(Stream<List<@Nullable Object>> candidates, int column, int rowCount) {
+    rows = candidates.collect(Comparators.least(rowCount, createRanking(column)));
   }
 
   /** Compares with {@code other} as a sequence if {@code ordered}, and otherwise as a multiset. */
   public boolean matches(AnswerRows other, boolean ordered) {
+    if (limit != null) {
+      return limit.permits(rows, other.rows);
+    }
     return rows.size() == other.rows.size()
         && (ordered ? rows.equals(other.rows) : computeDigest() == other.computeDigest());
   }
@@ -93,6 +107,9 @@ public final class AnswerRows {
   public String describeDifference(AnswerRows actual) {
     Multiset<List<@Nullable Object>> expectedRows = HashMultiset.create(rows);
     Multiset<List<@Nullable Object>> actualRows = HashMultiset.create(actual.rows);
+    if (limit != null && Multisets.containsOccurrences(expectedRows, actualRows)) {
+      return "expected %s of %d rows, actual %s".formatted(limit, rows.size(), actual.rows);
+    }
     if (expectedRows.equals(actualRows)) {
       return "wrong order: expected " + rows + ", actual " + actual.rows;
     }

@@ -31,7 +31,7 @@ final class BiologyShapes {
 
   static List<Shape> createShapes() {
     return List.of(
-        new Shape(
+        new TemplateShape(
                 "interaction-triangles",
                 """
                 SELECT ?second ?third ?name WHERE {
@@ -53,7 +53,7 @@ final class BiologyShapes {
                   }
                 })
             .withKey(PROTEIN),
-        new Shape(
+        new TemplateShape(
                 "indirect-partners",
                 """
                 SELECT DISTINCT ?partner ?mass WHERE {
@@ -77,7 +77,7 @@ final class BiologyShapes {
                 })
             .withKey(PROTEIN)
             .withNumber(5_000, 100_000),
-        new Shape(
+        new TemplateShape(
                 "term-ancestors",
                 """
                 SELECT DISTINCT ?ancestor ?label ?germanLabel WHERE {
@@ -98,7 +98,7 @@ final class BiologyShapes {
                   }
                 })
             .withKey(TERM),
-        new Shape(
+        new TemplateShape(
                 "term-members",
                 """
                 SELECT ?member ?name ?symbol ?organism WHERE {
@@ -117,7 +117,7 @@ final class BiologyShapes {
                   }
                 })
             .withKey(TERM),
-        new Shape(
+        new TemplateShape(
                 "disease-trials",
                 """
                 SELECT DISTINCT ?trial ?title ?phase ?start WHERE {
@@ -143,7 +143,7 @@ final class BiologyShapes {
                 })
             .withKey(DISEASE)
             .withNumber(11_000, 17_000),
-        new Shape(
+        new TemplateShape(
                 "untested-disease-targets",
                 """
                 SELECT ?target ?symbol ?chromosome WHERE {

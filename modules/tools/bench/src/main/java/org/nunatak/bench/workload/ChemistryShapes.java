@@ -40,7 +40,7 @@ final class ChemistryShapes {
 
   static List<Shape> createShapes() {
     return List.of(
-        new Shape(
+        new TemplateShape(
                 "compound-card",
                 """
                 SELECT ?name ?weight ?ringCount ?smiles WHERE {
@@ -57,7 +57,7 @@ final class ChemistryShapes {
                       model.getCell(COMPOUND_SMILES, compound));
                 })
             .withKey(COMPOUND),
-        new Shape(
+        new TemplateShape(
                 "compound-targets",
                 """
                 SELECT ?symbol ?measure ?potency ?assayType WHERE {
@@ -80,7 +80,7 @@ final class ChemistryShapes {
                   }
                 })
             .withKey(COMPOUND),
-        new Shape(
+        new TemplateShape(
                 "potent-disease-compounds",
                 """
                 SELECT ?activity ?potency ?name WHERE {
@@ -104,7 +104,7 @@ final class ChemistryShapes {
                 })
             .withKey(DISEASE)
             .withNumber(600, 900),
-        new Shape(
+        new TemplateShape(
                 "assay-summary",
                 """
                 SELECT ?measure (COUNT(*) AS ?count) (MAX(?potency) AS ?best) (SUM(?ringCount) AS ?rings) WHERE {
@@ -135,7 +135,7 @@ final class ChemistryShapes {
                                             model.getTarget(ACTIVITY_COMPOUND, activity)))
                                     .sum())))
             .withKey(ASSAY),
-        new Shape(
+        new TemplateShape(
                 "compound-evidence",
                 """
                 SELECT DISTINCT ?source ?title WHERE {
@@ -157,7 +157,7 @@ final class ChemistryShapes {
                   model.rows.removeDuplicates();
                 })
             .withKey(COMPOUND),
-        new Shape(
+        new TemplateShape(
                 "sponsor-pipeline",
                 """
                 SELECT ?trial ?name ?indication ?size WHERE {

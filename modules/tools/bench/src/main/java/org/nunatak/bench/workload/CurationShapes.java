@@ -24,7 +24,7 @@ final class CurationShapes {
 
   static List<Shape> createShapes() {
     return List.of(
-        new Shape(
+        new TemplateShape(
                 "protein-card",
                 """
                 SELECT ?revision ?name ?mass ?sequence ?symbol ?organism WHERE {
@@ -45,7 +45,7 @@ final class CurationShapes {
                       model.getCell(GENE_ORGANISM, gene));
                 })
             .withKey(PROTEIN),
-        new Shape(
+        new TemplateShape(
                 "protein-annotations",
                 """
                 SELECT ?revision ?annotation ?evidence ?comment ?termLabel ?title ?year WHERE {
@@ -70,7 +70,7 @@ final class CurationShapes {
                   }
                 })
             .withKey(PROTEIN),
-        new Shape(
+        new TemplateShape(
                 "partner-evidence-counts",
                 """
                 SELECT ?protein ?revision ?evidence (COUNT(?annotation) AS ?count) WHERE {
@@ -89,7 +89,7 @@ final class CurationShapes {
                   model.rows.countDuplicates();
                 })
             .withKey(PROTEIN),
-        new Shape(
+        new TemplateShape(
                 "inferred-annotations",
                 """
                 SELECT DISTINCT ?revision ?ancestor WHERE {
@@ -107,7 +107,7 @@ final class CurationShapes {
                   model.rows.removeDuplicates();
                 })
             .withKey(PROTEIN),
-        new Shape(
+        new TemplateShape(
                 "symbol-experimental-terms",
                 """
                 SELECT ?protein ?revision ?term WHERE {
@@ -137,7 +137,7 @@ final class CurationShapes {
                   }
                 })
             .withKey(GENE),
-        new Shape(
+        new TemplateShape(
                 "protein-list",
                 """
                 SELECT ?protein ?revision ?name ?paper WHERE {

@@ -30,7 +30,7 @@ final class LiteratureShapes {
 
   static List<Shape> createShapes() {
     return List.of(
-        new Shape(
+        new TemplateShape(
                 "paper-card",
                 """
                 SELECT ?title ?journalName ?authorName ?institutionName ?country ?abstract WHERE {
@@ -55,7 +55,7 @@ final class LiteratureShapes {
                   }
                 })
             .withKey(PAPER),
-        new Shape(
+        new TemplateShape(
                 "latest-citations",
                 """
                 SELECT ?paper ?year ?title WHERE {
@@ -72,7 +72,7 @@ final class LiteratureShapes {
                   model.rows.keepHighest(1, 10);
                 })
             .withKey(PAPER),
-        new Shape(
+        new TemplateShape(
                 "coauthors",
                 """
                 SELECT DISTINCT ?coauthor ?name ?country WHERE {
@@ -96,7 +96,7 @@ final class LiteratureShapes {
                   model.rows.removeDuplicates();
                 })
             .withKey(AUTHOR),
-        new Shape(
+        new TemplateShape(
                 "institution-title-search",
                 """
                 SELECT DISTINCT ?paper ?title WHERE {
@@ -117,7 +117,7 @@ final class LiteratureShapes {
                 })
             .withKey(INSTITUTION)
             .withNumber(0, 100),
-        new Shape(
+        new TemplateShape(
                 "co-citations",
                 """
                 SELECT ?other (COUNT(?paper) AS ?count) WHERE {
@@ -140,7 +140,7 @@ final class LiteratureShapes {
                 })
             .withKey(PAPER)
             .withNumber(1990, 2010),
-        new Shape(
+        new TemplateShape(
                 "disease-literature",
                 """
                   SELECT ?paper ?year ?title WHERE {
@@ -169,7 +169,7 @@ final class LiteratureShapes {
                 })
             .withKey(DISEASE)
             .withNumber(1990, 2020),
-        new Shape(
+        new TemplateShape(
                 "recent-protein-authors",
                 """
                 SELECT ?paper ?year ?name WHERE {

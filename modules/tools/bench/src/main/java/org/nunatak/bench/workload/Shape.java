@@ -2,56 +2,24 @@ package org.nunatak.bench.workload;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.collect.ImmutableList;
-import com.google.common.collect.ImmutableMap;
-import java.time.LocalDate;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.nunatak.bench.graph.Kind;
 import org.nunatak.bench.graph.LifeScienceGraph;
-import org.nunatak.bench.graph.Schema;
-import org.nunatak.bench.graph.Texts;
-import org.nunatak.bench.graph.Vocabulary;
 
-/**
- * A query template, with the function that computes its answer from the generated graph.
- *
- * <p>The template may contain {@code $keys} (the IRIs of Zipf-distributed entities), {@code
- * $symbol} (the symbol of such a gene), and {@code $number} (uniform in a range) or that number as
- * {@code $hundredths}, as a {@code $date}, as the IRI of a {@code $term} or as the index of a
- * {@code $word}. A shape that reads curated data projects {@code ?revision}, and {@code ?protein}
- * unless that is its key.
- */
-public final class Shape {
-  private static final ImmutableMap<String, String> NAMESPACES =
-      ImmutableMap.of("ls:", Vocabulary.SCHEMA, "rdfs:", Vocabulary.RDFS, "dct:", Vocabulary.DCT);
-
-  private final String name;
-  private final String template;
-  private final Consumer<ShapeContext> evaluator;
-  private final boolean ordered;
-  private Kind keyKind = Kind.PROTEIN;
-  private int keyCount;
-  private long numberMinimum;
-  private long numberLimit = 1;
-  private long variantLimit = Long.MAX_VALUE;
-
-  Shape(String name, String body, Consumer<ShapeContext> evaluator) {
-    this.name = name;
-    this.evaluator = evaluator;
-    this.ordered = body.lastIndexOf("ORDER BY") > body.lastIndexOf('}');
-    this.template =
-        NAMESPACES.entrySet().stream()
-                .filter(entry -> body.contains(entry.getKey()))
-                .map(entry -> "PREFIX " + entry.getKey() + " <" + entry.getValue() + ">\n")
-                .collect(Collectors.joining())
-            + body;
+/** A family of queries that differ in their constants, with the computation of their answers. */
+public abstract sealed class Shape permits TemplateShape, JoinShape {
+  /**
+   * The projected variables that identify the curated data of an answer. A shape that reads no such
+   * data projects neither, and one whose only curated protein is its key projects only the
+   * revision.
+   */
+  public record CurationVariables(String protein, String revision) {
+    static final CurationVariables DEFAULT = new CurationVariables("protein", "revision");
   }
 
-  /** Returns the shapes with 3 to 12 patterns and up to 1,000 result rows. */
+  /** Returns the fixed shapes with 3 to 12 patterns and up to 1,000 result rows. */
   public static List<Shape> createInteractiveShapes() {
     return Stream.of(
             CurationShapes.createShapes(),
@@ -62,92 +30,34 @@ public final class Shape {
         .toList();
   }
 
+  /** Returns {@code count} random join trees. The shape at each index is the same in every run. */
+  public static List<Shape> createRandomShapes(int count) {
+    checkArgument(count >= 0, "the number of random shapes %s must not be negative", count);
+    return IntStream.range(0, count).<Shape>mapToObj(JoinShapeGenerator::generateShape).toList();
+  }
+
   /** Returns the shapes that join and aggregate whole predicates. */
   public static List<Shape> createAnalyticShapes() {
     return AnalyticShapes.createShapes();
   }
 
-  Shape withKey(Kind kind) {
-    return withKeys(kind, 1);
-  }
+  /** Returns the name under which latencies are reported, which similar shapes may share. */
+  public abstract String getName();
 
-  Shape withKeys(Kind kind, int count) {
-    keyKind = kind;
-    keyCount = count;
-    return this;
-  }
+  /** Returns whether the order of the rows is fully determined, and so part of the answer. */
+  public abstract boolean isOrdered();
 
-  Shape withNumber(long minimum, long limit) {
-    numberMinimum = minimum;
-    numberLimit = limit;
-    return this;
-  }
+  public abstract CurationVariables getCurationVariables();
 
-  /** Restricts the number to at most {@code count} values, evenly spaced in its range. */
+  /** Restricts an analytic shape to at most {@code count} different queries. */
   public Shape limitVariants(long count) {
-    checkArgument(count > 0, "expected at least 1 variant, actual %s", count);
-    variantLimit = count;
     return this;
-  }
-
-  public String getName() {
-    return name;
-  }
-
-  /** Returns whether the order of the rows is part of the answer. */
-  public boolean isOrdered() {
-    return ordered;
   }
 
   /** Draws new arguments. */
-  public Query createQuery(LifeScienceGraph graph, EntitySampler sampler, RandomGenerator random) {
-    ImmutableList<Long> keys =
-        Stream.generate(() -> sampler.sampleEntity(keyKind, random))
-            .limit(keyCount)
-            .distinct()
-            .collect(ImmutableList.toImmutableList());
-    long number = drawNumber(random);
-    StringBuilder text = new StringBuilder(template.length() + 128);
-    int position = 0;
-    for (int start = template.indexOf('$'); start >= 0; start = template.indexOf('$', position)) {
-      text.append(template, position, start);
-      position = start + 1;
-      while (Character.isLetter(template.charAt(position))) {
-        position++;
-      }
-      text.append(formatArgument(template.substring(start, position), graph, keys, number));
-    }
-    return new Query(
-        this, keys, number, text.append(template, position, template.length()).toString());
-  }
+  public abstract Query createQuery(
+      LifeScienceGraph graph, EntitySampler sampler, RandomGenerator random);
 
-  private long drawNumber(RandomGenerator random) {
-    long valueCount = numberLimit - numberMinimum;
-    return variantLimit >= valueCount
-        ? random.nextLong(numberMinimum, numberLimit)
-        : numberMinimum + valueCount * (2 * random.nextLong(variantLimit) + 1) / (2 * variantLimit);
-  }
-
-  private String formatArgument(
-      String placeholder, LifeScienceGraph graph, List<Long> keys, long number) {
-    return switch (placeholder) {
-      case "$keys" ->
-          keys.stream()
-              .map(key -> "<" + graph.getIri(keyKind, key) + ">")
-              .collect(Collectors.joining(" "));
-      case "$symbol" -> '"' + Schema.GENE_SYMBOL.getText(graph, keys.getFirst()) + '"';
-      case "$number" -> Long.toString(number);
-      case "$hundredths" -> Double.toString(number / 100.0);
-      case "$date" -> "\"" + LocalDate.ofEpochDay(number) + "\"^^<" + Vocabulary.XSD + "date>";
-      case "$term" -> "<" + graph.getIri(Kind.TERM, number) + ">";
-      case "$word" -> '"' + Texts.WORDS.get((int) number) + '"';
-      default ->
-          throw new IllegalStateException("unknown placeholder " + placeholder + " in " + name);
-    };
-  }
-
-  AnswerRows evaluate(ShapeContext evaluation) {
-    evaluator.accept(evaluation);
-    return evaluation.rows;
-  }
+  /** Adds the expected rows to {@code model}. */
+  abstract void evaluate(ShapeContext model);
 }

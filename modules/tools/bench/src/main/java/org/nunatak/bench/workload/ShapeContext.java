@@ -33,10 +33,15 @@ final class ShapeContext {
   private final long workLimit;
   private long work;
 
-  ShapeContext(Query query, LifeScienceGraph graph, LongUnaryOperator revisions, long workLimit) {
+  ShapeContext(
+      LifeScienceGraph graph,
+      ImmutableList<Long> keys,
+      long number,
+      LongUnaryOperator revisions,
+      long workLimit) {
     this.graph = graph;
-    this.keys = query.keys();
-    this.number = query.number();
+    this.keys = keys;
+    this.number = number;
     this.revisions = revisions;
     this.workLimit = workLimit;
   }
@@ -111,7 +116,10 @@ final class ShapeContext {
 
   /** Returns the value as a cell of {@link AnswerRows}. */
   Object getCell(NumberAttribute attribute, long entity) {
-    long value = getNumber(attribute, entity);
+    return formatCell(attribute, getNumber(attribute, entity));
+  }
+
+  static Object formatCell(NumberAttribute attribute, long value) {
     return switch (attribute.format()) {
       case INTEGER, IRREGULAR_INTEGER -> (double) value;
       case HUNDREDTHS -> value / 100.0;

@@ -133,6 +133,7 @@ final class ScenarioCluster implements AutoCloseable {
     return new Benchmark(
         startCommand(
             "bench",
+            "--mix=fixed",
             "--streams=" + streams,
             "--query-url=" + joinUrls("/sparql"),
             "--update-url=" + joinUrls("/update"),
