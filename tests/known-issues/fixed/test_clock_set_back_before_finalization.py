@@ -1,4 +1,4 @@
-"""Under cluster version 4, the steps of the clock survive a restart."""
+"""In a directory of release 0.4.0, the steps of the clock survive a restart."""
 
 from clock import FakeClock, check_steps_between_restarts
 from harness import Harness

@@ -1,4 +1,4 @@
-"""An archive of cluster version 4 refuses the times of a clock step that was reverted."""
+"""An archive of an upgraded 0.4.0 node refuses the times of a clock step that was reverted."""
 
 import shutil
 import time

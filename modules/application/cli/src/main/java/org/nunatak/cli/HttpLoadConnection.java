@@ -1,8 +1,6 @@
 package org.nunatak.cli;
 
-import com.google.common.base.Strings;
 import java.io.IOException;
-import java.net.HttpURLConnection;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Objects;
@@ -13,22 +11,18 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.load.client.LoadConnection;
-import org.nunatak.load.protocol.LoadMethods;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.server.LoadRoutes;
 
 /**
  * Sends the requests of a loader over HTTP. Term IDs have a meaning only in one cluster, so all
- * connections of a loader keep to the cluster that answers first. If that answer names none, as in
- * release 0.4.0, the loader keeps to its node.
+ * connections of a loader keep to the cluster that answers first.
  */
 final class HttpLoadConnection implements LoadConnection {
-  private static final String UNNAMED_CLUSTER = "";
 
   /** The state that the connections of one loader share. */
   private record Loader(
-      NodeClient endpoint,
       AtomicReference<@Nullable String> clusterId,
       Set<String> foreignUrls,
       Consumer<String> warningListener) {}
@@ -45,7 +39,7 @@ final class HttpLoadConnection implements LoadConnection {
   HttpLoadConnection(NodeClient client, Consumer<String> warningListener) {
     this(
         client,
-        new Loader(client, new AtomicReference<>(), ConcurrentHashMap.newKeySet(), warningListener),
+        new Loader(new AtomicReference<>(), ConcurrentHashMap.newKeySet(), warningListener),
         Retries.NONE);
   }
 
@@ -63,16 +57,7 @@ final class HttpLoadConnection implements LoadConnection {
             .setBody(LoadRoutes.MEDIA_TYPE, body::writeBody)
             .setReadTimeout(timeout);
     String clusterId = loader.clusterId().get();
-    if (UNNAMED_CLUSTER.equals(clusterId) && !client.equals(loader.endpoint())) {
-      throw reportForeignNode("may belong to another cluster than the endpoint, which names none");
-    }
-    if (UNNAMED_CLUSTER.equals(clusterId) && methodName.equals(LoadMethods.GET_TIMELINE.name())) {
-      // A node of release 0.4.0 lacks this method.
-      return LoadMethods.GET_TIMELINE
-          .responseCodec()
-          .encode(new LoadMethods.TimelineState(0, false));
-    }
-    if (!Strings.isNullOrEmpty(clusterId)) {
+    if (clusterId != null) {
       request.setHeader(LoadRoutes.CLUSTER_HEADER, clusterId);
     }
     try (NodeClient.Response response = sendWithRetries(request)) {
@@ -87,13 +72,7 @@ final class HttpLoadConnection implements LoadConnection {
       if (failure.getHttpStatus() == LoadRoutes.WRONG_CLUSTER_STATUS) {
         throw reportForeignNode("belongs to another cluster");
       }
-      if (failure.getHttpStatus() == HttpURLConnection.HTTP_NOT_FOUND
-          && methodName.equals(LoadMethods.BEGIN_PART.name())) {
-        throw new StoreException(
-            StoreException.Code.INVALID_INPUT,
-            "the node at %s runs a release before 0.5.0, to which this command cannot send over 1 MiB of RDF/XML, JSON-LD or other input that cannot be split; use an upgraded node as --endpoint, or the load command of that node's release"
-                .formatted(getUrl()));
-      }
+
       boolean isRefusal = failure.getHttpStatus() / 100 == 4;
       throw new StoreException(
           isRefusal ? StoreException.Code.INVALID_INPUT : StoreException.Code.UNAVAILABLE,
@@ -101,13 +80,15 @@ final class HttpLoadConnection implements LoadConnection {
     }
   }
 
-  /** A node of release 0.4.0 names no cluster, and neither does another program. */
   private void checkCluster(@Nullable String clusterId) {
-    String expected =
-        loader
-            .clusterId()
-            .compareAndExchange(null, Objects.requireNonNullElse(clusterId, UNNAMED_CLUSTER));
-    if (!Strings.isNullOrEmpty(expected) && !expected.equals(clusterId)) {
+    String expected = loader.clusterId().compareAndExchange(null, clusterId);
+    if (expected == null && clusterId == null) {
+      throw new StoreException(
+          StoreException.Code.INVALID_INPUT,
+          "the server at %s names no cluster; it must be a node of release 0.5.0 or later"
+              .formatted(getUrl()));
+    }
+    if (expected != null && !expected.equals(clusterId)) {
       throw reportForeignNode("does not confirm that it belongs to cluster " + expected);
     }
   }

@@ -25,7 +25,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.load.client.LoadConnection;
-import org.nunatak.load.protocol.LoadMethods;
 
 /** Commands send what their user means, and trust only the kind of response that they asked for. */
 @Timeout(60)
@@ -140,26 +139,11 @@ class ResponseCheckTest {
   }
 
   @Test
-  void aLoaderKeepsToAnEndpointThatNamesNoCluster() throws IOException {
+  void aLoaderRefusesAnEndpointThatNamesNoCluster() throws IOException {
     setHandler(exchange -> sendResponse(exchange, 200, "Content-Type", "application/octet-stream"));
     LoadConnection endpoint = new HttpLoadConnection(NodeClient.create(url, null, null), _ -> {});
-    sendLoadRequest(endpoint);
 
-    assertThatThrownBy(() -> sendLoadRequest(endpoint.connectTo(url)))
-        .hasMessageContaining("may belong to another cluster");
-    sendLoadRequest(endpoint.withOverloadTimeout(Duration.ZERO));
-    assertThat(requests).hasSize(2);
-  }
-
-  @Test
-  void aLoaderExplainsThatANodeLacksStreamedParts() throws IOException {
-    setHandler(exchange -> sendResponse(exchange, 404));
-    LoadConnection endpoint = new HttpLoadConnection(NodeClient.create(url, null, null), _ -> {});
-
-    assertThatThrownBy(() ->
-            endpoint.sendRequest(
-                LoadMethods.BEGIN_PART.name(), output -> output.write(1), Duration.ZERO))
-        .hasMessageContainingAll("release before 0.5.0", "RDF/XML", "use an upgraded node");
+    assertThatThrownBy(() -> sendLoadRequest(endpoint)).hasMessageContaining("names no cluster");
   }
 
   @Test

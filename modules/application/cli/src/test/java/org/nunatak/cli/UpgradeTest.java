@@ -48,6 +48,7 @@ class UpgradeTest {
             + START_COMMAND
             + "$(ls -d my-cluster/node-*/ | wc -l)");
     assertExpectedStatements();
+    assertThat(program.runSuccessfully("bin/nunatak upgrade status")).contains("Cluster version 5");
     if (!isBeforeVersion4(archive)) {
       assertExpectedMetadata();
       assertThat(program.runSuccessfully("bin/nunatak jobs")).contains("succeeded", "cancelled");

@@ -31,19 +31,6 @@ public final class Dispatcher {
   private record Registration<Q, R>(
       RpcMethod<Q, R> method, Executor executor, Function<Q, CompletableFuture<R>> handler) {}
 
-  /** Answers a call whose copies would reach the handler too. */
-  private record UntrackedResponder(Responder delegate) implements Responder {
-    @Override
-    public void sendResponse(ByteChunks payload) {
-      delegate.sendResponse(payload);
-    }
-
-    @Override
-    public void sendFailure(StoreException failure) {
-      delegate.sendFailure(UncertainRefusals.convertRefusal(failure));
-    }
-  }
-
   private static final Logger LOGGER = LoggerFactory.getLogger(Dispatcher.class);
 
   private final Map<Integer, Registration<?, ?>> registrations = new ConcurrentHashMap<>();
@@ -135,17 +122,14 @@ public final class Dispatcher {
       refusal = acceptVersion(header);
     }
     if (refusal == null && registration != null) {
-      if (responder == null || !registration.method().isDeduplicated()) {
+      if (responder == null
+          || !registration.method().isDeduplicated()
+          || duplicates.addCall(header, callId)) {
         invokeEncoded(registration, payload, responder);
-        return;
-      }
-      switch (duplicates.addCall(header, callId, payload)) {
-        case NEW -> invokeEncoded(registration, payload, responder);
-        case UNTRACKED -> invokeEncoded(registration, payload, new UntrackedResponder(responder));
-        case DUPLICATE ->
-            responder.sendFailure(
-                new StoreException(
-                    Code.TIMEOUT, "call %d is a duplicate, or too late".formatted(callId)));
+      } else {
+        responder.sendFailure(
+            new StoreException(
+                Code.TIMEOUT, "call %d is a duplicate, or too late".formatted(callId)));
       }
     } else if (responder != null) {
       String message =

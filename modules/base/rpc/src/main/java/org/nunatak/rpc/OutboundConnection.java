@@ -44,7 +44,6 @@ final class OutboundConnection extends Connection {
   private long lastFullChunkCount;
   private volatile String failureReason = "the connection failed";
   private volatile long closeTimeNanos;
-  private volatile boolean mayAcceptCopies;
 
   /**
    * {@code stateListener} receives true when the connection is established, and false when it ends.
@@ -62,11 +61,6 @@ final class OutboundConnection extends Connection {
     this.stateListener = stateListener;
     this.pendingCalls = pendingCalls;
     combinesCalls = trafficClass == TrafficClass.INTERACTIVE;
-  }
-
-  /** Sets whether a copy of a deduplicated call may reach the peer's handler. */
-  void setMayAcceptCopies(boolean mayAcceptCopies) {
-    this.mayAcceptCopies = mayAcceptCopies;
   }
 
   boolean isReplaceable() {
@@ -145,7 +139,7 @@ final class OutboundConnection extends Connection {
       responseCount++;
       String refusal = dispatcher.acceptVersion(frame.header());
       if (refusal == null) {
-        pendingCalls.completeCall(frame, mayAcceptCopies);
+        pendingCalls.completeCall(frame);
       } else {
         pendingCalls.abortCall(frame.callId(), refusal);
       }

@@ -42,12 +42,10 @@ final class PendingCalls {
       isTransmitted = connection == null;
     }
 
-    void complete(MessageFrame frame, boolean mayAcceptCopies) {
+    void complete(MessageFrame frame) {
       try {
         if (frame.kind() == MessageFrame.Kind.RESPONSE) {
           result.complete(method.responseCodec().decode(frame.payload().toByteArray()));
-        } else if (mayAcceptCopies && method.isDeduplicated()) {
-          result.completeExceptionally(UncertainRefusals.convertRefusal(frame.decodeFailure()));
         } else {
           result.completeExceptionally(frame.decodeFailure());
         }
@@ -103,11 +101,10 @@ final class PendingCalls {
     return calls.containsKey(callId);
   }
 
-  /** {@code mayAcceptCopies} is whether a copy of a deduplicated call may reach its handler. */
-  void completeCall(MessageFrame frame, boolean mayAcceptCopies) {
+  void completeCall(MessageFrame frame) {
     Call<?> call = calls.remove(frame.callId());
     if (call != null) {
-      call.complete(frame, mayAcceptCopies);
+      call.complete(frame);
     }
   }
 

@@ -19,7 +19,7 @@ final class Preamble {
   private static final int MAGIC = 0x4E75;
   private static final int TIMEOUT_MILLIS = 5000;
   private static final String FULL_STOP_REMEDY =
-      "an upgrade from a release before 0.4.0 must stop all nodes";
+      "an upgrade from a release before 0.5.0 must stop all nodes";
 
   private final ClusterVersion version;
 
@@ -27,11 +27,8 @@ final class Preamble {
     this.version = version;
   }
 
-  /**
-   * Exchanges preambles as the opening end, and returns the peer's newest cluster version. Throws
-   * {@link ProtocolException} on a mismatch.
-   */
-  int send(Socket socket, TrafficClass trafficClass) throws IOException {
+  /** Exchanges preambles as the opening end. Throws {@link ProtocolException} on a mismatch. */
+  void send(Socket socket, TrafficClass trafficClass) throws IOException {
     writePreamble(socket, trafficClass.ordinal());
     int preamble;
     try {
@@ -41,7 +38,6 @@ final class Preamble {
           "it closed the connection at once, as a stopping node, a proxy for an absent node, or a node with protocol version 1 does");
     }
     checkVersions(socket, preamble);
-    return extractNewestVersion(preamble);
   }
 
   /** Exchanges preambles as the accepting end. Throws {@link ProtocolException} on a mismatch. */
@@ -76,7 +72,7 @@ final class Preamble {
 
   /** Reads the last byte of {@code preamble} from {@code socket}, and compares the ranges. */
   private void checkVersions(Socket socket, int preamble) throws IOException {
-    int peerNewestVersion = extractNewestVersion(preamble);
+    int peerNewestVersion = preamble >>> 8 & 0xFF;
     if (peerNewestVersion < ProgramVersion.FIRST_CLUSTER_VERSION) {
       throw new ProtocolException(
           "it has protocol version %d and this node has version %d; %s"
@@ -93,10 +89,16 @@ final class Preamble {
           "it supports at most cluster version %d, and this node uses %d; upgrade that node"
               .formatted(peerNewestVersion, version.getActiveVersion()));
     }
-  }
-
-  private static int extractNewestVersion(int preamble) {
-    return preamble >>> 8 & 0xFF;
+    // A peer that has yet to hear from its cluster also reports its oldest version.
+    int oldestVersion = version.getProgram().oldestClusterVersion();
+    int confirmedVersion = version.getConfirmedVersion();
+    if (peerActiveVersion < oldestVersion
+        && confirmedVersion != ClusterVersion.UNKNOWN
+        && confirmedVersion < oldestVersion) {
+      throw new ProtocolException(
+          "it uses cluster version %d, and %s; stop all nodes before they start with this release"
+              .formatted(peerActiveVersion, version.getProgram().describeSupport()));
+    }
   }
 
   private int getNewestVersion() {

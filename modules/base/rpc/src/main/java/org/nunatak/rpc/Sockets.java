@@ -129,9 +129,7 @@ final class Sockets implements AutoCloseable {
         socket.bind(new InetSocketAddress(address.getAddress(), 0));
       }
       socket.socket().connect(target, CONNECT_TIMEOUT_MILLIS);
-      int peerNewestVersion = preamble.send(socket.socket(), trafficClass);
-      // Release 0.4.0 has no DuplicateCallFilter. TLS delivers no record twice.
-      connection.setMayAcceptCopies(peerNewestVersion < 5 && tls == null);
+      preamble.send(socket.socket(), trafficClass);
       DirectSocketChannel channel = createChannel(socket);
       connection.initializeChannel(
           channel,

@@ -2,6 +2,7 @@ package org.nunatak.rpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.net.InetAddress;
@@ -12,6 +13,8 @@ import java.nio.charset.StandardCharsets;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.nunatak.runtime.ClusterVersion;
 import org.nunatak.runtime.ProgramVersion;
 
@@ -62,6 +65,23 @@ final class PreambleTest {
     remoteSocket.getOutputStream().write(previousPreamble);
     assertThatThrownBy(() -> preamble.receive(localSocket))
         .hasMessageContaining("it supports at most cluster version 4, and this node uses 5");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, true", "4, false", "5, true"})
+  void refusesAPeerWithAnUnsupportedVersionWhileTheDirectoryHasThatVersion(
+      int confirmedVersion, boolean isAccepted) throws IOException {
+    ClusterVersion laterVersion = new ClusterVersion(new ProgramVersion("later", 5, 6));
+    laterVersion.confirmVersion(confirmedVersion);
+    remoteSocket.getOutputStream().write(new byte[] {0x4E, 0x75, 5, 0, 4});
+
+    Throwable failure = catchThrowable(() -> new Preamble(laterVersion).receive(localSocket));
+
+    if (isAccepted) {
+      assertThat(failure).isNull();
+    } else {
+      assertThat(failure).hasMessageContaining("stop all nodes");
+    }
   }
 
   @Test

@@ -11,7 +11,7 @@ public record ProgramVersion(String release, int oldestClusterVersion, int newes
   public static final int FIRST_CLUSTER_VERSION = 4;
 
   // See docs/file-formats.md for when to raise these.
-  private static final int OLDEST_CLUSTER_VERSION = 4;
+  private static final int OLDEST_CLUSTER_VERSION = 5;
   private static final int NEWEST_CLUSTER_VERSION = 6;
 
   public static final ProgramVersion CURRENT =

@@ -21,12 +21,9 @@ final class ClusterVersionFile {
    * The payload. Earlier releases must decode it, so it can gain no component.
    *
    * @param requiredVersion exceeds {@code activeVersion} while a finalization is incomplete, or
-   *     after {@link #requireUnknownOutcomeSupport}
+   *     after {@link #requireOldestVersion}
    */
   private record Contents(long clusterId, int activeVersion, int requiredVersion) {}
-
-  /** The first version whose releases know that a log can have lost its keys and replacements. */
-  private static final int UNKNOWN_OUTCOMES_VERSION = 5;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ClusterVersionFile.class);
   private static final String FILE_NAME = "cluster-version";
@@ -60,25 +57,20 @@ final class ClusterVersionFile {
           "the data directory needs cluster version %d, and %s; a finalized upgrade cannot be rolled back, so start the later release"
               .formatted(stored.requiredVersion(), program.describeSupport()));
     }
-    if (stored.activeVersion() != ClusterVersion.UNKNOWN
-        && stored.activeVersion() < program.oldestClusterVersion()) {
-      throw new UnsupportedFormatException(
-          "the data directory has cluster version %d, and %s; upgrade one version at a time, and finalize each upgrade"
-              .formatted(stored.activeVersion(), program.describeSupport()));
-    }
   }
 
   /**
-   * Durably keeps those releases from opening {@code disk} that would take unknown keys for unused,
-   * and ignore unknown replacements. The node must be stopped.
+   * Durably keeps those releases from opening {@code disk} that cannot read what {@code program}
+   * writes for its oldest cluster version. The node must be stopped.
    */
-  static void requireUnknownOutcomeSupport(Disk disk) {
+  static void requireOldestVersion(Disk disk, ProgramVersion program) {
     ScrubbedFile file = new ScrubbedFile(disk, FILE_NAME, FORMAT);
     Contents stored = readContents(file);
-    if (stored.requiredVersion() < UNKNOWN_OUTCOMES_VERSION) {
+    if (stored.requiredVersion() < program.oldestClusterVersion()) {
       file.writePayload(
           CODEC.encode(
-              new Contents(stored.clusterId(), stored.activeVersion(), UNKNOWN_OUTCOMES_VERSION)));
+              new Contents(
+                  stored.clusterId(), stored.activeVersion(), program.oldestClusterVersion())));
     }
   }
 

@@ -246,6 +246,7 @@ public final class NodeFactory implements StartingNode {
   }
 
   private void reopenNode(NodeIdentity identity) {
+    ClusterVersionFile.requireOldestVersion(disk, transport.getClusterVersion().getProgram());
     if (NodeIdentity.hasFirstVersion(disk)) {
       // Its release did not mark every only copy. The flag goes once the cluster shows others.
       NodeStateFile.writeFlag(disk, Flag.UNREPLICATED, true);

@@ -172,10 +172,8 @@ final class OtherClusterGuard {
       return;
     }
     fetchDescription(sender)
-        .whenComplete((other, failure) -> {
-          if (failure == null
-              ? other.clusterId() == announcement.clusterId() && !other.isRelatedTo(own)
-              : yieldsWithoutDescription(own, StoreException.from(failure))) {
+        .thenAccept(other -> {
+          if (other.clusterId() == announcement.clusterId() && !other.isRelatedTo(own)) {
             haltAtForeignAddress(own, announcement);
           }
         });
@@ -247,16 +245,6 @@ final class OtherClusterGuard {
                     "%s continues the cluster as %x".formatted(member, other.clusterId())));
           }
         });
-  }
-
-  /**
-   * Release 0.4.0 refuses to describe its cluster. The only member of a cluster that was never
-   * recovered needs no description, because no related cluster with another ID can call it.
-   */
-  private static boolean yieldsWithoutDescription(ClusterDescription own, StoreException failure) {
-    return failure.getCode() == StoreException.Code.WRONG_NODE
-        && isAlone(own)
-        && own.timeline().listRecoveryForks().isEmpty();
   }
 
   private void haltAtForeignAddress(ClusterDescription own, Discovery.Announcement sender) {

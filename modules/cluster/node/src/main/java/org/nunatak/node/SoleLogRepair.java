@@ -71,7 +71,7 @@ final class SoleLogRepair {
             "the cluster has %d members, expected 1".formatted(members.size()));
       }
       replica.writeCheckpoint();
-      ClusterVersionFile.requireUnknownOutcomeSupport(disk);
+
       log.replaceEntries(
           createRecords(replica).stream().map(LogRecord.CODEC::encode).toList(),
           members.getFirst().peer());

@@ -109,9 +109,7 @@ public final class SurvivorDirectory {
     NodeStateFile.writeFlag(disk, Flag.UNREPLICATED, true);
     // Raises the version of the identity, which keeps earlier releases from the changed files.
     identity.write(disk);
-    if (plan.hasUnknownKeys()) {
-      ClusterVersionFile.requireUnknownOutcomeSupport(disk);
-    }
+    ClusterVersionFile.requireOldestVersion(disk, ProgramVersion.CURRENT);
     long nodeId = identity.nodeId();
     Disk store = disk.openDirectory(identity.getStoreDirectoryName());
     plan.createRewind(nodeId).applyTo(store, nodeId);

@@ -8,15 +8,10 @@ import org.nunatak.runtime.ByteReader;
 import org.nunatak.runtime.ByteWriter;
 import org.nunatak.runtime.Codec;
 import org.nunatak.runtime.Codecs;
+import org.nunatak.runtime.StoreException;
 
-/**
- * The request of a {@link ChangeMethod}.
- *
- * @param header null until the sender knows cluster version 5
- */
-public record ChangeRequest<Q>(@Nullable Header header, Q arguments) {
-  /** The cluster version from which requests have a header, and the log has their outcomes. */
-  public static final int HEADER_VERSION = 5;
+/** The request of a {@link ChangeMethod}. */
+public record ChangeRequest<Q>(Header header, Q arguments) {
 
   /**
    * Identifies a request in all of its attempts, like the same components of a {@link Submission}.
@@ -27,7 +22,7 @@ public record ChangeRequest<Q>(@Nullable Header header, Q arguments) {
       long senderTerm,
       ClusterJob.@Nullable Fence fence) {}
 
-  /** Encodes a request without a header as its arguments alone, as release 0.4.0 does. */
+  /** Encodes the header and the arguments after a prefix. */
   record RequestCodec<Q>(Codec<Q> argumentCodec) implements Codec<ChangeRequest<Q>> {
     /** Neither a minimal varint nor a presence byte, with which all encoded arguments start. */
     private static final byte[] HEADER_PREFIX = {(byte) 0x80, 0};
@@ -42,9 +37,7 @@ public record ChangeRequest<Q>(@Nullable Header header, Q arguments) {
     @Override
     public ByteChunks encodeChunks(ChangeRequest<Q> request, int version) {
       ByteChunks arguments = argumentCodec.encodeChunks(request.arguments, version);
-      if (request.header == null) {
-        return arguments;
-      }
+
       ByteWriter output = new ByteWriter(arguments.getByteCount());
       output.writeBytes(HEADER_CODEC.encode(request.header));
       output.writeBytes(arguments.toByteArray());
@@ -54,7 +47,8 @@ public record ChangeRequest<Q>(@Nullable Header header, Q arguments) {
     @Override
     public ChangeRequest<Q> decode(byte[] bytes) {
       if (Arrays.mismatch(bytes, HEADER_PREFIX) < HEADER_PREFIX.length) {
-        return new ChangeRequest<>(null, argumentCodec.decode(bytes));
+        // A node of release 0.5.0 omits the header until it has learned the cluster version.
+        throw new StoreException(StoreException.Code.UNAVAILABLE, "the request has no header");
       }
       ByteReader input =
           new ByteReader(Arrays.copyOfRange(bytes, HEADER_PREFIX.length, bytes.length));

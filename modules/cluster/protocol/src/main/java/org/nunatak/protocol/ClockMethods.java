@@ -3,7 +3,7 @@ package org.nunatak.protocol;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.runtime.Empty;
 
-/** The leader's methods for the cluster's clock. They need cluster version 5. */
+/** The leader's methods for the cluster's clock. */
 public final class ClockMethods {
   /**
    * Returns the cluster's time in milliseconds since the epoch. Fails with {@code INVALID_INPUT}

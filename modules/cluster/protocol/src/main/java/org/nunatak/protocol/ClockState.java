@@ -83,7 +83,7 @@ public record ClockState(
         settings);
   }
 
-  /** Returns this state with all of the last jump as an open interval. Needs version 5. */
+  /** Returns this state with all of the last jump as an open interval. */
   public ClockState withOpenLastJump() {
     Jump jump = jumps.getLast();
     List<Interval> extended = new ArrayList<>(openIntervals);
@@ -100,7 +100,7 @@ public record ClockState(
 
   /**
    * Returns a state that permits records at {@code epochMillis}, which is at most the closed time.
-   * It retires the times that may have named a snapshot since the jump over it. Needs version 5.
+   * It retires the times that may have named a snapshot since the jump over it.
    */
   public ClockState withReopenedTime(long epochMillis) {
     Jump jump = findJump(epochMillis);

@@ -32,7 +32,7 @@ public record ClusterJob(
 
   /**
    * Makes a change of the metadata fail with {@code CANCELLED} unless the job has this version, so
-   * that none follows a cancellation or a takeover. Ignored before cluster version 5.
+   * that none follows a cancellation or a takeover.
    */
   public record Fence(long jobId, long version) {}
 

@@ -26,7 +26,7 @@ import org.nunatak.runtime.StoreException;
  * @param relay the relay of the receiving node; log voters have none
  * @param relayBootId identifies the run of that relay which forwarded this message, or is {@link
  *     #NOT_RELAYED}
- * @param sequenceNumber counts the heartbeats of the leadership from 1; 0 before cluster version 5
+ * @param sequenceNumber counts the heartbeats of the leadership from 1
  */
 public record Heartbeat(
     Peer leader,

@@ -27,8 +27,7 @@ public final class LeaderMethods {
    * The retained entries of a {@link HistoryQuery} up to {@code lastPosition}, in order.
    *
    * @param untimedSnapshots the positions just before an entry that no time names
-   * @param corrections those after the start of the query, also beyond {@code lastPosition}; before
-   *     cluster version 5, with {@code earlierUntimedRanges} as {@link EmbeddedSnapshotRanges}
+   * @param corrections those after the start of the query, also beyond {@code lastPosition}
    * @param jumps the current {@link ClockState#jumps}
    * @param earlierUntimedRanges the snapshots that no time names, in those ranges that start before
    *     the query. An earlier page may have been read before they were abandoned
@@ -54,7 +53,7 @@ public final class LeaderMethods {
   /**
    * The arguments of {@link #BEGIN_TIMELINE}.
    *
-   * @param emptyPosition a snapshot without statements, or 0 before cluster version 5
+   * @param emptyPosition a snapshot without statements
    */
   public record TimelineRequest(
       long backupTimestamp,
@@ -146,7 +145,7 @@ public final class LeaderMethods {
 
   /**
    * Commits the record unless its load has an equal one. Fails with {@code INVALID_INPUT} if it has
-   * another, and with {@code CANCELLED} if it is not open. Needs cluster version 5.
+   * another, and with {@code CANCELLED} if it is not open.
    */
   public static final RpcMethod<LogRecord.FixLoadSegments, Long> FIX_LOAD_SEGMENTS =
       RpcMethod.ofControl("leader.fixLoadSegments", LogRecord.FixLoadSegments.class, Long.class);
@@ -197,7 +196,7 @@ public final class LeaderMethods {
   public static final RpcMethod<Long, RuleVersion> READ_RULES =
       RpcMethod.ofBulk("leader.readRules", Long.class, RuleVersion.class);
 
-  /** Like {@link #READ_RULES}, with the snapshot names. Needs cluster version 5. */
+  /** Like {@link #READ_RULES}, with the snapshot names. */
   public static final RpcMethod<Long, CatalogVersion> READ_CATALOG =
       RpcMethod.ofBulk("leader.readCatalog", Long.class, CatalogVersion.class);
 

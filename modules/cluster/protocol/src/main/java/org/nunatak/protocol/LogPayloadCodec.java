@@ -28,8 +28,7 @@ final class LogPayloadCodec implements Codec<LogPayload> {
 
   @Override
   public ByteChunks encodeChunks(LogPayload payload, int version) {
-    return storedCodec.encodeChunks(
-        packPayload(EmbeddedClockSettings.embedSettings(payload, version)), version);
+    return storedCodec.encodeChunks(packPayload(payload), version);
   }
 
   private static StoredPayload packPayload(LogPayload payload) {

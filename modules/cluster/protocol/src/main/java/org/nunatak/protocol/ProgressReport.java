@@ -17,7 +17,7 @@ import org.nunatak.runtime.Since;
  * @param hasDamage whether the node has damaged files whose repair has not begun
  * @param oldestPinnedSnapshot the oldest snapshot in use, or {@code Long.MAX_VALUE}
  * @param heartbeatTerm with {@code heartbeatNumber}, the latest heartbeat that the process has
- *     received, which orders the reports of different runs; 0 before cluster version 5
+ *     received, which orders the reports of different runs
  */
 public record ProgressReport(
     long nodeId,

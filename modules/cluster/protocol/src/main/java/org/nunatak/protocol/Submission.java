@@ -105,8 +105,7 @@ public record Submission(
    * The patterns, as in a {@link PatternSet}, whose matches determined a record.
    *
    * @param position a committed position at which they have the matches that the sender read
-   * @param stableReads ignored. With them, release 0.4.0 allows a leader to order the record before
-   *     commits that have changed its reads
+   * @param stableReads always null; cluster version 5 encodes it
    */
   public record Reads(long[] patterns, long position, @Nullable StableReads stableReads) {
     public Reads(long[] patterns, long position) {
@@ -118,7 +117,7 @@ public record Submission(
     }
   }
 
-  /** Only release 0.4.0 sends this. */
+  /** The type of an unused component of {@link Reads}. */
   public record StableReads(long[] patterns, long position) {}
 
   /**
@@ -261,7 +260,7 @@ public record Submission(
    * first.
    *
    * @param replacements those after the validated position that may concern the record
-   * @param includesReads whether the submission had {@link Reads}; only release 0.4.0 uses it
+   * @param includesReads unused; cluster version 5 encodes it
    */
   public record ValidationRequired(
       long position, List<GraphReplacement> replacements, boolean includesReads)

@@ -3,6 +3,7 @@ package org.nunatak.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
@@ -41,7 +42,7 @@ class LogPayloadCodecTest {
   }
 
   @Test
-  void storesClockSettingsInTheLayoutOfVersion4() {
+  void readsClockSettingsInTheLayoutOfVersion4() {
     ClockSettings settings =
         new ClockSettings(
             -5,
@@ -54,10 +55,16 @@ class LogPayloadCodecTest {
             null,
             new Attribution(1, Attribution.NO_USER));
 
-    byte[] bytes = LogPayload.CODEC.encodeChunks(payload, 4).toByteArray();
+    String user =
+        Base64.getEncoder().encodeToString(Codecs.of(ClockSettings.class).encode(settings));
+    byte[] bytes =
+        LogPayload.CODEC
+            .encodeChunks(
+                new LogPayload.AttributedRecord(
+                    new LogRecord.SetClock(ClockState.INITIAL), null, new Attribution(1, user)),
+                4)
+            .toByteArray();
 
-    assertThat(((LogPayload) Codecs.of(StoredPayload.class).decode(bytes)).getRecord())
-        .isEqualTo(new LogRecord.SetClock(ClockState.INITIAL));
     assertThat(LogPayload.CODEC.decode(bytes)).isEqualTo(payload);
   }
 

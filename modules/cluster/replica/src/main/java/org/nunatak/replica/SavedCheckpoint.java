@@ -64,8 +64,7 @@ record SavedCheckpoint(
       Lineage lineage,
       long nodeId,
       long lexiconGeneration) {
-    long[] hashSums =
-        replica.metadata().getClusterVersion() < 5 ? null : computeHashSums(lexicon, termCounts);
+    long[] hashSums = computeHashSums(lexicon, termCounts);
     return new SavedCheckpoint(replica, termCounts, lineage, nodeId, lexiconGeneration, hashSums);
   }
 

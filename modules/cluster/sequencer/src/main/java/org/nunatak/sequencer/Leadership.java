@@ -86,6 +86,8 @@ final class Leadership {
     handover = new Handover(context);
     slowNodes = new SlowNodeDetector(peerHealth);
     lineage = new LineageCoordinator(context, leadershipId);
+    membership = new MembershipCoordinator(context);
+    membership.activateOldestVersion(transport.getClusterVersion().getProgram());
     service =
         new ServiceState(
             transport,
@@ -103,7 +105,7 @@ final class Leadership {
     changes = new ChangeAdmission(context, acknowledgements);
     lostBatches = new LostBatchServer(transport, context);
     loads = new LoadCoordinator(context);
-    membership = new MembershipCoordinator(context);
+
     ranges = new RangeReconfigurer(context);
     retention = new RetentionCoordinator(context, history, acknowledgements, lineage);
     times = new TimeCoordinator(context, acknowledgements);

@@ -38,7 +38,6 @@ import org.nunatak.protocol.Attribution;
 import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.GraphScope;
-import org.nunatak.protocol.LogRecord;
 import org.nunatak.query.table.ArrayPool;
 import org.nunatak.query.table.MemoryLimits;
 import org.nunatak.query.table.QueryMemory;
@@ -63,9 +62,6 @@ final class AdminCluster implements AutoCloseable {
 
   /** Runs on each thread of the administration services that reads or changes the roles. */
   volatile Runnable accessListener = () -> {};
-
-  /** Whether the administration services see a cluster that has not finalized version 5. */
-  volatile boolean reportsVersion4;
 
   private final Path directory;
   private final Path backupRoot;
@@ -179,8 +175,6 @@ final class AdminCluster implements AutoCloseable {
             timelineListener.run();
           } else if (method.getName().equals("getAccess")) {
             accessListener.run();
-          } else if (method.getName().equals("getClusterState") && reportsVersion4) {
-            return gateway.getClusterState().apply(new LogRecord.SetClusterVersion(4), 0);
           }
           return method.invoke(gateway, arguments);
         });

@@ -226,7 +226,6 @@ class SharedStorageJobTest {
     assertThat(location.resolve("2.manifest")).doesNotExist();
   }
 
-  /** Before cluster version 5, the leader does not compare a change of roles with its job. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aRestoreThatSetsTheRolesCannotBeCancelled(boolean isStreamed) throws Exception {
@@ -262,11 +261,8 @@ class SharedStorageJobTest {
     }
   }
 
-  /** An owner of release 0.4.0 takes every checkpoint to follow the roles. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aRestoreSetsTheRolesBeforeItsFirstCheckpointOnlyInVersion4(boolean isVersion4)
-      throws Exception {
+  @Test
+  void aRestoreSetsTheRolesLast() throws Exception {
     List<AccessRules.GraphRole> roles =
         List.of(
             new AccessRules.GraphRole(
@@ -275,7 +271,7 @@ class SharedStorageJobTest {
     cluster.addBackup(new BackupDirectory(Files.createDirectory(location)));
     Path targetDirectory = Files.createDirectory(directory.resolve("target"));
     try (AdminCluster target = new AdminCluster(targetDirectory, directory, 1, FileDisk::new)) {
-      target.reportsVersion4 = isVersion4;
+
       JobService targetJobs = target.getBackupService().getJobs();
       AccessService access = target.getGateway().getAccess();
       CompletableFuture<AccessRules> checkpointRules = new CompletableFuture<>();
@@ -295,42 +291,9 @@ class SharedStorageJobTest {
 
       assertThat(JobStorage.awaitJob(targetJobs, jobId, _ -> false).status())
           .isEqualTo("succeeded");
-      assertThat(rolesFollowCheckpoint).isCompletedWithValue(!isVersion4);
-      assertThat(checkpointRules.resultNow().roles()).isEqualTo(isVersion4 ? roles : List.of());
+      assertThat(rolesFollowCheckpoint).isCompletedWithValue(true);
+      assertThat(checkpointRules.resultNow().roles()).isEmpty();
       assertThat(access.fetchRules(AdminCluster.TIMEOUT).roles()).isEqualTo(roles);
-    }
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aRestoreThatBeganInVersion4SetsTheRolesOnce(boolean isFinalizedMeanwhile) throws Exception {
-    cluster
-        .getGateway()
-        .getAccess()
-        .putRole(
-            new AccessRules.GraphRole("curators", List.of("ada"), List.of(), GraphPermissions.NONE),
-            new Deadline(AdminCluster.TIMEOUT));
-    cluster.addBackup(new BackupDirectory(Files.createDirectory(location)));
-    Path targetDirectory = Files.createDirectory(directory.resolve("target"));
-    try (AdminCluster target = new AdminCluster(targetDirectory, directory, 1, FileDisk::new)) {
-      target.reportsVersion4 = true;
-      JobService targetJobs = target.getBackupService().getJobs();
-      AccessService access = target.getGateway().getAccess();
-      target.timelineListener =
-          () -> {
-            if (hasCheckpoint(target)) {
-              access.removeRole("curators", new Deadline(AdminCluster.TIMEOUT));
-              target.reportsVersion4 = !isFinalizedMeanwhile;
-            }
-          };
-
-      JobRequest request = new JobRequest.Restore(location.toString(), 1, null);
-      long jobId =
-          targetJobs.startJob(request, ClusterJob.NO_HOLD, "admin", AdminCluster.TIMEOUT).id();
-
-      assertThat(JobStorage.awaitJob(targetJobs, jobId, _ -> false).status())
-          .isEqualTo("succeeded");
-      assertThat(access.fetchRules(AdminCluster.TIMEOUT).roles()).isEmpty();
     }
   }
 

@@ -11,7 +11,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.gateway.snapshot.CommitHistory;
 import org.nunatak.protocol.ClusterSettings;
-import org.nunatak.runtime.ProgramVersion;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.simulatedruntime.Simulation;
 
@@ -19,15 +18,16 @@ import org.nunatak.simulatedruntime.Simulation;
 final class ClockCorrectionTest {
   private static final Duration RELEASE_TIME = ClusterSettings.DEFAULTS.retention().multipliedBy(2);
 
-  private static final ProgramVersion VERSION_4 = new ProgramVersion("without retired times", 4, 4);
-
   private SettledCluster settled;
   private Simulation simulation;
   private Member member;
 
   @BeforeEach
-  void startCurrentVersion() {
-    startCluster(ProgramVersion.CURRENT);
+  void startCluster() {
+    settled =
+        SettledCluster.startCluster(Scenario.createLarge(1, 1, SettledCluster.createSettings(1)));
+    simulation = settled.context().simulation();
+    member = settled.context().cluster().listMembers().getFirst();
   }
 
   @Test
@@ -84,52 +84,6 @@ final class ClockCorrectionTest {
       commitChange();
       assertInvalidInput(findSnapshot(epochMillis));
     }
-  }
-
-  @Test
-  void underVersion4ATimeThatWasResolvedUnderTheWrongClockKeepsItsSnapshot() {
-    startCluster(VERSION_4);
-    member.getMachine().shiftWallClock(Duration.ofMinutes(3));
-    commitChange();
-    long epochMillis = getEpochMillis();
-    long expectedSnapshot = findSnapshot(epochMillis).join();
-
-    // The clock goes back into the jump, but not to its earlier setting.
-    member.getMachine().shiftWallClock(Duration.ofSeconds(-170));
-    for (int minute = 0; minute < 4; minute++) {
-      simulation.runFor(Duration.ofMinutes(1));
-      commitChange();
-      assertThat(findSnapshot(epochMillis)).isCompletedWithValue(expectedSnapshot);
-    }
-  }
-
-  @Test
-  void underVersion4ATimeThatWasResolvedUnderARevertedStepIsRefused() {
-    startCluster(VERSION_4);
-    member.getMachine().shiftWallClock(Duration.ofMinutes(3));
-    commitChange();
-    long epochMillis = getEpochMillis();
-    assertThat(findSnapshot(epochMillis)).isCompleted();
-
-    member.getMachine().shiftWallClock(Duration.ofMinutes(-3));
-    for (int minute = 0; minute < 4; minute++) {
-      simulation.runFor(Duration.ofMinutes(1));
-      commitChange();
-      assertInvalidInput(findSnapshot(epochMillis));
-    }
-  }
-
-  @Test
-  void underVersion4AClosedTimeSurvivesTheReleaseOfItsRecordAndARestart() {
-    startCluster(VERSION_4);
-    member.getMachine().shiftWallClock(Duration.ofDays(365));
-    assertThat(findSnapshot(getEpochMillis())).isCompleted();
-    commitChange();
-    simulation.runFor(RELEASE_TIME);
-
-    correctClock();
-
-    assertRefused(findSnapshot(getEpochMillis()), StoreException.Code.INVALID_INPUT);
   }
 
   @Test
@@ -295,14 +249,6 @@ final class ClockCorrectionTest {
 
     assertThat(snapshot).isLessThan(laterTimestamp);
     assertThat(findSnapshot(getEpochMillis()).join()).isGreaterThanOrEqualTo(laterTimestamp);
-  }
-
-  private void startCluster(ProgramVersion program) {
-    settled =
-        SettledCluster.startCluster(
-            Scenario.createLarge(1, 1, SettledCluster.createSettings(1)), program);
-    simulation = settled.context().simulation();
-    member = settled.context().cluster().listMembers().getFirst();
   }
 
   private static void assertInvalidInput(CompletableFuture<Long> snapshot) {

@@ -12,7 +12,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.protocol.ClusterSettings;
-import org.nunatak.runtime.ProgramVersion;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.simulatedruntime.SimulatedNode;
 import org.nunatak.simulatedruntime.Simulation;
@@ -21,8 +20,6 @@ import org.nunatak.simulatedruntime.Simulation;
 final class ClockStepHandoverTest {
   /** Later than the initial time of every simulated clock. */
   private static final long START_MILLIS = Duration.ofDays(1000).toMillis();
-
-  private static final ProgramVersion VERSION_4 = new ProgramVersion("unfinalized", 4, 4);
 
   enum Interruption {
     LEADER_CHANGE,
@@ -36,7 +33,6 @@ final class ClockStepHandoverTest {
   private Simulation simulation;
   private List<Member> members;
   private long clockErrorMillis;
-  private ProgramVersion program = ProgramVersion.CURRENT;
 
   @ParameterizedTest
   @CsvSource({
@@ -187,34 +183,12 @@ final class ClockStepHandoverTest {
     assertExact(commit);
   }
 
-  @ParameterizedTest
-  @CsvSource({"3, LEADER_CHANGE, -5", "1, PROCESS_RESTART, 5", "3, REBOOT, -5"})
-  void version4AbandonsTheTimesOfAStepBeforeAnInterruption(
-      int nodeCount, Interruption interruption, int errorSeconds) {
-    program = VERSION_4;
-    aReturnAfterAnInterruptionAbandonsTheTimesOfTheStep(nodeCount, interruption, errorSeconds);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"1, PROCESS_RESTART, -5", "3, PROCESS_RESTART, 5", "3, PARTIAL_REBOOT, -5"})
-  void version4MeasuresStepsWithoutALeader(
-      int nodeCount, Interruption interruption, int errorSeconds) {
-    program = VERSION_4;
-    stepsWithoutALeaderAreMeasuredByAMonotonicClock(nodeCount, interruption, errorSeconds);
-  }
-
-  @Test
-  void version4RefusesNoTimeUnderTrueClocks() {
-    program = VERSION_4;
-    interruptionsUnderTrueClocksRefuseNoTime(3);
-  }
-
   private record TimedCommit(long timestamp, long trueMillis) {}
 
   private void startCluster(int nodeCount) {
     ClusterSettings settings =
         nodeCount == 1 ? SettledCluster.createSettings(1) : ClusterSettings.DEFAULTS;
-    settled = SettledCluster.startCluster(Scenario.createLarge(1, nodeCount, settings), program);
+    settled = SettledCluster.startCluster(Scenario.createLarge(1, nodeCount, settings));
     simulation = settled.context().simulation();
     members = settled.context().cluster().listMembers();
     members.forEach(member -> member.getMachine().keepClocksAcrossRestarts());

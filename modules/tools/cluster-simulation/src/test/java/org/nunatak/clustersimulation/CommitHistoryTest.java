@@ -28,7 +28,6 @@ import org.nunatak.protocol.ClockCorrection;
 import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.protocol.LeaderMethods.HistoryEntry;
-import org.nunatak.runtime.ProgramVersion;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.simulatedruntime.SimulatedNode;
 import org.nunatak.simulatedruntime.Simulation;
@@ -247,27 +246,6 @@ final class CommitHistoryTest {
 
   @ParameterizedTest
   @CsvSource({"1, false", "2, false", "3, false", "1, true", "2, true", "3, true"})
-  void findsTheSnapshotBeforeTheFirstLaterRecord(long seed, boolean hasIdleLeaders) {
-    useCluster(
-        SettledCluster.startCluster(
-            Scenario.createLarge(seed, 3, ClusterSettings.DEFAULTS),
-            new ProgramVersion("without retired times", 4, 4)));
-    Set<Long> repeatedTimes = commitUnderRandomClocks(hasIdleLeaders);
-
-    List<HistoryEntry> entries = readEntries();
-    assertThat(selectCommits(entries)).hasSize(COMMIT_COUNT + 1);
-    checkSnapshots(
-        entries.stream().filter(entry -> !repeatedTimes.contains(getTime(entry))).toList());
-    // The snapshot before the first later record has commits from after such a time.
-    assertThat(repeatedTimes)
-        .isNotEmpty()
-        .allSatisfy(epochMillis ->
-            assertThatThrownBy(() -> simulation.await(getHistory().findSnapshot(epochMillis)))
-                .hasMessageContaining("names no snapshot"));
-  }
-
-  @ParameterizedTest
-  @CsvSource({"1, false", "2, false", "3, false", "1, true", "2, true", "3, true"})
   void resolvesTheTimesThatWereNeitherRepeatedNorCorrected(long seed, boolean hasIdleLeaders) {
     startCluster(seed);
     Set<Long> repeatedTimes = commitUnderRandomClocks(hasIdleLeaders);
@@ -356,8 +334,8 @@ final class CommitHistoryTest {
         repeatedTimes.add(commitMillis);
       }
       if (count % 25 == 24) {
-        // Under cluster version 4 a closed time rules out a correction. The request
-        // fails if the clocks are behind the log, whose last time is then closed already.
+        // The request fails if the clocks are behind the log, whose last time is then closed
+        // already.
         HistoryEntry lastEntry = readEntries().getLast();
         simulation.await(getHistory().findSnapshot(getTime(lastEntry)).exceptionally(_ -> 0L));
         recordClockTimes(lastEntry.position());

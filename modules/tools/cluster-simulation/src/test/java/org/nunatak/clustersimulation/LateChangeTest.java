@@ -25,7 +25,6 @@ import org.nunatak.protocol.NamedSnapshotMethods;
 import org.nunatak.protocol.NodeInfo;
 import org.nunatak.protocol.Submission;
 import org.nunatak.runtime.Empty;
-import org.nunatak.runtime.ProgramVersion;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.StoreException.Code;
 import org.nunatak.simulatedruntime.Simulation;
@@ -216,70 +215,6 @@ final class LateChangeTest {
     assertFailure(startChange(leader, LeaderMethods.PUT_JOB, JOB), Code.UNAVAILABLE);
   }
 
-  @Test
-  void beforeTheFinalizationARefusedRepetitionHasAnUnknownOutcome() {
-    startCluster(SettledCluster.startCluster(createScenario(3), new ProgramVersion("old", 4, 4)));
-    HeldChange<Boolean> roles =
-        holdChange(LeaderMethods.SET_ACCESS_RULES, AccessRulesTest.createRules(1));
-    HeldChange<Empty> start = holdChange(LeaderMethods.PUT_JOB, JOB);
-    simulation.await(roles.firstAttempt.deliverRequest());
-    simulation.await(start.firstAttempt.deliverRequest());
-    submitChange(LeaderMethods.SET_ACCESS_RULES, AccessRulesTest.createRules(2));
-    submitChange(LeaderMethods.PUT_JOB, createJob(2));
-    roles.firstAttempt.breakConnection();
-    start.firstAttempt.breakConnection();
-
-    assertFailure(roles.result, Code.TIMEOUT);
-    assertFailure(start.result, Code.TIMEOUT);
-    assertFailure(startChange(leader, LeaderMethods.PUT_JOB, JOB), Code.CONFLICT);
-  }
-
-  @Test
-  void aLateChangeFromBeforeTheFinalizationDoesNotFollowIt() {
-    startClusterBeforeFinalization();
-    HeldChange<Empty> start = holdChange(LeaderMethods.PUT_JOB, JOB);
-    start.firstAttempt.breakConnection();
-    simulation.await(start.result);
-    submitChange(LeaderMethods.REMOVE_JOB, JOB.id());
-    finalizeUpgrade();
-
-    deliverLateRequest(start);
-    assertThat(fetchMetadata().jobs()).isEmpty();
-  }
-
-  @Test
-  void aChangeThatTheFinalizationOvertakesIsSentAgainWithAHeader() {
-    startClusterBeforeFinalization();
-    Member sender = followers.getFirst();
-    CompletableFuture<Void> delay = new CompletableFuture<>();
-    sender
-        .getSession()
-        .getTransport()
-        .setCallDelay(LeaderMethods.PUT_JOB.rpcMethod().name(), () -> delay);
-    CompletableFuture<Empty> start = startChange(sender, LeaderMethods.PUT_JOB, JOB);
-    simulation.runFor(Duration.ofMillis(10));
-    finalizeUpgrade();
-    delay.complete(null);
-
-    simulation.await(start);
-    assertThat(fetchMetadata().jobs()).containsExactly(JOB);
-  }
-
-  private void startClusterBeforeFinalization() {
-    SettledCluster started =
-        SettledCluster.startCluster(createScenario(3), new ProgramVersion("old", 4, 4));
-    SimulatedCluster cluster = started.context().cluster();
-    for (Member member : cluster.listMembers()) {
-      member.getMachine().setProgram(new ProgramVersion("new", 4, 5));
-      cluster.startMember(member);
-    }
-    startCluster(started, started.recovery().awaitSettled().leaderId());
-  }
-
-  private void finalizeUpgrade() {
-    simulation.await(leader.getSession().getNode().getUpgrades().finalizeUpgrade());
-  }
-
   private static Scenario createScenario(int nodeCount) {
     return Scenario.createLarge(1, nodeCount, ClusterSettings.DEFAULTS);
   }
@@ -293,10 +228,7 @@ final class LateChangeTest {
   }
 
   private void startCluster(SettledCluster started) {
-    startCluster(started, started.status().leaderId());
-  }
-
-  private void startCluster(SettledCluster started, long leaderId) {
+    long leaderId = started.status().leaderId();
     settled = started;
     simulation = settled.context().simulation();
     SimulatedCluster cluster = settled.context().cluster();

@@ -25,13 +25,9 @@ import org.nunatak.protocol.Submission;
 import org.nunatak.protocol.Timeline;
 import org.nunatak.protocol.TransactionId;
 import org.nunatak.rpc.Peer;
-import org.nunatak.rpc.RpcMethod;
 import org.nunatak.rpc.Transport;
-import org.nunatak.rpc.UncertainRefusals;
 import org.nunatak.runtime.Deadline;
-import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.EventLoop;
-import org.nunatak.runtime.StoreException;
 import org.nunatak.simulatedruntime.SimulatedNode;
 import org.nunatak.simulatedruntime.Simulation;
 
@@ -91,40 +87,6 @@ final class ResubmissionTest {
 
       assertThat(attemptCount).hasValue(runNumber);
     }
-  }
-
-  @Test
-  void aLastingUncertainRefusalEndsTheRequestBeforeItsDeadline() {
-    simulation = new Simulation(1);
-    SimulatedNode node = simulation.addNode("node");
-    Transport transport = node.getTransport();
-    transport.setIdentity(1, 1);
-    Peer peer = node.createPeer(1);
-    EventLoop loop = node.getEnvironment().createEventLoop("control");
-    LeaderClient leaderClient = createClient(loop, transport);
-    transport.register(
-        LeaderMethods.SUBMIT,
-        loop,
-        _ -> {
-          throw UncertainRefusals.convertRefusal(
-              new StoreException(StoreException.Code.UNAVAILABLE, "the disk is full"));
-        });
-    transport.register(
-        RpcMethod.ofControl("node.pingControl", Empty.class, Empty.class),
-        loop,
-        _ -> CompletableFuture.completedFuture(Empty.INSTANCE));
-    sendHeartbeat(transport, peer, 1, Heartbeat.NOT_RELAYED);
-
-    CompletableFuture<Submission.Result> result =
-        submitCommit(leaderClient, loop, Duration.ofMinutes(10));
-    while (!result.isDone() && simulation.getNanoTime() < Duration.ofSeconds(30).toNanos()) {
-      sendHeartbeat(transport, peer, 1, Heartbeat.NOT_RELAYED);
-    }
-
-    assertThat(result).isCompletedExceptionally();
-    StoreException failure = StoreException.from(result.exceptionNow());
-    assertThat(failure).hasMessageContaining("the disk is full");
-    assertThat(failure.getCode()).isEqualTo(StoreException.Code.TIMEOUT);
   }
 
   private LeaderClient createClient(EventLoop loop, Transport transport) {

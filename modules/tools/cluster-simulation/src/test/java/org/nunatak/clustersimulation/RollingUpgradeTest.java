@@ -87,14 +87,18 @@ final class RollingUpgradeTest {
   }
 
   @Test
-  void aDirectoryCannotSkipAVersion() {
-    members
-        .getLast()
-        .getMachine()
-        .setProgram(new ProgramVersion("later", NEW_VERSION, NEW_VERSION));
-    cluster.startMember(members.getLast());
+  void aFullStopActivatesTheOldestVersionOfALaterRelease() {
+    members.forEach(member -> member.getMachine().crash());
+    for (Member member : members) {
+      member.getMachine().setProgram(new ProgramVersion("later", NEW_VERSION, NEW_VERSION + 1));
+      cluster.startMember(member);
+    }
+    settled.recovery().awaitSettled();
+    simulation.await(
+        settled.workload().getWriters().runPlainTransaction(members.getLast().getSession()));
 
-    assertHalt("upgrade one version at a time");
+    assertStatus(Phase.READY, NEW_VERSION);
+    assertRollbackRefused(members.getLast());
   }
 
   @Test

@@ -23,7 +23,7 @@ import org.nunatak.term.TermBatch;
 
 /** A single node starts with a damaged log, unless that could lose a commit. */
 final class SoleLogRepairTest {
-  private static final ProgramVersion PREVIOUS_PROGRAM = new ProgramVersion("previous", 4, 4);
+  private static final ProgramVersion PREVIOUS_PROGRAM = new ProgramVersion("previous", 5, 5);
 
   private final RunContext context = RunContext.create(Scenario.createLarge(1, 1), _ -> {});
   private final Simulation simulation = context.simulation();
@@ -33,7 +33,7 @@ final class SoleLogRepairTest {
 
   private void startCluster(int clusterVersion) {
     cluster.setHaltListener((_, cause) -> failures.add(cause));
-    cluster.setProgram(clusterVersion == 4 ? PREVIOUS_PROGRAM : ProgramVersion.CURRENT);
+    cluster.setProgram(clusterVersion == 5 ? PREVIOUS_PROGRAM : ProgramVersion.CURRENT);
     cluster.start();
     simulation.runFor(Duration.ofSeconds(5));
     cluster.setProgram(ProgramVersion.CURRENT);
@@ -48,7 +48,7 @@ final class SoleLogRepairTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"4, 2, false", "4, 2, true", "4, 8, true", "5, 2, false", "5, 2, true", "5, 8, true"})
+  @CsvSource({"5, 2, false", "5, 2, true", "5, 8, true", "6, 2, false", "6, 2, true", "6, 8, true"})
   void keepsEveryEntryAndCanGrow(
       int clusterVersion, int damagedNumber, boolean losesWriteAheadLog) {
     startCluster(clusterVersion);
@@ -67,7 +67,7 @@ final class SoleLogRepairTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"4, 10", "4, 15", "4, 19", "5, 10", "5, 15", "5, 19"})
+  @CsvSource({"5, 10", "5, 15", "5, 19", "6, 10", "6, 15", "6, 19"})
   void namesTheRemedyIfTheReplicaLacksTheDamagedEntry(int clusterVersion, int damagedNumber) {
     startCluster(clusterVersion);
     restartWithDamage(damagedNumber, true);
@@ -77,7 +77,7 @@ final class SoleLogRepairTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {4, 5})
+  @ValueSource(ints = {5, 6})
   void namesTheConfirmationIfTheDirectoryMayBeACopy(int clusterVersion) {
     startCluster(clusterVersion);
     simulation.runFor(Duration.ofSeconds(2));
@@ -95,7 +95,7 @@ final class SoleLogRepairTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {4, 5})
+  @ValueSource(ints = {5, 6})
   void refusesARetractionThatALostReplacementMayCollideWith(int clusterVersion) {
     startCluster(clusterVersion);
     long[] quad = {1, 2, 3, 0};
@@ -112,21 +112,6 @@ final class SoleLogRepairTest {
         commitTransaction(new Transaction(null, 0, new long[] {4, 5, 6, 0}, new long[0]));
     assertThat(commitTransaction(new Transaction(null, laterSnapshot, new long[0], quad)))
         .isGreaterThan(laterSnapshot);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"2, a finalized upgrade cannot be rolled back", "15, the log is damaged"})
-  void onlyASuccessfulRepairPreventsARollback(int damagedNumber, String expectedMessage) {
-    startCluster(4);
-    restartWithDamage(damagedNumber, true);
-    getMember().getMachine().kill();
-    failures.clear();
-
-    getMember().getMachine().setProgram(PREVIOUS_PROGRAM);
-    restartMember();
-
-    assertThat(failures).hasSize(1);
-    assertThat(failures.getFirst()).hasStackTraceContaining(expectedMessage);
   }
 
   private long commitTransaction(Transaction transaction) {

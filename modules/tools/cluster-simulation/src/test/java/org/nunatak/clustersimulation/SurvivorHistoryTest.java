@@ -44,7 +44,6 @@ import org.nunatak.protocol.Timeline;
 import org.nunatak.replica.ReplicaSummary;
 import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.Empty;
-import org.nunatak.runtime.ProgramVersion;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.simulatedruntime.PowerLossError;
 import org.nunatak.simulatedruntime.SimulatedDisk;
@@ -61,7 +60,6 @@ final class SurvivorHistoryTest {
   private Workload workload;
   private Recovery recovery;
   private ClusterStatus status;
-  private ProgramVersion program = ProgramVersion.CURRENT;
 
   @Test
   void doesNotClaimTheTimestampsOfUncommittedEntries() {
@@ -331,8 +329,7 @@ final class SurvivorHistoryTest {
   }
 
   @Test
-  void aRecoveryWithoutALogRefusesEarlierBasesAndPreventsARollback() {
-    program = new ProgramVersion("previous", 4, 4);
+  void aRecoveryWithoutALogRefusesEarlierBases() {
     startCluster(1);
     Member member = findLeader();
     long[] quad = {1, 2, 3, 0};
@@ -342,7 +339,6 @@ final class SurvivorHistoryTest {
     simulation.runFor(Duration.ofSeconds(1));
     stopCluster(List.of(member));
     member.getMachine().getDisk().openDirectory(member.getStorePath()).delete("log");
-    member.getMachine().setProgram(ProgramVersion.CURRENT);
 
     recoverCluster(List.of(member));
 
@@ -350,14 +346,6 @@ final class SurvivorHistoryTest {
     assertThatThrownBy(() -> simulation.await(commitTransaction(member, retraction)))
         .extracting(failure -> StoreException.from(failure).getCode())
         .isEqualTo(StoreException.Code.SNAPSHOT_COLLECTED);
-    List<Throwable> failures = new ArrayList<>();
-    cluster.setHaltListener((_, cause) -> failures.add(cause));
-    stopCluster(List.of(member));
-    member.getMachine().setProgram(program);
-    cluster.startMember(member);
-    simulation.runFor(Duration.ofSeconds(1));
-    assertThat(failures).hasSize(1);
-    assertThat(failures.getFirst()).hasStackTraceContaining("needs cluster version 5");
   }
 
   private void bindShapes(Member member, String... shapesGraphs) {
@@ -700,7 +688,6 @@ final class SurvivorHistoryTest {
             4 << 10,
             true);
     context = RunContext.create(Scenario.createLarge(1, nodeCount, settings), _ -> {});
-    context.cluster().setProgram(program);
     simulation = context.simulation();
     cluster = context.cluster();
     createWorkload();

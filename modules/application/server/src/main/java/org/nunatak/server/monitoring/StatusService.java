@@ -62,7 +62,6 @@ public final class StatusService {
   private static final RpcMethod<String, Boolean> HAS_REQUEST =
       RpcMethod.of("server.hasRequest", String.class, Boolean.class);
 
-  /** A node of 0.4.0 refuses it, and so counts as having no requests. */
   private static final RpcMethod<Empty, long[]> LIST_REQUEST_DIGESTS =
       RpcMethod.of("server.listRequestDigests", Empty.class, long[].class);
 

@@ -123,8 +123,7 @@ final class LoadRequests {
   }
 
   CompletableFuture<Long> publishLoad(long loadId, BulkCommits.Publication publication) {
-    if (!publication.isReported()
-        || context.transport().getClusterVersion().getActiveVersion() < 5) {
+    if (!publication.isReported()) {
       return sealAndPublish(loadId, publication);
     }
     // A replica publishes whatever it has sealed, so all seals of a load need the same receipts.
@@ -186,8 +185,7 @@ final class LoadRequests {
 
   private CommitAttempt.@Nullable Rebaser createRebaser(
       LogRecord.Publish record, BulkCommits.Publication publication) {
-    if (!publication.isRebasable()
-        || context.transport().getClusterVersion().getActiveVersion() < 5) {
+    if (!publication.isRebasable()) {
       return null;
     }
     ReplacementRebaser rebaser =

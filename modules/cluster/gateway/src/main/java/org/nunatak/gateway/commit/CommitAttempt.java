@@ -202,11 +202,7 @@ public final class CommitAttempt {
   CompletableFuture<Submission.Committed> logRefusal(StoreException failure) {
     String message =
         Ascii.truncate(String.valueOf(failure.getMessage()), REFUSAL_MESSAGE_LENGTH, "...");
-    // Before version 5, a retry gets the message with the code of a conflict.
-    Refusal refusal =
-        context.transport().getClusterVersion().getActiveVersion() >= 5
-            ? Refusal.findByCode(failure.getCode())
-            : null;
+    Refusal refusal = Refusal.findByCode(failure.getCode());
     return submitRecord(new LogRecord.Abort(id, message, false, refusal), 0, null, null)
         .thenApply(result -> {
           if (result instanceof Submission.Aborted aborted && aborted.message().equals(message)) {

@@ -28,7 +28,6 @@ import org.nunatak.protocol.TransactionId;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.rpc.Transport;
-import org.nunatak.rpc.UncertainRefusals;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.EventLoop;
 import org.nunatak.runtime.StoreException;
@@ -59,9 +58,7 @@ public final class LeaderClient {
     /** Each copy of the request is harmless at any time. */
     IDEMPOTENT,
     /** The leader orders at most one copy of the request, and tells each copy the outcome. */
-    DEDUPLICATED,
-    /** A change before cluster version 5. A refusal says nothing about the other attempts. */
-    UNIDENTIFIED
+    DEDUPLICATED
   }
 
   private final EventLoop loop;
@@ -159,39 +156,16 @@ public final class LeaderClient {
   public <Q, R> CompletableFuture<R> submitChange(
       ChangeMethod<Q, R> method, Q arguments, ClusterJob.@Nullable Fence fence, Duration timeout) {
     Deadline deadline = new Deadline(timeout, loop::getNanoTime);
-    if (hasChangeHeaders()) {
-      return startChange(method, arguments, fence, TransactionId.createRandom(random), deadline);
-    }
-    // The leader refuses a request that the finalization has overtaken.
-    return startChange(method, arguments, fence, null, deadline)
-        .exceptionallyCompose(failure ->
-            StoreException.from(failure).getCode() == StoreException.Code.UNAVAILABLE
-                    && hasChangeHeaders()
-                ? submitChange(method, arguments, fence, deadline.getRemaining())
-                : CompletableFuture.failedFuture(failure));
-  }
-
-  private boolean hasChangeHeaders() {
-    return transport.getClusterVersion().getActiveVersion() >= ChangeRequest.HEADER_VERSION;
-  }
-
-  private <Q, R> CompletableFuture<R> startChange(
-      ChangeMethod<Q, R> method,
-      Q arguments,
-      ClusterJob.@Nullable Fence fence,
-      @Nullable TransactionId id,
-      Deadline deadline) {
+    TransactionId id = TransactionId.createRandom(random);
     return start(
         new Call<>(
             method.rpcMethod(),
             null,
             position ->
                 new ChangeRequest<>(
-                    id == null
-                        ? null
-                        : new ChangeRequest.Header(id, position, leaderTracker.getTerm(), fence),
+                    new ChangeRequest.Header(id, position, leaderTracker.getTerm(), fence),
                     arguments),
-            id == null ? CallKind.UNIDENTIFIED : CallKind.DEDUPLICATED,
+            CallKind.DEDUPLICATED,
             new SubmissionAttempts(deadline, null),
             ATTEMPT_TIMEOUT));
   }
@@ -375,12 +349,7 @@ public final class LeaderClient {
             attempts.recordRefusal();
           }
         }
-        if (Boolean.FALSE.equals(response) && mayHaveOtherOutcome()) {
-          future.completeExceptionally(
-              SubmissionAttempts.createUnknownOutcomeException("a repetition was refused"));
-        } else {
-          future.complete(response);
-        }
+        future.complete(response);
         return;
       }
       StoreException failure = StoreException.from(error);
@@ -392,9 +361,7 @@ public final class LeaderClient {
         }
         isFinal =
             switch (failure.getCode()) {
-              case TIMEOUT ->
-                  UncertainRefusals.isConvertedUnavailability(failure)
-                      && hasElapsed(UNCERTAIN_TIMEOUT);
+              case TIMEOUT -> false;
               case WRONG_NODE -> {
                 attempts.recordRefusal();
                 yield false;
@@ -405,9 +372,7 @@ public final class LeaderClient {
               }
               default -> true;
             };
-        if (failure.getCode() == StoreException.Code.UNAVAILABLE
-            ? mayBeOrdered()
-            : mayHaveOtherOutcome()) {
+        if (failure.getCode() == StoreException.Code.UNAVAILABLE && mayBeOrdered()) {
           failure = createUnknownOutcomeException();
         }
         if (isFinal) {
@@ -431,11 +396,6 @@ public final class LeaderClient {
 
     private boolean mayBeOrdered() {
       return kind != CallKind.IDEMPOTENT && attempts.getUncertainCount() > 0;
-    }
-
-    /** Returns whether another attempt than the one just refused may take effect. */
-    private boolean mayHaveOtherOutcome() {
-      return kind == CallKind.UNIDENTIFIED && attempts.getUncertainCount() > 1;
     }
 
     private StoreException createUnknownOutcomeException() {

@@ -269,11 +269,7 @@ final class TermMinter {
                   discardParts(_ -> true);
                   yield repeatAfter(context.waitForAppliedOrTimeout(aborted.timestamp()), ranges);
                 }
-                case Submission.ValidationRequired(long position, _, _) -> {
-                  // A leader of release 0.4.0 may still order an unanswered attempt.
-                  discardParts(_ -> attempts.getUncertainCount() == 0);
-                  yield repeatAfter(context.waitForAppliedOrTimeout(position), ranges);
-                }
+
                 case Submission.LookupRequired(long position) -> {
                   // A lookup that has expired stays so, also for each later leader.
                   discardParts(_ -> true);

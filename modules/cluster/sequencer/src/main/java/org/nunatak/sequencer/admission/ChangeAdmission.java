@@ -10,7 +10,6 @@ import org.nunatak.protocol.ChangeMethod;
 import org.nunatak.protocol.ChangeRequest;
 import org.nunatak.protocol.ClusterJob;
 import org.nunatak.protocol.Heartbeat;
-import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.TransactionId;
 import org.nunatak.runtime.Codec;
@@ -64,12 +63,7 @@ public final class ChangeAdmission {
   public <Q, R> CompletableFuture<R> submitChange(
       ChangeMethod<Q, R> method, ChangeRequest<Q> request, Policy policy, Function<Q, R> handler) {
     ChangeRequest.Header header = request.header();
-    if (header == null) {
-      checkHeaderOptional(method);
-      checkWritable(policy);
-      R response = handler.apply(request.arguments());
-      return awaitPosition(context.appender().getLastPosition(), policy).thenApply(_ -> response);
-    }
+
     Heartbeat.checkSenderTerm(header.senderTerm(), context.log().getTerm());
     Long uncommittedPosition = uncommittedPositionsById.get(header.id());
     if (uncommittedPosition != null
@@ -108,17 +102,6 @@ public final class ChangeAdmission {
               new LogRecord.ChangeRefusal(failure.getCode(), String.valueOf(failure.getMessage())));
     }
     return awaitOutcome(outcome, appendMarker(header.id(), outcome), policy, codec);
-  }
-
-  /**
-   * Nothing shows the age of a request without a header. A finalization has none, and its
-   * repetition changes nothing.
-   */
-  private void checkHeaderOptional(ChangeMethod<?, ?> method) {
-    if (context.getState().getMetadata().getClusterVersion() >= ChangeRequest.HEADER_VERSION
-        && !method.equals(LeaderMethods.SET_CLUSTER_VERSION)) {
-      throw WriteGuard.createRefusal("the request precedes the finalization of the upgrade");
-    }
   }
 
   private void checkWritable(Policy policy) {

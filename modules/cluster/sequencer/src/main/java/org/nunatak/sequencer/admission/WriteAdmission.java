@@ -1,6 +1,5 @@
 package org.nunatak.sequencer.admission;
 
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -63,15 +62,7 @@ public final class WriteAdmission {
   }
 
   public CompletableFuture<Submission.Result> submit(Submission submission) {
-    CompletableFuture<Submission.Result> result = submit(submission, false);
-    boolean mayHaveEarlierSender = context.getState().getMetadata().getClusterVersion() < 5;
-    // Release 0.4.0 expects no abort of a reference.
-    return mayHaveEarlierSender && submission.condition() instanceof Submission.StagedOn
-        ? result.thenApply(answer ->
-            answer instanceof Submission.Aborted aborted
-                ? new Submission.ValidationRequired(aborted.timestamp(), List.of(), false)
-                : answer)
-        : result;
+    return submit(submission, false);
   }
 
   private CompletableFuture<Submission.Result> submit(Submission submission, boolean hasWaited) {
@@ -182,7 +173,6 @@ public final class WriteAdmission {
           .thenApply(_ -> new Submission.ConfirmationRequired(revision));
     }
     if (submission.reservationId() == Submission.REPORT_HOLD
-        && context.getState().getMetadata().getClusterVersion() >= 5
         && !hasWaited
         && reservations.isHeld(submission)) {
       return CompletableFuture.completedFuture(new Submission.Held());
@@ -207,7 +197,6 @@ public final class WriteAdmission {
   private boolean hasUnconfirmedRoles(Submission submission) {
     ClusterMetadata metadata = context.getState().getMetadata();
     return submission.unconfirmedRevision() != Submission.ANY_REVISION
-        && metadata.getClusterVersion() >= 5
         && metadata.getAccessRules().revision() >= submission.unconfirmedRevision();
   }
 

@@ -20,7 +20,6 @@ import org.nunatak.protocol.CatalogVersion;
 import org.nunatak.protocol.ClockCorrection;
 import org.nunatak.protocol.ClockState;
 import org.nunatak.protocol.ClusterState;
-import org.nunatak.protocol.EmbeddedSnapshotRanges;
 import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.protocol.LeaderMethods.HistoryEntry;
 import org.nunatak.protocol.LeaderMethods.HistoryPage;
@@ -58,10 +57,9 @@ public final class HistoryServer {
             .getUntimedSnapshots()
             .subRangeSet(Range.lessThan(committedLog.getHead().position() + 1));
     List<ClockState.Jump> jumps = committedLog.getTimes().getClockState().jumps();
-    boolean embedsRanges = committedLog.getHead().state().getMetadata().getClusterVersion() < 5;
+
     return CompletableFuture.supplyAsync(
-        () -> readPage(query, untimedSnapshots, corrections, jumps, embedsRanges),
-        environment.getIoExecutor());
+        () -> readPage(query, untimedSnapshots, corrections, jumps), environment.getIoExecutor());
   }
 
   /** See {@link LeaderMethods#READ_CATALOG}. */
@@ -174,8 +172,7 @@ public final class HistoryServer {
       LeaderMethods.HistoryQuery query,
       RangeSet<Long> untimedSnapshots,
       List<ClockCorrection> corrections,
-      List<ClockState.Jump> jumps,
-      boolean embedsRanges) {
+      List<ClockState.Jump> jumps) {
     RecordPage page = readRecords(query.afterPosition(), query.throughPosition());
     List<LeaderMethods.SnapshotRange> earlierRanges =
         untimedSnapshots.asRanges().stream()
@@ -192,11 +189,9 @@ public final class HistoryServer {
             .map(position -> position - 1)
             .filter(untimedSnapshots::contains)
             .toList(),
-        EmbeddedSnapshotRanges.embedRanges(
-            corrections.stream()
-                .filter(correction -> correction.position() > query.afterPosition())
-                .toList(),
-            embedsRanges ? earlierRanges : List.of()),
+        corrections.stream()
+            .filter(correction -> correction.position() > query.afterPosition())
+            .toList(),
         jumps,
         earlierRanges);
   }

@@ -12,11 +12,7 @@ public record JobCoordinator(LeaderContext context) {
   /** See {@link LeaderMethods#PUT_JOB}. */
   public Empty putJob(ClusterJob job) {
     ClusterMetadata metadata = context.getState().getMetadata();
-    if (metadata.getClusterVersion() < 4) {
-      throw new StoreException(
-          StoreException.Code.INVALID_INPUT,
-          "jobs need cluster version 4; run 'nunatak upgrade finalize'");
-    }
+
     ClusterJob current = metadata.findJob(job.id());
     if (!job.inheritPublication(current).equals(current)) {
       if (job.version() != (current == null ? 0 : current.version()) + 1) {

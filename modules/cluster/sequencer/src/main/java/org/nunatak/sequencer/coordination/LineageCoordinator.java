@@ -41,9 +41,7 @@ public final class LineageCoordinator {
    */
   public long forkTimeline(boolean isLogRestored) {
     ClusterMetadata metadata = context.getState().getMetadata();
-    if (metadata.getClusterVersion() < 4) {
-      return 0;
-    }
+
     if (isLogRestored || context.log().hasUnverifiedPeer()) {
       context
           .appender()

@@ -75,6 +75,18 @@ public final class MembershipCoordinator {
     return Empty.INSTANCE;
   }
 
+  /**
+   * Leaves a cluster version that {@code program} cannot write, as in the data of an earlier
+   * release after a full stop. Only {@link LineageCoordinator}'s first record may precede this.
+   */
+  public void activateOldestVersion(ProgramVersion program) {
+    int version = program.oldestClusterVersion();
+    if (context.getState().getMetadata().getClusterVersion() < version) {
+      LOGGER.info("activating cluster version {}, the oldest that this release supports", version);
+      context.appender().append(new LogRecord.SetClusterVersion(version));
+    }
+  }
+
   private void admitNode(JoinRequest request) {
     NodeInfo joining = request.node();
     for (NodeInfo node : context.getState().getNodes()) {

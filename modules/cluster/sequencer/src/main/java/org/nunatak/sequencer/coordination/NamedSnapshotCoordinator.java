@@ -26,11 +26,7 @@ import org.nunatak.sequencer.leader.LeaderContext;
 public record NamedSnapshotCoordinator(LeaderContext context) {
   public Empty createSnapshot(NamedSnapshot snapshot) {
     ClusterMetadata metadata = context.getState().getMetadata();
-    if (metadata.getClusterVersion() < 4) {
-      throw new StoreException(
-          StoreException.Code.INVALID_INPUT,
-          "named snapshots need cluster version 4; run 'nunatak upgrade finalize'");
-    }
+
     if (!NamedSnapshot.isValidName(snapshot.name())) {
       throw new StoreException(
           StoreException.Code.INVALID_INPUT,
@@ -40,7 +36,7 @@ public record NamedSnapshotCoordinator(LeaderContext context) {
     if (snapshot.position() == 0) {
       throw new StoreException(StoreException.Code.INVALID_INPUT, "snapshot 0 cannot be named");
     }
-    // Before cluster version 5, only these lists show that a request is a repetition.
+    // A job that repeats a step sends the same snapshot in a new request.
     if (metadata.droppedSnapshots().contains(snapshot)) {
       return Empty.INSTANCE;
     }

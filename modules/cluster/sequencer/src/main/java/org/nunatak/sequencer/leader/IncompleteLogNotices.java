@@ -12,7 +12,7 @@ import org.nunatak.runtime.EventLoop;
  * next leader may lack them too, and must not serve before that node has checked its history.
  */
 public final class IncompleteLogNotices {
-  /** The request is the term of the incomplete leader. Release 0.4.0 ignores it. */
+  /** The request is the term of the incomplete leader. */
   static final RpcMethod<Long, Empty> METHOD =
       RpcMethod.ofControl("log.noticeIncomplete", Long.class, Empty.class);
 

@@ -5,7 +5,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.nunatak.protocol.Futures;
-import org.nunatak.protocol.NodeInfo;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.Transport;
 import org.nunatak.runtime.Empty;
@@ -13,9 +12,6 @@ import org.nunatak.runtime.Empty;
 /** Fetches the {@link IncompleteLogNotices} that a new leader has missed from the other voters. */
 public final class IncompleteLogPoll {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
-
-  /** A program that lacks this cluster version has no notices, and refuses the call. */
-  private static final int NOTICE_CLUSTER_VERSION = 5;
 
   private final Transport transport;
   private final LeaderContext context;
@@ -58,18 +54,7 @@ public final class IncompleteLogPoll {
           notices.recordNotice(incompleteTerm);
           recordAnswer(voter);
         },
-        _ -> {
-          if (runsEarlierRelease(voter)) {
-            recordAnswer(voter);
-          }
-        });
-  }
-
-  private boolean runsEarlierRelease(Peer voter) {
-    NodeInfo node = context.getState().findNode(voter.nodeId());
-    return node != null
-        && (node.program() == null
-            || node.program().newestClusterVersion() < NOTICE_CLUSTER_VERSION);
+        _ -> {});
   }
 
   private void recordAnswer(Peer voter) {

@@ -46,7 +46,7 @@ public final class LogAppender {
     appendedClockState = clock.getState();
     CommittedLog.Head head = committedLog.getHead();
     state = head.state();
-    clock.setClusterVersion(state.getMetadata().getClusterVersion());
+
     lastPosition = head.position();
     lastCommitPosition = committedLog.getLastCommitPosition();
     commitWaiters.advanceTo(lastPosition);
@@ -110,7 +110,7 @@ public final class LogAppender {
     lastPosition = log.append(payload);
     diskSpace.addRecord(record, lastPosition);
     state = state.apply(record, lastPosition);
-    clock.setClusterVersion(state.getMetadata().getClusterVersion());
+
     if (record instanceof LogRecord.Commit || record instanceof LogRecord.Publish) {
       lastCommitPosition = lastPosition;
     }

@@ -30,7 +30,7 @@ public final class ClusterClock {
   private ClockState state;
   private long lastRecordMillis;
   private long lastReadMillis;
-  private boolean canRetireTimes;
+
   private boolean hasReadTime;
 
   /**
@@ -52,11 +52,6 @@ public final class ClusterClock {
     lastReadMillis = lastRecordMillis;
   }
 
-  /** Sets the version under which the next state of this clock is recorded. */
-  public void setClusterVersion(int version) {
-    canRetireTimes = version >= 5;
-  }
-
   /** Returns the cluster's time, unless two clocks disagree and nothing breaks the tie. */
   public OptionalLong readTime() {
     OptionalLong time = estimateTime();
@@ -71,10 +66,7 @@ public final class ClusterClock {
         jumpStartMillis = Math.max(reachedMillis, expectedMillis - SKEW_LIMIT_MILLIS);
       }
       if (lastRecordMillis != 0 && nowMillis - jumpStartMillis > MINIMUM_JUMP_MILLIS) {
-        state = state.withJump(new ClockState.Jump(jumpStartMillis, nowMillis));
-        if (canRetireTimes) {
-          state = state.withOpenLastJump();
-        }
+        state = state.withJump(new ClockState.Jump(jumpStartMillis, nowMillis)).withOpenLastJump();
       }
       if (lastRecordMillis != 0 && lastReadMillis - nowMillis > SKEW_LIMIT_MILLIS) {
         // Times that the clock shows twice are treated alike, whether or not a record has them.
@@ -185,8 +177,7 @@ public final class ClusterClock {
   /**
    * Returns the current time if it shows that the last record's time is wrong, and that {@link
    * #correctTime} may replace it. The clocks must have returned into an interval that they had
-   * skipped, or be the first three to be compared with the log. Before cluster version 5, a closed
-   * time rules that out.
+   * skipped, or be the first three to be compared with the log.
    */
   public OptionalLong checkRecordedTime() {
     long[] times = voterClocks.estimateTimes();
@@ -197,7 +188,6 @@ public final class ClusterClock {
       state = state.withConfirmation();
     }
     return lastRecordMillis - nowMillis > MINIMUM_JUMP_MILLIS
-            && (nowMillis > state.closedMillis() || canRetireTimes)
             && (isFirstComparison || state.findJump(nowMillis) != null)
         ? OptionalLong.of(nowMillis)
         : OptionalLong.empty();

@@ -10,7 +10,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.ClockSettings.MonotonicClock;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.RpcMethod;
@@ -20,13 +19,9 @@ import org.nunatak.runtime.EventLoop;
 /** The leader's estimates of the log voters' clocks. Confined to the log's event loop. */
 public final class VoterClocks {
   /**
-   * Announces the cluster's time, or {@link #UNKNOWN_TIME}, and returns the node's wall-clock time.
-   * Both are in milliseconds since the epoch.
+   * Announces the cluster's time, or {@link #UNKNOWN_TIME}, and returns the node's clocks. Times
+   * are in milliseconds since the epoch.
    */
-  private static final RpcMethod<Long, Long> READ_CLOCK =
-      RpcMethod.ofControl("log.readClock", Long.class, Long.class);
-
-  /** Replaces {@link #READ_CLOCK}, except for a node of release 0.4.0. */
   private static final RpcMethod<Long, Reading> READ_CLOCKS =
       RpcMethod.ofControl("log.readClocks", Long.class, Reading.class);
 
@@ -40,8 +35,7 @@ public final class VoterClocks {
   /** A slower sample says too little about the voter's monotonic clock. */
   private static final Duration MAXIMUM_ROUND_TRIP = Duration.ofMillis(400);
 
-  /** The monotonic clock is null only in a result of {@link #READ_CLOCK}. */
-  record Reading(long epochMillis, @Nullable MonotonicReading monotonic) {}
+  record Reading(long epochMillis, MonotonicReading monotonic) {}
 
   record MonotonicReading(long clockId, long nanos) {}
 
@@ -94,10 +88,6 @@ public final class VoterClocks {
                   new MonotonicReading(monotonicClockId, loop.getNanoTime())));
         };
     transport.register(READ_CLOCKS, Runnable::run, handler);
-    transport.register(
-        READ_CLOCK,
-        Runnable::run,
-        clusterMillis -> handler.apply(clusterMillis).thenApply(Reading::epochMillis));
   }
 
   /**
@@ -119,7 +109,8 @@ public final class VoterClocks {
     long clusterMillis = hasSampledMajority ? clock.readTime().orElse(UNKNOWN_TIME) : UNKNOWN_TIME;
     for (Peer voter : voters) {
       if (voter.nodeId() != localNodeId) {
-        requestReading(voter, clusterMillis)
+        transport
+            .call(voter, READ_CLOCKS, clusterMillis, SAMPLE_TIMEOUT)
             .whenCompleteAsync(
                 (reading, failure) -> {
                   if (failure == null) {
@@ -134,20 +125,6 @@ public final class VoterClocks {
                 loop);
       }
     }
-  }
-
-  private CompletableFuture<Reading> requestReading(Peer voter, long clusterMillis) {
-    CompletableFuture<Reading> reading =
-        transport.call(voter, READ_CLOCKS, clusterMillis, SAMPLE_TIMEOUT);
-    if (transport.getClusterVersion().getActiveVersion() >= 5) {
-      return reading;
-    }
-    // Release 0.4.0 answers only this call. Sending both at once keeps its sample's round trip
-    // short.
-    CompletableFuture<Long> wallClockReading =
-        transport.call(voter, READ_CLOCK, clusterMillis, SAMPLE_TIMEOUT);
-    return reading.exceptionallyCompose(
-        _ -> wallClockReading.thenApply(epochMillis -> new Reading(epochMillis, null)));
   }
 
   long readLocalMillis() {
@@ -165,7 +142,7 @@ public final class VoterClocks {
     samplesByNodeId.forEach((nodeId, sample) -> {
       MonotonicReading monotonic = sample.reading().monotonic();
       long roundTripNanos = sample.responseNanos() - sample.requestNanos();
-      if (monotonic != null && roundTripNanos <= MAXIMUM_ROUND_TRIP.toNanos()) {
+      if (roundTripNanos <= MAXIMUM_ROUND_TRIP.toNanos()) {
         long offsetNanos = sample.requestNanos() + roundTripNanos / 2 - monotonic.nanos();
         clocks.add(
             new MonotonicClock(

@@ -34,10 +34,10 @@ final class ArchiveTimesBuilder {
   }
 
   void addPage(LeaderMethods.HistoryPage page) {
-    EmbeddedSnapshotRanges.extractCorrections(page.corrections()).forEach(this::addCorrection);
+    page.corrections().forEach(this::addCorrection);
     jumps.addAll(page.jumps());
     page.earlierUntimedRanges().forEach(this::addUntimedRange);
-    EmbeddedSnapshotRanges.extractRanges(page.corrections()).forEach(this::addUntimedRange);
+
     untimedSnapshots.addAll(page.untimedSnapshots());
     for (LeaderMethods.HistoryEntry entry : page.entries()) {
       long millis = entry.attribution().epochMillis();
@@ -54,17 +54,15 @@ final class ArchiveTimesBuilder {
     }
   }
 
-  ArchiveRecord.Times buildTimes(boolean includesVersion5Fields) {
+  ArchiveRecord.Times buildTimes() {
     return new ArchiveRecord.Times(
         startMillis,
         positions.toLongArray(),
         epochMillis.toLongArray(),
         untimedSnapshots.toLongArray(),
-        EmbeddedSnapshotRanges.embedRanges(
-            correctionsByPosition.values(),
-            includesVersion5Fields ? List.of() : untimedRangesByStart.values()),
-        includesVersion5Fields ? List.copyOf(jumps) : List.of(),
-        includesVersion5Fields ? List.copyOf(untimedRangesByStart.values()) : List.of());
+        List.copyOf(correctionsByPosition.values()),
+        List.copyOf(jumps),
+        List.copyOf(untimedRangesByStart.values()));
   }
 
   private void addUntimedRange(SnapshotRange range) {

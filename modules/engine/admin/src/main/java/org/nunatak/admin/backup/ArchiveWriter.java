@@ -152,7 +152,7 @@ final class ArchiveWriter {
       ClusterCatalog catalog = new ClusterCatalog(reads.getGateway(), Deadline.createUnlimited());
       // The log may be released while the changes are collected. The history of the catalog is read
       // after the times, because it shows which of them were released.
-      ArchiveRecord.Times times = readTimes(window, catalog.hasNameHistory());
+      ArchiveRecord.Times times = readTimes(window);
       ClusterCatalog.History history = catalog.readHistory(window, last.times().getEndMillis());
       Set<SnapshotName> archivedNames =
           last.nameHistory() == null && history.nameHistory() != null
@@ -188,8 +188,7 @@ final class ArchiveWriter {
         || !record.ruleVersions().stream().allMatch(last.ruleVersions().getLast()::hasSameRules);
   }
 
-  private ArchiveRecord.Times readTimes(
-      ChangeCollector.Window window, boolean includesVersion5Fields) {
+  private ArchiveRecord.Times readTimes(ChangeCollector.Window window) {
     ArchiveTimesBuilder times = new ArchiveTimesBuilder(last.times());
     for (long position = window.after(); position < window.through(); ) {
       LeaderMethods.HistoryPage page =
@@ -198,7 +197,7 @@ final class ArchiveWriter {
       times.addPage(page);
       position = page.lastPosition();
     }
-    return times.buildTimes(includesVersion5Fields);
+    return times.buildTimes();
   }
 
   private Timeline getTimeline() {

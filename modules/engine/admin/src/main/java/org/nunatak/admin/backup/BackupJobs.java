@@ -34,11 +34,9 @@ final class BackupJobs {
   private static final RpcMethod<BaseTask, Long> VERIFY_FRAMES =
       RpcMethod.ofBulk("admin.verifyFrames", BaseTask.class, Long.class);
 
-  /** A node of release 0.4.0 answers {@code WRONG_NODE}, which moves the task to another node. */
   private static final RpcMethod<BaseTask, Empty> CHECK_OBJECTS =
       RpcMethod.ofBulk("admin.checkObjects", BaseTask.class, Empty.class);
 
-  /** Like {@link #CHECK_OBJECTS}, it runs only on upgraded nodes. */
   private static final RpcMethod<VerifyTask, Long> VERIFY_SUPERSEDED_INDEX =
       RpcMethod.ofBulk("admin.verifySupersededIndex", VerifyTask.class, Long.class);
 
@@ -234,16 +232,15 @@ final class BackupJobs {
       SharedLocation location,
       List<IndexReference> indexes,
       JobRequest.@Nullable Replay replay) {
-    if (writer.reads().getGateway().getClusterState().getMetadata().getClusterVersion() >= 5) {
-      var _ =
-          dispatcher.runTasks(
-              job,
-              VERIFY_FRAMES,
-              IndexReference.groupBySpan(indexes).stream()
-                  .map(group -> new BaseTask(location, group))
-                  .toList(),
-              _ -> List.of());
-    }
+
+    var _ =
+        dispatcher.runTasks(
+            job,
+            VERIFY_FRAMES,
+            IndexReference.groupBySpan(indexes).stream()
+                .map(group -> new BaseTask(location, group))
+                .toList(),
+            _ -> List.of());
     if (replay != null) {
       var _ =
           dispatcher.runTasks(

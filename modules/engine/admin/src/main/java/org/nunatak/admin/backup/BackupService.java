@@ -126,30 +126,14 @@ public final class BackupService implements AutoCloseable {
   /** Plans a restore from the archive, to its end if {@code timestamp} is empty. */
   public JobRequest planRestoreToTimestamp(String location, OptionalLong timestamp) {
     ArchiveReader archive = new ArchiveReader(backupJobs.openBackups(location));
-    return adaptToClusterVersion(
-        timestamp.isEmpty()
-            ? archive.planLatest(location)
-            : archive.planTimestamp(location, timestamp.getAsLong()));
+    return timestamp.isEmpty()
+        ? archive.planLatest(location)
+        : archive.planTimestamp(location, timestamp.getAsLong());
   }
 
   public JobRequest planRestoreToTime(String location, long epochMillis) {
-    return adaptToClusterVersion(
-        new ArchiveReader(backupJobs.openBackups(location))
-            .planTime(location, epochMillis, System.currentTimeMillis()));
-  }
-
-  private JobRequest adaptToClusterVersion(JobRequest.Restore request) {
-    JobRequest.Replay replay = request.replay();
-    if (replay == null
-        || reads.getGateway().getClusterState().getMetadata().getClusterVersion() >= 5) {
-      return request;
-    }
-    if (!replay.otherSnapshots().isEmpty()) {
-      throw new StoreException(
-          StoreException.Code.INVALID_INPUT,
-          "the named snapshots of this point are in several backups, which needs cluster version 5; run 'nunatak upgrade finalize'");
-    }
-    return new JobRequest.Restore(request.location(), request.backupNumber(), replay.withoutTime());
+    return new ArchiveReader(backupJobs.openBackups(location))
+        .planTime(location, epochMillis, System.currentTimeMillis());
   }
 
   /**
@@ -361,9 +345,7 @@ public final class BackupService implements AutoCloseable {
       writer.setPublicationGuard(loadId ->
           job.saveCheckpoint(
               new JobCheckpoint.RestoreGraphs(
-                  loadId,
-                  restorer.getStatementCount(),
-                  reads.getGateway().getTransport().getClusterVersion().getActiveVersion() >= 5),
+                  loadId, restorer.getStatementCount(), /* keepsOutcome= */ true),
               ClusterJob.NO_HOLD));
       RestoreReport report = restorer.replaceGraphs(end, scanner, job.getState().start().user());
       return new JobResult(request.backupNumber(), report.timestamp(), report.statementCount(), 0);

@@ -197,9 +197,7 @@ record BackupWriter(AdminReads reads, TermReader termReader, Deadline deadline) 
           namedSnapshots,
           plan.accessRules(),
           plan.shapeBindings(),
-          plan.hasLaterCatalog()
-              || (new ClusterCatalog(reads.getGateway(), deadline).hasNameHistory()
-                  && namedSnapshots.size() < plan.names().size()));
+          plan.hasLaterCatalog() || namedSnapshots.size() < plan.names().size());
     }
 
     /** Each snapshot shares the unchanged segments of the next later one. */

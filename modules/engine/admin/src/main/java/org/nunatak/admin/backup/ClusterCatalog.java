@@ -9,8 +9,6 @@ import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.LongFunction;
-import org.jspecify.annotations.Nullable;
 import org.nunatak.admin.AdminReads;
 import org.nunatak.admin.job.RunningJob;
 import org.nunatak.gateway.Gateway;
@@ -30,12 +28,7 @@ record ClusterCatalog(Gateway gateway, Deadline deadline) {
   record History(
       List<SnapshotName> names,
       List<RuleVersion> ruleVersions,
-      ArchiveRecord.@Nullable NameHistory nameHistory) {}
-
-  /** Returns whether the leader reports earlier names, and stored objects may have them. */
-  boolean hasNameHistory() {
-    return gateway.getClusterState().getMetadata().getClusterVersion() >= 5;
-  }
+      ArchiveRecord.NameHistory nameHistory) {}
 
   /** Returns the current names of the snapshots up to {@code position}, oldest first. */
   List<SnapshotName> listNames(long position) {
@@ -58,12 +51,9 @@ record ClusterCatalog(Gateway gateway, Deadline deadline) {
 
   /**
    * Returns whether {@code accessRules} or {@code names} may differ from those at {@code position}.
-   * Returns false before cluster version 5.
    */
   boolean hasChangedSince(long position, AccessRules accessRules, List<SnapshotName> names) {
-    if (!hasNameHistory()) {
-      return false;
-    }
+
     CatalogVersion version = readVersion(position);
     return version.position() > position
         || !version.accessRules().equals(accessRules)
@@ -101,16 +91,13 @@ record ClusterCatalog(Gateway gateway, Deadline deadline) {
    * @param startMillis the time of the last log record before the window
    */
   History readHistory(ChangeCollector.Window window, long startMillis) {
-    boolean hasNames = hasNameHistory();
-    LongFunction<CatalogVersion> reader =
-        hasNames ? this::readVersion : this::readVersionWithoutNames;
-    CatalogVersion version = reader.apply(window.through());
-    List<SnapshotName> names =
-        hasNames ? convertNames(version.names(), window.through()) : listNames(window.through());
+
+    CatalogVersion version = readVersion(window.through());
+    List<SnapshotName> names = convertNames(version.names(), window.through());
     Deque<RuleVersion> ruleVersions = new ArrayDeque<>(List.of(version.getRules()));
     List<ArchiveRecord.NameChange> nameChanges = new ArrayList<>();
     while (version.position() > window.after()) {
-      CatalogVersion previous = reader.apply(version.position() - 1);
+      CatalogVersion previous = readVersion(version.position() - 1);
       boolean isReleased = previous.position() >= version.position();
       if (isReleased) {
         break;
@@ -135,7 +122,7 @@ record ClusterCatalog(Gateway gateway, Deadline deadline) {
     return new History(
         names,
         List.copyOf(ruleVersions),
-        hasNames ? new ArchiveRecord.NameHistory(nameChanges, hasReleasedChange) : null);
+        new ArchiveRecord.NameHistory(nameChanges, hasReleasedChange));
   }
 
   private List<ArchiveRecord.NameChange> listNameChanges(
@@ -153,16 +140,6 @@ record ClusterCatalog(Gateway gateway, Deadline deadline) {
 
   private CatalogVersion readVersion(long position) {
     return AdminReads.waitFor(gateway.getCommitHistory().readCatalog(position), deadline);
-  }
-
-  private CatalogVersion readVersionWithoutNames(long position) {
-    RuleVersion rules = readRules(position);
-    return new CatalogVersion(
-        rules.position(),
-        rules.accessRules(),
-        new ShapeRules(0, rules.shapeBindings()),
-        List.of(),
-        0);
   }
 
   /** Must follow the last commit of a restore, whose earlier snapshots need not conform. */

@@ -116,11 +116,11 @@ final class ExportJobs {
               if (isUsed(store)) {
                 throw createRefusal(store);
               }
-              // A node of release 0.4.0 would adopt a placeholder as a complete file.
+
               return new Plan(
                   job.getId(),
                   admin.getReads().getRangeSpans(Keyspace.SPO),
-                  hasClusterVersion5() && store.probeDependentWrites(PROBE_PREFIX));
+                  store.probeDependentWrites(PROBE_PREFIX));
             });
     if (plan.jobId() != job.getId()) {
       throw createRefusal(store);
@@ -224,7 +224,7 @@ final class ExportJobs {
               storedFile -> ExportFiles.isPlaceholder(markerName, storedFile),
               file);
     }
-    // A copy doubles the stored bytes, but needs neither If-Match nor cluster version 5.
+    // A copy doubles the stored bytes, but needs no If-Match.
     return store.probeCopies(PROBE_PREFIX)
         ? (name, file) -> store.createThroughCopy(name, markerName + "-" + name + ".source", file)
         : store::createObject;
@@ -259,11 +259,6 @@ final class ExportJobs {
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
-    return new Result(
-        statementCounts, files.getByteCount(), hasClusterVersion5() ? files.getFileCount() : 0);
-  }
-
-  private boolean hasClusterVersion5() {
-    return gateway.getTransport().getClusterVersion().getActiveVersion() >= 5;
+    return new Result(statementCounts, files.getByteCount(), files.getFileCount());
   }
 }

@@ -21,7 +21,6 @@ import org.nunatak.admin.storage.SharedLocation;
 import org.nunatak.admin.storage.StorageRoots;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.snapshot.Snapshot;
-import org.nunatak.protocol.AccessRules;
 import org.nunatak.protocol.ClusterJob;
 import org.nunatak.protocol.Keyspace;
 import org.nunatak.runtime.Deadline;
@@ -80,10 +79,7 @@ final class RestoreAttempt {
         replay == null ? null : new ArchiveReplayer(this, gateway, store, replay, target.names());
     List<StoredContents> snapshots = listSnapshots(manifest);
     prepareCluster(
-        manifest,
-        snapshots,
-        replayer == null ? manifest.snapshot() : replayer.getLastTimestamp(),
-        target.accessRules());
+        manifest, snapshots, replayer == null ? manifest.snapshot() : replayer.getLastTimestamp());
     // An earlier owner could otherwise publish its load after a later commit of this attempt.
     new JobLoads(gateway).abortLoad(job.getState());
     commitSnapshots(snapshots, target.names());
@@ -148,10 +144,7 @@ final class RestoreAttempt {
    * that is done.
    */
   private void prepareCluster(
-      Manifest manifest,
-      List<StoredContents> snapshots,
-      long lastTimestamp,
-      AccessRules accessRules) {
+      Manifest manifest, List<StoredContents> snapshots, long lastTimestamp) {
     RestoreAdmission admission = new RestoreAdmission(admin);
     boolean hasTimeline = job.getState().checkpoint() != null;
     boolean isVerified = false;
@@ -167,16 +160,15 @@ final class RestoreAttempt {
       AdminReads.waitFor(
           gateway.getTimelines().beginTimeline(lastTimestamp, admission.checkEmpty()));
       // Beginning the timeline again would wait for a node that has failed since.
-      if (!supportsRelease040()) {
-        saveCheckpoint(
-            new JobCheckpoint.Restore(
-                0,
-                checkpoint.sequence(),
-                checkpoint.position(),
-                0,
-                /* lacksTerms= */ true,
-                /* lacksRoles= */ true));
-      }
+
+      saveCheckpoint(
+          new JobCheckpoint.Restore(
+              0,
+              checkpoint.sequence(),
+              checkpoint.position(),
+              0,
+              /* lacksTerms= */ true,
+              /* lacksRoles= */ true));
     }
     if (!hasTimeline || checkpoint.lacksTerms()) {
       if (!isVerified) {
@@ -184,12 +176,7 @@ final class RestoreAttempt {
       }
       loader.mintTerms(job, location, manifest.termIndexes());
       admission.checkEmpty();
-      // An owner of release 0.4.0 sets the roles only if the job has no checkpoint.
-      boolean lacksRoles = !supportsRelease040();
-      if (!lacksRoles) {
-        job.checkOwned();
-        catalog.restoreAccessRules(accessRules, job);
-      }
+
       saveCheckpoint(
           new JobCheckpoint.Restore(
               0,
@@ -197,12 +184,8 @@ final class RestoreAttempt {
               checkpoint.position(),
               0,
               /* lacksTerms= */ false,
-              lacksRoles));
+              /* lacksRoles= */ true));
     }
-  }
-
-  private boolean supportsRelease040() {
-    return gateway.getClusterState().getMetadata().getClusterVersion() < 5;
   }
 
   /** Finds damage that the restore would otherwise meet only after its first commit. */

@@ -33,10 +33,7 @@ public final class ArchiveClock {
 
   ArchiveClock(Gateway gateway) {
     this(
-        () ->
-            gateway.getTransport().getClusterVersion().getActiveVersion() < 5
-                ? CompletableFuture.completedFuture(System.currentTimeMillis())
-                : gateway.getLeaderClient().call(ClockMethods.READ_TIME, Empty.INSTANCE, TIMEOUT),
+        () -> gateway.getLeaderClient().call(ClockMethods.READ_TIME, Empty.INSTANCE, TIMEOUT),
         () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
   }
 

@@ -65,19 +65,7 @@ public sealed interface JobRequest {
       long throughPosition,
       long lastTimedPosition,
       @Since(5) List<StoredSnapshot> otherSnapshots,
-      @Since(5) long epochMillis) {
-    public Replay withoutTime() {
-      return new Replay(
-          archiveId,
-          firstSequence,
-          lastSequence,
-          afterPosition,
-          throughPosition,
-          lastTimedPosition,
-          otherSnapshots,
-          0);
-    }
-  }
+      @Since(5) long epochMillis) {}
 
   /** The snapshot of a backup, or one of its named snapshots. */
   record StoredSnapshot(int backupNumber, long timestamp) {}

@@ -60,7 +60,7 @@ public final class TaskDispatcher implements AutoCloseable {
   /** The tasks of all jobs hold at most this part of a node's heap. Further ones are queued. */
   private static final int TASK_HEAP_DIVISOR = 10;
 
-  /** See {@link #registerWorkCounter}. Needs cluster version 5. */
+  /** See {@link #registerWorkCounter}. */
   private static final RpcMethod<Long, Long> COUNT_WORK =
       RpcMethod.of("admin.countWork", Long.class, Long.class);
 
@@ -265,9 +265,7 @@ public final class TaskDispatcher implements AutoCloseable {
     }
 
     private void sampleWork() {
-      if (isRepeatable
-          || System.nanoTime() - lastSampleNanos < WORK_SAMPLE_INTERVAL.toNanos()
-          || gateway.getTransport().getClusterVersion().getActiveVersion() < 5) {
+      if (isRepeatable || System.nanoTime() - lastSampleNanos < WORK_SAMPLE_INTERVAL.toNanos()) {
         return;
       }
       lastSampleNanos = System.nanoTime();

@@ -20,7 +20,6 @@ import org.nunatak.protocol.AccessRules;
 import org.nunatak.protocol.Attribution;
 import org.nunatak.protocol.ClockCorrection;
 import org.nunatak.protocol.ClockState;
-import org.nunatak.protocol.EmbeddedSnapshotRanges;
 import org.nunatak.protocol.LeaderMethods.HistoryEntry;
 import org.nunatak.protocol.LeaderMethods.HistoryPage;
 import org.nunatak.protocol.LeaderMethods.SnapshotRange;
@@ -31,7 +30,7 @@ final class ArchiveReaderTest {
   private static final long NOW_MILLIS = 20_000;
 
   private ObjectStore store;
-  private boolean includesVersion5Fields = true;
+
   private ArchiveRecord.Times lastTimes;
   private Timeline timeline = new Timeline(List.of());
   private List<SnapshotName> names = List.of();
@@ -180,19 +179,21 @@ final class ArchiveReaderTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void refusesATimeThatTheSourceAbandonedUnderVersion4(boolean isFinalizedLater) {
-    includesVersion5Fields = false;
+  void refusesATimeThatTheSourceAbandonedUnderVersion4(boolean hasLaterRecord) {
+
     appendRecord(List.of(), List.of(), createEntry(22, 2000), createEntry(25, 3000));
     appendRecord(
         List.of(31L),
-        EmbeddedSnapshotRanges.embedRanges(List.of(), List.of(new SnapshotRange(21, 31))),
-        createEntry(32, 4000));
-    includesVersion5Fields = isFinalizedLater;
-    appendRecord(List.of(), List.of(), createEntry(45, 5000));
+        List.of(ArchiveTimesBuilderTest.EMBEDDED_RANGE),
+        createEntry(32, 4000),
+        createEntry(35, 4500));
+    if (hasLaterRecord) {
+      appendRecord(List.of(), List.of(), createEntry(45, 5000));
+    }
 
     assertRefused(1500, "clocks disagreed");
     assertRefused(2999, "clocks disagreed");
-    assertThat(LongStream.of(1499, 4000).map(this::findPosition)).containsExactly(14L, 44L);
+    assertThat(LongStream.of(1499, 4000).map(this::findPosition)).containsExactly(14L, 34L);
   }
 
   @Test
@@ -403,7 +404,7 @@ final class ArchiveReaderTest {
   private void writePage(ArchiveRecord.Id id, long afterPosition, HistoryPage page) {
     ArchiveTimesBuilder builder = new ArchiveTimesBuilder(lastTimes);
     builder.addPage(page);
-    lastTimes = builder.buildTimes(includesVersion5Fields);
+    lastTimes = builder.buildTimes();
     ArchiveRecord.FORMAT.createValue(
         store,
         id.getObjectName(),

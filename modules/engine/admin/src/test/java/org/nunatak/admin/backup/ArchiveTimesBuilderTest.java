@@ -4,38 +4,27 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.protocol.ClockCorrection;
 import org.nunatak.protocol.ClockState;
-import org.nunatak.protocol.LeaderMethods.HistoryPage;
 import org.nunatak.protocol.LeaderMethods.SnapshotRange;
 
 final class ArchiveTimesBuilderTest {
   private static final SnapshotRange UNTIMED_RANGE = new SnapshotRange(21, 31);
+
+  /** {@link #UNTIMED_RANGE} as release 0.5.0 wrote it under cluster version 4. */
+  static final ClockCorrection EMBEDDED_RANGE =
+      new ClockCorrection(~21L, 31, Long.MAX_VALUE, Long.MAX_VALUE, null);
+
   private static final ClockCorrection CORRECTION =
       new ClockCorrection(43, 9000, 3000, 1600, new ClockState.Jump(1500, 8000));
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void untimedRangesSurviveARecordOfThePreviousRelease(boolean isFinalizedLater) {
-    // Release 0.4.0 copies only the corrections of the previous record.
-    ArchiveRecord.Times previousReleaseTimes =
-        new ArchiveRecord.Times(
-            0,
-            new long[0],
-            new long[0],
-            new long[0],
-            buildVersion4Times().corrections(),
-            List.of(),
-            List.of());
+  @Test
+  void untimedRangesSurviveARecordOfVersion4() {
+    ArchiveRecord.Times laterTimes = new ArchiveTimesBuilder(buildVersion4Times()).buildTimes();
 
-    ArchiveRecord.Times laterTimes =
-        new ArchiveTimesBuilder(previousReleaseTimes).buildTimes(isFinalizedLater);
-
-    assertThat(previousReleaseTimes.listUntimedRanges()).containsExactly(UNTIMED_RANGE);
+    assertThat(buildVersion4Times().listUntimedRanges()).containsExactly(UNTIMED_RANGE);
     assertThat(laterTimes.listUntimedRanges()).containsExactly(UNTIMED_RANGE);
-    assertThat(laterTimes.corrections()).contains(CORRECTION).hasSize(isFinalizedLater ? 1 : 2);
+    assertThat(laterTimes.corrections()).containsExactly(CORRECTION);
   }
 
   @Test
@@ -49,10 +38,13 @@ final class ArchiveTimesBuilderTest {
   }
 
   private static ArchiveRecord.Times buildVersion4Times() {
-    ArchiveTimesBuilder builder = new ArchiveTimesBuilder(ArchiveRecord.Times.createEmpty(0));
-    builder.addPage(
-        new HistoryPage(
-            List.of(), 50, List.of(), List.of(CORRECTION), List.of(), List.of(UNTIMED_RANGE)));
-    return builder.buildTimes(/* includesVersion5Fields= */ false);
+    return new ArchiveRecord.Times(
+        0,
+        new long[0],
+        new long[0],
+        new long[0],
+        List.of(EMBEDDED_RANGE, CORRECTION),
+        List.of(),
+        List.of());
   }
 }

@@ -151,10 +151,7 @@ public final class ProvisionalNodes {
     }
   }
 
-  /**
-   * Encodes {@code quads} for another instance: each provisional ID is followed by its label.
-   * Without such an ID, this is the encoding of cluster version 4.
-   */
+  /** Encodes {@code quads} for another instance: each provisional ID is followed by its label. */
   public synchronized byte[] encodeQuads(long[] quads) {
     ByteArrayDataOutput output = ByteStreams.newDataOutput(quads.length * Long.BYTES);
     for (long id : quads) {

@@ -205,16 +205,14 @@ final class LoadSession implements AutoCloseable {
     TextDigest.Builder digest = new TextDigest.Builder();
     ProvisionalQuadBuffer partQuads =
         new ProvisionalQuadBuffer(buffer, encoder::createProvisionalNodes);
-    boolean defersLabels =
-        part.returnsBlankQuads()
-            && gateway.getTransport().getClusterVersion().getActiveVersion() >= 5;
+
     String warning =
         encoder.encodePart(
             digest.observeInput(input),
             part.source(),
             part.skipsInvalidLines() ? skipLine : null,
             /* acceptsStoredTerms= */ access.readable().includesAll(),
-            defersLabels ? partQuads.getNodes() : null,
+            part.returnsBlankQuads() ? partQuads.getNodes() : null,
             quads -> {
               checkNotCancelled();
               int count = quads.length / WIDTH;
@@ -346,9 +344,7 @@ final class LoadSession implements AutoCloseable {
         new StagedSegments(
             writer.stage(stagedLoadId),
             writer.getRetractionCheck(getBaseSnapshot()),
-            gateway.getTransport().getClusterVersion().getActiveVersion() >= 5
-                ? createSummary()
-                : null);
+            createSummary());
     phase = "staged";
     writer.close();
     return segments;

@@ -11,7 +11,6 @@ import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.RetryPolicy;
 import org.nunatak.protocol.Span;
 import org.nunatak.rpc.RpcMethod;
-import org.nunatak.term.TermIds;
 import org.nunatak.term.TermSignature;
 
 /** Asks a replica for the ID of a term that is too long to send. Thread-safe. */
@@ -33,12 +32,9 @@ final class StoredTermFinder implements StoredTermReference.Finder {
                 (read, _, signature) -> read.getLexicon().findId(signature));
   }
 
-  /** Finds no term before cluster version 5. */
   @Override
   public long findId(TermSignature signature) {
-    if (gateway.getTransport().getClusterVersion().getActiveVersion() < 5) {
-      return TermIds.UNBOUND;
-    }
+
     List<Span> spans = List.of(Span.ofShard(signature.getShard()));
     long position = gateway.getLeaderTracker().getCommittedPosition();
     return gateway

@@ -53,7 +53,7 @@ public final class TextSearch implements AutoCloseable {
   /** When the search that runs on this thread was queued. */
   private static final ScopedValue<Long> ARRIVAL_NANOS = ScopedValue.newInstance();
 
-  /** Takes the ID of a search. Release 0.4.0 ignores it. */
+  /** Takes the ID of a search. */
   private static final RpcMethod<Long, Empty> CANCEL_SEARCH =
       RpcMethod.ofControl("lexicon.cancelSearch", Long.class, Empty.class);
 
@@ -137,7 +137,10 @@ public final class TextSearch implements AutoCloseable {
     searchExecutor.execute(() -> ScopedValue.where(ARRIVAL_NANOS, arrivalNanos).run(search));
   }
 
-  /** The time in the queue counts. A request before cluster version 5 has no {@code timeout}. */
+  /**
+   * The time in the queue counts. A node of release 0.5.0 omits {@code timeout} until it has
+   * learned the cluster version.
+   */
   private static Deadline createDeadline(@Nullable Duration timeout) {
     long nowNanos = System.nanoTime();
     return timeout == null
@@ -175,12 +178,7 @@ public final class TextSearch implements AutoCloseable {
       if (part.bounds == null) {
         return null;
       }
-      for (int index = 0; index < part.bounds.length; index += 2) {
-        // A node of release 0.4.0 can send a reversed pair for templates that have no IDs.
-        if (part.bounds[index] < part.bounds[index + 1]) {
-          bounds.addElements(bounds.size(), part.bounds, index, 2);
-        }
-      }
+      bounds.addElements(bounds.size(), part.bounds);
     }
     return bounds.toLongArray();
   }
@@ -273,7 +271,7 @@ public final class TextSearch implements AutoCloseable {
       BiFunction<Duration, Long, Q> requestFactory,
       long snapshot,
       Deadline deadline) {
-    // A request before cluster version 5 has the ID 0.
+
     long searchId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
     try {
       return readIndexers(

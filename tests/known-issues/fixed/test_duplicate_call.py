@@ -1,13 +1,9 @@
-"""A copy of a refused submission of a 0.4.0 node does not commit.
-
-A proxy gives the submissions of one node the call IDs of 0.4.0, whose high half is zero.
-"""
+"""A copy of a refused submission does not commit."""
 
 import signal
 import socket
 import struct
 import time
-from collections.abc import Callable
 from contextlib import suppress
 from threading import Lock, Thread
 
@@ -17,19 +13,18 @@ from preconditions import require_condition, run_command, wait_until
 
 PROXY_ADDRESS = ("127.0.0.1", 9070)
 PREAMBLE_BYTES = 5
-FRAME_HEADER = struct.Struct(">xIQ24xIx")
-"""Payload length, call ID and method ID; see MessageFrame."""
+FRAME_HEADER = struct.Struct(">xI32xIx")
+"""Payload length and method ID; see MessageFrame."""
 SUBMIT_METHOD_ID = 0x8D35949D
 """String.hashCode of leader.submit."""
 
 
-class CallIdProxy:
+class RepeatingProxy:
     """Forwards the connections from sender to leader."""
 
     def __init__(self, sender: Node, leader: Node) -> None:
         self._leader = leader
         self._send_lock = Lock()
-        self._original_ids: dict[int, int] = {}
         self._last_submission: tuple[socket.socket, bytes] | None = None
         self._listener = socket.create_server(PROXY_ADDRESS)
         Thread(target=self._accept_connections, daemon=True).start()
@@ -53,27 +48,15 @@ class CallIdProxy:
         while True:
             client = self._listener.accept()[0]
             server = socket.create_connection((self._leader.host, Node.PEER_PORT))
-            for arguments in (client, server, self._shorten_id), (server, client, self._restore_id):
+            for arguments in (client, server), (server, client):
                 Thread(target=self._forward_frames, args=arguments, daemon=True).start()
 
-    def _shorten_id(self, call_id: int, method_id: int) -> int:
-        if method_id != SUBMIT_METHOD_ID:
-            return call_id
-        self._original_ids[call_id % 2**32] = call_id
-        return call_id % 2**32
-
-    def _restore_id(self, call_id: int, _method_id: int) -> int:
-        return self._original_ids.get(call_id, call_id)
-
-    def _forward_frames(
-        self, source: socket.socket, target: socket.socket, map_id: Callable[[int, int], int]
-    ) -> None:
+    def _forward_frames(self, source: socket.socket, target: socket.socket) -> None:
         with suppress(OSError), source.makefile("rb") as reader:
             target.sendall(reader.read(PREAMBLE_BYTES))
             while len(header := reader.read(FRAME_HEADER.size)) == FRAME_HEADER.size:
-                length, call_id, method_id = FRAME_HEADER.unpack(header)
-                mapped_id = struct.pack(">Q", map_id(call_id, method_id))
-                frame = header[:5] + mapped_id + header[13:] + reader.read(length)
+                length, method_id = FRAME_HEADER.unpack(header)
+                frame = header + reader.read(length)
                 if method_id == SUBMIT_METHOD_ID:
                     self._last_submission = target, frame
                 with self._send_lock:
@@ -89,7 +72,7 @@ def run_test(harness: Harness) -> None:
     roles = {node["address"]: node["logRole"] for node in leader.get_status()["nodes"]}
     sender = next(node for node in followers if roles[node.address] == "voter")
     paused_nodes = [node for node in followers if node is not sender]
-    proxy = CallIdProxy(sender, leader)
+    proxy = RepeatingProxy(sender, leader)
     sender.stop_process(signal.SIGTERM)
     sender.start_process()
     require_settled(nodes)
