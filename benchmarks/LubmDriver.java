@@ -170,7 +170,7 @@ final class LubmDriver {
   }
 
   private void checkAnswer(String key, AnswerRows rows) {
-    String actual = rows.getRows().size() + " rows with digest " + rows.computeDigest();
+    String actual = rows.getRows().size() + " rows with digest " + rows.computeDigest(false).hash();
     String expected = answers.computeIfAbsent(key, _ -> actual);
     comparedCount.add(earlierKeys.contains(key) ? 1 : 0);
     if (!expected.equals(actual)) {

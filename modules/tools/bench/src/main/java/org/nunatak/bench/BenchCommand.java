@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.bench.driver.LoadSettings;
 import org.nunatak.bench.driver.Report;
@@ -137,8 +138,12 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Option(
       names = "--external-loads",
-      description = "Expects another process to load the following deltas during the run.")
-  private boolean hasExternalLoads;
+      arity = "0..1",
+      paramLabel = "N",
+      fallbackValue = "" + Integer.MAX_VALUE,
+      description =
+          "Expects another process to load the following deltas during the run, or at most N of them.")
+  private int externalLoadCount;
 
   @Option(
       names = "--shard",
@@ -150,7 +155,7 @@ public final class BenchCommand implements Callable<Integer> {
       names = "--mix",
       paramLabel = "MIX",
       description =
-          "'varied' (default) has random join shapes, and commits that change all predicates. 'fixed' has 25 interactive shapes, and commits that change only annotations.")
+          "'varied' (default) has random join shapes, large joins, and commits that change all predicates. 'fixed' has 25 interactive and 13 analytic shapes, and commits that change only annotations.")
   private String mixName = "varied";
 
   @Option(
@@ -212,6 +217,13 @@ public final class BenchCommand implements Callable<Integer> {
       description =
           "How long the analytic answers are checked after the run. Default: until all are checked.")
   private long checkSeconds = Long.MAX_VALUE;
+
+  @Option(
+      names = "--answers",
+      paramLabel = "FILE",
+      description =
+          "Reads expected analytic answers from FILE, and adds those that it has to compute.")
+  private @Nullable Path answerFile;
 
   @Option(
       names = "--analytic-variants",
@@ -281,11 +293,12 @@ public final class BenchCommand implements Callable<Integer> {
         Duration.ofSeconds(warmupSeconds),
         Duration.ofSeconds(durationSeconds),
         Duration.ofSeconds(checkSeconds),
+        answerFile,
         seed,
         new KeyDistribution(zipfExponent, uniformShare, hubShare),
         Shard.parse(shard),
         deltaTripleCount,
-        hasExternalLoads,
+        externalLoadCount,
         isVaried && !commitsOnlyAnnotations,
         routesRandomly,
         createQueryStream(
@@ -297,7 +310,9 @@ public final class BenchCommand implements Callable<Integer> {
             queryRate),
         createQueryStream(
             "analytic",
-            Shape.createAnalyticShapes().stream()
+            Stream.concat(
+                    Shape.createAnalyticShapes().stream(),
+                    isVaried ? Shape.createLargeJoinShapes().stream() : Stream.empty())
                 .map(shape -> shape.limitVariants(analyticVariantCount))
                 .toList(),
             analyticClientCount,

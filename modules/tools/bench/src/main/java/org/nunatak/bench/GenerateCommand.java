@@ -10,12 +10,18 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.bench.graph.LifeScienceGraph;
+import org.nunatak.bench.graph.Profile;
 import org.nunatak.bench.graph.ReleaseWriter;
 import org.nunatak.bench.graph.Shard;
+import org.nunatak.bench.workload.AnswerCache;
+import org.nunatak.bench.workload.EntitySampler;
+import org.nunatak.bench.workload.KeyDistribution;
+import org.nunatak.bench.workload.Shape;
 import org.nunatak.runtime.DurableFiles;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -86,6 +92,19 @@ public final class GenerateCommand implements Callable<Integer> {
   @Option(names = "--opaque-iris", description = "Writes no IRI that is a prefix plus a number.")
   private boolean opaqueIris;
 
+  @Option(
+      names = "--compact",
+      description =
+          "Writes more numbered IRIs and fewer distinct texts, which take less disk space in a store.")
+  private boolean compact;
+
+  @Option(
+      names = "--answers",
+      paramLabel = "FILE",
+      description =
+          "Instead of triples, adds to FILE the answers of the large joins of 'bench', before and after each night up to --night.")
+  private @Nullable Path answerFile;
+
   @Override
   public Integer call() throws IOException {
     ReleaseWriter writer;
@@ -94,13 +113,19 @@ public final class GenerateCommand implements Callable<Integer> {
       checkArgument(
           outputFile == null || outputDirectory == null,
           "--output and --output-directory exclude each other");
+      checkArgument(!(opaqueIris && compact), "--opaque-iris and --compact exclude each other");
+      checkArgument(
+          answerFile == null || (outputFile == null && outputDirectory == null),
+          "--answers excludes --output and --output-directory");
       checkArgument(fileCount > 0, "--files=%s must be positive", fileCount);
       selectedShard = Shard.parse(shard);
       writer = new ReleaseWriter(createGraph(), 2 * Runtime.getRuntime().availableProcessors());
     } catch (IllegalArgumentException e) {
       throw new ParameterException(requireNonNull(specification).commandLine(), e.getMessage(), e);
     }
-    if (outputDirectory != null) {
+    if (answerFile != null) {
+      writeAnswers(answerFile);
+    } else if (outputDirectory != null) {
       DurableFiles.createDirectories(outputDirectory);
       for (int index = 0; index < fileCount; index++) {
         Shard part = selectedShard.subdivide(index, fileCount);
@@ -119,11 +144,28 @@ public final class GenerateCommand implements Callable<Integer> {
   }
 
   private LifeScienceGraph createGraph() {
-    LifeScienceGraph graph = new LifeScienceGraph(seed, tripleCount, opaqueIris);
-    return night == 0
-        ? graph
-        : graph.addDelta(
-            night, deltaTripleCount == 0 ? graph.getDefaultDeltaTripleCount() : deltaTripleCount);
+    return night == 0 ? createBaseGraph() : addDelta(createBaseGraph(), night);
+  }
+
+  private LifeScienceGraph createBaseGraph() {
+    return new LifeScienceGraph(seed, tripleCount, Profile.select(opaqueIris, compact));
+  }
+
+  private LifeScienceGraph addDelta(LifeScienceGraph graph, int deltaNight) {
+    return graph.addDelta(
+        deltaNight, deltaTripleCount == 0 ? graph.getDefaultDeltaTripleCount() : deltaTripleCount);
+  }
+
+  private void writeAnswers(Path file) throws IOException {
+    AnswerCache answers = new AnswerCache(file);
+    LifeScienceGraph graph = createBaseGraph();
+    EntitySampler sampler = new EntitySampler(graph, KeyDistribution.createZipf(0));
+    for (int lastNight = 0; lastNight <= night; lastNight++) {
+      graph = lastNight == 0 ? graph : addDelta(graph, lastNight);
+      for (Shape shape : Shape.createLargeJoinShapes()) {
+        answers.getAnswer(shape.createQuery(graph, sampler, new SplittableRandom(0)), graph);
+      }
+    }
   }
 
   @SuppressWarnings("SystemConsoleNull") // JDK 25 returns null again without a terminal.

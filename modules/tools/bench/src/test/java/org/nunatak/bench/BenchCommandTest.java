@@ -20,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nunatak.bench.graph.LifeScienceGraph;
+import org.nunatak.bench.graph.Profile;
 import picocli.CommandLine;
 
 /** Runs the driver against Jena behind HTTP, with and without planted faults. */
@@ -61,7 +62,7 @@ class BenchCommandTest {
 
   private int runBench(String options) throws IOException {
     if (store.graph.isEmpty()) {
-      store.loadLastRelease(new LifeScienceGraph(5, 10_000, true));
+      store.loadLastRelease(new LifeScienceGraph(5, 10_000, Profile.OPAQUE));
     }
     String arguments =
         "--query-url URL/sparql --update-url URL/update --load-url URL/data?default --load-rate 1000 --duration 2 --warmup 0"
@@ -88,6 +89,12 @@ class BenchCommandTest {
   }
 
   @Test
+  void recognizesTheCompactProfile() throws IOException {
+    store.loadLastRelease(new LifeScienceGraph(5, 10_000, Profile.COMPACT));
+    assertThat(runBench("--brief")).as(output::toString).isZero();
+  }
+
+  @Test
   void detectsLostCommits() throws IOException {
     updateHandler = text -> {};
     assertThat(runBench("--streams commits")).isOne();
@@ -103,7 +110,7 @@ class BenchCommandTest {
 
   @Test
   void detectsWrongRowsOfRandomShapes() throws IOException {
-    queryRewriter = text -> text.replace("OPTIONAL", "");
+    queryRewriter = text -> text.replace("  OPTIONAL", "");
     assertThat(runBench("--streams interactive --shapes join-.")).isOne();
     assertThat(output.toString()).contains("WRONG ANSWER in join-");
   }
@@ -120,6 +127,25 @@ class BenchCommandTest {
         text -> queryCount.incrementAndGet() % 2 == 0 ? text.replace("?year >=", "?year <") : text;
     assertThat(runBench(options)).isOne();
     assertThat(output.toString()).contains("differs from an earlier answer");
+  }
+
+  @Test
+  void checksLargeJoinsWithAnswersComputedAhead(@TempDir Path directory) throws IOException {
+    String answers = "--answers=" + directory.resolve("answers.txt");
+    assertThat(
+            new CommandLine(new GenerateCommand())
+                .execute("--seed=5", "--triples=10000", "--opaque-iris", "--night=1", answers))
+        .isZero();
+    LifeScienceGraph base = new LifeScienceGraph(5, 10_000, Profile.OPAQUE);
+    store.loadLastRelease(base);
+    store.loadLastRelease(base.addDelta(1, base.getDefaultDeltaTripleCount()));
+    String options = "--streams analytic --shapes large-.* --check-time 0 " + answers;
+    assertThat(runBench(options)).as(output::toString).isZero();
+    assertThat(output.toString()).doesNotContain("unchecked");
+
+    queryRewriter = text -> text.replace("SUM(?potency)", "MAX(?potency)");
+    assertThat(runBench(options)).isOne();
+    assertThat(output.toString()).contains("WRONG ANSWER in large-star");
   }
 
   @Test

@@ -19,11 +19,12 @@ import org.junit.jupiter.api.Test;
 import org.nunatak.bench.graph.Kind;
 import org.nunatak.bench.graph.LifeScienceGraph;
 import org.nunatak.bench.graph.Link;
+import org.nunatak.bench.graph.Profile;
 import org.nunatak.bench.graph.Schema;
 import org.nunatak.bench.graph.Shard;
 
 class GeneratorTest {
-  private static final LifeScienceGraph GRAPH = new LifeScienceGraph(7, 100_000, false);
+  private static final LifeScienceGraph GRAPH = new LifeScienceGraph(7, 100_000, Profile.STANDARD);
 
   private static List<String> generateLines(LifeScienceGraph graph, Shard shard)
       throws IOException {
@@ -65,12 +66,14 @@ class GeneratorTest {
     byte[] expected = JenaStore.generateTriples(GRAPH, Shard.WHOLE);
     assertThat(
             Arrays.equals(
-                JenaStore.generateTriples(new LifeScienceGraph(7, 100_000, false), Shard.WHOLE),
+                JenaStore.generateTriples(
+                    new LifeScienceGraph(7, 100_000, Profile.STANDARD), Shard.WHOLE),
                 expected))
         .isTrue();
     assertThat(
             Arrays.equals(
-                JenaStore.generateTriples(new LifeScienceGraph(8, 100_000, false), Shard.WHOLE),
+                JenaStore.generateTriples(
+                    new LifeScienceGraph(8, 100_000, Profile.STANDARD), Shard.WHOLE),
                 expected))
         .isFalse();
   }
@@ -97,16 +100,30 @@ class GeneratorTest {
     List<String> iris = getSubjectIris(GRAPH);
     assertThat((double) iris.stream().filter(iri -> iri.matches(numbered)).count() / iris.size())
         .isBetween(0.2, 2 / 3.0);
-    assertThat(getSubjectIris(new LifeScienceGraph(7, 100_000, true)))
+    assertThat(getSubjectIris(new LifeScienceGraph(7, 100_000, Profile.OPAQUE)))
         .hasSameSizeAs(iris)
         .noneMatch(iri -> iri.matches(numbered));
+  }
+
+  @Test
+  void compactProfileHasAsManyTriplesAndEntitiesButFewerTexts() throws IOException {
+    LifeScienceGraph compact = new LifeScienceGraph(7, 100_000, Profile.COMPACT);
+    List<String> lines = generateLines(compact, Shard.WHOLE);
+    assertThat(Set.copyOf(lines)).hasSize(generateLines(GRAPH, Shard.WHOLE).size() + 1);
+    assertThat(getSubjectIris(compact)).hasSameSizeAs(getSubjectIris(GRAPH));
+    List<String> comments =
+        lines.stream()
+            .filter(line -> line.contains("#comment> "))
+            .map(line -> line.substring(line.indexOf('"')))
+            .toList();
+    assertThat(Set.copyOf(comments).size()).isLessThan(comments.size() * 2 / 3);
   }
 
   @Property(tries = 20, seed = "1")
   void sourcesInvertTargets(
       @ForAll long seed, @ForAll @LongRange(min = 1_000, max = 200_000) long tripleCount) {
     LifeScienceGraph graph =
-        new LifeScienceGraph(seed, tripleCount, false).addDelta(2, tripleCount);
+        new LifeScienceGraph(seed, tripleCount, Profile.STANDARD).addDelta(2, tripleCount);
     Link link = Schema.PAPER_CITATION;
     assertThat(
             graph

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 import org.nunatak.bench.graph.Kind;
 import org.nunatak.bench.graph.LifeScienceGraph;
+import org.nunatak.bench.graph.Profile;
 import org.nunatak.bench.graph.Shard;
 import org.nunatak.bench.http.SelectResult;
 import org.nunatak.bench.workload.AnswerRows;
@@ -28,7 +29,7 @@ import org.nunatak.bench.workload.Shape;
 
 /** Compares the computed answer of every shape with Jena's, after commits and a delta. */
 class ShapeTest {
-  private static final LifeScienceGraph BASE = new LifeScienceGraph(3, 40_000, false);
+  private static final LifeScienceGraph BASE = new LifeScienceGraph(3, 40_000, Profile.STANDARD);
   private static final LifeScienceGraph GRAPH = BASE.addDelta(1, 5_000);
   private static final EntitySampler SAMPLER =
       new EntitySampler(GRAPH, new KeyDistribution(0.5, 0.3, 0.2));
@@ -64,8 +65,11 @@ class ShapeTest {
 
   @TestFactory
   Stream<DynamicTest> fixedShapesEqualJena() {
-    return Stream.concat(
-            Shape.createInteractiveShapes().stream(), Shape.createAnalyticShapes().stream())
+    return Stream.of(
+            Shape.createInteractiveShapes(),
+            Shape.createAnalyticShapes(),
+            Shape.createLargeJoinShapes())
+        .flatMap(List::stream)
         .map(shape ->
             DynamicTest.dynamicTest(
                 shape.getName(),

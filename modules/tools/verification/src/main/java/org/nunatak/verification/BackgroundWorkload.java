@@ -14,6 +14,7 @@ import org.nunatak.bench.driver.StreamSettings;
 import org.nunatak.bench.driver.WorkloadDriver;
 import org.nunatak.bench.driver.WorkloadSettings;
 import org.nunatak.bench.graph.LifeScienceGraph;
+import org.nunatak.bench.graph.Profile;
 import org.nunatak.bench.graph.ReleaseWriter;
 import org.nunatak.bench.graph.Shard;
 import org.nunatak.bench.http.ConnectionSettings;
@@ -48,7 +49,8 @@ final class BackgroundWorkload {
       throws IOException {
     List<URI> sparqlUrls = nodeUrls.stream().map(url -> url.resolve("/sparql")).toList();
     List<URI> dataUrls = nodeUrls.stream().map(url -> url.resolve("/data?default")).toList();
-    ReleaseWriter writer = new ReleaseWriter(new LifeScienceGraph(1, tripleCount, false), 4);
+    ReleaseWriter writer =
+        new ReleaseWriter(new LifeScienceGraph(1, tripleCount, Profile.STANDARD), 4);
     try (HttpConnection connection =
         new HttpConnection(dataUrls, 0, settings.withTimeout(LOAD_TIMEOUT))) {
       HttpResponse response =
@@ -65,11 +67,12 @@ final class BackgroundWorkload {
                 Duration.ZERO,
                 Duration.ofDays(30),
                 ChronoUnit.FOREVER.getDuration(),
+                null,
                 seed,
                 KeyDistribution.createZipf(0.9),
                 Shard.WHOLE,
                 0,
-                false,
+                0,
                 false,
                 false,
                 new StreamSettings(

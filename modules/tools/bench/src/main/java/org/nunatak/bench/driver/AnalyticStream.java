@@ -1,30 +1,44 @@
 package org.nunatak.bench.driver;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Iterables;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
+import org.nunatak.bench.graph.LifeScienceGraph;
 import org.nunatak.bench.http.SelectResult;
+import org.nunatak.bench.workload.AnswerCache;
 import org.nunatak.bench.workload.AnswerRows;
 import org.nunatak.bench.workload.Query;
 import org.nunatak.bench.workload.Shape;
 
 /** Long queries in rotation. An expected answer needs a scan, so they are checked after the run. */
 final class AnalyticStream extends RequestStream {
-  private record Observation(Query query, int minimumState, int maximumState, AnswerRows rows) {}
+  private static final int EXAMPLE_ROW_COUNT = 3;
+
+  private record Observation(
+      Query query,
+      int minimumState,
+      int maximumState,
+      AnswerRows.Digest digest,
+      String firstRows) {}
 
   private record AnswerKey(Query query, int state) {}
 
   private final Queue<Observation> observations = new ConcurrentLinkedQueue<>();
   private final AtomicInteger requestCount = new AtomicInteger();
-  private final Map<AnswerKey, AnswerRows> expectedAnswers = new HashMap<>();
+  private final AnswerCache expectedAnswers;
 
-  AnalyticStream(DriverContext context, StreamSettings settings) {
+  AnalyticStream(DriverContext context, StreamSettings settings) throws IOException {
     super(context, settings);
+    expectedAnswers = new AnswerCache(context.workload().answerFile());
   }
 
   @Override
@@ -40,63 +54,71 @@ final class AnalyticStream extends RequestStream {
       SelectResult result = measureQuery(clientIndex, query, sendNanos);
       if (result != null) {
         observations.add(
-            new Observation(query, minimumState, timeline.getLastPossibleState(), result.rows()));
+            new Observation(
+                query,
+                minimumState,
+                timeline.getLastPossibleState(),
+                result.rows().computeDigest(shape.isOrdered()),
+                Iterables.limit(result.rows().getRows(), EXAMPLE_ROW_COUNT).toString()));
       }
     }
   }
 
   @Override
-  long runDeferredChecks(Duration timeLimit) {
+  long runDeferredChecks(Duration timeLimit) throws IOException {
     Stopwatch stopwatch = Stopwatch.createStarted();
-    observations.removeIf(
-        observation -> tryCheckAnswer(observation, stopwatch.elapsed().compareTo(timeLimit) < 0));
-    compareRepeatedAnswers();
-    return observations.size();
+    List<Observation> unchecked = new ArrayList<>();
+    for (Observation observation : observations) {
+      if (!tryCheckAnswer(observation, stopwatch.elapsed().compareTo(timeLimit) < 0)) {
+        unchecked.add(observation);
+      }
+    }
+    compareRepeatedAnswers(unchecked);
+    return unchecked.size();
   }
 
   /** Returns false if the check needs a further expected answer, but not {@code mayCompute}. */
-  private boolean tryCheckAnswer(Observation observation, boolean mayCompute) {
+  private boolean tryCheckAnswer(Observation observation, boolean mayCompute) throws IOException {
     Query query = observation.query();
+    List<AnswerRows.Digest> possibleAnswers = new ArrayList<>();
     boolean hasAllAnswers = true;
     for (int state = observation.minimumState(); state <= observation.maximumState(); state++) {
-      if (!mayCompute && !expectedAnswers.containsKey(new AnswerKey(query, state))) {
+      LifeScienceGraph graph = context.timeline().getGraph(state);
+      if (!mayCompute && !expectedAnswers.containsAnswer(query, graph)) {
         hasAllAnswers = false;
-      } else if (getExpectedAnswer(query, state)
-          .matches(observation.rows(), query.shape().isOrdered())) {
+        continue;
+      }
+      possibleAnswers.add(expectedAnswers.getAnswer(query, graph));
+      if (possibleAnswers.contains(observation.digest())) {
         return true;
       }
     }
     if (hasAllAnswers) {
-      reportWrongAnswer(
-          query,
-          getExpectedAnswer(query, observation.minimumState())
-              .describeDifference(observation.rows()));
+      reportDifference(observation, "expected one of " + possibleAnswers);
     }
     return hasAllAnswers;
   }
 
   /** Unchecked answers to one query in one state of the loads must at least equal each other. */
-  private void compareRepeatedAnswers() {
-    Map<AnswerKey, AnswerRows> firstAnswers = new HashMap<>();
-    for (Observation observation : observations) {
-      Query query = observation.query();
+  private void compareRepeatedAnswers(List<Observation> unchecked) {
+    Map<AnswerKey, Observation> firstAnswers = new HashMap<>();
+    for (Observation observation : unchecked) {
       if (observation.minimumState() == observation.maximumState()) {
-        AnswerRows firstAnswer =
+        Observation first =
             firstAnswers.computeIfAbsent(
-                new AnswerKey(query, observation.minimumState()), _ -> observation.rows());
-        if (!firstAnswer.matches(observation.rows(), query.shape().isOrdered())) {
-          reportWrongAnswer(
-              query,
-              "differs from an earlier answer: "
-                  + firstAnswer.describeDifference(observation.rows()));
+                new AnswerKey(observation.query(), observation.minimumState()), _ -> observation);
+        if (!first.digest().equals(observation.digest())) {
+          reportDifference(
+              observation, "differs from an earlier answer, which began with " + first.firstRows());
         }
       }
     }
   }
 
-  private AnswerRows getExpectedAnswer(Query query, int state) {
-    return expectedAnswers.computeIfAbsent(
-        new AnswerKey(query, state),
-        key -> query.computeAnswer(context.timeline().getGraph(state), protein -> 0));
+  private void reportDifference(Observation observation, String expectation) {
+    reportWrongAnswer(
+        observation.query(),
+        "%s; actual %s, beginning with %s"
+            .formatted(expectation, observation.digest(), observation.firstRows()));
   }
 }

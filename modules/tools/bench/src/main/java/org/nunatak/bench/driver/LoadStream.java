@@ -92,7 +92,11 @@ final class LoadStream {
                     graph.getSeed(),
                     delta.getNight(),
                     delta.getTripleCount(),
-                    graph.hasOpaqueIris() ? " --opaque-iris" : ""));
+                    switch (graph.getProfile()) {
+                      case STANDARD -> "";
+                      case OPAQUE -> " --opaque-iris";
+                      case COMPACT -> " --compact";
+                    }));
     int exitStatus = builder.start().waitFor();
     if (exitStatus != 0) {
       throw new IOException("--load-command exited with status " + exitStatus);

@@ -6,6 +6,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.bench.graph.LifeScienceGraph;
+import org.nunatak.bench.graph.Profile;
 import org.nunatak.bench.graph.Vocabulary;
 import org.nunatak.bench.http.HttpConnection;
 import org.nunatak.bench.http.SelectResult;
@@ -21,22 +22,23 @@ public final class ReleaseTimeline {
       "PREFIX ls: <"
           + Vocabulary.SCHEMA
           + ">\n"
-          + "SELECT ?night ?tripleCount ?seed ?opaqueIris WHERE { ?release ls:night ?night ;"
-          + " ls:tripleCount ?tripleCount ; ls:seed ?seed ; ls:opaqueIris ?opaqueIris } ORDER BY ?night";
+          + "SELECT ?night ?tripleCount ?seed ?opaqueIris ?compact WHERE { ?release ls:night ?night ;"
+          + " ls:tripleCount ?tripleCount ; ls:seed ?seed ; ls:opaqueIris ?opaqueIris"
+          + " OPTIONAL { ?release ls:compact ?compact } } ORDER BY ?night";
 
   /** How far another process's loads may be ahead of the answers that revealed them. */
   private static final int EXTERNAL_LOAD_LEAD = 2;
 
   private final List<LifeScienceGraph> states = new CopyOnWriteArrayList<>();
   private final long deltaTripleCount;
-  private final boolean hasExternalLoads;
+  private final int externalLoadCount;
   private final AtomicInteger confirmedState = new AtomicInteger();
   private volatile int attemptedState;
 
-  ReleaseTimeline(LifeScienceGraph initialGraph, long deltaTripleCount, boolean hasExternalLoads) {
+  ReleaseTimeline(LifeScienceGraph initialGraph, long deltaTripleCount, int externalLoadCount) {
     states.add(initialGraph);
     this.deltaTripleCount = deltaTripleCount;
-    this.hasExternalLoads = hasExternalLoads;
+    this.externalLoadCount = externalLoadCount;
   }
 
   /** Reconstructs the generated graph from the release descriptions that a store holds. */
@@ -48,7 +50,11 @@ public final class ReleaseTimeline {
       long tripleCount = AnswerRows.getLong(row, 1);
       long seed = Long.parseLong(String.valueOf(row.get(2)));
       if (graph == null && night == 0) {
-        graph = new LifeScienceGraph(seed, tripleCount, "true".equals(row.get(3)));
+        graph =
+            new LifeScienceGraph(
+                seed,
+                tripleCount,
+                Profile.select("true".equals(row.get(3)), "true".equals(row.get(4))));
       } else if (graph != null
           && night > graph.getLastRelease().getNight()
           && seed == graph.getSeed()) {
@@ -82,7 +88,9 @@ public final class ReleaseTimeline {
   }
 
   int getLastPossibleState() {
-    return hasExternalLoads ? confirmedState.get() + EXTERNAL_LOAD_LEAD : attemptedState;
+    return externalLoadCount > 0
+        ? Math.min(externalLoadCount, confirmedState.get() + EXTERNAL_LOAD_LEAD)
+        : attemptedState;
   }
 
   /** Records that the load that leads to {@code state} has begun. */

@@ -46,7 +46,7 @@ abstract class RequestStream {
    * Runs the checks that were too expensive to run beside the measurement, and begins no expensive
    * one after {@code timeLimit}. Returns the number of answers that remain unchecked.
    */
-  long runDeferredChecks(Duration timeLimit) {
+  long runDeferredChecks(Duration timeLimit) throws IOException {
     return 0;
   }
 

@@ -61,10 +61,10 @@ public final class WorkloadDriver {
 
     Map<String, Report.StreamSummary> summaries = new LinkedHashMap<>();
     streams.forEach((name, stream) -> summaries.put(name, stream.summarize()));
-    long uncheckedAnswerCount =
-        streams.values().stream()
-            .mapToLong(stream -> stream.runDeferredChecks(workload.checkTimeLimit()))
-            .sum();
+    long uncheckedAnswerCount = 0;
+    for (RequestStream stream : streams.values()) {
+      uncheckedAnswerCount += stream.runDeferredChecks(workload.checkTimeLimit());
+    }
     ProblemLog problems = context.problems();
     if (workload.commits() != null) {
       checkDurability(workload, context);
@@ -92,7 +92,9 @@ public final class WorkloadDriver {
     LifeScienceGraph graph;
     try (HttpConnection connection = openScanConnection(workload)) {
       graph = ReleaseTimeline.fetchGraph(connection);
-      revisions.initialize(connection);
+      if (workload.interactive() != null || workload.commits() != null) {
+        revisions.initialize(connection);
+      }
     }
     long deltaTripleCount =
         workload.deltaTripleCount() == 0
@@ -101,7 +103,7 @@ public final class WorkloadDriver {
     return new DriverContext(
         workload,
         Schedule.startNow(workload.warmup(), workload.duration()),
-        new ReleaseTimeline(graph, deltaTripleCount, workload.hasExternalLoads()),
+        new ReleaseTimeline(graph, deltaTripleCount, workload.externalLoadCount()),
         revisions,
         new EntitySampler(graph, workload.keyDistribution()),
         new ProblemLog());

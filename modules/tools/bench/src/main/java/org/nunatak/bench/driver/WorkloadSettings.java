@@ -1,6 +1,7 @@
 package org.nunatak.bench.driver;
 
 import java.net.URI;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,9 +14,10 @@ import org.nunatak.bench.workload.KeyDistribution;
  *
  * @param queryUrls where the driver reads the description of the graph and the final state
  * @param checkTimeLimit how long the analytic answers are checked after the run
+ * @param answerFile where expected analytic answers are kept between runs
  * @param shard the proteins that this driver commits to, if several drivers run at once
  * @param deltaTripleCount the size of each delta, or 0 for the generator's default
- * @param hasExternalLoads whether another process loads the following deltas during the run
+ * @param externalLoadCount how many of the following deltas another process may load during the run
  * @param changesDrafts whether commits change all predicates, and not only those of annotations
  * @param routesRandomly whether each request goes to a random URL, and not to that of its client
  * @param metricsUrls the nodes whose traffic is reported
@@ -26,11 +28,12 @@ public record WorkloadSettings(
     Duration warmup,
     Duration duration,
     Duration checkTimeLimit,
+    @Nullable Path answerFile,
     long seed,
     KeyDistribution keyDistribution,
     Shard shard,
     long deltaTripleCount,
-    boolean hasExternalLoads,
+    int externalLoadCount,
     boolean changesDrafts,
     boolean routesRandomly,
     @Nullable StreamSettings interactive,

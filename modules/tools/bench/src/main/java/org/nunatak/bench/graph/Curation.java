@@ -22,13 +22,16 @@ public final class Curation implements Property {
   public static final int MEAN_ANNOTATION_COUNT = 3;
 
   /** One functional annotation of a protein. */
-  public record Annotation(long hash, long term, long paper, String evidence) {
+  public record Annotation(Profile profile, long hash, long term, long paper, String evidence) {
     public String getIri() {
-      return Identifiers.formatUuid(Vocabulary.RESOURCE + "annotation/", hash);
+      String prefix = Vocabulary.RESOURCE + "annotation/";
+      return profile == Profile.COMPACT
+          ? prefix + Identifiers.formatLetters(hash, 'a')
+          : Identifiers.formatUuid(prefix, hash);
     }
 
     public String getComment() {
-      return Texts.createSentence(hash, 6);
+      return Texts.createSentence(profile.reduceTextHash(hash), 6);
     }
   }
 
@@ -114,6 +117,7 @@ public final class Curation implements Property {
 
   public static Annotation createAnnotation(LifeScienceGraph graph, long hash) {
     return new Annotation(
+        graph.getProfile(),
         hash,
         Hashing.reduceSkewed(hash, (int) graph.getBaseCount(Kind.TERM)),
         Hashing.reduce(Hashing.mix(hash, 1), graph.getBaseCount(Kind.PAPER)),

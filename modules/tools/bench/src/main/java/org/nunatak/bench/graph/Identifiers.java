@@ -8,13 +8,15 @@ import java.util.UUID;
 final class Identifiers {
   private Identifiers() {}
 
-  /** Returns the IRI of an entity. With {@code opaqueIris}, no IRI is a prefix plus a number. */
-  static String formatIri(Kind kind, long entity, boolean opaqueIris) {
+  static String formatIri(Kind kind, long entity, Profile profile) {
+    if (profile == Profile.COMPACT && (kind == Kind.ACTIVITY || kind == Kind.AUTHOR)) {
+      return kind.iriPrefix + (entity + 1);
+    }
     long hash = Hashing.mix(kind.ordinal(), entity);
     if (kind == Kind.ACTIVITY) {
       return formatUuid(kind.iriPrefix, hash);
     }
-    if (opaqueIris || (kind.numberWidth == 0 && kind != Kind.PROTEIN)) {
+    if (profile == Profile.OPAQUE || (kind.numberWidth == 0 && kind != Kind.PROTEIN)) {
       return kind.iriPrefix + formatLetters(hash, 'a');
     }
     if (kind == Kind.PROTEIN) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
 /**
@@ -13,21 +14,17 @@ import java.util.stream.LongStream;
  */
 public final class LifeScienceGraph {
   private final long seed;
-  private final boolean opaqueIris;
+  private final Profile profile;
   private final ImmutableList<Release> releases;
 
-  /**
-   * Creates a graph with only its base release.
-   *
-   * @param opaqueIris whether to avoid IRIs that are a prefix plus a number
-   */
-  public LifeScienceGraph(long seed, long tripleCount, boolean opaqueIris) {
-    this(seed, opaqueIris, ImmutableList.of(new Release(seed, 0, tripleCount, null)));
+  /** Creates a graph with only its base release. */
+  public LifeScienceGraph(long seed, long tripleCount, Profile profile) {
+    this(seed, profile, ImmutableList.of(new Release(seed, 0, tripleCount, null)));
   }
 
-  private LifeScienceGraph(long seed, boolean opaqueIris, ImmutableList<Release> releases) {
+  private LifeScienceGraph(long seed, Profile profile, ImmutableList<Release> releases) {
     this.seed = seed;
-    this.opaqueIris = opaqueIris;
+    this.profile = profile;
     this.releases = releases;
   }
 
@@ -37,7 +34,7 @@ public final class LifeScienceGraph {
     checkArgument(night > lastNight, "night=%s must be greater than %s", night, lastNight);
     Release delta = new Release(seed, night, tripleCount, getBaseRelease());
     return new LifeScienceGraph(
-        seed, opaqueIris, ImmutableList.<Release>builder().addAll(releases).add(delta).build());
+        seed, profile, ImmutableList.<Release>builder().addAll(releases).add(delta).build());
   }
 
   /** Returns the size of a nightly delta: 5% of the base release. */
@@ -49,8 +46,15 @@ public final class LifeScienceGraph {
     return seed;
   }
 
-  public boolean hasOpaqueIris() {
-    return opaqueIris;
+  public Profile getProfile() {
+    return profile;
+  }
+
+  /** Returns a word that is equal for equal graphs, and differs otherwise. */
+  public String formatIdentity() {
+    return releases.stream()
+        .map(release -> release.getNight() + ":" + release.getTripleCount())
+        .collect(Collectors.joining(",", profile + "," + seed + ",", ""));
   }
 
   public Release getBaseRelease() {
@@ -75,7 +79,7 @@ public final class LifeScienceGraph {
   }
 
   public String getIri(Kind kind, long entity) {
-    return Identifiers.formatIri(kind, entity, opaqueIris);
+    return Identifiers.formatIri(kind, entity, profile);
   }
 
   public long[] getTargets(Link link, long source) {

@@ -3,23 +3,21 @@ package org.nunatak.bench.graph;
 import com.google.common.collect.Iterators;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Writes the last release of a graph as N-Triples, in parallel and in a deterministic order. */
 public final class ReleaseWriter {
   private static final int CHUNK_TRIPLE_COUNT = 2_000;
-
-  private record Chunk(byte[] bytes, long tripleCount) {}
 
   private final LifeScienceGraph graph;
   private final int parallelism;
@@ -37,46 +35,48 @@ public final class ReleaseWriter {
    */
   public long writeShard(Shard shard, OutputStream output, LongConsumer progress)
       throws IOException {
-    Iterator<Supplier<TripleBuffer>> tasks =
+    Iterator<Consumer<TripleBuffer>> tasks =
         Iterators.concat(
             shard.index() == 0
-                ? List.<Supplier<TripleBuffer>>of(this::formatDescription).iterator()
+                ? List.<Consumer<TripleBuffer>>of(this::formatDescription).iterator()
                 : Collections.emptyIterator(),
             Iterators.concat(
                 Stream.of(Kind.values()).map(kind -> createTasks(kind, shard)).iterator()));
-    Deque<CompletableFuture<Chunk>> pending = new ArrayDeque<>();
+    Deque<CompletableFuture<TripleBuffer>> pending = new ArrayDeque<>();
+    Deque<TripleBuffer> idleBuffers =
+        Stream.generate(TripleBuffer::new)
+            .limit(parallelism)
+            .collect(Collectors.toCollection(ArrayDeque::new));
     long tripleCount = 0;
     while (tasks.hasNext() || !pending.isEmpty()) {
-      while (tasks.hasNext() && pending.size() < parallelism) {
-        Supplier<TripleBuffer> task = tasks.next();
-        pending.add(CompletableFuture.supplyAsync(() -> encodeChunk(task.get())));
+      while (tasks.hasNext() && !idleBuffers.isEmpty()) {
+        Consumer<TripleBuffer> task = tasks.next();
+        TripleBuffer buffer = idleBuffers.remove();
+        pending.add(CompletableFuture.runAsync(() -> task.accept(buffer)).thenApply(_ -> buffer));
       }
-      Chunk chunk = pending.remove().join();
-      output.write(chunk.bytes());
-      tripleCount += chunk.tripleCount();
+      TripleBuffer chunk = pending.remove().join();
+      tripleCount += chunk.getTripleCount();
+      chunk.moveTo(output);
+      idleBuffers.add(chunk);
       progress.accept(tripleCount);
     }
     return tripleCount;
   }
 
-  private static Chunk encodeChunk(TripleBuffer triples) {
-    return new Chunk(triples.toString().getBytes(StandardCharsets.UTF_8), triples.getTripleCount());
-  }
-
-  private Iterator<Supplier<TripleBuffer>> createTasks(Kind kind, Shard shard) {
+  private Iterator<Consumer<TripleBuffer>> createTasks(Kind kind, Shard shard) {
     EntityRange entities = graph.getLastRelease().getEntities(kind);
     long first = entities.first() + entities.count() * shard.index() / shard.count();
     long end = entities.first() + entities.count() * (shard.index() + 1) / shard.count();
     long step = (long) (CHUNK_TRIPLE_COUNT / Schema.getMeanTripleCount(kind));
     return LongStream.iterate(first, start -> start < end, start -> start + step)
-        .<Supplier<TripleBuffer>>mapToObj(
-            start -> () -> formatEntities(kind, start, Math.min(end, start + step)))
+        .<Consumer<TripleBuffer>>mapToObj(
+            start -> output -> formatEntities(kind, start, Math.min(end, start + step), output))
         .iterator();
   }
 
-  private TripleBuffer formatEntities(Kind kind, long first, long end) {
+  private void formatEntities(Kind kind, long first, long end, TripleBuffer output) {
     List<Property> properties = Schema.getProperties(kind);
-    TripleBuffer output = new TripleBuffer();
+
     for (long entity = first; entity < end; entity++) {
       String subject = graph.getIri(kind, entity);
       output.addLink(subject, Vocabulary.TYPE, kind.classIri);
@@ -84,23 +84,27 @@ public final class ReleaseWriter {
         property.writeTriples(graph, entity, subject, output);
       }
     }
-    return output;
   }
 
   /** Describes the release, so that the workload driver can reconstruct the graph from a store. */
-  private TripleBuffer formatDescription() {
+  private void formatDescription(TripleBuffer output) {
     Release release = graph.getLastRelease();
     String subject =
         Vocabulary.RESOURCE
             + "release/"
             + Identifiers.formatLetters(
                 Hashing.mix(graph.getSeed() + release.getNight(), release.getTripleCount()), 'a');
-    TripleBuffer output = new TripleBuffer();
+
     output.addInteger(subject, Vocabulary.SCHEMA + "night", release.getNight());
     output.addInteger(subject, Vocabulary.SCHEMA + "tripleCount", release.getTripleCount());
     output.addText(subject, Vocabulary.SCHEMA + "seed", Long.toString(graph.getSeed()), "");
     output.addText(
-        subject, Vocabulary.SCHEMA + "opaqueIris", Boolean.toString(graph.hasOpaqueIris()), "");
-    return output;
+        subject,
+        Vocabulary.SCHEMA + "opaqueIris",
+        Boolean.toString(graph.getProfile() == Profile.OPAQUE),
+        "");
+    if (graph.getProfile() == Profile.COMPACT) {
+      output.addText(subject, Vocabulary.SCHEMA + "compact", "true", "");
+    }
   }
 }

@@ -31,7 +31,8 @@ public final class Schema {
   public static final TextAttribute TERM_LABEL = defineSentence(TERM, LABEL, "en", 4);
   public static final TextAttribute TERM_GERMAN_LABEL =
       register(
-          new TextAttribute(TERM, LABEL, "de", 50, (entity, hash) -> Texts.createName(hash, 6)));
+          new TextAttribute(
+              TERM, LABEL, "de", false, 50, (entity, hash) -> Texts.createName(hash, 6)));
 
   public static final Hierarchy DISEASE_HIERARCHY = register(new Hierarchy(DISEASE));
   public static final TextAttribute DISEASE_LABEL = defineSentence(DISEASE, LABEL, "en", 3);
@@ -50,7 +51,7 @@ public final class Schema {
 
   public static final TextAttribute PROTEIN_LABEL = defineSentence(PROTEIN, LABEL, "", 3);
   public static final TextAttribute PROTEIN_SEQUENCE =
-      defineText(
+      defineLongText(
           PROTEIN,
           SCHEMA + "sequence",
           (entity, hash) ->
@@ -73,6 +74,7 @@ public final class Schema {
               COMPOUND,
               SCHEMA + "smiles",
               "",
+              true,
               80,
               (entity, hash) -> Texts.joinSelections(Texts.SMILES_FRAGMENTS, hash, 14, "")));
   public static final NumberAttribute COMPOUND_WEIGHT =
@@ -85,7 +87,7 @@ public final class Schema {
 
   // No query shape names this attribute, so it needs no constant.
   static {
-    defineSentence(ASSAY, DCT + "description", "", 10);
+    defineLongText(ASSAY, DCT + "description", (entity, hash) -> Texts.createSentence(hash, 10));
   }
 
   public static final Link ASSAY_TARGET = defineLink(ASSAY, SCHEMA + "target", PROTEIN, 1, 1);
@@ -118,7 +120,12 @@ public final class Schema {
   public static final TextAttribute PAPER_ABSTRACT =
       register(
           new TextAttribute(
-              PAPER, DCT + "abstract", "en", 15, (entity, hash) -> Texts.createAbstract(hash)));
+              PAPER,
+              DCT + "abstract",
+              "en",
+              true,
+              15,
+              (entity, hash) -> Texts.createAbstract(hash)));
   public static final NumberAttribute PAPER_YEAR =
       defineNumber(PAPER, "year", Format.INTEGER, 1990, 2026);
   public static final Link PAPER_JOURNAL = defineLink(PAPER, SCHEMA + "journal", JOURNAL, 1, 1);
@@ -183,7 +190,11 @@ public final class Schema {
   }
 
   private static TextAttribute defineText(Kind kind, String predicate, TextFunction function) {
-    return register(new TextAttribute(kind, predicate, "", 100, function));
+    return register(new TextAttribute(kind, predicate, "", false, 100, function));
+  }
+
+  private static TextAttribute defineLongText(Kind kind, String predicate, TextFunction function) {
+    return register(new TextAttribute(kind, predicate, "", true, 100, function));
   }
 
   private static TextAttribute defineCategory(Kind kind, String name, List<String> values) {
@@ -197,6 +208,7 @@ public final class Schema {
             kind,
             predicate,
             language,
+            false,
             100,
             (entity, hash) -> Texts.createSentence(hash, wordCount)));
   }

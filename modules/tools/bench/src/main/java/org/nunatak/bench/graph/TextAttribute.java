@@ -4,10 +4,16 @@ package org.nunatak.bench.graph;
  * A string-valued predicate.
  *
  * @param language the language tag, or empty for a simple literal
+ * @param isLong whether values repeat in {@link Profile#COMPACT}
  * @param percentage the share of entities that have a value
  */
 public record TextAttribute(
-    Kind kind, String predicate, String language, int percentage, TextFunction function)
+    Kind kind,
+    String predicate,
+    String language,
+    boolean isLong,
+    int percentage,
+    TextFunction function)
     implements Property {
   /** Computes a value from an entity number and a hash that is specific to the attribute. */
   @FunctionalInterface
@@ -31,7 +37,8 @@ public record TextAttribute(
 
   /** Returns the lexical form, for an entity that has a value. */
   public String getText(LifeScienceGraph graph, long entity) {
-    return function.createText(entity, graph.hashValue(kind, predicate, entity));
+    long hash = graph.hashValue(kind, predicate, entity);
+    return function.createText(entity, isLong ? graph.getProfile().reduceTextHash(hash) : hash);
   }
 
   @Override

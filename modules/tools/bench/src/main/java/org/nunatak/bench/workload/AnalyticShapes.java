@@ -337,7 +337,7 @@ final class AnalyticShapes {
             enrollment.getMax()));
   }
 
-  private static LongStream streamEntities(ShapeContext model, Kind kind) {
+  static LongStream streamEntities(ShapeContext model, Kind kind) {
     return model.graph.streamEntities(kind).parallel();
   }
 
@@ -354,12 +354,12 @@ final class AnalyticShapes {
     return model.getNumber(PAPER_YEAR, paper) >= model.number;
   }
 
-  private static String getOrganism(ShapeContext model, long protein) {
+  static String getOrganism(ShapeContext model, long protein) {
     return model.getText(GENE_ORGANISM, model.getTarget(PROTEIN_GENE, protein));
   }
 
   /** Adds one row per distinct cell of {@code cells}, with its frequency. */
-  private static <K> void addCounts(ShapeContext model, Stream<K> cells) {
+  static <K> void addCounts(ShapeContext model, Stream<K> cells) {
     addCounts(model, cells, cell -> AnswerRows.createRow(cell));
   }
 

@@ -22,6 +22,9 @@ import org.nunatak.bench.graph.Hashing;
  * by any {@code @language}.
  */
 public final class AnswerRows {
+  /** A summary by which answers can be compared without keeping their rows. */
+  public record Digest(long rowCount, long hash) {}
+
   private List<List<@Nullable Object>> rows = new ArrayList<>();
   private @Nullable RowLimit limit;
 
@@ -99,8 +102,9 @@ public final class AnswerRows {
     if (limit != null) {
       return limit.permits(rows, other.rows);
     }
-    return rows.size() == other.rows.size()
-        && (ordered ? rows.equals(other.rows) : computeDigest() == other.computeDigest());
+    return ordered
+        ? rows.equals(other.rows)
+        : computeDigest(false).equals(other.computeDigest(false));
   }
 
   /** Describes how {@code actual} differs from these expected rows. */
@@ -121,16 +125,16 @@ public final class AnswerRows {
             Multisets.difference(actualRows, expectedRows).stream().limit(3).toList());
   }
 
-  /** Returns a hash of the rows that does not depend on their order. */
-  public long computeDigest() {
-    long digest = 0;
+  /** Returns a digest that depends on the order of the rows only if {@code ordered}. */
+  public Digest computeDigest(boolean ordered) {
+    long hash = 0;
     for (List<@Nullable Object> row : rows) {
       long rowHash = 0;
       for (Object cell : row) {
         rowHash = Hashing.mix(rowHash, Objects.hashCode(cell));
       }
-      digest += rowHash;
+      hash = ordered ? Hashing.mix(hash, rowHash) : hash + rowHash;
     }
-    return digest;
+    return new Digest(rows.size(), hash);
   }
 }

@@ -41,6 +41,11 @@ public abstract sealed class Shape permits TemplateShape, JoinShape {
     return AnalyticShapes.createShapes();
   }
 
+  /** Returns further analytic shapes, which have no parameters. Their names begin with "large". */
+  public static List<Shape> createLargeJoinShapes() {
+    return LargeJoinShapes.createShapes();
+  }
+
   /** Returns the name under which latencies are reported, which similar shapes may share. */
   public abstract String getName();
 

@@ -7,6 +7,8 @@ import java.time.LocalDate;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.nunatak.bench.graph.Kind;
@@ -25,6 +27,8 @@ import org.nunatak.bench.graph.Vocabulary;
  * unless that is its key.
  */
 final class TemplateShape extends Shape {
+
+  private static final Pattern PLACEHOLDER = Pattern.compile("\\$[a-z]+");
 
   private final String name;
   private final String template;
@@ -89,18 +93,12 @@ final class TemplateShape extends Shape {
             .distinct()
             .collect(ImmutableList.toImmutableList());
     long number = drawNumber(random);
-    StringBuilder text = new StringBuilder(template.length() + 128);
-    int position = 0;
-    for (int start = template.indexOf('$'); start >= 0; start = template.indexOf('$', position)) {
-      text.append(template, position, start);
-      position = start + 1;
-      while (Character.isLetter(template.charAt(position))) {
-        position++;
-      }
-      text.append(formatArgument(template.substring(start, position), graph, keys, number));
-    }
-    return new Query(
-        this, keys, number, false, text.append(template, position, template.length()).toString());
+    String text =
+        PLACEHOLDER
+            .matcher(template)
+            .replaceAll(match ->
+                Matcher.quoteReplacement(formatArgument(match.group(), graph, keys, number)));
+    return new Query(this, keys, number, false, text);
   }
 
   private long drawNumber(RandomGenerator random) {
